@@ -9,9 +9,9 @@ from audit.network import Network, run_command
 from privmm.config import Endpoint
 from privmm.deploy import machine
 from privmm.deploy.deployment import DEFAULT_CLIENT_NAME, ClusterSettings, Deployment, get_profile_path
-from privmm.deploy.nodes import LOG_DIRECTORY, CoordinatorNode, Node, WorkerNode
-from privmm.deploy.private_files import lock_directory
-from privmm.deploy.supervisor import Supervisor
+from privmm.deploy.local.nodes import LOG_DIRECTORY, CoordinatorNode, Node, WorkerNode
+from privmm.deploy.local.supervisor import Supervisor
+from privmm.private_files import lock_directory
 
 DISK_SIZE = "size=50%"
 _PORT = 7000

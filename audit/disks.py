@@ -10,7 +10,7 @@ from pathlib import Path
 
 from audit.cluster import DISK_SIZE
 from audit.network import run_command
-from privmm.deploy.nodes import CoordinatorNode
+from privmm.deploy.local.nodes import CoordinatorNode
 
 _MIB = 1 << 20
 

@@ -20,7 +20,7 @@ from audit.recovery import RecoveryMonitor
 from audit.session import LONG_DEADLINE_S
 from audit.worker_faults import WorkerFaults
 from privmm import Client
-from privmm.deploy.nodes import CoordinatorNode
+from privmm.deploy.local.nodes import CoordinatorNode
 from privmm.protocol.identity import create_client_context
 
 _DURATIONS_S = (0.0, 0.5, 1.5, 3.0, 6.0, 12.0)

@@ -19,7 +19,7 @@ from audit.history import History
 from audit.load import Load, LoadOptions
 from audit.recovery import RecoveryMonitor
 from audit.worker_faults import WorkerFaults
-from privmm.deploy.nodes import LOG_DIRECTORY
+from privmm.deploy.local.nodes import LOG_DIRECTORY
 
 HISTORY_FILE_NAME = "history.jsonl"
 SHARE_DIRECTORY_NAME = "shares"

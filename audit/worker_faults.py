@@ -8,7 +8,7 @@ from pathlib import Path
 from audit.history import History
 from audit.recovery import RecoveryMonitor
 from privmm import Client
-from privmm.deploy.nodes import WorkerNode
+from privmm.deploy.local.nodes import WorkerNode
 from privmm.testing import WorkerProfile
 from privmm.testing.profile import Behavior
 

@@ -13,11 +13,11 @@ from pathlib import Path
 
 import uvloop
 
+from privmm.metadata.etcd.gateway import StatusReply
+from privmm.metadata.records import CoordinatorRecord, RevocationRecord
 from privmm.runtime import die_with_parent
-from privmm.storage.etcd_gateway import StatusReply
-from privmm.storage.records import CoordinatorRecord, RevocationRecord
-from tests.storage.etcd_cluster import EtcdCluster, wait_until
-from tests.storage.test_etcd_member import check_concurrent_writes, has_voters
+from tests.metadata.etcd_cluster import EtcdCluster, wait_until
+from tests.metadata.test_etcd_member import check_concurrent_writes, has_voters
 
 LOAD_DURATION_S = 40
 FAULT_COUNT = 40

@@ -11,14 +11,14 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
-from privmm.coordinator.data_server import create_data_application
-from privmm.deploy.credentials import CertificateAuthority
+from privmm.chunks.concurrency import map_concurrently
+from privmm.chunks.replication import READ_BUFFER_BYTES, ChunkReplicator
+from privmm.chunks.server import create_data_application
+from privmm.chunks.transfer import ChunkTransfer
+from privmm.deploy.credentials.authority import CertificateAuthority
+from privmm.metadata.records import Chunk
 from privmm.protocol.identity import create_client_context, create_server_context
-from privmm.storage.chunk_concurrency import map_concurrently
-from privmm.storage.chunk_transfer import ChunkTransfer
-from privmm.storage.records import Chunk
-from privmm.storage.replication import READ_BUFFER_BYTES, ChunkReplicator
-from tests.storage.chunk_cluster import HOST, create_config, create_record, create_session, serve_application
+from tests.chunks.chunk_cluster import HOST, create_config, create_record, create_session, serve_application
 
 RESULT_SIZE = 4000
 ITEM_SIZE = 6

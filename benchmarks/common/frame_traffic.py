@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 import uvloop
 
-from privmm.deploy.credentials import CertificateAuthority
+from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.protocol.connection import Connection
 from privmm.protocol.identity import create_client_context, create_server_context, create_transport_context
 from privmm.protocol.tls_sockets import accept_tls_connections

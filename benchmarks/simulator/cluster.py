@@ -8,13 +8,13 @@ from typing import NamedTuple
 from benchmarks.simulator.events import Clock, Connection
 from benchmarks.simulator.shard import SimulatedShard
 from benchmarks.simulator.worker import SimulatedWorker
-from privmm.coding.cost_model import Fleet
-from privmm.coding.planner import Choice, Factor, Problem, plan_product
 from privmm.coding.sharing import Sharing
 from privmm.config import GIB
-from privmm.coordinator.job_planner import MAX_BATCH_JOB_COUNT, estimate_rate, get_size_class
+from privmm.coordinator.control.job_planner import MAX_BATCH_JOB_COUNT, estimate_rate, get_size_class
 from privmm.coordinator.shard.segments import split_sharing
 from privmm.field.primes import count_primes
+from privmm.planning.cost_model import Fleet
+from privmm.planning.planner import Choice, Factor, Problem, plan_product
 from privmm.protocol import messages
 from privmm.scheduling.job_order import JobOrder, QueuedJob
 

@@ -8,8 +8,8 @@ from typing import NamedTuple
 from benchmarks.simulator.encoder import SimulatedEncoder
 from benchmarks.simulator.events import Resource
 from benchmarks.simulator.worker import TIMED_BEHAVIORS, Piece
-from privmm.coding.planner import get_stripe_memory
 from privmm.coordinator.shard.segments import Segment, get_share_spec
+from privmm.planning.planner import get_stripe_memory
 from privmm.protocol import messages
 from privmm.scheduling.specs import StripeSpec
 from privmm.scheduling.stripe_scheduler import TICK_S, StripeScheduler, get_median_rate

@@ -7,7 +7,7 @@ from privmm.errors import ClusterUnavailableError, InvalidInputError, JobFailedE
 
 if TYPE_CHECKING:
     from privmm.client import Client, Job, Matrix, as_completed
-    from privmm.deploy.local_cluster import LocalCluster
+    from privmm.deploy.local.cluster import LocalCluster
 
 # Imported on first use, so that a worker process loads no client or coordinator code.
 _LAZY_MODULES = {
@@ -15,7 +15,7 @@ _LAZY_MODULES = {
     "Job": "privmm.client",
     "Matrix": "privmm.client",
     "as_completed": "privmm.client",
-    "LocalCluster": "privmm.deploy.local_cluster",
+    "LocalCluster": "privmm.deploy.local.cluster",
 }
 
 __all__ = [

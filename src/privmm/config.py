@@ -15,6 +15,7 @@ from privmm.errors import InvalidInputError
 Positive = Annotated[int, msgspec.Meta(gt=0)]
 NonNegative = Annotated[int, msgspec.Meta(ge=0)]
 GIB = 1 << 30
+MINIMUM_VOTER_COUNT_AFTER_RETIREMENT = 3
 
 
 class Config(msgspec.Struct, kw_only=True, frozen=True, forbid_unknown_fields=True):

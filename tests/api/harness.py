@@ -17,21 +17,21 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
+from privmm.chunks.replication import ChunkReplicator
+from privmm.chunks.server import create_data_application
 from privmm.client import Client
 from privmm.config import ClientConfig, CoordinatorConfig, Endpoint, EtcdConfig
 from privmm.coordinator.api import create_api_application
 from privmm.coordinator.context import Context
-from privmm.coordinator.data_server import create_data_application
-from privmm.coordinator.maintenance import run_maintenance
-from privmm.coordinator.membership import Membership
+from privmm.coordinator.control.maintenance import run_maintenance
+from privmm.coordinator.control.membership import Membership
 from privmm.coordinator.telemetry import Telemetry
-from privmm.deploy.credentials import CertificateAuthority
+from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.errors import ClusterUnavailableError
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import CoordinatorRecord, Counters, JobRecord, MatrixRecord, ResultRecord
+from privmm.metadata.sqlite import SqliteStore
 from privmm.protocol.identity import create_client_context, create_server_context
-from privmm.storage.catalog import Catalog
-from privmm.storage.records import CoordinatorRecord, Counters, JobRecord, MatrixRecord, ResultRecord
-from privmm.storage.replication import ChunkReplicator
-from privmm.storage.sqlite_store import SqliteStore
 
 HOST = "127.0.0.1"
 

@@ -16,8 +16,8 @@ from privmm import InvalidInputError
 from privmm.config import save_config
 from privmm.coordinator.api import matrices, npy_streams
 from privmm.coordinator.api.application import ROUTES
+from privmm.metadata.records import JobRecord, MatrixRecord, RequestRecord, UploadRecord
 from privmm.protocol import api
-from privmm.storage.records import JobRecord, MatrixRecord, RequestRecord, UploadRecord
 from tests.api.harness import wait_until
 
 DOCUMENTATION = (Path(__file__).parents[2] / "docs" / "api.md").read_text()

@@ -8,9 +8,9 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from privmm import InvalidInputError
 from privmm.coding.parameters import Code, Partition
-from privmm.coordinator import exclusions
+from privmm.coordinator.control import exclusions
 from privmm.coordinator.telemetry import WorkerReport
-from privmm.storage.records import ExclusionRecord, SharingSetRecord, WorkerRecord
+from privmm.metadata.records import ExclusionRecord, SharingSetRecord, WorkerRecord
 from tests.api.harness import wait_until
 
 

@@ -10,7 +10,7 @@ import pandas as pd
 import pytest
 
 import privmm
-from privmm.storage.records import SharingSetRecord
+from privmm.metadata.records import SharingSetRecord
 from privmm.testing import WorkerProfile
 from tests.api.harness import wait_until
 

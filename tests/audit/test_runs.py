@@ -19,7 +19,7 @@ KINDS = (
 )
 
 ACKNOWLEDGE_ONE_COPY = """
-from privmm.storage.replication import ChunkReplicator
+from privmm.chunks.replication import ChunkReplicator
 
 ChunkReplicator.copy_count = property(lambda self: 1, lambda self, value: None)
 """

@@ -20,7 +20,7 @@ def test_demo_passes_from_a_wheel_outside_the_checkout(tmp_path):
         check=True,
     )
     [wheel] = tmp_path.glob("*.whl")
-    assert "privmm/client/static/index.html" in zipfile.ZipFile(wheel).namelist()
+    assert "privmm/client/status_page/static/index.html" in zipfile.ZipFile(wheel).namelist()
     venv.create("environment", symlinks=True)
     # This reuses the dependencies, but not the .pth file among them that points to the checkout.
     [site_directory] = Path("environment").glob("lib/python*/site-packages")

@@ -14,7 +14,7 @@ import pytest
 from privmm import Client
 from privmm.cli.main import root_group
 from privmm.config import CoordinatorConfig, load_config
-from privmm.deploy.credentials import CertificateAuthority
+from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.deploy.ports import PortReserver
 from tests.deploy.helpers import (
     check_product,

@@ -9,10 +9,10 @@ import psutil
 import pytest
 
 from privmm import Client, ClusterUnavailableError, LocalCluster
-from privmm.deploy.credentials import CertificateAuthority
+from privmm.deploy.credentials.authority import CertificateAuthority
+from privmm.deploy.etcd.process import find_etcd
 from privmm.deploy.ports import PortReserver
 from privmm.runtime import die_with_parent
-from privmm.storage.etcd_process import find_etcd
 from tests.deploy.helpers import check_product, create_factors, wait_until
 
 

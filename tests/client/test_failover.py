@@ -10,9 +10,9 @@ from privmm import ClusterUnavailableError, InvalidInputError
 from privmm.client import job as job_module
 from privmm.client import upload as upload_module
 from privmm.coordinator.api import housekeeping
-from privmm.deploy.credentials import CertificateAuthority
+from privmm.deploy.credentials.authority import CertificateAuthority
+from privmm.metadata.records import JobRecord, MatrixRecord
 from privmm.protocol.identity import load_identity
-from privmm.storage.records import JobRecord, MatrixRecord
 from tests.api.harness import wait_until
 
 A = np.random.default_rng(0).integers(-999, 999, (200, 50))

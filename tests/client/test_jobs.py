@@ -8,7 +8,7 @@ import privmm
 from privmm import ClusterUnavailableError, InvalidInputError, JobFailedError, PrivmmError
 from privmm.client import watcher
 from privmm.coordinator.api import submission
-from privmm.storage.records import Counters, JobRecord, MatrixRecord
+from privmm.metadata.records import Counters, JobRecord, MatrixRecord
 from tests.api.harness import wait_until
 
 

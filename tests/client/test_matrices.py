@@ -9,7 +9,7 @@ import pytest
 from privmm import InvalidInputError, PrivmmError
 from privmm.client import job as job_module
 from privmm.client import upload as upload_module
-from privmm.storage.records import JobRecord, MatrixRecord, UploadRecord
+from privmm.metadata.records import JobRecord, MatrixRecord, UploadRecord
 from tests.api.harness import wait_until
 
 

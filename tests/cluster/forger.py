@@ -14,8 +14,8 @@ import numpy as np
 
 from privmm.coding.sharing import Sharing
 from privmm.field.packing import pack_residues, unpack_residues
+from privmm.metadata.records import SharingSetRecord
 from privmm.protocol import messages
-from privmm.storage.records import SharingSetRecord
 from privmm.worker.connector import ShardConnection
 from privmm.worker.node import Worker
 from tests.coding.forgery import forge_piece

@@ -5,9 +5,9 @@ from types import SimpleNamespace
 import pytest
 
 from privmm.config import Endpoint
-from privmm.coordinator.job_planner import list_express_shards, measure_fleet
+from privmm.coordinator.control.job_planner import list_express_shards, measure_fleet
 from privmm.coordinator.telemetry import Telemetry
-from privmm.storage.records import CoordinatorRecord
+from privmm.metadata.records import CoordinatorRecord
 from tests.cluster.support import run_job, start_cluster
 
 

@@ -24,7 +24,8 @@ SLOW_MACS_PER_SECOND = 2e7  # The planner then cuts the zero job into several st
 SHARD_MUTATION = """
 import sys
 if "privmm.coordinator.shard" in sys.orig_argv:
-    from privmm.coding import masks, sharing
+    from privmm.coding import masks
+    from privmm.coding import sharing
     def fill_mutated(key, purpose, tile_index, out):
         {statement}
     sharing.fill_from_key = fill_mutated

@@ -3,7 +3,7 @@ import pytest
 import privmm
 
 BREAK_PLANNER = """
-from privmm.coding import planner
+from privmm.planning import planner
 
 plan_product = planner.plan_product
 planner.plan_product = lambda problem, fleet: 1 / 0 if problem.inner == 2 else plan_product(problem, fleet)

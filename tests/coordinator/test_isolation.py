@@ -6,9 +6,9 @@ from types import SimpleNamespace
 import pytest
 
 from privmm.config import Endpoint
-from privmm.coordinator import isolation
-from privmm.coordinator.control import list_active_shards
-from privmm.storage.records import CoordinatorRecord
+from privmm.coordinator.control import isolation
+from privmm.coordinator.shard.control import list_active_shards
+from privmm.metadata.records import CoordinatorRecord
 
 
 def create_report(worker_count, is_retiring=False):

@@ -8,14 +8,14 @@ import msgspec
 import numpy as np
 import pytest
 
-from privmm.coding import plan_limits
-from privmm.coding.cost_model import Fleet
 from privmm.coding.masks import KEY_SIZE_BYTES
 from privmm.coding.parameters import Code, Layout, Partition
-from privmm.coding.planner import Factor, Problem, plan_product
-from privmm.coordinator.job_records import list_unfinished_blocks
+from privmm.coordinator.control.job_records import list_unfinished_blocks
 from privmm.coordinator.shard.memory import TaskCache
 from privmm.errors import JobFailedError, PrivmmError
+from privmm.planning import plan_limits
+from privmm.planning.cost_model import Fleet
+from privmm.planning.planner import Factor, Problem, plan_product
 from privmm.protocol.api import MAX_MANIFEST_BYTES
 from privmm.scheduling.message_budget import MessageBudget
 from tests.cluster.support import TIMEOUT_S, run_job, start_cluster, submit_inputs

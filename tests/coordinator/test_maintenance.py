@@ -7,13 +7,13 @@ import msgspec
 import numpy as np
 import pytest
 
-from privmm.coordinator import collection, repair_inventory
-from privmm.coordinator.collection import Collector
-from privmm.coordinator.maintenance import get_replication_status
-from privmm.storage import chunk_store
-from privmm.storage.catalog import Catalog
-from privmm.storage.chunk_index import get_chunk_index
-from privmm.storage.records import (
+from privmm.chunks import collection, repair_inventory
+from privmm.chunks import store as chunk_store
+from privmm.chunks.collection import Collector
+from privmm.chunks.index import get_chunk_index
+from privmm.coordinator.control.maintenance import get_replication_status
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import (
     Counters,
     JobRecord,
     MatrixRecord,
@@ -21,7 +21,7 @@ from privmm.storage.records import (
     RetirementRecord,
     UploadRecord,
 )
-from tests.storage.chunk_cluster import ChunkCluster, wait_until
+from tests.chunks.chunk_cluster import ChunkCluster, wait_until
 
 ROW_COUNT = 12
 

@@ -8,10 +8,10 @@ from privmm.coding.parameters import Code
 from privmm.coordinator.shard.segments import get_share_spec
 from privmm.coordinator.shard.stripe import OpenStripe
 from privmm.field.packing import pack_residues
+from privmm.metadata.records import Counters
 from privmm.protocol.identity import Identity
 from privmm.scheduling.specs import StripeSpec
 from privmm.scheduling.stripe_scheduler import TICK_S, StripeScheduler
-from privmm.storage.records import Counters
 from tests.coding.pipeline import Stripe, create_layout
 
 

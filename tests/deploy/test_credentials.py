@@ -10,8 +10,8 @@ import pytest
 from aiohttp import web
 
 from privmm import InvalidInputError, PrivmmError
-from privmm.deploy.credentials import CertificateAuthority
-from privmm.deploy.registry import lock_registry
+from privmm.deploy.credentials.authority import CertificateAuthority
+from privmm.deploy.credentials.registry import lock_registry
 from privmm.field.primes import MAX_POINT
 from privmm.protocol.authorization import IDENTITY_KEY, create_role_middleware
 from privmm.protocol.identity import (

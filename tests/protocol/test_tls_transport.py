@@ -12,7 +12,7 @@ import struct
 import pytest
 import uvloop
 
-from privmm.deploy.credentials import CertificateAuthority
+from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.protocol import tls_sockets, tls_transport
 from privmm.protocol.identity import (
     CA_FILE_NAME,

@@ -1,14 +1,14 @@
-"""The planner's invariants with its size limits in force, on the problems of tests/coding/test_planner.py."""
+"""The invariants of the planner with its size limits in force."""
 
 from unittest import mock
 
 import numpy as np
 import pytest
 
-from privmm.coding import planner
-from privmm.coding.plan_limits import is_within_limits
 from privmm.errors import PrivmmError
-from tests.coding.test_planner import add_cached_partitions, draw_fleet, draw_problem, plan_and_check
+from privmm.planning import planner
+from privmm.planning.plan_limits import is_within_limits
+from tests.planning.test_planner import add_cached_partitions, draw_fleet, draw_problem, plan_and_check
 
 
 def fits_limits(layout):
@@ -18,7 +18,7 @@ def fits_limits(layout):
 @pytest.fixture(autouse=True)
 def disable_plan_cache(monkeypatch):
     """The cache would return a plan that was made with the limits disabled."""
-    monkeypatch.setattr("tests.coding.test_planner.plan_product", planner.plan_product.__wrapped__)
+    monkeypatch.setattr("tests.planning.test_planner.plan_product", planner.plan_product.__wrapped__)
 
 
 @pytest.mark.parametrize("seed", range(200))

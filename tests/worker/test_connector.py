@@ -5,7 +5,7 @@ from unittest import mock
 import uvloop
 
 from privmm.config import WorkerConfig
-from privmm.deploy.credentials import CertificateAuthority
+from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.protocol.identity import create_client_context, create_server_context
 from privmm.worker.connector import Connector, ShardConnection
 from privmm.worker.meters import LinkMeter

@@ -25,7 +25,7 @@ from privmm.cli.output import format_size, format_time, print_json, print_line, 
 if TYPE_CHECKING:
     from privmm.client import Client
     from privmm.config import Endpoint
-    from privmm.deploy.local_settings import LocalOptions
+    from privmm.deploy.local.settings import LocalOptions
 
 group = click.Group("cluster", help="Create, start, stop and inspect a cluster.")
 
@@ -80,7 +80,7 @@ def initialize_cluster(
     a local cluster for `privmm cluster up`.
     """
     from privmm.deploy.deployment import Deployment, get_node_directory, get_profile_path
-    from privmm.deploy.local_settings import LocalOptions, assign_ports
+    from privmm.deploy.local.settings import LocalOptions, assign_ports
     from privmm.deploy.ports import PortReserver
     from privmm.deploy.remote_settings import create_remote_settings
 
@@ -122,9 +122,9 @@ def initialize_cluster(
 @add_option("--foreground", is_flag=True, help="Run until Ctrl-C, in place of returning.")
 def start_cluster(directory: Path, foreground: bool, **fields: Any) -> None:
     """Start a local cluster, and create it if necessary."""
-    from privmm.deploy.background import is_cluster_running, serve_cluster, start_background_cluster
     from privmm.deploy.deployment import get_profile_path
-    from privmm.deploy.local_settings import LocalOptions
+    from privmm.deploy.local.background import is_cluster_running, serve_cluster, start_background_cluster
+    from privmm.deploy.local.settings import LocalOptions
 
     options = LocalOptions(**fields)
     _check_local_fleet(directory, options)
@@ -149,7 +149,7 @@ def start_cluster(directory: Path, foreground: bool, **fields: Any) -> None:
 @directory_option
 def stop_cluster(directory: Path) -> None:
     """Stop a local cluster. Its matrices and jobs stay on disk."""
-    from privmm.deploy.background import stop_background_cluster
+    from privmm.deploy.local.background import stop_background_cluster
 
     has_stopped = stop_background_cluster(directory)
     print_line("The cluster has stopped." if has_stopped else f"No cluster is running in {directory}.")

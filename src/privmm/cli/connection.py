@@ -39,7 +39,7 @@ class Target:
     def load_config(self) -> "ClientConfig":
         from privmm.config import ClientConfig
         from privmm.deploy.deployment import get_profile_path
-        from privmm.deploy.local_settings import is_stopped_local_cluster
+        from privmm.deploy.local.settings import is_stopped_local_cluster
 
         if self.addresses and self.credential_directory:
             return ClientConfig(
@@ -119,7 +119,7 @@ def open_client(
 ) -> Iterator["Client"]:
     """Yield a client of a cluster that has enough workers: a temporary one with `local`, or else `target`."""
     if local:
-        from privmm.deploy.local_cluster import LocalCluster
+        from privmm.deploy.local.cluster import LocalCluster
 
         check_fleet_size(fleet["workers"], fleet["collusion_threshold"])
         with LocalCluster(fleet["workers"], fleet["collusion_threshold"], fleet["coordinators"]) as cluster:

@@ -44,7 +44,7 @@ _config_options = combine_options(
 def run_coordinator(config: Path, **overrides: Any) -> None:
     """Run one coordinator until SIGTERM."""
     from privmm.config import CoordinatorConfig
-    from privmm.coordinator import node
+    from privmm.deploy import coordinator as node
     from privmm.deploy.machine import raise_file_limit
 
     raise_file_limit()
@@ -120,7 +120,7 @@ def recover_coordinator(config: Path, data_directory: Path | None) -> None:
     Run it on one surviving coordinator's machine, with the settings of `privmm coordinator run`.
     """
     from privmm.config import CoordinatorConfig
-    from privmm.storage.etcd_member import force_recovery
+    from privmm.deploy.etcd.member import force_recovery
 
     force_recovery(load_node_config(config, "coordinator", CoordinatorConfig, data_directory=data_directory))
     print_line(

@@ -82,7 +82,7 @@ def run_demo(
     """
     import numpy as np
 
-    from privmm.deploy.local_cluster import LocalCluster
+    from privmm.deploy.local.cluster import LocalCluster
     from privmm.deploy.machine import count_cores
 
     if workers is None:

@@ -10,9 +10,11 @@ from typing import Any, Self, Unpack
 
 from numpy.typing import NDArray
 
+from privmm.chunks.manifests import Matrix
 from privmm.client.connection import Connection
 from privmm.client.formats import ReadOptions, open_source
 from privmm.client.job import Job
+from privmm.client.operations import ClusterOperations
 from privmm.client.pairing import Pairer
 from privmm.client.progress import Progress, open_progress
 from privmm.client.temporary_inputs import TEMPORARY_LIFETIME_S, upload_inputs
@@ -25,17 +27,10 @@ from privmm.protocol.api import (
     MAX_DURATION_S,
     MAX_JOB_COUNT,
     MAX_REQUEST_JOB_COUNT,
-    AuditEvent,
-    ClusterStatus,
-    ExcludeRequest,
     JobInfo,
-    Overview,
-    RetirementStatus,
     SubmitRequest,
-    WorkerInfo,
     check_name,
 )
-from privmm.storage.manifests import Matrix
 
 DEFAULT_RETRY_TIMEOUT_S = 30.0
 _SUBMIT_TIME_PER_JOB_S = 0.001
@@ -55,7 +50,7 @@ def _check_use_count(count: int) -> int:
     return min(int(count), MAX_JOB_COUNT)
 
 
-class Client:
+class Client(ClusterOperations):
     """Any call retries across coordinators for `retry_timeout_s`, then raises ClusterUnavailableError."""
 
     def __init__(self, config: ClientConfig, *, retry_timeout_s: float = DEFAULT_RETRY_TIMEOUT_S) -> None:
@@ -254,42 +249,6 @@ class Client:
                 f"delete takes a Matrix or a Job, not {type(matrix_or_job).__name__}: "
                 "use get_matrix or get_job"
             )
-
-    def list_workers(self) -> list[WorkerInfo]:
-        return self._connection.request("GET", create_path("workers"), list[WorkerInfo])
-
-    def exclude_worker(self, name: str, reason: str = "excluded by an operator") -> None:
-        path = create_path("workers", check_name("name", name), "exclude")
-        self._connection.request("POST", path, None, ExcludeRequest(reason))
-
-    def reinstate_worker(self, name: str) -> None:
-        self._connection.request("POST", create_path("workers", check_name("name", name), "reinstate"), None)
-
-    def revoke_certificate(self, serial: str) -> None:
-        self._connection.request(
-            "POST", create_path("certificates", check_name("serial", serial), "revoke"), None
-        )
-
-    def retire_coordinator(self, name: str) -> None:
-        """Start to drain a coordinator. Stop it once `get_retirement_status` reports `can_stop`."""
-        self._connection.request("PUT", create_path("retirements", check_name("name", name)), None)
-
-    def get_retirement_status(self, name: str) -> RetirementStatus:
-        path = create_path("retirements", check_name("name", name))
-        return self._connection.request("GET", path, RetirementStatus)
-
-    def cancel_retirement(self, name: str) -> None:
-        self._connection.request("DELETE", create_path("retirements", check_name("name", name)), None)
-
-    def get_cluster_status(self) -> ClusterStatus:
-        return self._connection.request("GET", create_path("cluster"), ClusterStatus)
-
-    def get_overview(self) -> Overview:
-        """Return the cluster status, the workers, and up to 100 job statuses and audit events."""
-        return self._connection.request("GET", create_path("overview"), Overview)
-
-    def list_audit_events(self) -> list[AuditEvent]:
-        return self._connection.request("GET", create_path("audit"), list[AuditEvent])
 
     def _resolve_matrix(self, item: Matrix | str) -> Matrix:
         if not isinstance(item, Matrix | str):

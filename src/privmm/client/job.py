@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.chunks.manifests import Manifest, read_rows, split_rows
 from privmm.client.connection import Connection
 from privmm.client.formats import check_output_path, write_matrix
 from privmm.client.labels import Labels, read_labels
@@ -20,7 +21,6 @@ from privmm.client.progress import Progress, open_progress
 from privmm.client.transport import NotFoundError, create_path
 from privmm.errors import JobFailedError, PrivmmError
 from privmm.protocol.api import JobInfo, JobState, JobStatus, WaitReply, WaitRequest
-from privmm.storage.manifests import Manifest, read_rows, split_rows
 
 MAX_BLOCK_BYTES = 256 << 20
 PREFETCH_BLOCK_COUNT = 3

@@ -8,7 +8,7 @@ import msgspec
 
 from privmm.client.formats.alignment import is_counter
 from privmm.client.transport import Transport
-from privmm.storage.records import Chunk, LabelDigest
+from privmm.metadata.records import Chunk, LabelDigest
 
 
 class Labels(msgspec.Struct, frozen=True, kw_only=True):

@@ -6,6 +6,8 @@ from functools import partial
 
 import msgspec
 
+from privmm.chunks.format import get_chunk_shape, get_item_dtype, get_item_size
+from privmm.chunks.manifests import Manifest, Matrix
 from privmm.client.connection import Connection
 from privmm.client.formats import get_row_order
 from privmm.client.formats.alignment import is_counter
@@ -14,10 +16,8 @@ from privmm.client.labels import Labels, read_labels
 from privmm.client.transport import NotFoundError, create_path
 from privmm.client.upload import MAX_BLOCK_BYTES, Upload
 from privmm.errors import InvalidInputError
+from privmm.metadata.records import LabelDigest
 from privmm.protocol.api import JobSpecification
-from privmm.storage.chunk_format import get_chunk_shape, get_item_dtype, get_item_size
-from privmm.storage.manifests import Manifest, Matrix
-from privmm.storage.records import LabelDigest
 
 
 class Pairer:

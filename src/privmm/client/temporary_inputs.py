@@ -6,13 +6,13 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import ExitStack, contextmanager
 
+from privmm.chunks.manifests import Matrix
 from privmm.client.connection import Connection
 from privmm.client.formats import MatrixSource, ReadOptions, open_source
 from privmm.client.transport import create_path
 from privmm.client.upload import upload_source
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.protocol.api import check_inner_dimension
-from privmm.storage.manifests import Matrix
 
 TEMPORARY_LIFETIME_S = 24 * 3600.0
 """After this time the cluster deletes what a killed `multiply` left."""

@@ -19,12 +19,12 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from privmm.chunks.transfer import ChunkTransfer
 from privmm.config import ClientConfig, Endpoint
 from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.metadata.records import CoordinatorRecord
 from privmm.protocol.api import REQUEST_ID_HEADER, RETRY_HEADER, ErrorReply
 from privmm.protocol.identity import create_client_context, load_certificate
-from privmm.storage.chunk_transfer import ChunkTransfer
-from privmm.storage.records import CoordinatorRecord
 
 HEDGE_DELAY_S = 1.0
 ATTEMPT_TIMEOUT_S = 20.0

@@ -5,6 +5,15 @@ from collections import deque
 from concurrent.futures import Future
 from typing import Any, Self
 
+from privmm.chunks.format import IntegerMatrix
+from privmm.chunks.manifests import (
+    CommitRequest,
+    Matrix,
+    UploadReply,
+    choose_chunk_shape,
+    combine_statistics,
+)
+from privmm.chunks.transfer import ChunkReceipt
 from privmm.client.connection import Connection
 from privmm.client.formats import MatrixSource
 from privmm.client.labels import Labels, compute_digest, write_labels
@@ -12,15 +21,6 @@ from privmm.client.progress import ProgressCallback
 from privmm.client.transport import create_path
 from privmm.errors import ClusterUnavailableError
 from privmm.protocol.api import UPLOAD_LIFETIME_S, UploadRequest, check_matrix_size, check_name
-from privmm.storage.chunk_format import IntegerMatrix
-from privmm.storage.chunk_transfer import ChunkReceipt
-from privmm.storage.manifests import (
-    CommitRequest,
-    Matrix,
-    UploadReply,
-    choose_chunk_shape,
-    combine_statistics,
-)
 
 MAX_BLOCK_BYTES = 256 << 20
 MAX_PENDING_CHUNK_COUNT = 16

@@ -1,1 +1,1 @@
-"""The private polynomial code: parameters, masks, encoding, checks, decoding and planning. No I/O."""
+"""The private polynomial code: parameters, masks, encoding, checks and decoding. No I/O."""

@@ -3,11 +3,11 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from privmm.chunks.replication import ChunkReplicator
 from privmm.config import CoordinatorConfig
-from privmm.coordinator.membership import Membership
+from privmm.coordinator.control.membership import Membership
 from privmm.coordinator.telemetry import Telemetry
-from privmm.storage.catalog import Catalog
-from privmm.storage.replication import ChunkReplicator
+from privmm.metadata.catalog import Catalog
 
 
 @dataclass(frozen=True)

@@ -8,13 +8,13 @@ from pathlib import Path
 
 import numpy as np
 
+from privmm.chunks.replication import ChunkReplicator
 from privmm.coding.masks import fill_uniform
 from privmm.coding.parameters import Partition, divide_up
 from privmm.coding.sharing import Sharing
 from privmm.errors import PrivmmError
 from privmm.field.primes import Bytes, Residues
-from privmm.storage.records import Chunk
-from privmm.storage.replication import ChunkReplicator
+from privmm.metadata.records import Chunk
 
 _BATCH_RESIDUE_COUNT = 1 << 24
 # Every read has at least this many bytes. Uniform ones have too few values with probability below 2**-400.

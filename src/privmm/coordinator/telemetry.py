@@ -2,7 +2,7 @@
 
 import msgspec
 
-from privmm.storage.records import Counters
+from privmm.metadata.records import Counters
 
 
 class WorkerReport(msgspec.Struct):

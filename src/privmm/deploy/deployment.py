@@ -26,12 +26,12 @@ from privmm.config import (
     WorkerConfig,
     save_config,
 )
-from privmm.deploy.credentials import DEFAULT_LIFETIME_DAYS, CertificateAuthority
+from privmm.deploy.credentials.authority import DEFAULT_LIFETIME_DAYS, CertificateAuthority
+from privmm.deploy.credentials.registry import IssuedCertificate
 from privmm.deploy.ports import LOOPBACK_HOST
-from privmm.deploy.private_files import create_private_directory, write_private_file
-from privmm.deploy.registry import IssuedCertificate
 from privmm.errors import InvalidInputError
 from privmm.field.primes import MAX_POINT
+from privmm.private_files import create_private_directory, write_private_file
 from privmm.protocol.identity import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME, Role
 
 SETTINGS_FILE_NAME = "cluster.json"

@@ -1,11 +1,11 @@
-"""JSON requests and replies of the client API, and its limits. storage.manifests has those with chunks."""
+"""JSON requests and replies of the client API, and its limits. chunks.manifests has those with chunks."""
 
 from typing import Annotated, Literal
 
 import msgspec
 
 from privmm.coding.parameters import divide_up
-from privmm.config import GIB, Endpoint
+from privmm.config import GIB
 from privmm.errors import InvalidInputError
 
 MAX_DIMENSION = 2**31 - 1
@@ -29,7 +29,6 @@ REQUEST_ID_HEADER = "Privmm-Request-Id"
 RETRY_HEADER = "Privmm-Retry"
 
 JobState = Literal["queued", "running", "succeeded", "failed", "cancelled"]
-WorkerState = Literal["active", "offline", "excluded"]
 Duration = Annotated[float, msgspec.Meta(gt=0, le=MAX_DURATION_S)]
 Dimension = Annotated[int, msgspec.Meta(ge=0, le=MAX_DIMENSION)]
 ValueBits = Annotated[int, msgspec.Meta(ge=1, le=64)]
@@ -158,97 +157,3 @@ class JobStatus(JobInfo, frozen=True, kw_only=True):
 class WaitReply(Reply, frozen=True):
     finished: list[JobInfo]
     deleted_run_ids: list[str]
-
-
-class ExcludeRequest(Request, frozen=True):
-    reason: Annotated[str, msgspec.Meta(max_length=1000)] = "excluded by an operator"
-
-
-class WorkerInfo(Reply, frozen=True, kw_only=True):
-    name: str
-    state: WorkerState
-    point: int
-    macs_per_second: float = 0.0
-    link_bytes_per_second: float = 0.0
-    accepted_piece_count: int = 0
-    excluded_at: float | None = None
-    evidence: str | None = None
-    job_id: str | None = None
-
-
-class AuditEvent(Reply, frozen=True, kw_only=True):
-    recorded_at: float
-    action: str
-    subject: str
-    actor: str
-    detail: str
-    job_id: str | None
-
-
-class CoordinatorInfo(Reply, frozen=True, kw_only=True):
-    """A registered coordinator. The measurements are 0 unless `is_reachable`."""
-
-    name: str
-    endpoint: Endpoint
-    shard_count: int
-    is_retiring: bool
-    is_reachable: bool = False
-    is_leader: bool = False
-    load_average: float = 0.0
-    cpu_count: int = 0
-    disk_free_bytes: int = 0
-    disk_total_bytes: int = 0
-    connected_worker_count: int = 0
-    min_shard_worker_count: int = 0
-    """The workers that are connected to the shard that has the fewest."""
-    cpu_s: float = 0.0
-    """CPU time of the main process, its shards and its etcd member, since they started."""
-    sent_bytes: int = 0
-    """Shares sent to workers, since the shards started."""
-    received_bytes: int = 0
-    open_stripe_count: int = 0
-
-
-class ReplicationInfo(Reply, frozen=True, kw_only=True):
-    is_healthy: bool
-    """Whether every chunk has all its copies and every etcd member votes, so a coordinator may be stopped."""
-    chunk_count: int
-    under_replicated_count: int
-    chunks_by_holder: dict[str, int]
-    pending_inventories: list[str]
-    unavailable_etcd_members: list[str] = []
-    """The hosted members that are stopped, cut off or still rejoining."""
-
-
-class RetirementStatus(Reply, frozen=True, kw_only=True):
-    """What the cluster still needs a retiring coordinator for."""
-
-    can_stop: bool
-    chunk_count: int
-    is_etcd_member: bool
-    lacks_etcd_replacement: bool
-    """Whether fewer than three other members vote, so that this one cannot be removed."""
-
-
-class ClusterStatus(Reply, frozen=True, kw_only=True):
-    collusion_threshold: int
-    coordinators: list[CoordinatorInfo]
-    replication: ReplicationInfo
-    worker_counts: dict[WorkerState, int]
-    job_counts: dict[JobState, int]
-    matrix_count: int
-
-
-class Overview(Reply, frozen=True, kw_only=True):
-    """The content of the status page."""
-
-    generated_at: float
-    cluster: ClusterStatus
-    workers: list[WorkerInfo]
-    jobs: list[JobStatus]
-    audit_events: list[AuditEvent]
-
-
-class Health(Reply, frozen=True, kw_only=True):
-    status: Literal["ok", "degraded"]
-    problems: list[str]

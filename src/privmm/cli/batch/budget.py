@@ -4,7 +4,8 @@ import contextlib
 import threading
 from collections.abc import Iterable, Iterator
 
-from privmm.protocol.api import MAX_UNFINISHED_JOB_COUNT, ClusterStatus
+from privmm.protocol.api import MAX_UNFINISHED_JOB_COUNT
+from privmm.protocol.operations_api import ClusterStatus
 
 MAX_HELD_JOB_COUNT = MAX_UNFINISHED_JOB_COUNT // 4
 _FREE_DISK_FRACTION = 0.5

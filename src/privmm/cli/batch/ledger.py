@@ -14,8 +14,8 @@ from pathlib import Path
 from typing import Any
 
 from privmm.cli.batch.plan import InputFile, Product, compute_key
-from privmm.deploy.private_files import lock_directory
 from privmm.errors import InvalidInputError
+from privmm.private_files import lock_directory
 
 LEDGER_FILE_NAME = ".privmm-batch-1.sqlite"
 """The number is the format's version."""

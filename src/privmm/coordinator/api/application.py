@@ -22,11 +22,11 @@ from privmm.coordinator.api.housekeeping import run_housekeeping
 from privmm.coordinator.api.openapi import create_description
 from privmm.coordinator.api.routing import ApiState, Call, LimitError, NotFoundError, RouteTable
 from privmm.coordinator.context import Context
-from privmm.coordinator.transactions import ConflictError
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
+from privmm.metadata.records import RevocationRecord
+from privmm.metadata.transactions import ConflictError
 from privmm.protocol.api import MAX_REQUEST_BYTES
 from privmm.protocol.authorization import create_role_middleware
-from privmm.storage.records import RevocationRecord
 
 _STATUS_BY_ERROR = (
     (NotFoundError, 404),

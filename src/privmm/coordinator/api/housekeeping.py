@@ -10,11 +10,9 @@ import msgspec
 from privmm.coordinator.api.matrices import mark_deleted
 from privmm.coordinator.api.routing import ApiState
 from privmm.coordinator.telemetry import Telemetry
-from privmm.coordinator.transactions import Transaction
 from privmm.errors import ClusterUnavailableError
-from privmm.storage.catalog import Catalog, RecordKey
-from privmm.storage.metadata import MAX_TRANSACTION_OPERATIONS
-from privmm.storage.records import (
+from privmm.metadata.catalog import Catalog, RecordKey
+from privmm.metadata.records import (
     AuditRecord,
     ExclusionRecord,
     JobRecord,
@@ -22,6 +20,8 @@ from privmm.storage.records import (
     RequestRecord,
     WorkerRecord,
 )
+from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
+from privmm.metadata.transactions import Transaction
 
 INTERVAL_S = 0.5
 WORKER_REFRESH_S = 6 * 3600.0

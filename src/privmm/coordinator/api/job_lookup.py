@@ -4,8 +4,8 @@ import asyncio
 from collections import Counter
 from collections.abc import Collection
 
-from privmm.storage.catalog import Catalog
-from privmm.storage.records import JobRecord, JobState, Record
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import JobRecord, JobState, Record
 
 
 class JobLookup:

@@ -5,14 +5,14 @@ from collections.abc import Sequence
 
 import msgspec
 
+from privmm.chunks.manifests import Manifest
 from privmm.coordinator.api.matrices import get_coordinators
 from privmm.coordinator.api.reports import NodeReport, gather_reports
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
-from privmm.coordinator.transactions import ConflictError, Transaction
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import Chunk, Counters, JobRecord, MatrixRecord, Plan, ResultRecord
+from privmm.metadata.transactions import ConflictError, Transaction
 from privmm.protocol.api import JobInfo, JobStatus, PlanInfo, RunQuery, WaitReply, WaitRequest
-from privmm.storage.catalog import Catalog
-from privmm.storage.manifests import Manifest
-from privmm.storage.records import Chunk, Counters, JobRecord, MatrixRecord, Plan, ResultRecord
 
 routes = RouteTable()
 

@@ -6,9 +6,19 @@ import time
 
 import msgspec
 
+from privmm.chunks.format import MAX_FRAME_BYTES, get_frame_size, get_owner_id, is_chunk_id
+from privmm.chunks.manifests import CommitRequest, Manifest, Matrix, UploadReply, check_grid
 from privmm.coordinator.api.routing import Call, LimitError, NotFoundError, RouteTable, project_record
-from privmm.coordinator.transactions import ConflictError, Transaction, run_transaction
 from privmm.errors import InvalidInputError
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import (
+    CoordinatorRecord,
+    MatrixNameRecord,
+    MatrixRecord,
+    RequestRecord,
+    UploadRecord,
+)
+from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.api import (
     MATRIX_ID_PATTERN,
     MAX_DIMENSION,
@@ -18,16 +28,6 @@ from privmm.protocol.api import (
     UPLOAD_LIFETIME_S,
     UploadRequest,
     check_name,
-)
-from privmm.storage.catalog import Catalog
-from privmm.storage.chunk_format import MAX_FRAME_BYTES, get_frame_size, get_owner_id, is_chunk_id
-from privmm.storage.manifests import CommitRequest, Manifest, Matrix, UploadReply, check_grid
-from privmm.storage.records import (
-    CoordinatorRecord,
-    MatrixNameRecord,
-    MatrixRecord,
-    RequestRecord,
-    UploadRecord,
 )
 
 routes = RouteTable()

@@ -10,8 +10,8 @@ from prometheus_client.registry import Collector
 from privmm.coordinator.api.operations import describe_cluster, read_cluster_status
 from privmm.coordinator.api.reports import create_local_report
 from privmm.coordinator.api.routing import ApiState, Call, RouteTable
-from privmm.protocol.api import Health
-from privmm.storage.records import CoordinatorRecord, RetirementRecord
+from privmm.metadata.records import CoordinatorRecord, RetirementRecord
+from privmm.protocol.operations_api import Health
 
 LOW_DISK_FRACTION = 0.05
 

@@ -13,11 +13,21 @@ import numpy as np
 from aiohttp import StreamReader, web
 from numpy.typing import NDArray
 
+from privmm.chunks.http import SLICE_BYTES
+from privmm.chunks.manifests import (
+    CommitRequest,
+    Matrix,
+    choose_chunk_shape,
+    combine_statistics,
+    read_rows,
+    split_rows,
+)
+from privmm.chunks.transfer import ChunkReceipt
 from privmm.coordinator.api import matrices
 from privmm.coordinator.api.jobs import create_result_manifest, require_job
 from privmm.coordinator.api.routing import MAX_STREAM_COUNT, Call, LimitError, RouteTable
-from privmm.coordinator.transactions import Transaction
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
+from privmm.metadata.transactions import Transaction
 from privmm.protocol.api import (
     MAX_DIMENSION,
     UPLOAD_LIFETIME_S,
@@ -25,16 +35,6 @@ from privmm.protocol.api import (
     ResultQuery,
     RunQuery,
     UploadRequest,
-)
-from privmm.storage.chunk_http import SLICE_BYTES
-from privmm.storage.chunk_transfer import ChunkReceipt
-from privmm.storage.manifests import (
-    CommitRequest,
-    Matrix,
-    choose_chunk_shape,
-    combine_statistics,
-    read_rows,
-    split_rows,
 )
 
 NPY = "application/octet-stream"

@@ -10,33 +10,33 @@ from typing import get_args
 
 from msgspec.structs import replace
 
-from privmm.coordinator import exclusions
 from privmm.coordinator.api.housekeeping import record_seen_workers
 from privmm.coordinator.api.jobs import describe_job
 from privmm.coordinator.api.matrices import get_coordinators, list_visible_matrices
 from privmm.coordinator.api.reports import NodeReport, find_unavailable_members, gather_reports
 from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteTable, project_record
-from privmm.coordinator.maintenance import get_replication_status
-from privmm.coordinator.transactions import Transaction
+from privmm.coordinator.control import exclusions
+from privmm.coordinator.control.maintenance import get_replication_status
 from privmm.errors import InvalidInputError
-from privmm.protocol.api import (
-    AuditEvent,
-    ClusterStatus,
-    ExcludeRequest,
-    JobState,
-    Overview,
-    ReplicationInfo,
-    WorkerInfo,
-    WorkerState,
-)
-from privmm.storage.catalog import Catalog
-from privmm.storage.records import (
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import (
     AuditRecord,
     CoordinatorRecord,
     ExclusionRecord,
     JobRecord,
     RevocationRecord,
     WorkerRecord,
+)
+from privmm.metadata.transactions import Transaction
+from privmm.protocol.api import JobState
+from privmm.protocol.operations_api import (
+    AuditEvent,
+    ClusterStatus,
+    ExcludeRequest,
+    Overview,
+    ReplicationInfo,
+    WorkerInfo,
+    WorkerState,
 )
 
 OVERVIEW_ROW_COUNT = 100

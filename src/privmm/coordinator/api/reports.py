@@ -13,9 +13,10 @@ from yarl import URL
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.context import Context
 from privmm.coordinator.telemetry import Telemetry
-from privmm.protocol.api import CoordinatorInfo, Reply
-from privmm.storage.etcd_store import EtcdStore
-from privmm.storage.records import CoordinatorRecord, RetirementRecord
+from privmm.metadata.etcd.store import EtcdStore
+from privmm.metadata.records import CoordinatorRecord, RetirementRecord
+from privmm.protocol.api import Reply
+from privmm.protocol.operations_api import CoordinatorInfo
 
 PEER_TIMEOUT_S = 0.75
 REPORT_PATH = "/v1/report"

@@ -2,15 +2,15 @@
 
 import time
 
-from privmm.coordinator import exclusions
+from privmm.config import MINIMUM_VOTER_COUNT_AFTER_RETIREMENT
 from privmm.coordinator.api.operations import read_reports
 from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteTable
-from privmm.coordinator.maintenance import get_replication_status
-from privmm.coordinator.transactions import ConflictError, Transaction
-from privmm.protocol.api import RetirementStatus
-from privmm.storage.etcd_reconfiguration import MINIMUM_VOTER_COUNT_AFTER_RETIREMENT
-from privmm.storage.etcd_store import EtcdStore
-from privmm.storage.records import CoordinatorRecord, RetirementRecord
+from privmm.coordinator.control import exclusions
+from privmm.coordinator.control.maintenance import get_replication_status
+from privmm.metadata.etcd.store import EtcdStore
+from privmm.metadata.records import CoordinatorRecord, RetirementRecord
+from privmm.metadata.transactions import ConflictError, Transaction
+from privmm.protocol.operations_api import RetirementStatus
 
 routes = RouteTable()
 

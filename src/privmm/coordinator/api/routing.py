@@ -13,8 +13,8 @@ from aiohttp import web
 
 from privmm.coordinator.api.job_lookup import JobLookup
 from privmm.coordinator.context import Context
-from privmm.coordinator.transactions import Attempt, ResultT, Transaction, run_transaction
 from privmm.errors import InvalidInputError
+from privmm.metadata.transactions import Attempt, ResultT, Transaction, run_transaction
 from privmm.protocol.api import REQUEST_ID_HEADER, RETRY_HEADER, check_name
 from privmm.protocol.authorization import IDENTITY_KEY
 

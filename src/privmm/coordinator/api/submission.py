@@ -9,8 +9,10 @@ from functools import partial
 
 from privmm.coordinator.api.matrices import require_matrix
 from privmm.coordinator.api.routing import Call, LimitError, RouteTable, project_record
-from privmm.coordinator.transactions import ConflictError, Transaction
 from privmm.errors import InvalidInputError
+from privmm.metadata.records import JobRecord, MatrixNameRecord, MatrixRecord
+from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
+from privmm.metadata.transactions import ConflictError, Transaction
 from privmm.protocol.api import (
     MAX_JOB_COUNT,
     MAX_PRODUCT_BYTES,
@@ -21,8 +23,6 @@ from privmm.protocol.api import (
     check_inner_dimension,
     check_name,
 )
-from privmm.storage.metadata import MAX_TRANSACTION_OPERATIONS
-from privmm.storage.records import JobRecord, MatrixNameRecord, MatrixRecord
 
 INT64_MAX = 2**63 - 1
 CONCURRENT_TRANSACTION_COUNT = 8

@@ -7,9 +7,10 @@ from collections.abc import Awaitable, Callable
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.chunks.concurrency import map_concurrently, run_computation
+from privmm.chunks.replication import ChunkReplicator
 from privmm.coding.decoding import decode_stripe
 from privmm.coding.masks import draw_keys
-from privmm.coding.planner import get_source_row_bytes, get_stripe_memory
 from privmm.coding.sharing import Sharing
 from privmm.coding.verification import (
     FULL_REPETITION_COUNT,
@@ -19,7 +20,7 @@ from privmm.coding.verification import (
     Projector,
     StripeVerifier,
 )
-from privmm.coordinator.control import Assignment
+from privmm.coordinator.shard.control import Assignment
 from privmm.coordinator.shard.distributor import Demand
 from privmm.coordinator.shard.fleet import Fleet
 from privmm.coordinator.shard.memory import MemoryBudget
@@ -33,10 +34,9 @@ from privmm.coordinator.shard.segments import (
 )
 from privmm.coordinator.shard.stripe import OpenStripe
 from privmm.errors import PrivmmError
+from privmm.metadata.records import Chunk, Counters
+from privmm.planning.planner import get_source_row_bytes, get_stripe_memory
 from privmm.scheduling.specs import StripeSpec
-from privmm.storage.chunk_concurrency import map_concurrently, run_computation
-from privmm.storage.records import Chunk, Counters
-from privmm.storage.replication import ChunkReplicator
 
 _MAX_OPEN_STRIPES = 48
 _MAX_OPEN_EXPRESS_STRIPES = 16

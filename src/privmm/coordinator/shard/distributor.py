@@ -14,19 +14,19 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from privmm.chunks.concurrency import run_computation
 from privmm.coding.parameters import divide_up
 from privmm.coding.sharing import Source
 from privmm.coordinator.shard.segments import Segment, SegmentState, SegmentStore, retry_while_unavailable
 from privmm.coordinator.shard.send_window import SendWindow
 from privmm.coordinator.shard.sessions import WorkerSession
 from privmm.field.primes import Residues
+from privmm.metadata.records import Counters
 from privmm.protocol import messages
 from privmm.protocol.connection import PeerError
 from privmm.runtime import wait_for_event
 from privmm.scheduling.specs import SegmentSpec
 from privmm.scheduling.waste_budget import WasteBudget
-from privmm.storage.chunk_concurrency import run_computation
-from privmm.storage.records import Counters
 
 _S_PER_COEFFICIENT = 0.5e-9
 _MAX_BATCH_DELAY_S = 0.25

@@ -9,18 +9,18 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from privmm.coordinator.control import ClusterView
+from privmm.coordinator.shard.control import ClusterView
 from privmm.coordinator.shard.distributor import Demand, Distributor
 from privmm.coordinator.shard.segments import Segment
 from privmm.coordinator.shard.sessions import WorkerAccount, WorkerSession
 from privmm.coordinator.shard.stripe import OpenStripe
+from privmm.metadata.records import Counters, ExclusionRecord
 from privmm.protocol import messages
 from privmm.protocol.connection import encode_frame
 from privmm.protocol.identity import Identity
 from privmm.runtime import wait_for_event
 from privmm.scheduling.specs import StripeSpec
 from privmm.scheduling.stripe_scheduler import TICK_S, StripeScheduler, get_median_rate
-from privmm.storage.records import Counters, ExclusionRecord
 
 _LINK_RATE_INTERVAL_S = 0.5
 _EXCLUSION_NOTICE = messages.Refusal("this worker is excluded until an operator reinstates it")

@@ -10,10 +10,11 @@ from dataclasses import dataclass, field
 
 from aiohttp import web
 
+from privmm.chunks.replication import ChunkReplicator
+from privmm.chunks.server import create_data_application
 from privmm.config import CoordinatorConfig
-from privmm.coordinator import control
-from privmm.coordinator.data_server import create_data_application
 from privmm.coordinator.serving import serve_application
+from privmm.coordinator.shard import control
 from privmm.coordinator.shard.blocks import BlockRunner, EndToEndCheckError
 from privmm.coordinator.shard.distributor import Demand, Distributor
 from privmm.coordinator.shard.fleet import Fleet
@@ -21,13 +22,12 @@ from privmm.coordinator.shard.segments import SegmentStore, get_sharing, seriali
 from privmm.coordinator.shard.sessions import WorkerSession
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import PrivmmError
+from privmm.metadata.records import Counters, ResultRecord
 from privmm.protocol import messages
 from privmm.protocol.identity import create_transport_context
 from privmm.protocol.tls_sockets import serve_tls
 from privmm.runtime import run_until_stopped, wait_for_event
 from privmm.scheduling.specs import SegmentSpec
-from privmm.storage.records import Counters, ResultRecord
-from privmm.storage.replication import ChunkReplicator
 
 _REPORT_INTERVAL_S = 0.5
 _MIN_REPORT_INTERVAL_S = 0.05

@@ -15,6 +15,8 @@ from typing import TypeVar
 import aiohttp
 import numpy as np
 
+from privmm.chunks.concurrency import map_concurrently, run_computation
+from privmm.chunks.replication import ChunkReplicator
 from privmm.coding.sharing import Sharing, Source
 from privmm.coding.verification import (
     REPETITION_COUNT,
@@ -23,14 +25,12 @@ from privmm.coding.verification import (
     Projector,
     get_projection_size,
 )
-from privmm.coordinator.control import Operand
+from privmm.coordinator.shard.control import Operand
 from privmm.coordinator.shard.memory import LruCache, TaskCache
 from privmm.coordinator.stored_masks import get_mask_rows
 from privmm.errors import ClusterUnavailableError
 from privmm.field.integer_check import CHECK_DTYPE, CHECK_WIDTH
 from privmm.scheduling.specs import SegmentSpec, ShareSpec
-from privmm.storage.chunk_concurrency import map_concurrently, run_computation
-from privmm.storage.replication import ChunkReplicator
 
 ResultT = TypeVar("ResultT")
 _RETRY_DELAY_S = 0.5

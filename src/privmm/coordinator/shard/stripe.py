@@ -9,8 +9,8 @@ from privmm.coding.sharing import Sharing
 from privmm.coding.verification import StripeVerifier
 from privmm.field.packing import unpack_residues
 from privmm.field.primes import get_packed_size
+from privmm.metadata.records import Counters
 from privmm.protocol.identity import Identity
-from privmm.storage.records import Counters
 
 
 class OpenStripe:

@@ -1,0 +1,134 @@
+"""Deletes the chunk files and records that nothing can use any more.
+
+Invariant: a record gains a chunk only in a transaction that requires the chunk's owner to be protected,
+by an UploadRecord or by a non-terminal job. Protection starts before the owner's first file is written,
+and never resumes. So a file that existed before a synchronization, and that is neither referenced nor
+protected after it, can never be referenced.
+
+Holder lists play no part: every copy of a referenced chunk is kept, so collection cannot race with repair.
+"""
+
+import itertools
+import time
+from collections import deque
+from collections.abc import Collection
+
+from privmm.chunks.context import MaintenanceContext
+from privmm.chunks.format import get_owner_id
+from privmm.chunks.index import get_chunk_index
+from privmm.metadata.records import JobRecord, MatrixRecord, Record, ResultRecord, UploadRecord
+from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
+
+SECOND_DELETION_DELAY_S = 3.0
+"""A repair that was in flight at a chunk's release can write its file after the first deletion."""
+SWEEP_INTERVAL_S = 30.0
+MIN_SWEEP_INTERVAL_S = 1.0
+MAX_SWEEP_DUTY_CYCLE = 0.02
+
+
+class Collector:
+    def __init__(self, context: MaintenanceContext) -> None:
+        self._context = context
+        self._catalog = context.catalog
+        self._index = get_chunk_index(context.catalog)
+        self._run_ids_by_job: dict[str, str] = {}
+        """Only for jobs whose results are kept: those that are queued, running or succeeded."""
+        self._retained_run_ids: set[str] = set()
+        self._active_run_ids: set[str] = set()
+        self._discarded_run_ids: set[str] = set()
+        self._released_chunk_ids: set[str] = set()
+        self._second_deletions = deque[tuple[float, set[str]]]()
+        self._is_sweep_requested = True
+        self._earliest_sweep_at = self._latest_sweep_at = 0.0
+        for record_type in (JobRecord, ResultRecord):
+            for name, record in self._catalog.get_all(record_type).items():
+                self._observe_record(record_type, name, record)
+        self._catalog.subscribe(self._observe_record)
+        self._index.subscribe(self._observe_chunk)
+
+    async def delete_files(self) -> None:
+        """Delete the files of released chunks, and sweep the directory for orphans if that is due."""
+        chunk_ids = set(self._released_chunk_ids)
+        await self._delete_unusable_files(chunk_ids)
+        self._released_chunk_ids -= chunk_ids
+        if chunk_ids:
+            self._second_deletions.append((time.monotonic() + SECOND_DELETION_DELAY_S, chunk_ids))
+        while self._second_deletions and self._second_deletions[0][0] < time.monotonic():
+            await self._delete_unusable_files(self._second_deletions.popleft()[1])
+        started_at = time.monotonic()
+        if started_at < (self._earliest_sweep_at if self._is_sweep_requested else self._latest_sweep_at):
+            return
+        self._is_sweep_requested = False
+        orphan_ids = await self._context.chunks.store.list_chunks() - self._index.references.keys()
+        duration_s = time.monotonic() - started_at
+        self._earliest_sweep_at = started_at + max(MIN_SWEEP_INTERVAL_S, duration_s / MAX_SWEEP_DUTY_CYCLE)
+        self._latest_sweep_at = started_at + SWEEP_INTERVAL_S
+        self._earliest_sweep_at = min(self._earliest_sweep_at, self._latest_sweep_at)
+        self._released_chunk_ids |= orphan_ids
+
+    async def delete_records(self) -> None:
+        """On the leader, delete expired uploads and the results of deleted, failed and cancelled jobs."""
+        catalog = self._catalog
+        self._discarded_run_ids = {
+            run_id
+            for run_id in self._discarded_run_ids - self._retained_run_ids
+            if catalog.get_group(ResultRecord, run_id)
+        }
+        if not self._context.membership.is_leader:
+            return
+        now = time.time()
+        keys: list[tuple[type[Record], str]] = [
+            (ResultRecord, name)
+            for run_id in self._discarded_run_ids
+            for name in catalog.get_group(ResultRecord, run_id)
+        ]
+        for start in range(0, len(keys), MAX_TRANSACTION_OPERATIONS):
+            await catalog.transact({}, dict.fromkeys(keys[start : start + MAX_TRANSACTION_OPERATIONS]))
+        expired_uploads = {
+            name: catalog.get_revision(UploadRecord, name)
+            for name, upload in catalog.get_all(UploadRecord).items()
+            if upload.expires_at < now
+        }
+        for name, revision in expired_uploads.items():
+            await catalog.transact({(UploadRecord, name): revision}, {(UploadRecord, name): None})
+
+    async def _delete_unusable_files(self, chunk_ids: Collection[str]) -> None:
+        """Each of `chunk_ids` must come from a listing or a record that was read before this call."""
+        if any(map(self._is_unusable, chunk_ids)):
+            await self._catalog.synchronize()
+            await self._context.chunks.store.delete(list(filter(self._is_unusable, chunk_ids)))
+
+    def _is_unusable(self, chunk_id: str) -> bool:
+        owner_id = get_owner_id(chunk_id)
+        return (
+            chunk_id not in self._index.references
+            and self._catalog.get(UploadRecord, owner_id) is None
+            and self._active_run_ids.isdisjoint(itertools.accumulate(owner_id.split("-"), "{}-{}".format))
+        )
+
+    def _observe_chunk(self, chunk_id: str) -> None:
+        if chunk_id not in self._index.references:
+            self._released_chunk_ids.add(chunk_id)
+
+    def _observe_record(self, record_type: type[Record], name: str, record: Record | None) -> None:
+        if record_type is JobRecord:
+            self._observe_job(name, record if isinstance(record, JobRecord) else None)
+        elif isinstance(record, ResultRecord) and record.run_id not in self._retained_run_ids:
+            self._discarded_run_ids.add(record.run_id)
+        elif record_type is UploadRecord and record is None and not self._catalog.get(MatrixRecord, name):
+            self._is_sweep_requested = True
+
+    def _observe_job(self, name: str, job: JobRecord | None) -> None:
+        is_retained = job is not None and job.state not in ("failed", "cancelled")
+        previous_run_id = self._run_ids_by_job.pop(name, None)
+        if previous_run_id is not None:
+            if job is None or not is_retained or job.run_id != previous_run_id:
+                self._discarded_run_ids.add(previous_run_id)
+                self._is_sweep_requested |= previous_run_id in self._active_run_ids
+            self._retained_run_ids.discard(previous_run_id)
+            self._active_run_ids.discard(previous_run_id)
+        if job is not None and is_retained:
+            self._run_ids_by_job[name] = job.run_id
+            self._retained_run_ids.add(job.run_id)
+            if not job.is_terminal:
+                self._active_run_ids.add(job.run_id)

@@ -1,0 +1,119 @@
+"""Sends and receives frames as HTTP bodies, with one copy on receipt and none on sending."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from http import HTTPStatus
+
+import aiohttp
+from aiohttp.abc import AbstractStreamWriter
+from aiohttp.client_proto import ResponseHandler
+from OpenSSL import SSL
+from yarl import URL
+
+from privmm.chunks.format import CorruptChunkError, Frame, allocate_frame
+from privmm.chunks.routing import HEDGE_DELAY_S, Attempt, ChunkNotFoundError
+from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.protocol.tls_sockets import open_tls_connection
+
+SLICE_BYTES = 256 << 10
+PROBE_INTERVAL_S = HEDGE_DELAY_S / 4
+_NO_TIMEOUT = aiohttp.ClientTimeout(total=None)
+
+
+class TlsConnector(aiohttp.TCPConnector):
+    """Makes every connection a TlsTransport, without a limit on their number."""
+
+    def __init__(self, context: SSL.Context, keepalive_timeout_s: float) -> None:
+        super().__init__(limit=0, keepalive_timeout=keepalive_timeout_s)
+        self._context = context
+
+    async def _create_connection(self, req: aiohttp.ClientRequest, *_: object) -> ResponseHandler:
+        try:
+            return await open_tls_connection(self._factory, req.host, req.port or 0, self._context)
+        except OSError as error:
+            raise aiohttp.ClientConnectorError(req.connection_key, error) from error
+
+
+async def send_frame(
+    write: Callable[[memoryview], Awaitable[None]], frame: Frame, on_progress: Callable[[], None]
+) -> None:
+    view = frame.data
+    for start in range(0, frame.size, SLICE_BYTES):
+        await write(view[start : start + SLICE_BYTES])
+        on_progress()
+
+
+async def receive_frame(
+    stream: aiohttp.StreamReader, size_bytes: int, on_progress: Callable[[], None]
+) -> Frame:
+    frame = allocate_frame(size_bytes)
+    view = frame.data
+    offset = 0
+    # Unlike read() and readany(), iter_chunks() does not join the buffered segments.
+    async for segment, _ in stream.iter_chunks():
+        if offset + len(segment) > size_bytes:
+            raise CorruptChunkError(f"the body is longer than the expected {size_bytes} bytes")
+        view[offset : offset + len(segment)] = segment
+        offset += len(segment)
+        on_progress()
+    if offset != size_bytes:
+        raise CorruptChunkError(f"the body has {offset} of the expected {size_bytes} bytes")
+    return frame
+
+
+class FramePayload(aiohttp.Payload):
+    def __init__(self, frame: Frame, on_progress: Callable[[], None]) -> None:
+        super().__init__(frame)
+        self._size = frame.size
+        self._on_progress = on_progress
+
+    async def write(self, writer: AbstractStreamWriter) -> None:
+        await send_frame(writer.write, self._value, self._on_progress)
+
+    def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
+        raise TypeError("a frame is not text")
+
+
+@contextlib.asynccontextmanager
+async def send_request(
+    session: aiohttp.ClientSession,
+    attempt: Attempt,
+    method: str,
+    path: str,
+    size_bytes: int,
+    query: Mapping[str, int] | None = None,
+    frame: Frame | None = None,
+) -> AsyncIterator[aiohttp.ClientResponse]:
+    """Yield the successful response of a data port, or raise the error that it reports."""
+    url = attempt.peer.choose_url(path, size_bytes)
+    body = None if frame is None else FramePayload(frame, attempt.record_progress)
+    probe = asyncio.create_task(_probe_shard(session, attempt, url.with_path("/ping")))
+    try:
+        async with session.request(method, url, params=query, data=body, timeout=_NO_TIMEOUT) as response:
+            await check_response(response)
+            yield response
+    finally:
+        probe.cancel()
+
+
+async def _probe_shard(session: aiohttp.ClientSession, attempt: Attempt, url: URL) -> None:
+    """While the attempt makes no progress, record whether its shard is alive. Any response proves that."""
+    while not attempt.is_hedged:
+        await asyncio.sleep(PROBE_INTERVAL_S)
+        if time.monotonic() - attempt.progressed_at > PROBE_INTERVAL_S / 2:
+            with contextlib.suppress(OSError, aiohttp.ClientError):
+                async with session.get(url, timeout=_NO_TIMEOUT):
+                    attempt.probed_at = time.monotonic()
+
+
+async def check_response(response: aiohttp.ClientResponse) -> None:
+    if response.ok:
+        return
+    message = (await response.json())["error"]
+    if response.status == HTTPStatus.BAD_REQUEST:
+        raise InvalidInputError(message)
+    if response.status == HTTPStatus.NOT_FOUND:
+        raise ChunkNotFoundError(message)
+    raise ClusterUnavailableError(message)

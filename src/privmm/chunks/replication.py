@@ -1,0 +1,124 @@
+"""A coordinator's access to chunks: its own disk first, and its peers for second copies and other chunks."""
+
+import contextlib
+import errno
+import itertools
+import math
+from collections.abc import Collection
+
+import aiohttp
+
+from privmm.chunks.concurrency import map_concurrently, run_computation
+from privmm.chunks.format import (
+    Frame,
+    IntegerMatrix,
+    create_chunk_id,
+    encode_frame,
+    get_chunk_shape,
+    get_frame_size,
+)
+from privmm.chunks.http import TlsConnector, send_request
+from privmm.chunks.routing import Attempt
+from privmm.chunks.store import ChunkStore
+from privmm.chunks.transfer import ChunkTransfer
+from privmm.config import CoordinatorConfig
+from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.metadata.records import Chunk, CoordinatorRecord
+from privmm.protocol.identity import create_transport_context
+
+FRAME_COUNT = 8
+READ_BUFFER_BYTES = 1 << 20
+KEEPALIVE_TIMEOUT_S = 600.0
+
+
+class ChunkReplicator(ChunkTransfer):
+    """Construct it on a running event loop."""
+
+    def __init__(self, config: CoordinatorConfig) -> None:
+        self.name = config.name
+        self.copy_count = 1 if config.etcd is None else 2
+        self.store = ChunkStore(config.data_directory)
+        connector = TlsConnector(create_transport_context(config.credential_directory), KEEPALIVE_TIMEOUT_S)
+        super().__init__(
+            aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES),
+            FRAME_COUNT,
+            CoordinatorRecord(name=config.name, endpoint=config.endpoint, shard_count=config.shard_count),
+        )
+
+    async def close(self) -> None:
+        await self.session.close()
+        self.store.close()
+
+    async def write_matrix(
+        self, owner_id: str, values: IntegerMatrix, row_start: int, column_start: int, item_size: int
+    ) -> list[Chunk]:
+        """Store `values` as chunks, each fsynced on `copy_count` coordinators."""
+        row_count, column_count = values.shape
+        height, width = get_chunk_shape(column_count, item_size, row_count)
+
+        async def write_chunk(origin: tuple[int, int]) -> Chunk:
+            row, column = origin
+            block = values[row : row + height, column : column + width]
+            chunk_id = create_chunk_id(owner_id)
+            async with self._write_limiter.reserve(block.size * item_size):
+                frame = await run_computation(block.nbytes, encode_frame, block, 8 * item_size, chunk_id)
+                holders = await self.write_frame(chunk_id, frame)
+            rows = (row_start + row, row_start + row + block.shape[0])
+            columns = (column_start + column, column_start + column + block.shape[1])
+            return Chunk(chunk_id, rows, columns, item_size, holders)
+
+        origins = list(itertools.product(range(0, row_count, height), range(0, column_count, width)))
+        return await map_concurrently(write_chunk, origins, FRAME_COUNT)
+
+    async def write_frame(
+        self, chunk_id: str, frame: Frame, holders: Collection[str] = ()
+    ) -> tuple[str, ...]:
+        """Add copies in parallel until `copy_count` exist, `holders` included. Return all the holders."""
+
+        async def write_copy(attempt: Attempt) -> None:
+            if attempt.peer.record.name == self.name:
+                attempt.probed_at = math.inf  # This process needs no probe.
+                await self.write_local_copy(chunk_id, frame)
+                return
+            path = f"/replicas/{chunk_id}"
+            async with send_request(self.session, attempt, "PUT", path, frame.size, frame=frame):
+                pass
+
+        candidates = [
+            peer
+            for peer in self.router.order_peers([self.name])
+            if not peer.record.is_retiring and peer.record.name not in holders
+        ]
+        description = f"store a chunk on {self.copy_count} coordinator{'s' * (self.copy_count > 1)}"
+        missing_count = max(0, self.copy_count - len(holders))
+        return (*holders, *await self.router.run_hedged(description, candidates, write_copy, missing_count))
+
+    async def write_local_copy(self, chunk_id: str, frame: Frame) -> None:
+        try:
+            await self.store.write(chunk_id, frame)
+        except OSError as error:
+            state = "is full" if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG) else "failed"
+            raise ClusterUnavailableError(f"the disk of {self.name} {state}: {error.strerror}") from error
+
+    async def read_frame(self, chunk: Chunk) -> Frame:
+        frame = await self._read_local_copy(chunk)
+        return await super().read_frame(chunk) if frame is None else frame
+
+    async def repair_chunk(self, chunk: Chunk, retained_holders: Collection[str]) -> tuple[str, ...]:
+        """Restore `copy_count` copies and return their holders. Peers in `retained_holders` are counted."""
+        frame = await self._read_local_copy(chunk)
+        if frame is None:
+            frame = await super().read_frame(chunk)
+            if self.name in retained_holders:
+                try:
+                    await self.write_local_copy(chunk.id, frame)
+                except ClusterUnavailableError:
+                    retained_holders = [name for name in retained_holders if name != self.name]
+        return await self.write_frame(chunk.id, frame, retained_holders)
+
+    async def _read_local_copy(self, chunk: Chunk) -> Frame | None:
+        with contextlib.suppress(OSError, PrivmmError):
+            frame = await self.store.read(chunk.id, use_page_cache=True)
+            if frame is not None and frame.size == get_frame_size(chunk):
+                return frame
+        return None

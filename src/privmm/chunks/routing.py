@@ -1,0 +1,159 @@
+"""Chooses the coordinators for a chunk request, and hedges against those that stop responding.
+
+A request is hedged when its shard stops answering probes, not when it is slow: behind a saturated disk,
+a second request would only add to the load.
+"""
+
+import asyncio
+import random
+import time
+from collections import Counter
+from collections.abc import Callable, Collection, Coroutine, Sequence
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+import aiohttp
+from yarl import URL
+
+from privmm.chunks.concurrency import SMALL_FRAME_BYTES
+from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
+from privmm.metadata.records import CoordinatorRecord
+
+T = TypeVar("T")
+
+HEDGE_DELAY_S = 1.0
+BUSY_HEDGE_DELAY_S = 8.0
+"""Applies to a request without progress whose shard still answers probes."""
+REQUEST_IDLE_TIMEOUT_S = 60.0
+SUSPICION_DURATION_S = 10.0
+_CHECK_INTERVAL_S = 0.2
+_generator = random.SystemRandom()
+
+
+class ChunkNotFoundError(PrivmmError):
+    """One coordinator has no intact copy of a chunk."""
+
+
+@dataclass
+class Peer:
+    record: CoordinatorRecord
+    chosen_at: float = field(default_factory=lambda: -_generator.random())
+    suspected_until: float = 0.0
+    """Until then, the peer is the last choice."""
+    request_count: int = field(default_factory=lambda: _generator.randrange(1 << 16))
+    small_frame_shard: int = field(default_factory=lambda: _generator.randrange(1 << 16))
+
+    def choose_url(self, path: str, size_bytes: int) -> URL:
+        """Spread large frames over the shards. Small frames stay on one, to reuse its connection."""
+        self.request_count += size_bytes > SMALL_FRAME_BYTES
+        index = self.request_count if size_bytes > SMALL_FRAME_BYTES else self.small_frame_shard
+        if self.record.has_express_shard and self.suspected_until < time.monotonic():
+            index = 1 + index % (self.record.shard_count - 1) if size_bytes > SMALL_FRAME_BYTES else 0
+        port = self.record.endpoint.get_data_port(index % self.record.shard_count)
+        return URL.build(scheme="https", host=self.record.endpoint.host, port=port, path=path)
+
+    def record_failure(self) -> None:
+        self.suspected_until = time.monotonic() + SUSPICION_DURATION_S
+        self.small_frame_shard += 1
+
+
+@dataclass
+class Attempt:
+    peer: Peer
+    progressed_at: float = field(default_factory=time.monotonic)
+    probed_at: float = 0.0
+    """When the shard last answered a probe."""
+    is_hedged: bool = False
+
+    def record_progress(self) -> None:
+        self.progressed_at = time.monotonic()
+
+
+class ChunkRouter:
+    def __init__(self, local: CoordinatorRecord | None = None) -> None:
+        """`local` is the calling coordinator, whose disk is usable whether or not it is registered."""
+        self._local = local
+        self.peers: dict[str, Peer] = {}
+        self.set_coordinators([])
+
+    def set_coordinators(self, coordinators: Sequence[CoordinatorRecord]) -> None:
+        records = {record.name: record for record in (self._local, *coordinators) if record is not None}
+        self.peers = {name: self.peers.get(name) or Peer(record) for name, record in records.items()}
+        for name, peer in self.peers.items():
+            peer.record = records[name]
+
+    def order_peers(self, preferred: Collection[str] = ()) -> list[Peer]:
+        """Return every peer: `preferred` first, suspected last, and otherwise least recently used first."""
+        now = time.monotonic()
+        return sorted(
+            self.peers.values(),
+            key=lambda peer: (peer.suspected_until > now, peer.record.name not in preferred, peer.chosen_at),
+        )
+
+    async def run_hedged(
+        self,
+        description: str,
+        candidates: Sequence[Peer],
+        request: Callable[[Attempt], Coroutine[Any, Any, T]],
+        required_count: int = 1,
+    ) -> dict[str, T]:
+        """Return the results of `request` on `required_count` distinct candidates, by coordinator name."""
+        if len(candidates) < required_count:
+            raise ClusterUnavailableError(
+                f"cannot {description}: too few coordinators "
+                f"({required_count} required, {len(candidates)} available)"
+            )
+        queue = list(candidates)
+        running: dict[asyncio.Task[T], Attempt] = {}
+        results: dict[str, T] = {}
+        causes: dict[str, str] = {}
+        failure_counts = Counter[str]()
+        try:
+            while len(results) < required_count:
+                active_count = sum(not attempt.is_hedged for attempt in running.values())
+                for _ in range(min(len(queue), required_count - len(results) - active_count)):
+                    attempt = Attempt(queue.pop(0))
+                    attempt.peer.chosen_at = attempt.progressed_at
+                    running[asyncio.create_task(request(attempt))] = attempt
+                if len(results) + len(running) < required_count:
+                    details = "; ".join(f"{name}: {cause}" for name, cause in sorted(causes.items()))
+                    raise ClusterUnavailableError(f"cannot {description} ({details})")
+                await asyncio.wait(running, timeout=_CHECK_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED)
+                for task, attempt in list(running.items()):
+                    peer, name = attempt.peer, attempt.peer.record.name
+                    try:
+                        if not task.done():
+                            self._check_progress(attempt)
+                            continue
+                        results[name] = task.result()
+                        peer.suspected_until = 0.0
+                    except InvalidInputError:
+                        raise
+                    except (PrivmmError, OSError, aiohttp.ClientError) as error:
+                        causes[name] = str(error) or type(error).__name__
+                        failure_counts[name] += 1
+                        if not isinstance(error, ChunkNotFoundError):
+                            peer.record_failure()
+                        # The retry uses another shard, or a new connection.
+                        if isinstance(error, aiohttp.ClientError) and failure_counts[name] == 1:
+                            queue.append(peer)
+                    task.cancel()
+                    del running[task]
+        finally:
+            for task in running:
+                if not task.cancel() and not task.cancelled():
+                    task.exception()
+        return dict(list(results.items())[:required_count])
+
+    def _check_progress(self, attempt: Attempt) -> None:
+        """Mark `attempt` as hedged if it is overdue, or raise ClusterUnavailableError to abandon it."""
+        now = time.monotonic()
+        idle_s = now - attempt.progressed_at
+        if attempt.peer.record.name not in self.peers:
+            raise ClusterUnavailableError("the coordinator left the cluster")
+        if idle_s > REQUEST_IDLE_TIMEOUT_S:
+            raise ClusterUnavailableError(f"no response for {REQUEST_IDLE_TIMEOUT_S:g} s")
+        is_silent = min(idle_s, now - attempt.probed_at) > HEDGE_DELAY_S
+        if not attempt.is_hedged and (is_silent or idle_s > BUSY_HEDGE_DELAY_S):
+            attempt.is_hedged = True
+            attempt.peer.record_failure()

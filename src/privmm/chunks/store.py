@@ -1,0 +1,180 @@
+"""The chunk files of one coordinator. Its processes share the directory without locks."""
+
+import asyncio
+import contextlib
+import errno
+import fcntl
+import logging
+import os
+import secrets
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from privmm.chunks.concurrency import SMALL_FRAME_BYTES
+from privmm.chunks.format import (
+    FRAME_ALIGNMENT,
+    MAX_FRAME_BYTES,
+    CorruptChunkError,
+    Frame,
+    allocate_frame,
+    is_chunk_id,
+    verify_frame,
+)
+from privmm.errors import InvalidInputError
+
+T = TypeVar("T")
+
+MAX_RESERVED_BYTES = 512 << 20
+"""Chunks leave this much free, or 5% of a smaller disk, so the metadata store can still record deletions."""
+TEMPORARY_FILE_LIFETIME_S = 600.0
+_THREAD_COUNT = 32
+
+logger = logging.getLogger(__name__)
+
+
+def _sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _enable_direct_io(descriptor: int) -> None:
+    """Bypass the page cache if the file system can. journal/chunks.md has the CPU time that this saves."""
+    with contextlib.suppress(OSError):
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+
+
+def _write_frame(descriptor: int, frame: Frame) -> None:
+    offset = 0
+    if frame.size > SMALL_FRAME_BYTES:
+        _enable_direct_io(descriptor)
+        offset = os.write(descriptor, frame[: frame.size - frame.size % FRAME_ALIGNMENT].data)
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+    while offset < frame.size:
+        offset += os.write(descriptor, frame[offset:].data)
+
+
+def _read_frame(path: Path, use_page_cache: bool) -> Frame:
+    with open(path, "rb", buffering=0) as file:
+        size_bytes = min(os.fstat(file.fileno()).st_size, MAX_FRAME_BYTES + 1)
+        if size_bytes > SMALL_FRAME_BYTES and not use_page_cache:
+            _enable_direct_io(file.fileno())
+        frame = allocate_frame(size_bytes + -size_bytes % FRAME_ALIGNMENT)
+        offset = 0
+        while offset < size_bytes and (count := file.readinto(frame[offset:].data)):
+            offset += count
+        return frame[:offset]
+
+
+class ChunkStore:
+    """Every method does its I/O on the store's own threads, so it never queues behind a kernel."""
+
+    def __init__(self, data_directory: Path) -> None:
+        self.directory = data_directory / "chunks"
+        self._corrupt_directory = self.directory / "corrupt"
+        for directory in (data_directory, self.directory, self._corrupt_directory):
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            _sync_directory(directory.parent)
+        self._executor = ThreadPoolExecutor(_THREAD_COUNT, "chunk-store")
+
+    def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+    def get_path(self, chunk_id: str) -> Path:
+        if not is_chunk_id(chunk_id):
+            raise InvalidInputError("a chunk ID must be an owner ID, a period and 24 hexadecimal digits")
+        return self.directory / chunk_id
+
+    async def write(self, chunk_id: str, frame: Frame) -> None:
+        """Store `frame`, which comes from `allocate_frame`, durably, or raise OSError."""
+        await self._run(self._write_file, self.get_path(chunk_id), frame)
+
+    async def read(self, chunk_id: str, use_page_cache: bool = False) -> Frame | None:
+        """Return the verified frame, or None if there is no intact copy. A corrupt copy is removed."""
+        return await self._run(self._read_file, self.get_path(chunk_id), use_page_cache)
+
+    async def get_size(self, chunk_id: str) -> int:
+        """Return the file's size in bytes, or 0 if there is no file."""
+        try:
+            return await self._run(os.path.getsize, self.get_path(chunk_id))
+        except FileNotFoundError:
+            return 0
+
+    async def delete(self, chunk_ids: Iterable[str]) -> None:
+        await self._run(lambda: self._delete_files(self.directory, filter(is_chunk_id, chunk_ids)))
+
+    async def find_missing(self, chunk_ids: Iterable[str]) -> set[str]:
+        return await self._run(
+            lambda: {name for name in chunk_ids if not (is_chunk_id(name) and self.get_path(name).exists())}
+        )
+
+    async def list_chunks(self) -> set[str]:
+        """Return the ID of every chunk file, and delete the temporary files of crashed writers."""
+        return await self._run(self._scan_directory)
+
+    async def pop_corrupt_ids(self) -> list[str]:
+        """Return the IDs of the copies that any process found corrupt or unreadable since the last call."""
+        chunk_ids = await self._run(os.listdir, self._corrupt_directory)
+        if chunk_ids:
+            await self._run(self._delete_files, self._corrupt_directory, chunk_ids)
+        return chunk_ids
+
+    async def _run(self, function: Callable[..., T], *arguments: object) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
+
+    def _write_file(self, path: Path, frame: Frame) -> None:
+        usage = os.statvfs(self.directory)
+        reserved_bytes = min(MAX_RESERVED_BYTES, usage.f_blocks * usage.f_frsize // 20)
+        if usage.f_bavail * usage.f_frsize < reserved_bytes + frame.size:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        temporary_path = f"{path}.{secrets.token_hex(4)}.tmp"
+        descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+        try:
+            _write_frame(descriptor, frame)
+            os.fsync(descriptor)
+            os.rename(temporary_path, path)
+        except OSError:
+            Path(temporary_path).unlink(missing_ok=True)
+            raise
+        finally:
+            os.close(descriptor)
+        _sync_directory(self.directory)
+
+    def _read_file(self, path: Path, use_page_cache: bool) -> Frame | None:
+        try:
+            frame = _read_frame(path, use_page_cache)
+            verify_frame(frame, path.name)
+            return frame
+        except FileNotFoundError:
+            return None
+        except CorruptChunkError as error:
+            logger.warning("chunk_corrupt", extra={"chunk_id": path.name, "cause": str(error)})
+            with contextlib.suppress(FileNotFoundError):
+                path.rename(self._corrupt_directory / path.name)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            # The error may be transient and this copy the last one, so it stays until a repair replaces it.
+            logger.warning("chunk_unreadable", extra={"chunk_id": path.name, "cause": str(error)})
+            (self._corrupt_directory / path.name).touch()
+        return None
+
+    def _scan_directory(self) -> set[str]:
+        names = set(os.listdir(self.directory))
+        chunk_ids = set(filter(is_chunk_id, names))
+        for name in names - chunk_ids:
+            path = self.directory / name
+            with contextlib.suppress(FileNotFoundError):
+                if name.endswith(".tmp") and path.stat().st_mtime < time.time() - TEMPORARY_FILE_LIFETIME_S:
+                    path.unlink()
+        return chunk_ids
+
+    @staticmethod
+    def _delete_files(directory: Path, names: Iterable[str]) -> None:
+        for name in names:
+            (directory / name).unlink(missing_ok=True)

@@ -1,0 +1,156 @@
+"""Moves chunks to and from the coordinators' data ports. Clients use it, so it must not import Numba."""
+
+from collections.abc import Sequence
+
+import aiohttp
+import msgspec
+import numpy as np
+
+from privmm.chunks.concurrency import FrameLimiter, map_concurrently, run_computation
+from privmm.chunks.format import (
+    MAX_FRAME_BYTES,
+    MAX_PAYLOAD_BYTES,
+    Frame,
+    IntegerMatrix,
+    Interval,
+    create_chunk_id,
+    decode_frame,
+    encode_frame,
+    get_chunk_shape,
+    get_frame_size,
+    get_item_dtype,
+    get_item_size,
+    verify_frame,
+)
+from privmm.chunks.http import receive_frame, send_request
+from privmm.chunks.routing import Attempt, ChunkRouter
+from privmm.chunks.statistics import ChunkReceipt
+from privmm.errors import InvalidInputError
+from privmm.metadata.records import Chunk, CoordinatorRecord
+
+__all__ = ["ChunkReceipt", "ChunkTransfer", "get_chunk_shape", "get_item_size"]
+
+
+def _intersect(first: Interval, second: Interval) -> Interval:
+    return max(first[0], second[0]), min(first[1], second[1])
+
+
+def _get_length(interval: Interval) -> int:
+    return max(0, interval[1] - interval[0])
+
+
+def _get_slice(interval: Interval, origin: int) -> slice:
+    return slice(interval[0] - origin, interval[1] - origin)
+
+
+class ChunkTransfer:
+    """Holds at most `frame_count` large frames for reads, and as many for writes."""
+
+    get_chunk_shape = staticmethod(get_chunk_shape)
+
+    def __init__(
+        self, session: aiohttp.ClientSession, frame_count: int = 16, local: CoordinatorRecord | None = None
+    ) -> None:
+        self.session = session
+        self.router = ChunkRouter(local)
+        self._frame_count = frame_count
+        self._read_limiter = FrameLimiter(frame_count)
+        self._write_limiter = FrameLimiter(frame_count)
+
+    def set_coordinators(self, coordinators: Sequence[CoordinatorRecord]) -> None:
+        """Replace the live coordinators. Requests to any other coordinator are abandoned."""
+        self.router.set_coordinators(coordinators)
+
+    async def upload_chunk(
+        self, owner_id: str, values: IntegerMatrix, row_start: int, column_start: int, value_bits: int
+    ) -> ChunkReceipt:
+        """Store `values`, of at most `get_chunk_shape`, durably through any coordinator."""
+        create_chunk_id(owner_id)  # Validates owner_id before it becomes part of a URL.
+        size_bytes = values.size * get_item_size(value_bits)
+        async with self._write_limiter.reserve(size_bytes):
+            frame = await run_computation(size_bytes, encode_frame, values, value_bits, owner_id)
+            query = {
+                "row_start": row_start,
+                "column_start": column_start,
+                "row_count": values.shape[0],
+                "column_count": values.shape[1],
+                "value_bits": min(value_bits, 64),
+            }
+
+            async def upload(attempt: Attempt) -> ChunkReceipt:
+                path = f"/uploads/{owner_id}"
+                async with send_request(
+                    self.session, attempt, "PUT", path, frame.size, query, frame
+                ) as reply:
+                    return msgspec.json.decode(await reply.read(), type=ChunkReceipt)
+
+            preferred = [name for name, peer in self.router.peers.items() if not peer.record.is_retiring]
+            candidates = self.router.order_peers(preferred)
+            receipts = await self.router.run_hedged("upload a chunk", candidates, upload)
+        return receipts.popitem()[1]
+
+    async def read_region(
+        self, chunks: Sequence[Chunk], rows: Interval, columns: Interval, out: IntegerMatrix | None = None
+    ) -> IntegerMatrix:
+        """Return a rectangle of the matrix that the disjoint `chunks` form, in `out` if given.
+
+        Without `out`, the dtype is the smallest signed one that holds the chunks' `item_size`.
+        """
+        shape = (_get_length(rows), _get_length(columns))
+        dtype = get_item_dtype(max((chunk.item_size for chunk in chunks), default=1))
+        overlaps = [
+            (chunk, _intersect(chunk.rows, rows), _intersect(chunk.columns, columns))
+            for chunk in chunks
+            if chunk.rows[0] < rows[1] and rows[0] < chunk.rows[1]
+        ]
+        overlaps = [overlap for overlap in overlaps if _get_length(overlap[1]) and _get_length(overlap[2])]
+        if sum(_get_length(item[1]) * _get_length(item[2]) for item in overlaps) != shape[0] * shape[1]:
+            raise InvalidInputError(f"the chunks do not cover rows {rows} and columns {columns} exactly once")
+        result = np.empty(shape, dtype) if out is None else out
+        if result.shape != shape or not np.can_cast(dtype, result.dtype):
+            raise InvalidInputError(f"out must have shape {shape} and a dtype that holds {dtype}")
+
+        async def read_overlap(overlap: tuple[Chunk, Interval, Interval]) -> None:
+            chunk, overlap_rows, overlap_columns = overlap
+            chunk_shape = (_get_length(chunk.rows), _get_length(chunk.columns))
+            region = (_get_slice(overlap_rows, chunk.rows[0]), _get_slice(overlap_columns, chunk.columns[0]))
+            target = result[_get_slice(overlap_rows, rows[0]), _get_slice(overlap_columns, columns[0])]
+            async with self._read_limiter.reserve(get_frame_size(chunk)):
+                frame = await self.read_frame(chunk)
+                await run_computation(
+                    target.nbytes, decode_frame, frame, chunk_shape, chunk.item_size, region, target
+                )
+
+        await map_concurrently(read_overlap, overlaps, self._frame_count)
+        return result
+
+    async def read_frame(self, chunk: Chunk) -> Frame:
+        """Return the verified frame from a holder, or else from any coordinator that has a copy."""
+        size_bytes = get_frame_size(chunk)
+        if size_bytes > MAX_FRAME_BYTES:
+            raise InvalidInputError(f"chunk {chunk.id} is larger than {MAX_FRAME_BYTES} bytes")
+
+        async def download(attempt: Attempt) -> Frame:
+            path = f"/chunks/{chunk.id}"
+            async with send_request(self.session, attempt, "GET", path, size_bytes) as response:
+                frame = await receive_frame(response.content, size_bytes, attempt.record_progress)
+            verify_frame(frame, chunk.id)
+            return frame
+
+        candidates = self.router.order_peers(chunk.holders)
+        return (await self.router.run_hedged(f"read chunk {chunk.id}", candidates, download)).popitem()[1]
+
+    async def upload_bytes(self, owner_id: str, data: bytes) -> list[Chunk]:
+        """Store opaque `data` as a one-column int8 matrix."""
+        values = np.frombuffer(data, np.int8).reshape(len(data), 1)
+
+        async def upload(start: int) -> Chunk:
+            return (
+                await self.upload_chunk(owner_id, values[start : start + MAX_PAYLOAD_BYTES], start, 0, 8)
+            ).chunk
+
+        return await map_concurrently(upload, range(0, len(data), MAX_PAYLOAD_BYTES), self._frame_count)
+
+    async def read_bytes(self, chunks: Sequence[Chunk]) -> bytes:
+        size_bytes = max((chunk.rows[1] for chunk in chunks), default=0)
+        return (await self.read_region(chunks, (0, size_bytes), (0, 1))).tobytes()

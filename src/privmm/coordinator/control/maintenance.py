@@ -1,0 +1,84 @@
+"""Runs a coordinator's inventory, scrub, repair and collection, and reports the state of replication."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from privmm.chunks.collection import Collector
+from privmm.chunks.index import get_chunk_index
+from privmm.chunks.repair import Repairer
+from privmm.coordinator.context import Context
+from privmm.errors import PrivmmError
+from privmm.metadata.records import CoordinatorRecord, InventoryRecord
+
+STEP_INTERVAL_S = 0.25
+
+logger = logging.getLogger(__name__)
+
+
+class ReplicationStatus(msgspec.Struct, frozen=True):
+    is_healthy: bool
+    """Every chunk has all its copies, and every live coordinator's disk is inventoried."""
+    chunk_count: int
+    under_replicated_count: int
+    """Chunks that lack a copy. One on an absent coordinator or a disk without inventory does not count."""
+    chunks_by_holder: dict[str, int]
+    """A retiring coordinator can be stopped once its name is no longer a key."""
+    pending_inventories: list[str]
+
+
+def get_replication_status(context: Context) -> ReplicationStatus:
+    catalog, index = context.catalog, get_chunk_index(context.catalog)
+    live_names = set(catalog.get_all(CoordinatorRecord))
+    inventories = {
+        name: inventory
+        for name, inventory in catalog.get_all(InventoryRecord).items()
+        if inventory.registration_revision == catalog.get_revision(CoordinatorRecord, name)
+    }
+    if not context.membership.is_registered:
+        # Any registration under this name belongs to the previous process, which may have had another disk.
+        live_names.add(context.config.name)
+        inventories.pop(context.config.name, None)
+    copy_count = context.chunks.copy_count
+    suspect_ids = set(index.single_holder_ids if copy_count > 1 else ())
+    for name in index.chunk_ids_by_holder.keys() - inventories.keys():
+        suspect_ids |= index.chunk_ids_by_holder[name]
+    count = sum(
+        len(inventories.keys() & chunk.holders) < copy_count
+        for chunk in map(index.get_chunk, suspect_ids)
+        if chunk is not None
+    )
+    count += sum(inventory.missing_chunk_count for inventory in inventories.values())
+    pending_names = sorted(live_names - inventories.keys())
+    return ReplicationStatus(
+        is_healthy=not count and not pending_names,
+        chunk_count=len(index.references),
+        under_replicated_count=min(count, len(index.references)),
+        chunks_by_holder={name: len(ids) for name, ids in sorted(index.chunk_ids_by_holder.items())},
+        pending_inventories=pending_names,
+    )
+
+
+async def run_maintenance(context: Context) -> None:
+    """Run until cancelled. Each step has its own task, so a long repair does not delay collection."""
+    repairer, collector = Repairer(context), Collector(context)
+    async with asyncio.TaskGroup() as tasks:
+        for step in (
+            repairer.inventory.check_disk,
+            repairer.inventory.scrub_disk,
+            repairer.repair_chunks,
+            collector.delete_files,
+            collector.delete_records,
+        ):
+            tasks.create_task(_repeat_step(step))
+
+
+async def _repeat_step(step: Callable[[], Awaitable[None]]) -> None:
+    while True:
+        try:
+            await step()
+        except (PrivmmError, OSError) as error:
+            logger.warning("maintenance step failed", extra={"step": step.__name__, "error": str(error)})
+        await asyncio.sleep(STEP_INTERVAL_S)

@@ -1,0 +1,161 @@
+"""A coordinator's registration: its lease, its fence, and the eviction of peers that have crashed."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Mapping
+
+from privmm.config import CoordinatorConfig, Endpoint
+from privmm.errors import ClusterUnavailableError
+from privmm.metadata.catalog import Catalog, RecordKey
+from privmm.metadata.records import CoordinatorRecord, RetirementRecord
+
+LEASE_TTL_S = 4
+RENEWAL_INTERVAL_S = 0.5
+RETRY_DELAY_S = 0.1
+REVOCATION_TIMEOUT_S = 1.0
+PROBE_CONNECTION_LIFETIME_S = 10.0
+UNREGISTERED_REVISION = -1
+
+logger = logging.getLogger(__name__)
+
+
+class Membership:
+    """Keeps this coordinator's CoordinatorRecord under a lease. `config.endpoint.port` must listen."""
+
+    def __init__(self, config: CoordinatorConfig, catalog: Catalog) -> None:
+        self._config = config
+        self._catalog = catalog
+        self._key: RecordKey = (CoordinatorRecord, config.name)
+        self._revision = UNREGISTERED_REVISION
+        self._lease_id = 0
+        self._lease_expires_at = 0.0
+        self.is_isolated = False
+
+    @property
+    def fence(self) -> Mapping[RecordKey, int]:
+        """The `expected` revisions that hold only while the current registration lives."""
+        return {self._key: self._revision}
+
+    @property
+    def is_registered(self) -> bool:
+        return self._catalog.get_revision(*self._key) == self._revision
+
+    @property
+    def is_leader(self) -> bool:
+        """Whether this is the oldest registration that takes stripes. Writes still need the fence."""
+        revisions = [
+            self._catalog.get_revision(CoordinatorRecord, name)
+            for name, record in self._catalog.get_all(CoordinatorRecord).items()
+            if not (record.is_retiring or record.is_isolated)
+        ]
+        return self._revision == min(revisions, default=0) and time.monotonic() < self._lease_expires_at
+
+    async def run(self) -> None:
+        """Stay registered until cancelled, and then revoke the registration."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._maintain_registration())
+                if self._config.etcd is not None:
+                    tasks.create_task(self._monitor_peers())
+        finally:
+            self._revision = UNREGISTERED_REVISION
+            if self._lease_id:
+                with contextlib.suppress(ClusterUnavailableError, TimeoutError):
+                    async with asyncio.timeout(REVOCATION_TIMEOUT_S):
+                        await self._catalog.store.revoke_lease(self._lease_id)
+
+    def _build_record(self) -> CoordinatorRecord:
+        return CoordinatorRecord(
+            name=self._config.name,
+            endpoint=self._config.endpoint,
+            shard_count=self._config.shard_count,
+            has_express_shard=self._config.has_express_shard and self._config.shard_count > 1,
+            is_retiring=self._catalog.get(RetirementRecord, self._config.name) is not None,
+            is_isolated=self.is_isolated,
+        )
+
+    def _is_record_outdated(self) -> bool:
+        record = self._catalog.get(CoordinatorRecord, self._config.name)
+        return not self.is_registered or record != self._build_record()
+
+    async def _maintain_registration(self) -> None:
+        while True:
+            try:
+                await self._refresh_lease()
+                if self._is_record_outdated():
+                    await self._register_record()
+                await self._catalog.wait_until(self._is_record_outdated, RENEWAL_INTERVAL_S)
+            except ClusterUnavailableError as error:
+                logger.warning("cannot renew the registration", extra={"error": str(error)})
+                await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _refresh_lease(self) -> None:
+        started_at = time.monotonic()
+        if not self._lease_id or not await self._catalog.store.renew_lease(self._lease_id):
+            self._revision = UNREGISTERED_REVISION
+            self._lease_id = await self._catalog.store.grant_lease(LEASE_TTL_S)
+        self._lease_expires_at = started_at + LEASE_TTL_S
+
+    async def _register_record(self) -> None:
+        """Overwrite any earlier registration of this name, which invalidates that registration's fence."""
+        revision = await self._catalog.commit_writes(
+            {self._key: self._catalog.get_revision(*self._key)},
+            {self._key: self._build_record()},
+            self._lease_id,
+        )
+        if revision is not None:
+            self._revision = revision
+            logger.info("coordinator registered", extra={"revision": revision})
+
+    def _get_peer_registrations(self) -> set[tuple[str, int, Endpoint]]:
+        return {
+            (name, self._catalog.get_revision(CoordinatorRecord, name), record.endpoint)
+            for name, record in self._catalog.get_all(CoordinatorRecord).items()
+            if name != self._config.name
+        }
+
+    async def _monitor_peers(self) -> None:
+        monitors: dict[tuple[str, int, Endpoint], asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                registrations = self._get_peer_registrations()
+                for registration in monitors.keys() - registrations:
+                    monitors.pop(registration).cancel()
+                for registration in registrations - monitors.keys():
+                    monitors[registration] = tasks.create_task(self._evict_after_crash(*registration))
+                await self._catalog.wait_until(
+                    lambda: monitors.keys() != self._get_peer_registrations(), None
+                )
+
+    async def _evict_after_crash(self, name: str, revision: int, endpoint: Endpoint) -> None:
+        """Delete a registration before its lease ends. A wrong eviction costs one new registration."""
+        key = (CoordinatorRecord, name)
+        while True:
+            await _wait_for_refusal(endpoint)
+            logger.warning("evicting a coordinator that refuses connections", extra={"coordinator": name})
+            with contextlib.suppress(ClusterUnavailableError):
+                await self._catalog.transact({key: revision}, {key: None})
+
+
+async def _wait_for_refusal(endpoint: Endpoint) -> None:
+    """Return when `endpoint` refuses a connection, after it accepted one or had LEASE_TTL_S to start.
+
+    The kernel of a crashed process closes the idle connection, so detection needs no polling. A slow or
+    paused process never refuses.
+    """
+    start_deadline = time.monotonic() + LEASE_TTL_S
+    while True:
+        try:
+            async with asyncio.timeout(PROBE_CONNECTION_LIFETIME_S):
+                reader, writer = await asyncio.open_connection(endpoint.host, endpoint.port)
+                start_deadline = 0.0
+                with contextlib.closing(writer):
+                    await reader.read(1)
+        except ConnectionRefusedError:
+            if time.monotonic() >= start_deadline:
+                return
+        except OSError:
+            pass
+        await asyncio.sleep(RETRY_DELAY_S)

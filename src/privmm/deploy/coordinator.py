@@ -1,0 +1,39 @@
+"""Runs a coordinator on its configured metadata store: SQLite, a hosted etcd member, or an external etcd."""
+
+import contextlib
+from collections.abc import AsyncIterator
+
+from privmm.config import CoordinatorConfig
+from privmm.coordinator.node import serve_coordinator
+from privmm.deploy.etcd.member import open_etcd_store
+from privmm.field.compilation import compile_kernels
+from privmm.metadata.sqlite import SqliteStore
+from privmm.metadata.store import MetadataStore
+from privmm.runtime import configure_logging, run_service, run_until_stopped
+
+
+def run_coordinator(config: CoordinatorConfig) -> None:
+    """Serve until SIGTERM."""
+    configure_logging()
+    compile_kernels()
+    run_service(lambda stop: run_until_stopped(stop, _serve(config)))
+
+
+async def _serve(config: CoordinatorConfig) -> None:
+    async with open_store(config) as store:
+        await serve_coordinator(config, store)
+
+
+@contextlib.asynccontextmanager
+async def open_store(config: CoordinatorConfig) -> AsyncIterator[MetadataStore]:
+    """Yield a ready store. With etcd this waits, without a timeout, until the members have a quorum."""
+    config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if config.etcd is not None:
+        async with open_etcd_store(config, config.etcd) as etcd_store:
+            yield etcd_store
+        return
+    store = SqliteStore(config.data_directory / "metadata.sqlite")
+    try:
+        yield store
+    finally:
+        await store.close()

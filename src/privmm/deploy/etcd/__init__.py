@@ -1,0 +1,1 @@
+"""The etcd member that a coordinator hosts."""

@@ -1,0 +1,155 @@
+"""The files of a hosted member, under <data_directory>/etcd.
+
+data-<random>/        one etcd data directory for each join; the last is kept until the next has caught up
+data-<random>/voter   present once that member was promoted
+members.json          every member that a recovery must wait for
+force-recovery        an operator's request to recover without the unreachable members
+"""
+
+import logging
+import os
+import secrets
+import shutil
+import time
+from collections.abc import Mapping, Sequence, Set
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from privmm.config import CoordinatorConfig, Endpoint
+from privmm.deploy.etcd.log import LogPosition, read_log
+from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.metadata.etcd.gateway import Member, format_url
+
+REQUIRED_FREE_BYTES = 256 << 20
+"""etcd preallocates two log files of 64 MB."""
+FORCE_REQUEST_LIFETIME_S = 600.0
+UNREADABLE_POSITION = LogPosition(0, 1)
+"""Above an empty disk, so that a damaged cluster is never mistaken for a new one, and below any log."""
+
+logger = logging.getLogger(__name__)
+
+
+class _MemberList(msgspec.Struct):
+    client_urls: dict[str, str]
+    format_version: Literal[1] = 1
+
+
+def get_client_url(endpoint: Endpoint) -> str:
+    return format_url(endpoint.host, endpoint.etcd_client_port)
+
+
+def get_peer_url(endpoint: Endpoint) -> str:
+    return format_url(endpoint.host, endpoint.etcd_peer_port)
+
+
+class MemberDirectory:
+    """Methods that use the disk block, so an event loop calls them in a thread."""
+
+    def __init__(self, config: CoordinatorConfig, members: Mapping[str, Endpoint]) -> None:
+        self.path = config.data_directory / "etcd"
+        self._member_list_path = self.path / "members.json"
+        self._force_request_path = self.path / "force-recovery"
+        self._name = config.name
+        configured_urls = {name: get_client_url(endpoint) for name, endpoint in members.items()}
+        try:
+            stored_urls = msgspec.json.decode(
+                self._member_list_path.read_bytes(), type=_MemberList
+            ).client_urls
+        except FileNotFoundError:
+            stored_urls = configured_urls
+        except (OSError, msgspec.DecodeError) as error:
+            raise PrivmmError(
+                f"cannot read {self._member_list_path} ({error}): delete it to use etcd.members"
+            ) from error
+        self._client_urls = {name: configured_urls.get(name, url) for name, url in stored_urls.items()}
+        self._saved_urls: dict[str, str] = {}
+
+    @property
+    def other_client_urls(self) -> dict[str, str]:
+        return {name: url for name, url in self._client_urls.items() if name != self._name}
+
+    def record_members(self, members: Sequence[Member], retired_names: Set[str]) -> None:
+        """Add `members` to the list. An absent member may be rejoining, so only a retired one is dropped."""
+        urls = {name: url for name, url in self._client_urls.items() if name not in retired_names}
+        urls |= {member.name: member.client_urls[0] for member in members if member.client_urls}
+        self._client_urls = urls
+        if urls != self._saved_urls:
+            _write_durably(self._member_list_path, msgspec.json.encode(_MemberList(urls)))
+            self._saved_urls = urls
+
+    def find_best_log(self) -> tuple[LogPosition, Path | None]:
+        """Return the most advanced log of a voter. A learner's log took part in no acknowledgement."""
+        best: tuple[LogPosition, Path | None] = (LogPosition(), None)
+        for path in self.path.glob("data-*"):
+            was_promoted = (path / "voter").exists()
+            position = UNREADABLE_POSITION if was_promoted else LogPosition()
+            usable_path = None
+            try:
+                summary = read_log(path)
+                is_voter = was_promoted if summary.is_voter is None else summary.is_voter
+                if is_voter and summary.position > position:
+                    position, usable_path = summary.position, path
+            except (OSError, PrivmmError) as error:
+                logger.warning("cannot read an etcd log", extra={"error": str(error)})
+            if position > best[0]:
+                best = (position, usable_path)
+        return best
+
+    def create_data_directory(self) -> Path:
+        self.path.mkdir(mode=0o700, exist_ok=True)
+        free_bytes = shutil.disk_usage(self.path).free
+        if free_bytes < REQUIRED_FREE_BYTES:
+            raise ClusterUnavailableError(
+                f"the disk of {self.path} is full: {free_bytes} bytes are free, "
+                f"and etcd needs {REQUIRED_FREE_BYTES}"
+            )
+        path = self.path / f"data-{secrets.token_hex(4)}"
+        path.mkdir(mode=0o700)
+        _synchronize_directory(self.path)
+        _synchronize_directory(self.path.parent)
+        return path
+
+    def mark_voter(self, data_directory: Path) -> None:
+        # etcd before 3.6.15 does not fsync the directory after it renames a snapshot from the leader.
+        for path in data_directory.glob("member/*/"):
+            _synchronize_directory(path)
+        _write_durably(data_directory / "voter", b"")
+
+    def delete_data_directories(self, kept_path: Path | None) -> None:
+        for path in self.path.glob("data-*"):
+            if path != kept_path:
+                shutil.rmtree(path)
+
+    def request_forced_recovery(self) -> None:
+        _write_durably(self._force_request_path, b"")
+
+    def is_recovery_forced(self) -> bool:
+        """A request expires, so that one in a restored backup has no effect."""
+        try:
+            return time.time() < self._force_request_path.stat().st_mtime + FORCE_REQUEST_LIFETIME_S
+        except FileNotFoundError:
+            return False
+
+    def clear_forced_recovery(self) -> None:
+        self._force_request_path.unlink(missing_ok=True)
+
+
+def _write_durably(path: Path, content: bytes) -> None:
+    path.parent.mkdir(mode=0o700, exist_ok=True)
+    temporary_path = path.with_suffix(".partial")
+    with temporary_path.open("wb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    temporary_path.replace(path)
+    _synchronize_directory(path.parent)
+
+
+def _synchronize_directory(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

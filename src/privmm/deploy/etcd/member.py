@@ -1,0 +1,271 @@
+"""Supervises the etcd member that a coordinator hosts. docs/replication.md describes the protocol."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import shutil
+import time
+from collections.abc import AsyncIterator, Sequence, Set
+
+from privmm.config import CoordinatorConfig, EtcdConfig
+from privmm.deploy.etcd.directory import MemberDirectory, get_client_url, get_peer_url
+from privmm.deploy.etcd.log import commit_log
+from privmm.deploy.etcd.process import EtcdProcess, find_etcd, run_etcd
+from privmm.deploy.etcd.reconfiguration import Reconfigurator
+from privmm.deploy.etcd.recovery import (
+    POLL_TIMEOUT_S,
+    QUORUM_TIMEOUT_S,
+    RETIREMENTS_READ,
+    Seed,
+    StartElection,
+    WaitingState,
+    force_recovery,
+    poll_peers,
+)
+from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
+from privmm.metadata.etcd.gateway import (
+    EtcdError,
+    EtcdGateway,
+    Member,
+    Quorum,
+    StatusReply,
+    cancel_tasks,
+)
+from privmm.metadata.etcd.router import EtcdRouter
+from privmm.metadata.etcd.store import EtcdStore
+
+__all__ = ["find_etcd", "force_recovery", "open_etcd_store"]
+
+START_POLL_INTERVAL_S = 0.02
+START_TIMEOUT_S = 300.0
+JOIN_WAIT_S = 15.0
+"""How long start-up waits for the own member before it settles for the other members' quorum."""
+HEALTH_INTERVAL_S = 0.5
+ISOLATION_TIMEOUT_S = 30.0
+MINIMUM_RESTART_DELAY_S = 0.05
+MAXIMUM_RESTART_DELAY_S = 5.0
+
+logger = logging.getLogger(__name__)
+
+
+@contextlib.asynccontextmanager
+async def open_etcd_store(config: CoordinatorConfig, etcd: EtcdConfig) -> AsyncIterator[EtcdStore]:
+    """Host a member if `etcd.members` lists this coordinator, and yield the store once it has a quorum."""
+    if bool(etcd.members) == bool(etcd.external_urls):
+        raise InvalidInputError("set exactly one of etcd.members and etcd.external_urls")
+    if not all(url.startswith("https://") for url in etcd.external_urls):
+        raise InvalidInputError("etcd.external_urls must start with https://, because etcd stores mask keys")
+    urls = [url.rstrip("/") for url in etcd.external_urls] or [*map(get_client_url, etcd.members.values())]
+    async with contextlib.AsyncExitStack() as stack:
+        gateway = EtcdGateway(etcd.credential_directory)
+        stack.push_async_callback(gateway.close)
+        local_url = None
+        if config.name in etcd.members:
+            member = HostedMember(config, etcd, gateway)
+            local_url = member.client_url
+            urls += member.directory.other_client_urls.values()
+            stack.push_async_callback(cancel_tasks, [asyncio.create_task(member.run())])
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(member.has_started.wait(), JOIN_WAIT_S)
+        store = EtcdStore(EtcdRouter(gateway, urls, local_url, min(2, len(etcd.members))))
+        stack.push_async_callback(store.close)
+        while True:
+            try:
+                await store.get_revision()
+                break
+            except ClusterUnavailableError as error:
+                logger.warning("waiting for the metadata store", extra={"error": str(error)})
+        yield store
+
+
+class HostedMember:
+    def __init__(self, config: CoordinatorConfig, etcd: EtcdConfig, gateway: EtcdGateway) -> None:
+        find_etcd()
+        self._config = config
+        self._etcd = etcd
+        self._gateway = gateway
+        self._peer_url = get_peer_url(etcd.members[config.name])
+        self.client_url = get_client_url(etcd.members[config.name])
+        self.directory = MemberDirectory(config, etcd.members)
+        self.has_started = asyncio.Event()
+        self._local = Reconfigurator(gateway, self.client_url)
+        self._restart_delay_s = MINIMUM_RESTART_DELAY_S
+
+    async def run(self) -> None:
+        """Keep a member running until cancelled, or until this coordinator's retired member is removed."""
+        while True:
+            try:
+                start = await StartElection(
+                    self._config, self._etcd, self._gateway, self.directory
+                ).decide_start()
+                self.directory.clear_forced_recovery()
+                async with contextlib.AsyncExitStack() as stack:
+                    if isinstance(start, Seed):
+                        process = await self._start_seed(stack, start)
+                    elif (joined := await self._join_quorum(stack, start)) is not None:
+                        process = joined
+                    else:
+                        logger.info("the retired etcd member is removed")
+                        self.has_started.set()
+                        return
+                    self.has_started.set()
+                    await self._supervise_voter(process)
+            except (PrivmmError, OSError) as error:
+                logger.warning("the etcd member is not running", extra={"error": str(error)})
+            except Exception:
+                logger.exception("the etcd supervisor failed")
+            await asyncio.sleep(self._restart_delay_s)
+            self._restart_delay_s = min(2 * self._restart_delay_s, MAXIMUM_RESTART_DELAY_S)
+
+    async def _start_seed(self, stack: contextlib.AsyncExitStack, seed: Seed) -> EtcdProcess:
+        """Start as the only voter. Clients stay away until a second member has joined."""
+        options = [f"--initial-cluster={self._config.name}={self._peer_url}"]
+        if seed.data_directory is None:
+            logger.info("creating the etcd cluster")
+            await asyncio.to_thread(self.directory.delete_data_directories, None)
+            path = await asyncio.to_thread(self.directory.create_data_directory)
+            options.append(f"--initial-cluster-token={secrets.token_hex(8)}")
+        else:
+            logger.warning("recovering etcd from this member's log")
+            path = seed.data_directory
+            await asyncio.to_thread(commit_log, path)
+            options.append("--force-new-cluster")
+        process = await stack.enter_async_context(run_etcd(self._config, self._etcd, path, options))
+        member_id = await self._wait_until_serving(process, None)
+        if seed.data_directory is not None:
+            await self._update_peer_url(member_id)
+        await asyncio.to_thread(self.directory.mark_voter, path)
+        await asyncio.to_thread(self.directory.delete_data_directories, path)
+        return process
+
+    async def _update_peer_url(self, member_id: str) -> None:
+        for member in await self._gateway.list_members(self.client_url):
+            if member.id == member_id and member.peer_urls != [self._peer_url]:
+                await self._local.change_member("update", ID=member_id, peerURLs=[self._peer_url])
+
+    async def _join_quorum(self, stack: contextlib.AsyncExitStack, quorum: Quorum) -> EtcdProcess | None:
+        """Replace this coordinator's old member. Return None if it is retired and no longer needed."""
+        remote = Reconfigurator(self._gateway, quorum.url)
+        path = await asyncio.to_thread(self.directory.create_data_directory)
+        async with contextlib.AsyncExitStack() as join_stack:
+            learner_stack = await join_stack.enter_async_context(contextlib.AsyncExitStack())
+            learner_stack.push_async_callback(asyncio.to_thread, shutil.rmtree, path, ignore_errors=True)
+            await join_stack.enter_async_context(remote.hold_lock(self._config.name))
+            members, retired_names = await remote.read_membership()
+            for member in members:
+                # Under the lock, any learner is left from an interrupted join.
+                if (
+                    member.is_learner
+                    or member.name == self._config.name
+                    or self._peer_url in member.peer_urls
+                ):
+                    await remote.change_member("remove", ID=member.id)
+            members, retired_names = await remote.read_membership()
+            if self._config.name in retired_names and await remote.can_remove_retired(members, retired_names):
+                await asyncio.to_thread(self.directory.delete_data_directories, None)
+                return None
+            added = await remote.change_member("add", peerURLs=[self._peer_url], isLearner=True)
+            initial_cluster = ",".join(
+                f"{self._config.name if member == added.member else member.name or member.id}={url}"
+                for member in added.members
+                for url in member.peer_urls
+            )
+            options = [f"--initial-cluster={initial_cluster}", "--initial-cluster-state=existing"]
+            process = await stack.enter_async_context(run_etcd(self._config, self._etcd, path, options))
+            member_id = await self._wait_until_serving(process, quorum.url)
+            await asyncio.to_thread(self.directory.record_members, members, retired_names)
+            # From here the log may hold acknowledged writes, even if the promotion's reply is lost.
+            learner_stack.pop_all()
+            await self._promote_learner(process, remote, member_id)
+        await asyncio.to_thread(self.directory.mark_voter, path)
+        await asyncio.to_thread(self.directory.delete_data_directories, path)
+        logger.info("the etcd member has joined")
+        return process
+
+    async def _wait_until_serving(self, process: EtcdProcess, quorum_url: str | None) -> str:
+        """Return the member's ID. etcd serves clients once it has applied an entry that it proposed."""
+        started_at = checked_at = time.monotonic()
+        while time.monotonic() < started_at + START_TIMEOUT_S:
+            await process.wait_while_running(START_POLL_INTERVAL_S)
+            with contextlib.suppress(EtcdError):
+                status = await self._gateway.post(
+                    self.client_url, "maintenance/status", {}, StatusReply, POLL_TIMEOUT_S
+                )
+                return status.header.member_id
+            if quorum_url is not None and time.monotonic() > checked_at + POLL_TIMEOUT_S:
+                await Reconfigurator(self._gateway, quorum_url).read_membership()
+                checked_at = time.monotonic()
+        raise ClusterUnavailableError(f"etcd did not start within {START_TIMEOUT_S:g} s")
+
+    async def _promote_learner(self, process: EtcdProcess, remote: Reconfigurator, member_id: str) -> None:
+        while True:
+            try:
+                await remote.change_member("promote", ID=member_id)
+                return
+            except EtcdError:
+                # The leader refuses a learner that lags, and a reply can be lost.
+                members, _ = await remote.read_membership()
+                is_learner = {member.id: member.is_learner for member in members}
+                if member_id not in is_learner:
+                    raise
+                if not is_learner[member_id]:
+                    return
+            await process.wait_while_running(START_POLL_INTERVAL_S)
+
+    async def _supervise_voter(self, process: EtcdProcess) -> None:
+        """Raise when the member must stop and start again."""
+        healthy_at = time.monotonic()
+        try:
+            while True:
+                try:
+                    await self._maintain_membership()
+                    healthy_at = time.monotonic()
+                except EtcdError:
+                    await self._check_quorum_can_return(time.monotonic() - healthy_at)
+                await process.wait_while_running(HEALTH_INTERVAL_S)
+                self._restart_delay_s = MINIMUM_RESTART_DELAY_S
+        except asyncio.CancelledError:
+            with contextlib.suppress(EtcdError):
+                await self._local.transfer_leadership(set())
+            raise
+
+    async def _maintain_membership(self) -> None:
+        members, retired_names = await self._local.read_membership()
+        try:
+            self.directory.clear_forced_recovery()
+            await asyncio.to_thread(self.directory.record_members, members, retired_names)
+        except OSError as error:
+            logger.warning("cannot save the etcd member list", extra={"error": str(error)})
+        if self._config.name in retired_names:
+            await self._local.transfer_leadership(retired_names)
+        elif _find_retired(members, retired_names) and await self._local.can_remove_retired(
+            members, retired_names
+        ):
+            async with self._local.hold_lock(self._config.name):
+                members, retired_names = await self._local.read_membership()
+                retired = _find_retired(members, retired_names)
+                if retired and await self._local.can_remove_retired(members, retired_names):
+                    await self._local.change_member("remove", ID=retired.id)
+
+    async def _check_quorum_can_return(self, unhealthy_duration_s: float) -> None:
+        """Stopping is always safe. It is necessary once a recovery waits for this member's log."""
+        other_urls = self.directory.other_client_urls
+        peers = await poll_peers(self._gateway, other_urls)
+        waiting = {name: state for name, state in peers.items() if isinstance(state, WaitingState)}
+        if self.directory.is_recovery_forced() or any(state.is_forced for state in waiting.values()):
+            raise ClusterUnavailableError("an operator forced a recovery")
+        with contextlib.suppress(EtcdError):
+            members = await self._gateway.list_members(self.client_url)
+            voter_names = [member.name for member in members if not member.is_learner]
+            if 2 * sum(name in waiting for name in voter_names) >= len(voter_names):
+                raise ClusterUnavailableError(f"the quorum is lost: {', '.join(waiting)} restarted")
+        if unhealthy_duration_s > ISOLATION_TIMEOUT_S and (
+            len(waiting) == len(peers)
+            or await self._gateway.find_quorum(other_urls.values(), RETIREMENTS_READ, QUORUM_TIMEOUT_S)
+        ):
+            raise ClusterUnavailableError(f"the member did not answer for {ISOLATION_TIMEOUT_S:g} s")
+
+
+def _find_retired(members: Sequence[Member], retired_names: Set[str]) -> Member | None:
+    return next((member for member in members if member.name in retired_names), None)

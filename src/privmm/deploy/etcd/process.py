@@ -1,0 +1,129 @@
+"""Runs etcd as a child process that ends with its parent."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import subprocess
+import sys
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+
+from privmm.config import CoordinatorConfig, EtcdConfig
+from privmm.deploy.etcd.directory import get_client_url, get_peer_url
+from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.metadata.etcd.gateway import format_url
+from privmm.protocol.identity import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
+
+OUTPUT_TAIL_BYTES = 2000
+
+# A preexec_fn or the event loop's subprocess API would call fork(), which open(2) forbids while the chunk
+# store's threads do direct I/O. subprocess.Popen calls vfork(), and this script sets PR_SET_PDEATHSIG.
+# etcd reads options from ETCD_* variables, and would send peer traffic to a proxy in HTTPS_PROXY.
+_LAUNCH_SCRIPT = """
+import ctypes, os, signal, sys
+ctypes.CDLL(None).prctl(1, signal.SIGKILL)
+if os.getppid() == int(sys.argv[1]):
+    environment = {name: value for name, value in os.environ.items() if name == "ETCD_UNSUPPORTED_ARCH"}
+    os.execve(sys.argv[2], sys.argv[2:], environment)
+"""
+
+_FIXED_OPTIONS = (
+    "--pre-vote=true",
+    "--heartbeat-interval=100",
+    "--election-timeout=1000",
+    "--auto-compaction-mode=periodic",
+    "--auto-compaction-retention=5m",
+    f"--quota-backend-bytes={4 << 30}",
+    f"--max-request-bytes={8 << 20}",
+    "--max-txn-ops=256",
+    # A learner replays the log since the last snapshot, and a recovery reads every log file.
+    "--snapshot-count=10000",
+    "--max-wals=2",
+    # The check refuses a change for 5 s after a member connects, and a learner while any member is down.
+    # A member is only ever added as a learner, which cannot cost the quorum.
+    "--strict-reconfig-check=false",
+    "--client-cert-auth",
+    "--peer-client-cert-auth",
+    # Only members hold a certificate of this CA, and a source address need not be the advertised one.
+    "--experimental-peer-skip-client-san-verification",
+    "--logger=zap",
+    "--log-outputs=stderr",
+    "--log-level=error",
+)
+
+
+def find_etcd() -> Path:
+    path = shutil.which("etcd")
+    if path is None:
+        raise PrivmmError(
+            "several coordinators need etcd 3.4.14 to 3.6, and no `etcd` is on PATH: install it with "
+            "`sudo apt-get install etcd-server`, or from https://etcd.io/docs/latest/install/"
+        )
+    return Path(path)
+
+
+class EtcdProcess:
+    def __init__(self, process: subprocess.Popen[bytes]) -> None:
+        self._process = process
+        self._output_tail = b""
+        self._exit_task = asyncio.create_task(self._read_output())
+
+    async def wait_while_running(self, duration_s: float) -> None:
+        """Sleep for `duration_s`. Raise ClusterUnavailableError as soon as the process has ended."""
+        await asyncio.wait([self._exit_task], timeout=duration_s)
+        if self._exit_task.done():
+            raise ClusterUnavailableError(
+                f"etcd ended with status {self._process.returncode}: "
+                + self._output_tail.decode(errors="replace")
+            )
+
+    async def kill(self) -> None:
+        self._process.kill()
+        await asyncio.wait([self._exit_task])
+
+    async def _read_output(self) -> None:
+        reader = asyncio.StreamReader()
+        transport, _ = await asyncio.get_running_loop().connect_read_pipe(
+            lambda: asyncio.StreamReaderProtocol(reader), self._process.stderr
+        )
+        with contextlib.closing(transport):
+            while data := await reader.read(1 << 16):
+                self._output_tail = (self._output_tail + data)[-OUTPUT_TAIL_BYTES:]
+        await asyncio.to_thread(self._process.wait)
+
+
+@contextlib.asynccontextmanager
+async def run_etcd(
+    config: CoordinatorConfig, etcd: EtcdConfig, data_directory: Path, start_options: Sequence[str]
+) -> AsyncIterator[EtcdProcess]:
+    endpoint = etcd.members[config.name]
+    credential_options = [
+        f"--{prefix}{option}={etcd.credential_directory / file_name}"
+        for prefix in ("", "peer-")
+        for option, file_name in (
+            ("trusted-ca-file", CA_FILE_NAME),
+            ("cert-file", CERTIFICATE_FILE_NAME),
+            ("key-file", KEY_FILE_NAME),
+        )
+    ]
+    command = [
+        *(sys.executable, "-I", "-S", "-c", _LAUNCH_SCRIPT, str(os.getpid())),
+        str(find_etcd()),
+        f"--name={config.name}",
+        f"--data-dir={data_directory}",
+        f"--listen-client-urls={format_url(config.bind_host, endpoint.etcd_client_port)}",
+        f"--listen-peer-urls={format_url(config.bind_host, endpoint.etcd_peer_port)}",
+        f"--advertise-client-urls={get_client_url(endpoint)}",
+        f"--initial-advertise-peer-urls={get_peer_url(endpoint)}",
+        *credential_options,
+        *_FIXED_OPTIONS,
+        *start_options,
+    ]
+    process = EtcdProcess(
+        subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+    )
+    try:
+        yield process
+    finally:
+        await process.kill()

@@ -1,0 +1,117 @@
+"""Changes etcd's membership through one member that has a quorum."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Sequence, Set
+
+from privmm.config import MINIMUM_VOTER_COUNT_AFTER_RETIREMENT
+from privmm.deploy.etcd.recovery import QUORUM_TIMEOUT_S, RETIREMENTS_READ
+from privmm.metadata.etcd.gateway import (
+    EtcdError,
+    EtcdGateway,
+    KeepAliveReply,
+    Lease,
+    Member,
+    MembersReply,
+    RangeReply,
+    Reply,
+    StatusReply,
+    TransactionReply,
+    cancel_tasks,
+)
+from privmm.metadata.records import RetirementRecord
+
+LOCK_KEY = b"etcd/reconfiguration-lock"
+LOCK_TTL_S = 3
+LOCK_POLL_INTERVAL_S = 0.03
+WRITE_TIMEOUT_S = 4.0
+TRANSFER_TIMEOUT_S = 0.5
+
+
+def get_retired_names(retirements: RangeReply) -> set[str]:
+    return {item.key.decode().removeprefix(RetirementRecord.PREFIX) for item in retirements.kvs}
+
+
+class Reconfigurator:
+    def __init__(self, gateway: EtcdGateway, url: str) -> None:
+        self._gateway = gateway
+        self._url = url
+
+    @contextlib.asynccontextmanager
+    async def hold_lock(self, name: str) -> AsyncIterator[None]:
+        """Serialize changes: etcd allows one learner, and silently drops a change while one is pending.
+
+        Safety does not depend on the lock. A restarted holder takes it over at once.
+        """
+        lease = await self._gateway.post(
+            self._url, "lease/grant", {"TTL": LOCK_TTL_S}, Lease, WRITE_TIMEOUT_S
+        )
+        renewal = asyncio.create_task(self._renew_lease(lease.id))
+        try:
+            while not await self._try_lock(name.encode(), lease.id):
+                await asyncio.sleep(LOCK_POLL_INTERVAL_S)
+            yield
+        finally:
+            await cancel_tasks([renewal])
+            with contextlib.suppress(EtcdError):
+                await self._gateway.post(
+                    self._url, "lease/revoke", {"ID": lease.id}, Reply, TRANSFER_TIMEOUT_S
+                )
+
+    async def read_membership(self) -> tuple[list[Member], set[str]]:
+        """Return the members and the retired names. The linearizable read makes the list current."""
+        retirements = await self._gateway.post(self._url, "kv/range", RETIREMENTS_READ, RangeReply)
+        return await self._gateway.list_members(self._url), get_retired_names(retirements)
+
+    async def change_member(self, action: str, **fields: object) -> MembersReply:
+        path = f"cluster/member/{action}"
+        return await self._gateway.post(self._url, path, fields, MembersReply, WRITE_TIMEOUT_S)
+
+    async def can_remove_retired(self, members: Sequence[Member], retired_names: Set[str]) -> bool:
+        """Whether the healthy voters that are not retired are at least three, and a majority afterwards."""
+        voters = [member for member in members if not member.is_learner]
+        answers = await asyncio.gather(
+            *(
+                self._gateway.find_quorum(voter.client_urls, RETIREMENTS_READ, QUORUM_TIMEOUT_S)
+                for voter in voters
+                if voter.name not in retired_names
+            )
+        )
+        healthy_count = sum(answer is not None for answer in answers)
+        return healthy_count >= MINIMUM_VOTER_COUNT_AFTER_RETIREMENT and 2 * healthy_count > len(voters) - 1
+
+    async def transfer_leadership(self, excluded_names: Set[str]) -> None:
+        """If this member leads, pass the leadership on, which saves the others an election timeout."""
+        status = await self._gateway.post(
+            self._url, "maintenance/status", {}, StatusReply, TRANSFER_TIMEOUT_S
+        )
+        if status.leader != status.header.member_id:
+            return
+        member_ids = {
+            member.client_urls[0]: member.id
+            for member in await self._gateway.list_members(self._url)
+            if member.client_urls and member.id != status.leader and member.name not in excluded_names
+        }
+        if quorum := await self._gateway.find_quorum(member_ids, RETIREMENTS_READ, TRANSFER_TIMEOUT_S):
+            request = {"targetID": member_ids[quorum.url]}
+            await self._gateway.post(
+                self._url, "maintenance/transfer-leadership", request, Reply, TRANSFER_TIMEOUT_S
+            )
+
+    async def _try_lock(self, holder: bytes, lease_id: int) -> bool:
+        lock = await self._gateway.post(self._url, "kv/range", {"key": LOCK_KEY}, RangeReply)
+        if any(item.value != holder for item in lock.kvs):
+            return False
+        revision = sum(item.mod_revision for item in lock.kvs)
+        request = {
+            "compare": [{"key": LOCK_KEY, "target": "MOD", "mod_revision": revision}],
+            "success": [{"request_put": {"key": LOCK_KEY, "value": holder, "lease": lease_id}}],
+        }
+        reply = await self._gateway.post(self._url, "kv/txn", request, TransactionReply, WRITE_TIMEOUT_S)
+        return reply.succeeded
+
+    async def _renew_lease(self, lease_id: int) -> None:
+        while True:
+            await asyncio.sleep(LOCK_TTL_S / 6)
+            with contextlib.suppress(EtcdError):
+                await self._gateway.post(self._url, "lease/keepalive", {"ID": lease_id}, KeepAliveReply)

@@ -1,0 +1,90 @@
+"""A local cluster in a process of its own, which outlives the command that started it."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from privmm.deploy.local.settings import LocalOptions
+from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.private_files import is_locked
+
+_PID_FILE_NAME = "cluster.pid"
+_READY_LINE = "ready\n"
+_SLEEP_S = 1.0
+
+
+def serve_cluster(directory: Path, options: LocalOptions, report_ready: Callable[[], None]) -> None:
+    """Run a cluster until SIGTERM or SIGINT. The PID file is valid only while it is locked."""
+    from privmm.deploy.local.cluster import LocalCluster
+
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with (
+        contextlib.suppress(KeyboardInterrupt),
+        LocalCluster(data_directory=directory, **msgspec.structs.asdict(options)),
+    ):
+        # Only the kernel closes this descriptor, so the lock outlasts every node and this process.
+        descriptor = os.open(directory / _PID_FILE_NAME, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
+        os.write(descriptor, f"{os.getpid()}\n".encode())
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        report_ready()
+        while True:
+            time.sleep(_SLEEP_S)
+
+
+def start_background_cluster(directory: Path, options: LocalOptions) -> None:
+    """Return once the cluster is ready."""
+    command = [sys.executable, "-P", "-m", __name__, str(directory), msgspec.json.encode(options).decode()]
+    process = subprocess.Popen(
+        command,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        start_new_session=True,
+    )
+    try:
+        assert process.stdout is not None
+        output = process.stdout.read()
+    except KeyboardInterrupt:
+        process.terminate()
+        raise
+    if not output.endswith(_READY_LINE):
+        raise ClusterUnavailableError(output.strip() or f"the cluster ended with status {process.wait()}")
+
+
+def is_cluster_running(directory: Path) -> bool:
+    path = directory / _PID_FILE_NAME
+    return path.exists() and is_locked(path)
+
+
+def stop_background_cluster(directory: Path) -> bool:
+    """Return once every process has ended, or return False if no cluster ran."""
+    if not is_cluster_running(directory):
+        return False
+    with (directory / _PID_FILE_NAME).open() as pid_file:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(int(pid_file.read()), signal.SIGTERM)
+        fcntl.flock(pid_file, fcntl.LOCK_SH)
+    return True
+
+
+def _detach_output() -> None:
+    print(_READY_LINE, end="", flush=True)
+    with open(os.devnull, "w") as null_file:
+        for stream in (sys.stdout, sys.stderr):
+            os.dup2(null_file.fileno(), stream.fileno())
+
+
+if __name__ == "__main__":
+    try:
+        serve_cluster(Path(sys.argv[1]), LocalOptions(**msgspec.json.decode(sys.argv[2])), _detach_output)
+    except PrivmmError as error:
+        sys.exit(str(error))

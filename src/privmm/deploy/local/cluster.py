@@ -1,0 +1,251 @@
+"""A whole cluster on this machine: one process tree for each node, with real sockets and mutual TLS."""
+
+import atexit
+import contextlib
+import fcntl
+import os
+import shutil
+import tempfile
+import threading
+import time
+import weakref
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Self
+
+from privmm.client import Client
+from privmm.deploy import machine
+from privmm.deploy.deployment import DEFAULT_CLIENT_NAME, ClusterSettings, get_profile_path
+from privmm.deploy.etcd.member import find_etcd
+from privmm.deploy.local.nodes import LOG_DIRECTORY, CoordinatorNode, Node, WorkerNode, check_profile
+from privmm.deploy.local.readiness import find_unready_cause, is_listening
+from privmm.deploy.local.settings import LocalOptions, assign_ports, open_local_deployment, reserve_endpoint
+from privmm.deploy.local.supervisor import Supervisor, read_log_tail
+from privmm.deploy.ports import PortReserver
+from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.private_files import create_private_directory, lock_directory
+from privmm.testing.profile import WorkerProfile
+
+READY_TIMEOUT_S = 300.0
+_POLL_INTERVAL_S = 0.02
+_STATUS_TIMEOUT_S = 2.0
+
+
+class LocalCluster:
+    """Returns once every coordinator is registered and every shard sees every worker. No process outlives it.
+
+    An argument that is None takes the value that `data_directory` stores, or else the default below.
+
+    Args:
+        workers: Default: 6 * collusion_threshold. Jobs need 2 * collusion_threshold + 1.
+        collusion_threshold: How many workers may pool their shares. Default: workers // 10, at least 1.
+        coordinators: Default: 1. More need etcd, and 3 survive the loss of one.
+        data_directory: Keeps matrices and jobs, and can be reopened. Default: a temporary directory.
+        worker_profiles: Slow or dishonest behavior, by worker index.
+        shards_per_coordinator: Default: a third of the cores or half the workers, whichever is less,
+            divided among the coordinators. If that is more than one each, each also gets an express shard.
+        shard_memory_bytes, worker_memory_bytes, worker_disk_bytes: Default: sized to the machine and fleet.
+        entropy_device, sharing_lifetime_s: As in a coordinator's configuration.
+    """
+
+    def __init__(
+        self,
+        workers: int | None = None,
+        collusion_threshold: int | None = None,
+        coordinators: int | None = None,
+        data_directory: str | os.PathLike[str] | None = None,
+        worker_profiles: Mapping[int, WorkerProfile] | None = None,
+        *,
+        shards_per_coordinator: int | None = None,
+        shard_memory_bytes: int | None = None,
+        worker_memory_bytes: int | None = None,
+        worker_disk_bytes: int | None = None,
+        entropy_device: str | os.PathLike[str] | None = None,
+        sharing_lifetime_s: float | None = None,
+    ) -> None:
+        options = LocalOptions(
+            workers=workers,
+            collusion_threshold=collusion_threshold,
+            coordinators=coordinators,
+            shards_per_coordinator=shards_per_coordinator,
+            shard_memory_bytes=shard_memory_bytes,
+            worker_memory_bytes=worker_memory_bytes,
+            worker_disk_bytes=worker_disk_bytes,
+            entropy_device=entropy_device,
+            sharing_lifetime_s=sharing_lifetime_s,
+        )
+        self.workers: list[WorkerNode] = []
+        self.coordinators: list[CoordinatorNode] = []
+        self._clients: weakref.WeakSet[Client] = weakref.WeakSet()
+        self._lock = threading.Lock()
+        self._owner_pid = os.getpid()
+        self._ports = PortReserver()
+        self._resources = contextlib.ExitStack()
+        atexit.register(self.close)
+        try:
+            self._start_cluster(options, data_directory, worker_profiles or {})
+        except BaseException:
+            self.close()
+            raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close the clients and kill every node. What was acknowledged is already on disk."""
+        atexit.unregister(self.close)
+        if os.getpid() == self._owner_pid:
+            with self._resources:
+                for client in list(self._clients):
+                    client.close()
+
+    def connect(self) -> Client:
+        client = Client.from_file(self.profile_path)
+        self._clients.add(client)
+        return client
+
+    def add_worker(self, profile: WorkerProfile | None = None, *, wait: bool = True) -> WorkerNode:
+        """Start a worker with a new identity. With `wait`, return once the coordinators see it."""
+        profile = WorkerProfile() if profile is None else check_profile(profile)
+        with self._lock:
+            [worker] = self._create_workers([profile])
+            self._deployment.update_settings(local_worker_count=len(self.workers))
+            worker.start()
+        if wait:
+            self.wait_until_ready()
+        return worker
+
+    def add_coordinator(self, *, hosts_etcd: bool = False, wait: bool = True) -> CoordinatorNode:
+        """Start a further coordinator. The cluster must have been created with more than one."""
+        with self._lock:
+            name = self._deployment.authority.generate_name("coordinator")
+            endpoint = reserve_endpoint(self._ports, self._deployment.settings)
+            self._deployment.add_coordinator(name, endpoint, hosts_etcd=hosts_etcd)
+            coordinator = self._create_coordinator(name)
+            coordinator.start()
+        if wait:
+            self.wait_until_ready()
+        return coordinator
+
+    def wait_until_ready(self, timeout_s: float = READY_TIMEOUT_S) -> None:
+        """Wait until every shard sees every worker, apart from stopped, paused and excluded nodes."""
+        deadline = time.monotonic() + timeout_s
+        with Client.from_file(self.profile_path, retry_timeout_s=_STATUS_TIMEOUT_S) as client:
+            while cause := find_unready_cause(client, self.coordinators, self.workers, self._deployment):
+                self._wait_for_next_poll(deadline, cause)
+
+    def _start_cluster(
+        self,
+        options: LocalOptions,
+        data_directory: str | os.PathLike[str] | None,
+        profiles: Mapping[int, WorkerProfile],
+    ) -> None:
+        lock_descriptor = self._open_directory(data_directory)
+        settings = options.resolve_settings(self.data_directory)
+        worker_profiles = _list_profiles(profiles, settings)
+        if settings.etcd_members:
+            find_etcd()
+        self._resources.callback(self._ports.close)
+        self._deployment = open_local_deployment(self.data_directory, assign_ports(settings, self._ports))
+        self.collusion_threshold = settings.collusion_threshold
+        self.profile_path = get_profile_path(self.data_directory)
+        self._deployment.write_config("client", DEFAULT_CLIENT_NAME, self.profile_path.parent)
+        create_private_directory(self.data_directory / LOG_DIRECTORY)
+        self._supervisor = Supervisor(
+            self.data_directory / LOG_DIRECTORY / "fork-server.log",
+            lock_descriptor,
+            self.data_directory if data_directory is None else None,
+        )
+        self._resources.callback(self._supervisor.close)
+        for name in settings.coordinators:
+            self._create_coordinator(name).start()
+        self._create_workers(worker_profiles)
+        # Workers that found no shard would back off, and so delay the start.
+        deadline = time.monotonic() + READY_TIMEOUT_S
+        for coordinator in self.coordinators:
+            while not is_listening(coordinator.config):
+                self._wait_for_next_poll(deadline, f"{coordinator.name} does not listen")
+        for worker in self.workers:
+            worker.start()
+        self.wait_until_ready()
+
+    def _open_directory(self, data_directory: str | os.PathLike[str] | None) -> int:
+        """Create and lock `self.data_directory`, and return the lock's descriptor."""
+        try:
+            if data_directory is None:
+                self.data_directory = Path(tempfile.mkdtemp(prefix="privmm-"))
+                self._resources.callback(shutil.rmtree, self.data_directory, ignore_errors=True)
+            else:
+                self.data_directory = Path(data_directory).expanduser().absolute()
+                self.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            descriptor = lock_directory(self.data_directory)
+        except (OSError, TypeError) as error:
+            raise InvalidInputError(f"cannot use data_directory={data_directory!r}: {error}") from error
+        self._resources.callback(os.close, descriptor)
+        self._resources.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child may hold a copy.
+        return descriptor
+
+    def _create_coordinator(self, name: str) -> CoordinatorNode:
+        coordinator = CoordinatorNode(self._supervisor, self.data_directory, name)
+        settings = self._deployment.settings
+        memory_bytes = machine.choose_shard_memory_bytes(
+            len(settings.coordinators) * (settings.shard_count or 1)
+        )
+        self._deployment.write_config(
+            "coordinator", name, coordinator.directory, shard_memory_bytes=memory_bytes
+        )
+        self.coordinators.append(coordinator)
+        return coordinator
+
+    def _create_workers(self, profiles: Sequence[WorkerProfile]) -> list[WorkerNode]:
+        worker_count = len(self.workers) + len(profiles)
+        workers = [
+            WorkerNode(self._supervisor, self.data_directory, f"worker-{index}")
+            for index in range(len(self.workers), worker_count)
+        ]
+        self._deployment.enroll_nodes(
+            "worker", {worker.name: None for worker in workers if not worker.is_enrolled}
+        )
+        budgets = {
+            "memory_bytes": machine.choose_worker_memory_bytes(worker_count),
+            "disk_bytes": machine.choose_worker_disk_bytes(self.data_directory, worker_count),
+        }
+        for worker, profile in zip(workers, profiles, strict=True):
+            self._deployment.write_config("worker", worker.name, worker.directory, **budgets)
+            worker.set_profile(profile)
+        self.workers += workers
+        return workers
+
+    def _wait_for_next_poll(self, deadline: float, cause: str) -> None:
+        nodes: list[Node] = [*self.coordinators, *self.workers]
+        exit_codes = self._supervisor.get_exit_codes()
+        for node in nodes:
+            # The second look excludes a node that another thread has restarted since the first.
+            if node.should_serve and node.name in exit_codes and node.get_exit_code() is not None:
+                raise ClusterUnavailableError(
+                    f"{node.name} exited with code {exit_codes[node.name]}. "
+                    f"Its log ends with:\n{read_log_tail(node.log_path)}"
+                )
+        if time.monotonic() > deadline:
+            raise ClusterUnavailableError(
+                f"the local cluster is not ready: {cause}. The log of {nodes[0].name} ends with:\n"
+                f"{read_log_tail(nodes[0].log_path)}"
+            )
+        time.sleep(_POLL_INTERVAL_S)
+
+
+def _list_profiles(profiles: Mapping[int, WorkerProfile], settings: ClusterSettings) -> list[WorkerProfile]:
+    indexes = range(settings.local_worker_count or 0)
+    if not isinstance(profiles, Mapping):
+        raise InvalidInputError(
+            f"worker_profiles must be a mapping by worker index, not {type(profiles).__name__}"
+        )
+    for index in profiles:
+        if index not in indexes:
+            raise InvalidInputError(
+                f"worker_profiles has the key {index!r}, but there are {len(indexes)} workers"
+            )
+    return [check_profile(profiles.get(index, WorkerProfile())) for index in indexes]

@@ -1,0 +1,140 @@
+"""The settings and the directory of a local cluster, new or reopened."""
+
+import numbers
+import os
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from privmm.config import Endpoint, count_ports
+from privmm.deploy import machine
+from privmm.deploy.deployment import SETTINGS_FILE_NAME, ClusterSettings, Deployment, choose_etcd_members
+from privmm.deploy.ports import LOOPBACK_HOST, PortReserver
+from privmm.errors import InvalidInputError
+from privmm.private_files import is_locked
+
+_DEFAULT_WORKER_COUNT = 6
+
+
+def _check_integer(name: str, value: int | None, minimum: int) -> int | None:
+    if value is None:
+        return None
+    if isinstance(value, bool) or not isinstance(value, numbers.Integral) or int(value) < minimum:
+        raise InvalidInputError(f"{name} must be an integer of at least {minimum}, not {value!r}")
+    return int(value)
+
+
+class LocalOptions(msgspec.Struct, kw_only=True):
+    """LocalCluster's validated arguments. None selects the directory's stored value, or else a default."""
+
+    workers: int | None = None
+    collusion_threshold: int | None = None
+    coordinators: int | None = None
+    shards_per_coordinator: int | None = None
+    shard_memory_bytes: int | None = None
+    worker_memory_bytes: int | None = None
+    worker_disk_bytes: int | None = None
+    entropy_device: str | os.PathLike[str] | None = None
+    sharing_lifetime_s: float | None = None
+
+    def __post_init__(self) -> None:
+        minimums = {
+            "workers": 0,
+            "collusion_threshold": 1,
+            "coordinators": 1,
+            "shards_per_coordinator": 1,
+            "shard_memory_bytes": 1,
+            "worker_memory_bytes": 1,
+            "worker_disk_bytes": 0,
+        }
+        for name, minimum in minimums.items():
+            setattr(self, name, _check_integer(name, getattr(self, name), minimum))
+        lifetime_s = self.sharing_lifetime_s
+        if lifetime_s is not None:
+            if not isinstance(lifetime_s, numbers.Real) or not 0 < float(lifetime_s) < float("inf"):
+                raise InvalidInputError(f"sharing_lifetime_s must be positive and finite, not {lifetime_s!r}")
+            self.sharing_lifetime_s = float(lifetime_s)
+        if self.entropy_device is not None:
+            self.entropy_device = os.path.abspath(self.entropy_device)
+            if not os.access(self.entropy_device, os.R_OK):
+                raise InvalidInputError(f"entropy_device={self.entropy_device!r} is not a readable file")
+
+    def resolve_settings(self, directory: Path) -> ClusterSettings:
+        """Return the settings in `directory`, or those of a new cluster, with these options applied."""
+        exists = (directory / SETTINGS_FILE_NAME).exists()
+        settings = self._load_settings(directory) if exists else self._create_settings()
+        changes: dict[str, Any] = {
+            "local_worker_count": self.workers,
+            "shard_count": self.shards_per_coordinator,
+            "shard_memory_bytes": self.shard_memory_bytes,
+            "worker_memory_bytes": self.worker_memory_bytes,
+            "worker_disk_bytes": self.worker_disk_bytes,
+            "entropy_device": self.entropy_device,
+            "sharing_lifetime_s": self.sharing_lifetime_s,
+        }
+        return msgspec.structs.replace(
+            settings, **{key: value for key, value in changes.items() if value is not None}
+        )
+
+    def _create_settings(self) -> ClusterSettings:
+        collusion_threshold = self.collusion_threshold or max(1, (self.workers or 0) // 10)
+        names = [f"coordinator-{index}" for index in range(self.coordinators or 1)]
+        default_worker_count = _DEFAULT_WORKER_COUNT * collusion_threshold
+        shard_count = machine.choose_shard_count(len(names), self.workers or default_worker_count)
+        has_express_shard = self.shards_per_coordinator is None and shard_count > 1
+        return ClusterSettings(
+            collusion_threshold=collusion_threshold,
+            coordinators=dict.fromkeys(names, Endpoint(LOOPBACK_HOST, 0)),
+            etcd_members=choose_etcd_members(names),
+            shard_count=shard_count + has_express_shard,
+            has_express_shard=has_express_shard,
+            local_worker_count=default_worker_count,
+        )
+
+    def _load_settings(self, directory: Path) -> ClusterSettings:
+        settings = Deployment.load(directory).settings
+        if settings.local_worker_count is None:
+            raise InvalidInputError(
+                f"{directory} holds a cluster for separate machines: start its nodes with "
+                "`privmm coordinator run` and `privmm worker run`, or choose another directory"
+            )
+        for name, stored_value in (
+            ("collusion_threshold", settings.collusion_threshold),
+            ("coordinators", len(settings.coordinators)),
+        ):
+            if getattr(self, name) not in (None, stored_value):
+                raise InvalidInputError(
+                    f"{directory} holds a cluster with {name}={stored_value}, not {getattr(self, name)}: "
+                    "omit the setting, or choose another directory"
+                )
+        return settings
+
+
+def reserve_endpoint(
+    ports: PortReserver, settings: ClusterSettings, preferred_port: int | None = None
+) -> Endpoint:
+    return Endpoint(
+        LOOPBACK_HOST, ports.reserve_ports(count_ports(settings.shard_count or 1), preferred_port)
+    )
+
+
+def assign_ports(settings: ClusterSettings, ports: PortReserver) -> ClusterSettings:
+    """A coordinator keeps its ports if they are free."""
+    endpoints = {
+        name: reserve_endpoint(ports, settings, old.port) for name, old in settings.coordinators.items()
+    }
+    return msgspec.structs.replace(settings, coordinators=endpoints)
+
+
+def open_local_deployment(directory: Path, settings: ClusterSettings) -> Deployment:
+    """Create or update the cluster directory."""
+    if not (directory / SETTINGS_FILE_NAME).exists():
+        return Deployment.create(directory, settings)
+    deployment = Deployment(directory, settings)
+    deployment.update_settings()
+    return deployment
+
+
+def is_stopped_local_cluster(directory: Path) -> bool:
+    return Deployment.load(directory).settings.local_worker_count is not None and not is_locked(directory)

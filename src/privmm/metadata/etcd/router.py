@@ -1,0 +1,184 @@
+"""Chooses the etcd member that receives requests, and fails over when it stops answering.
+
+A paused or partitioned member refuses nothing, and a proposal that was forwarded to a dead leader gets no
+reply. A request's own timeout cannot tell either from a slow disk. So a monitor probes with linearizable
+reads, and a request is abandoned as soon as the monitor selects another member or sees a new Raft term.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator, Sequence
+from typing import NamedTuple, TypeVar
+
+from privmm.errors import ClusterUnavailableError
+from privmm.metadata.etcd.gateway import (
+    EtcdError,
+    EtcdGateway,
+    KeepAliveReply,
+    RangeReply,
+    Reply,
+    cancel_tasks,
+    translate_errors,
+)
+
+PROBE_INTERVAL_S = 0.25
+FAILOVER_DELAY_S = 0.5
+RETRY_DELAY_S = 0.05
+MEMBER_LIST_INTERVAL_S = 1.0
+ATTEMPT_TIMEOUT_S = 5.0
+OPERATION_TIMEOUT_S = 10.0
+PROBE_READ = {"key": b"\0", "count_only": True}
+
+ReplyT = TypeVar("ReplyT", bound=Reply | KeepAliveReply)
+
+
+class Route(NamedTuple):
+    url: str
+    raft_term: int
+
+
+class EtcdRouter:
+    """Prefers `local_url` while it is healthy. Sends nothing to fewer than `minimum_voter_count` voters."""
+
+    def __init__(
+        self, gateway: EtcdGateway, urls: Sequence[str], local_url: str | None, minimum_voter_count: int
+    ) -> None:
+        self.gateway = gateway
+        self.revision = 0
+        """The store's revision at the last successful probe."""
+        self._initial_urls = list(urls)
+        self._discovered_urls: list[str] = []
+        self._members_listed_at = 0.0
+        self._local_url = local_url
+        self._minimum_voter_count = minimum_voter_count
+        self._route = Route(local_url or urls[0], 0)
+        self._errors: dict[str, str] = {}
+        self._is_healthy = asyncio.Event()
+        self._probe_requested = asyncio.Event()
+        self._request_timeouts: set[asyncio.Timeout] = set()
+        self._tasks = [asyncio.create_task(self._monitor_route())]
+        if local_url is not None:
+            self._tasks.append(asyncio.create_task(self._restore_local_route(local_url)))
+
+    async def close(self) -> None:
+        await cancel_tasks(self._tasks)
+
+    async def get_route(self) -> Route:
+        await self._is_healthy.wait()
+        return self._route
+
+    @contextlib.asynccontextmanager
+    async def limit_operation(self) -> AsyncIterator[None]:
+        """Give all attempts of one operation one deadline."""
+        try:
+            async with asyncio.timeout(OPERATION_TIMEOUT_S):
+                yield
+        except TimeoutError:
+            causes = "; ".join(self._errors.values()) or "no answer"
+            raise ClusterUnavailableError(
+                f"the metadata store had no quorum for {OPERATION_TIMEOUT_S:g} s ({causes})"
+            ) from None
+
+    @contextlib.asynccontextmanager
+    async def guard_route(self, route: Route) -> AsyncIterator[None]:
+        """Raise EtcdError if `route` is replaced during the block. Any failure triggers a probe."""
+        try:
+            with translate_errors(route.url):
+                if route != self._route:
+                    raise TimeoutError
+                async with asyncio.timeout(ATTEMPT_TIMEOUT_S) as timeout:
+                    self._request_timeouts.add(timeout)
+                    try:
+                        yield
+                    finally:
+                        self._request_timeouts.discard(timeout)
+        except EtcdError as error:
+            if not error.is_permanent and route == self._route:
+                self._errors[route.url] = str(error)
+                self._is_healthy.clear()
+                self._probe_requested.set()
+            raise
+
+    async def post_once(self, path: str, body: object, reply_type: type[ReplyT]) -> ReplyT:
+        route = await self.get_route()
+        async with self.guard_route(route):
+            reply = await self.gateway.post(route.url, path, body, reply_type, None)
+            # Voters were counted for the route's term only, and a recovery starts a term with one voter.
+            if reply.header.raft_term != route.raft_term:
+                raise EtcdError(f"{route.url}: the leader changed")
+            return reply
+
+    async def post_with_retries(self, path: str, body: object, reply_type: type[ReplyT]) -> ReplyT:
+        """Send an idempotent request until a member answers, within OPERATION_TIMEOUT_S."""
+        async with self.limit_operation():
+            while True:
+                try:
+                    return await self.post_once(path, body, reply_type)
+                except EtcdError as error:
+                    if error.is_permanent:
+                        raise
+                await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _monitor_route(self) -> None:
+        while True:
+            self._probe_requested.clear()
+            self._set_route(await self._select_route())
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(PROBE_INTERVAL_S):
+                    await self._probe_requested.wait()
+
+    async def _restore_local_route(self, local_url: str) -> None:
+        while True:
+            await asyncio.sleep(MEMBER_LIST_INTERVAL_S)
+            if self._route.url != local_url:
+                with contextlib.suppress(EtcdError, TimeoutError):
+                    async with asyncio.timeout(PROBE_INTERVAL_S):
+                        self._set_route(await self._probe_member(local_url))
+
+    def _set_route(self, route: Route) -> None:
+        if route != self._route:
+            self._route = route
+            for timeout in self._request_timeouts:
+                if not timeout.expired():
+                    timeout.reschedule(0)
+        self._is_healthy.set()
+
+    async def _select_route(self) -> Route:
+        """Probe the current member, and race all members once it fails or takes FAILOVER_DELAY_S."""
+        current_url = self._route.url
+        tasks = [asyncio.create_task(self._probe_member(current_url))]
+        try:
+            await asyncio.wait(tasks, timeout=FAILOVER_DELAY_S)
+            if tasks[0].done() and tasks[0].exception() is None:
+                return tasks[0].result() if current_url == self._route.url else self._route
+            urls = {*self._initial_urls, *self._discovered_urls}
+            self._errors = {url: self._errors.get(url, f"{url}: no answer") for url in sorted(urls)}
+            tasks += [asyncio.create_task(self._probe_until_healthy(url)) for url in urls]
+            for task in asyncio.as_completed(tasks):
+                with contextlib.suppress(EtcdError):
+                    return await task
+            raise AssertionError("_probe_until_healthy raises no EtcdError")
+        finally:
+            await cancel_tasks(tasks)
+
+    async def _probe_until_healthy(self, url: str) -> Route:
+        while True:
+            try:
+                return await self._probe_member(url)
+            except EtcdError as error:
+                self._errors[url] = str(error)
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _probe_member(self, url: str) -> Route:
+        header = (await self.gateway.post(url, "kv/range", PROBE_READ, RangeReply)).header
+        route = Route(url, header.raft_term)
+        if route != self._route or time.monotonic() > self._members_listed_at + MEMBER_LIST_INTERVAL_S:
+            voters = [member for member in await self.gateway.list_members(url) if not member.is_learner]
+            if len(voters) < self._minimum_voter_count:
+                raise EtcdError(f"{url}: the only voting member, waiting for a second")
+            self._discovered_urls = [url for member in voters for url in member.client_urls]
+            self._members_listed_at = time.monotonic()
+        self.revision = max(self.revision, header.revision)
+        self._errors.pop(url, None)
+        return route

@@ -1,0 +1,209 @@
+"""The metadata store of several coordinators. It uses the whole key space of an etcd cluster."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator, AsyncIterator, Mapping, Sequence
+from typing import Any
+
+import msgspec
+
+from privmm.errors import ClusterUnavailableError
+from privmm.metadata.etcd.gateway import (
+    NOT_FOUND_CODE,
+    EtcdError,
+    KeepAliveReply,
+    KeyValue,
+    Lease,
+    Member,
+    MembersReply,
+    RangeReply,
+    Reply,
+    TransactionReply,
+    decode_reply,
+)
+from privmm.metadata.etcd.router import PROBE_READ, RETRY_DELAY_S, EtcdRouter, Route
+from privmm.metadata.store import Entry, Write
+
+PAGE_ENTRY_COUNT = 2000
+WATCH_LAG_TIMEOUT_S = 2.0
+MAX_CONCURRENT_TRANSACTIONS = 64
+EPOCH_KEY = b"etcd/epoch"
+_ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
+
+
+class _Event(msgspec.Struct):
+    kv: KeyValue
+    type: str = "PUT"
+
+
+class _WatchResult(msgspec.Struct):
+    events: list[_Event] = []
+    canceled: bool = False
+    compact_revision: int = 0
+
+
+class _WatchMessage(msgspec.Struct):
+    result: _WatchResult
+
+
+class _CompactedError(ClusterUnavailableError):
+    pass
+
+
+class EtcdStore:
+    """A MetadataStore.
+
+    An abandoned attempt can wait in a paused member and be applied long after its retry. To prevent that,
+    every transaction compares the revision of EPOCH_KEY, and a retry first writes that key.
+    """
+
+    def __init__(self, router: EtcdRouter) -> None:
+        self._router = router
+        self._epoch = 0
+        self._transaction_slots = asyncio.Semaphore(MAX_CONCURRENT_TRANSACTIONS)
+
+    async def get_revision(self) -> int:
+        return (await self._router.post_with_retries("kv/range", PROBE_READ, RangeReply)).header.revision
+
+    async def list_members(self) -> list[Member]:
+        await self.get_revision()  # A member list is current only after a linearizable read.
+        return (await self._router.post_with_retries("cluster/member/list", {}, MembersReply)).members
+
+    async def probe_members(self, timeout_s: float) -> dict[str, bool]:
+        """Return, by name, whether each member votes and answers a linearizable read within `timeout_s`."""
+
+        async def probe_member(member: Member) -> bool:
+            urls = [] if member.is_learner else member.client_urls
+            return await self._router.gateway.find_quorum(urls, PROBE_READ, timeout_s) is not None
+
+        members = {member.name: member for member in await self.list_members() if member.name}
+        return dict(zip(members, await asyncio.gather(*map(probe_member, members.values())), strict=True))
+
+    async def read_all(self) -> tuple[list[Entry], int]:
+        revision = await self.get_revision()
+        request = {**_ALL_KEYS, "limit": PAGE_ENTRY_COUNT, "revision": revision}
+        entries: list[Entry] = []
+        while True:
+            page = await self._router.post_with_retries("kv/range", request, RangeReply)
+            entries += [Entry(_decode_key(item.key), item.value, item.mod_revision) for item in page.kvs]
+            if not page.more:
+                return entries, revision
+            request["key"] = page.kvs[-1].key + b"\0"
+
+    async def transact(self, expected_revisions: Mapping[str, int], writes: Sequence[Write]) -> int | None:
+        comparisons = [
+            _create_comparison(key.encode(), revision) for key, revision in expected_revisions.items()
+        ]
+        operations = [_create_operation(write) for write in writes]
+        async with self._router.limit_operation(), self._transaction_slots:
+            while True:
+                epoch = self._epoch
+                request = {
+                    "compare": [_create_comparison(EPOCH_KEY, epoch), *comparisons],
+                    "success": operations,
+                    "failure": [{"request_range": {"key": EPOCH_KEY}}],
+                }
+                try:
+                    reply = await self._router.post_once("kv/txn", request, TransactionReply)
+                except EtcdError as error:
+                    if error.is_permanent:
+                        raise
+                    await self._advance_epoch()
+                    continue
+                if reply.succeeded:
+                    return reply.header.revision
+                stored_epoch = sum(item.mod_revision for item in reply.responses[0].response_range.kvs)
+                if stored_epoch == epoch:
+                    return None
+                self._epoch = stored_epoch
+
+    async def watch(self, revision: int) -> AsyncIterator[list[Entry]]:
+        while True:
+            route = await self._router.get_route()
+            try:
+                async with contextlib.aclosing(self._stream_changes(route, revision)) as changes:
+                    async for entries in changes:
+                        revision = entries[-1].revision
+                        yield entries
+            except EtcdError:
+                await asyncio.sleep(RETRY_DELAY_S)
+
+    async def grant_lease(self, ttl_s: int) -> int:
+        return (await self._router.post_with_retries("lease/grant", {"TTL": ttl_s}, Lease)).id
+
+    async def renew_lease(self, lease_id: int) -> bool:
+        reply = await self._router.post_with_retries("lease/keepalive", {"ID": lease_id}, KeepAliveReply)
+        return reply.result.ttl_s > 0
+
+    async def revoke_lease(self, lease_id: int) -> None:
+        try:
+            await self._router.post_with_retries("lease/revoke", {"ID": lease_id}, Reply)
+        except EtcdError as error:
+            if error.code != NOT_FOUND_CODE:
+                raise
+
+    async def close(self) -> None:
+        await self._router.close()
+
+    async def _advance_epoch(self) -> None:
+        await asyncio.sleep(RETRY_DELAY_S)
+        reply = await self._router.post_with_retries("kv/put", {"key": EPOCH_KEY}, Reply)
+        self._epoch = reply.header.revision
+
+    async def _stream_changes(self, route: Route, revision: int) -> AsyncGenerator[list[Entry], None]:
+        # The stream starts at `revision` itself: a compaction at exactly the start revision removes that
+        # revision's deletions, and etcd reports no error for it.
+        request = {"create_request": {**_ALL_KEYS, "start_revision": revision}}
+        async with self._router.guard_route(route):
+            response = await self._router.gateway.open_response(route.url, "watch", request)
+        with contextlib.closing(response):
+            buffer = bytearray()
+            while True:
+                is_behind = self._router.revision > revision
+                async with self._router.guard_route(route):
+                    try:
+                        async with asyncio.timeout(WATCH_LAG_TIMEOUT_S):
+                            data = await response.content.readany()
+                    except TimeoutError:
+                        if is_behind:
+                            raise
+                        continue
+                    if not data:
+                        raise EtcdError(f"{route.url}: the watch was closed")
+                buffer += data
+                if b"\n" not in data:
+                    continue
+                *lines, buffer = buffer.split(b"\n")
+                entries = [entry for line in lines for entry in _parse_changes(bytes(line), revision)]
+                if entries:
+                    revision = entries[-1].revision
+                    yield entries
+
+
+def _parse_changes(line: bytes, revision: int) -> list[Entry]:
+    result = decode_reply(line, _WatchMessage).result
+    if result.compact_revision:
+        raise _CompactedError(f"the changes after revision {revision} have been compacted")
+    if result.canceled:
+        raise EtcdError("etcd cancelled the watch")
+    return [
+        Entry(
+            _decode_key(event.kv.key), event.kv.value if event.type == "PUT" else None, event.kv.mod_revision
+        )
+        for event in result.events
+        if event.kv.mod_revision > revision
+    ]
+
+
+def _decode_key(key: bytes) -> str:
+    return key.decode(errors="replace")
+
+
+def _create_comparison(key: bytes, revision: int) -> dict[str, Any]:
+    return {"key": key, "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+
+
+def _create_operation(write: Write) -> dict[str, Any]:
+    if write.value is None:
+        return {"request_delete_range": {"key": write.key.encode()}}
+    return {"request_put": {"key": write.key.encode(), "value": write.value, "lease": write.lease_id}}

@@ -1,0 +1,1 @@
+"""The cost model, and the plan of a batch. No I/O."""

@@ -1,1 +1,0 @@
-"""The metadata store, its records, and the replicated chunk store."""

@@ -1,0 +1,207 @@
+"""Coordinator processes that host etcd members, and the faults that tests inject into them."""
+
+import asyncio
+import contextlib
+import functools
+import os
+import secrets
+import shutil
+import signal
+import socket
+import sys
+from pathlib import Path
+
+import psutil
+
+from privmm.config import CoordinatorConfig, Endpoint, EtcdConfig, save_config
+from privmm.deploy.coordinator import open_store
+from privmm.deploy.credentials.authority import CertificateAuthority
+from privmm.deploy.etcd.directory import get_client_url
+from privmm.deploy.etcd.recovery import WaitingState, poll_peers
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.etcd.gateway import EtcdGateway, StatusReply
+
+HOST = "127.0.0.1"
+PROXIED_HOST = "127.0.0.2"
+TIMEOUT_S = 60
+
+
+async def wait_until(predicate, timeout_s=TIMEOUT_S):
+    async with asyncio.timeout(timeout_s):
+        while not (await result if asyncio.iscoroutine(result := predicate()) else result):
+            await asyncio.sleep(0.02)
+
+
+def allocate_endpoint():
+    """Return three free ports below the ephemeral range."""
+    while True:
+        port = 10000 + 3 * secrets.randbelow(3000)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            for offset in range(3):
+                stack.enter_context(socket.socket()).bind((HOST, port + offset))
+            return Endpoint(HOST, port)
+
+
+class Node:
+    def __init__(self, config):
+        self.config = config
+        self.name = config.name
+        self.client_url = get_client_url(config.endpoint)
+        self.log_path = config.data_directory.with_suffix(".log")
+        self.process = None
+
+    async def start(self):
+        config_path = self.config.data_directory.with_suffix(".toml")
+        save_config(config_path, self.config)
+        with self.log_path.open("ab") as log:
+            self.process = await asyncio.create_subprocess_exec(
+                sys.executable,
+                Path(__file__).with_name("etcd_node.py"),
+                config_path,
+                stdout=asyncio.subprocess.PIPE,
+                stderr=log,
+                preexec_fn=os.setpgrp,
+            )
+
+    async def wait_until_ready(self, timeout_s=TIMEOUT_S):
+        assert await asyncio.wait_for(self.process.stdout.readline(), timeout_s) == b"ready\n"
+
+    def get_etcd_processes(self):
+        return psutil.Process(self.process.pid).children()
+
+    def send_signal(self, number):
+        os.killpg(self.process.pid, number)
+
+    async def kill(self):
+        if self.process is not None and self.process.returncode is None:
+            children = self.get_etcd_processes()
+            self.send_signal(signal.SIGKILL)
+            await self.process.wait()
+            await wait_until(lambda: not any(map(is_running, children)))
+
+    def wipe_disk(self):
+        shutil.rmtree(self.config.data_directory)
+
+    def save_disk(self):
+        self.send_signal(signal.SIGSTOP)
+        shutil.copytree(self.config.data_directory, self.config.data_directory.with_suffix(".old"))
+        self.send_signal(signal.SIGCONT)
+
+    def restore_disk(self):
+        self.wipe_disk()
+        self.config.data_directory.with_suffix(".old").rename(self.config.data_directory)
+
+
+def is_running(process):
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+    except psutil.NoSuchProcess:
+        return False
+
+
+class EtcdCluster:
+    """With `is_proxied`, members listen behind proxies that drop the peer traffic of `isolated_node`."""
+
+    def __init__(self, directory, member_count=3, is_proxied=False):
+        self.directory = directory
+        self.bind_host = PROXIED_HOST if is_proxied else HOST
+        self.credential_directory = directory / "credential"
+        authority = CertificateAuthority.create(directory / "authority")
+        authority.issue(self.credential_directory, "etcd", "member", [HOST])
+        self.members = {f"node-{index}": allocate_endpoint() for index in range(member_count)}
+        self.nodes = [Node(self.create_config(name, self.members)) for name in self.members]
+        self.isolated_node = None
+        self.stack = contextlib.AsyncExitStack()
+
+    def create_config(self, name, members, external_urls=()):
+        return CoordinatorConfig(
+            name=name,
+            endpoint=members.get(name) or allocate_endpoint(),
+            bind_host=self.bind_host,
+            credential_directory=self.credential_directory,
+            data_directory=self.directory / name,
+            collusion_threshold=1,
+            etcd=EtcdConfig(
+                credential_directory=self.credential_directory,
+                members=members,
+                external_urls=list(external_urls),
+            ),
+        )
+
+    async def __aenter__(self):
+        self.gateway = EtcdGateway(self.credential_directory)
+        if self.bind_host == PROXIED_HOST:
+            for node in self.nodes:
+                for port in (node.config.endpoint.etcd_client_port, node.config.endpoint.etcd_peer_port):
+                    self.stack.callback((await asyncio.start_server(self.forward_stream, HOST, port)).close)
+        return self
+
+    async def __aexit__(self, *_):
+        await self.stack.aclose()
+        await self.gateway.close()
+        for node in self.nodes:
+            await node.kill()
+            if node.log_path.exists():
+                print(node.name, node.log_path.read_text(), sep="\n")
+            shutil.rmtree(node.config.data_directory, ignore_errors=True)
+
+    async def start_nodes(self, nodes=None):
+        for node in nodes or self.nodes:
+            await node.start()
+        for node in nodes or self.nodes:
+            await node.wait_until_ready()
+
+    async def open_store(self, name="observer"):
+        return await self.stack.enter_async_context(open_store(self.create_config(name, self.members)))
+
+    async def open_catalog(self, name="observer"):
+        catalog = Catalog(await self.open_store(name))
+        await catalog.start()
+        self.stack.push_async_callback(catalog.close)
+        return catalog
+
+    async def get_voter_ids(self, node):
+        members = await self.gateway.list_members(node.client_url)
+        return {member.name: member.id for member in members if not member.is_learner}
+
+    async def sort_by_leadership(self):
+        """Return the nodes, with etcd's leader first."""
+        while True:
+            for node in self.nodes:
+                status = await self.gateway.post(node.client_url, "maintenance/status", {}, StatusReply)
+                if status.leader == status.header.member_id:
+                    return sorted(self.nodes, key=lambda other: other is not node)
+
+    async def wait_until_waiting(self, node):
+        async def is_waiting():
+            states = await poll_peers(self.gateway, {node.name: node.client_url})
+            return isinstance(states[node.name], WaitingState)
+
+        await wait_until(is_waiting)
+
+    async def isolate_node(self, node):
+        [self.isolated_process] = await asyncio.to_thread(node.get_etcd_processes)
+        self.isolated_node = node
+
+    async def forward_stream(self, reader, writer):
+        port, source = writer.get_extra_info("sockname")[1], writer.get_extra_info("peername")
+        is_peer_port = any(node.config.endpoint.etcd_peer_port == port for node in self.nodes)
+
+        @functools.cache
+        def is_isolated():
+            """Reads the kernel's socket table, which is too slow for the event loop."""
+            return port == self.isolated_node.config.endpoint.etcd_peer_port or any(
+                connection.laddr == source for connection in self.isolated_process.net_connections("tcp4")
+            )
+
+        async def copy_bytes(source_reader, target_writer):
+            with contextlib.closing(target_writer):
+                while data := await source_reader.read(1 << 16):
+                    if not (is_peer_port and self.isolated_node and await asyncio.to_thread(is_isolated)):
+                        target_writer.write(data)
+
+        with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
+            target_reader, target_writer = await asyncio.open_connection(PROXIED_HOST, port)
+            await asyncio.gather(
+                copy_bytes(reader, target_writer), copy_bytes(target_reader, writer), return_exceptions=True
+            )

@@ -1,0 +1,150 @@
+import asyncio
+import resource
+import signal
+
+import msgspec
+import pytest
+
+from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.metadata import sqlite as sqlite_store
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import Record
+from privmm.metadata.sqlite import SqliteStore
+from privmm.metadata.store import Write
+
+
+class CountRecord(Record, frozen=True, kw_only=True):
+    PREFIX = "counts/"
+    count: int
+
+
+def create_write(name, count):
+    return Write(
+        f"counts/{name}", None if count is None else msgspec.msgpack.encode(CountRecord(count=count))
+    )
+
+
+@pytest.fixture
+async def store(tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite_store, "HISTORY_TRANSACTION_COUNT", 4)
+    store = SqliteStore(tmp_path / "metadata.sqlite")
+    yield store
+    await store.close()
+
+
+@pytest.fixture
+async def catalog(store):
+    catalog = Catalog(store)
+    await catalog.start()
+    yield catalog
+    await catalog.close()
+
+
+async def test_mirror_reflects_each_outcome(catalog):
+    key, view = (CountRecord, "run/a"), catalog.get_all(CountRecord)
+    assert await catalog.transact({key: 0}, {key: CountRecord(count=1)})
+    assert view == catalog.get_group(CountRecord, "run") == {"run/a": CountRecord(count=1)}
+    stale_revision = catalog.get_revision(*key)
+    await catalog.store.transact({}, [create_write("run/a", 2), Write("unknown/a", b"ignored")])
+    assert not await catalog.transact({key: stale_revision}, {key: None})
+    assert catalog.get(*key).count == 2
+    assert await catalog.transact({key: catalog.get_revision(*key)}, {key: None})
+    assert view == catalog.get_group(CountRecord, "run") == {}
+    assert catalog.get_revision(*key) == 0
+
+
+async def test_subscribers_see_whole_transactions_and_survive_each_other(catalog):
+    observed = []
+    catalog.subscribe(lambda *_: 1 / 0)
+    catalog.subscribe(lambda kind, name, _: observed.append((name, len(catalog.get_all(kind)))))
+    await catalog.transact({}, {(CountRecord, name): CountRecord(count=1) for name in "ab"})
+    assert observed == [("a", 2), ("b", 2)]
+    assert await catalog.wait_until(lambda: observed, 0)
+    assert not await catalog.wait_until(lambda: len(observed) > 2, 0.01)
+
+
+async def test_concurrent_increments_are_all_counted(catalog):
+    key = (CountRecord, "a")
+
+    async def increment_count():
+        while True:
+            record = CountRecord(count=getattr(catalog.get(*key), "count", 0) + 1)
+            if await catalog.transact({key: catalog.get_revision(*key)}, {key: record}):
+                return
+
+    await asyncio.gather(*(increment_count() for _ in range(20)))
+    assert catalog.get(*key).count == 20
+
+
+async def test_synchronize_batches_callers_and_never_shares_an_earlier_read(catalog, store, monkeypatch):
+    get_revision, revisions, release = store.get_revision, [], asyncio.Event()
+
+    async def get_revision_slowly():
+        revisions.append(revision := await get_revision())
+        await release.wait()
+        return revision
+
+    monkeypatch.setattr(store, "get_revision", get_revision_slowly)
+    first = asyncio.create_task(catalog.synchronize())
+    while not revisions:
+        await asyncio.sleep(0)
+    revision = await store.transact({}, [create_write("a", 2)])
+    later = [asyncio.create_task(catalog.synchronize()) for _ in range(10)]
+    await asyncio.sleep(0)
+    later.pop().cancel()
+    release.set()
+    await asyncio.gather(first, *later)
+    assert revisions[1:] == [revision]
+
+
+async def test_compaction_reloads_only_the_differences(store, monkeypatch):
+    await store.transact({}, [create_write("kept", 1), create_write("deleted", 1)])
+    watch, release, changes = store.watch, asyncio.Event(), []
+
+    async def watch_late(revision):
+        await release.wait()
+        async for entries in watch(revision):
+            yield entries
+
+    monkeypatch.setattr(store, "watch", watch_late)
+    catalog = Catalog(store)
+    await catalog.start()
+    catalog.subscribe(lambda _, name, record: changes.append((name, record)))
+    for count in range(6):
+        await store.transact({}, [create_write("changed", count), create_write("deleted", None)])
+    release.set()
+    await catalog.synchronize()
+    await catalog.close()
+    assert changes == [("deleted", None), ("changed", CountRecord(count=5))]
+
+
+async def test_record_of_a_newer_format_is_an_error(store):
+    await store.transact({}, [Write("counts/a", msgspec.msgpack.encode({"format_version": 2, "count": 1}))])
+    with pytest.raises(PrivmmError, match="counts/a"):
+        await Catalog(store).start()
+
+
+async def test_sqlite_keeps_records_and_revisions_but_no_lease_across_a_restart(tmp_path):
+    path = tmp_path / "metadata.sqlite"
+    store = SqliteStore(path)
+    revision = await store.transact({}, [Write("a", b"1"), Write("b", b"1", await store.grant_lease(60))])
+    with pytest.raises(PrivmmError, match="locked"):
+        SqliteStore(path)
+    await store.close()
+    store = SqliteStore(path)
+    assert await store.read_all() == ([("a", b"1", revision)], revision)
+    assert await store.transact({}, [Write("b", b"2")]) > revision
+    assert {file.stat().st_mode & 0o777 for file in tmp_path.iterdir()} == {0o600}
+    await store.close()
+
+
+async def test_sqlite_acknowledges_nothing_when_it_cannot_write(catalog):
+    key, limits = (CountRecord, "a"), resource.getrlimit(resource.RLIMIT_FSIZE)
+    assert signal.getsignal(signal.SIGXFSZ) == signal.SIG_IGN
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, limits[1]))
+    try:
+        with pytest.raises(ClusterUnavailableError, match="disk"):
+            await catalog.store.transact({}, [create_write("a", 1), Write("large", bytes(2 << 20))])
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert await catalog.transact({key: 0}, {key: CountRecord(count=2)})

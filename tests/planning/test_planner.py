@@ -1,0 +1,115 @@
+"""Invariants of every plan. They hold whatever the cost model prefers."""
+
+import itertools
+
+import numpy as np
+import pytest
+
+from privmm.field.primes import count_primes
+from privmm.planning.planner import Factor, Fleet, Problem, get_min_recovery_threshold, plan_product
+from tests.coding.pipeline import compute_blocks, multiply_exactly
+
+
+def draw_logarithmic(rng, low, high):
+    return round(float(np.exp(rng.uniform(np.log(low), np.log(high)))))
+
+
+def draw_problem(rng, max_length, max_threshold):
+    collusion_threshold = draw_logarithmic(rng, 1, max_threshold)
+    left, right = (
+        Factor(
+            width=draw_logarithmic(rng, 1, max_length),
+            item_size=2,
+            mask_count=collusion_threshold * int(rng.integers(4) > 0),
+            reuse_count=int(rng.choice([1, 10, 40])),
+        )
+        for _ in range(2)
+    )
+    inner = draw_logarithmic(rng, 1, 4 * max_length)
+    return Problem(
+        left=left,
+        right=right,
+        inner=inner,
+        prime_count=count_primes(inner << 30),
+        job_count=int(rng.integers(1, 9)),
+        stores_masks=bool(rng.integers(2)),
+    )
+
+
+def draw_fleet(rng, problem, max_extra_count):
+    minimum = get_min_recovery_threshold(problem.left.mask_count, problem.right.mask_count)
+    return Fleet(
+        usable_count=minimum - 1 + draw_logarithmic(rng, 1, max_extra_count),
+        excluded_count=int(rng.choice([0, 3, 300])),
+        macs_per_second=draw_logarithmic(rng, 1e5, 1e11),
+        link_bytes_per_second=draw_logarithmic(rng, 1e6, 1e10),
+        worker_memory_bytes=draw_logarithmic(rng, 1 << 24, 1 << 32),
+        shard_count=draw_logarithmic(rng, 1, 64),
+        shard_memory_bytes=draw_logarithmic(rng, 1 << 26, 1 << 32),
+    )
+
+
+def plan_and_check(problem, fleet):
+    layout = plan_product(problem, fleet).layout
+    assert (layout.a.side, layout.b.side) == ("a", "b")
+    assert layout.a.code == layout.b.code
+    assert layout.a.transposed == layout.b.transposed
+    assert layout.a.inner_bounds == layout.b.inner_bounds
+    assert layout.code.prime_count == problem.prime_count
+    assert layout.code.recovery_threshold <= fleet.usable_count
+    for partition in (layout.a, layout.b):
+        factor = problem.left if partition.is_left_factor else problem.right
+        assert layout.code.get_mask_count(partition.side) == factor.mask_count
+        for bounds, length in ((partition.bounds, factor.width), (partition.inner_bounds, problem.inner)):
+            assert (bounds[0], bounds[-1]) == (0, length)
+            assert all(start < stop for start, stop in itertools.pairwise(bounds))
+    if previous := problem.previous:
+        assert layout.a.transposed == previous.a.transposed
+        assert set(previous.a.bounds) <= set(layout.a.bounds)
+        assert set(previous.b.bounds) <= set(layout.b.bounds)
+    return layout
+
+
+def add_cached_partitions(problem, layout):
+    left, right = (layout.b, layout.a) if layout.a.transposed else (layout.a, layout.b)
+    return problem._replace(
+        left=problem.left._replace(cached=(*problem.left.cached, left)),
+        right=problem.right._replace(cached=(*problem.right.cached, right)),
+    )
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_plans_keep_their_invariants_with_cached_sharings_and_after_replanning(seed, monkeypatch):
+    monkeypatch.setattr("privmm.planning.planner.is_within_limits", lambda *counts: True)
+    rng = np.random.default_rng(seed)
+    problem = draw_problem(rng, 300_000, 100)
+    for is_replanned in (False, False, True, True):
+        layout = plan_and_check(problem, draw_fleet(rng, problem, 1000))
+        problem = add_cached_partitions(problem, layout)._replace(previous=layout if is_replanned else None)
+    plan_and_check(problem, draw_fleet(rng, problem, 1))
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_product_is_exact_when_half_of_it_is_planned_again(seed):
+    rng = np.random.default_rng(seed)
+    problem = draw_problem(rng, 60, 3)
+    left = rng.integers(-32768, 32768, (problem.left.width, problem.inner), np.int16)
+    right = rng.integers(-32768, 32768, (problem.inner, problem.right.width), np.int16)
+    product = np.full((problem.left.width, problem.right.width), None)
+    first = plan_and_check(problem, draw_fleet(rng, problem, 60))
+    compute_blocks(rng, first, left, right, range(1, first.block_count, 2), product)
+    second = plan_and_check(problem._replace(previous=first), draw_fleet(rng, problem, 3))
+    for index in range(second.block_count):
+        is_missing = np.equal(product[tuple(slice(*r) for r in second.get_block_region(index))], None)
+        assert is_missing.all() or not is_missing.any()
+        compute_blocks(rng, second, left, right, [index] if is_missing.all() else [], product)
+    assert np.array_equal(product, multiply_exactly(left, right))
+
+
+def test_full_size_plan_leaves_slack_and_reuses_its_sharings():
+    problem = Problem(Factor(200_000, 2, 30, 40), Factor(4000, 2, 30, 10), 20_000, 4, 8)
+    fleet = Fleet(300, 0, 1e11, 2.5e8, 5 << 29, 48, 2 << 30)
+    layout = plan_and_check(problem, fleet)
+    assert 61 < layout.code.recovery_threshold <= 0.57 * 300
+    fleet_without_liars = fleet._replace(usable_count=270, excluded_count=30)
+    assert plan_and_check(add_cached_partitions(problem, layout), fleet_without_liars) == layout
