@@ -53,10 +53,60 @@ def test_every_kernel_on_other_cpus():
         assert " passed" in wait_for_output(process)
 
 
+def copy_package(directory):
+    ignore = shutil.ignore_patterns("__pycache__")
+    shutil.copytree(Path(privmm.__file__).parent, directory / "privmm", ignore=ignore)
+
+
+def truncate_to_half(data):
+    return data[: len(data) // 2]
+
+
+def zero_machine_code(data):
+    """Zero the start of the object file's first section, which leaves the enclosing pickle valid."""
+    start = data.index(b"\x7fELF") + 64
+    return data[:start] + bytes(1024) + data[start + 1024 :]
+
+
+def test_damaged_cache_file_is_compiled_again_and_replaced(tmp_path):
+    def run_script():
+        return wait_for_output(
+            start_python("-c", PACK_SCRIPT, NUMBA_CACHE_DIR=str(tmp_path), NUMBA_DEBUG_CACHE="1")
+        )
+
+    run_script()
+    for pattern, damage in [
+        ("*.nbc", truncate_to_half),
+        ("*.nbi", truncate_to_half),
+        ("*.nbc", zero_machine_code),
+    ]:
+        [path] = tmp_path.rglob(pattern)
+        path.write_bytes(damage(path.read_bytes()))
+        output = run_script()
+        assert [output.count(text) for text in ("data saved", "data loaded", "packed fee77f")] == [1, 0, 1]
+    assert "data loaded" in run_script()
+
+
+def test_kernel_runs_without_a_writable_install_or_a_home(tmp_path):
+    """Files stand where the cache directories would be, since permissions do not stop root."""
+    copy_package(tmp_path)
+    for name in ("privmm/field/__pycache__", "home"):
+        (tmp_path / name).touch()
+    home = str(tmp_path / "home")
+    environment = {"PYTHONPATH": str(tmp_path), "HOME": home, "XDG_CACHE_HOME": home, "NUMBA_CACHE_DIR": ""}
+    output = wait_for_output(start_python("-c", PACK_SCRIPT, **environment))
+    assert "packed fee77f" in output
+    assert "kernel_cache_unusable" in output
+
+
+def test_kernel_runs_when_the_cache_has_no_space(tmp_path):
+    script = f"import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100)){PACK_SCRIPT}"
+    process = start_python("-B", "-c", script, NUMBA_CACHE_DIR=str(tmp_path))
+    assert "packed fee77f" in wait_for_output(process)
+
+
 def test_concurrent_processes_compile_once_and_a_source_change_invalidates_the_cache(tmp_path):
-    shutil.copytree(
-        Path(privmm.__file__).parent, tmp_path / "privmm", ignore=shutil.ignore_patterns("__pycache__")
-    )
+    copy_package(tmp_path)
     environment = {
         "PYTHONPATH": str(tmp_path),
         "NUMBA_CACHE_DIR": str(tmp_path / "cache"),
