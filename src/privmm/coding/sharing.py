@@ -5,20 +5,21 @@ the plaintext. A tile is a pure function of the key, the partition and the plain
 computes the same bytes for a point, at any time.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from privmm.coding.masks import KEY_SIZE_BYTES, Purpose, fill_from_key
 from privmm.coding.parameters import Code, Partition, Side, divide_up
 from privmm.field.crt import reduce_integers
 from privmm.field.gemm import multiply_and_pack
 from privmm.field.polynomial import build_vandermonde
-from privmm.field.primes import MAX_POINT, Bytes, Residues
+from privmm.field.primes import MAX_POINT, Bytes, Residues, get_packed_size
 
 Integers = NDArray[np.signedinteger[Any]]
 _TILE_ALIGNMENT = 32
@@ -98,8 +99,21 @@ class Sharing:
         start, stop = (self.inner_range[0] + self.code.inner_splits * n for n in self.get_block_range(tiles))
         return start, min(stop, self.inner_range[1])
 
-    def build_coefficients(self, source: Source, tile_index: int) -> Residues:
-        """Return one tile of the polynomial, as (primes, coefficients, block_width, tile's inner)."""
+    @property
+    def coefficients_size_bytes(self) -> int:
+        """The size of a buffer that holds the coefficients of any tile."""
+        return 2 * self.code.prime_count * self.coefficient_count * self.block_width * self.tile_inner
+
+    @property
+    def packed_tile_size_bytes(self) -> int:
+        """The size of one point's largest packed tile."""
+        return self.code.prime_count * get_packed_size(self.block_width * self.tile_inner)
+
+    def build_coefficients(self, source: Source, tile_index: int, out: Bytes | None = None) -> Residues:
+        """Return one tile of the polynomial, as (primes, coefficients, block_width, tile's inner).
+
+        The result is a view of `out`, if given: a flat buffer of at least coefficients_size_bytes.
+        """
         code, side = self.code, self.partition.side
         width_splits, inner_splits = code.get_width_splits(side), code.inner_splits
         start, stop = self.get_block_range(range(tile_index, tile_index + 1))
@@ -112,7 +126,9 @@ class Sharing:
             values = padded
         blocks = values.reshape(width_splits, self.block_width, inner, inner_splits).transpose(0, 3, 1, 2)
         data_row_count = width_splits * inner_splits * self.block_width
-        rows = np.empty((code.prime_count, self.coefficient_count * self.block_width, inner), np.int16)
+        rows = _view_or_allocate(
+            out, (code.prime_count, self.coefficient_count * self.block_width, inner), np.int16
+        )
         reduce_integers(blocks.reshape(data_row_count, inner), rows[:, :data_row_count])
         masks = rows.reshape(code.prime_count, -1)[:, data_row_count * inner :]
         if source.masks is None:
@@ -121,12 +137,25 @@ class Sharing:
             masks[...] = source.masks[:, offset : offset + inner].reshape(masks.shape)
         return rows.reshape(code.prime_count, self.coefficient_count, self.block_width, inner)
 
-    def encode_tile(self, coefficients: Residues, points: Sequence[int]) -> Bytes:
-        """Return the packed share tile of each point, one a row."""
+    def encode_tile(self, coefficients: Residues, points: Sequence[int], out: Bytes | None = None) -> Bytes:
+        """Return the packed share tile of each point, one a row.
+
+        The result is a view of `out`, if given: a flat buffer with packed_tile_size_bytes for each point.
+        """
         if not all(1 <= point <= MAX_POINT for point in points):  # f(0) is a plaintext block.
             raise ValueError(f"every point must be from 1 to {MAX_POINT}")
         powers = _build_powers(self.code, self.partition.side, tuple(points))
-        return multiply_and_pack(powers, coefficients.reshape(*coefficients.shape[:2], -1))
+        rows = coefficients.reshape(*coefficients.shape[:2], -1)
+        tiles = _view_or_allocate(out, (len(points), len(rows) * get_packed_size(rows.shape[2])), np.uint8)
+        return multiply_and_pack(powers, rows, tiles)
+
+
+def _view_or_allocate(out: Bytes | None, shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
+    """Return an array over the start of the flat buffer `out`, or a new one if `out` is None."""
+    size_bytes = math.prod(shape) * np.dtype(dtype).itemsize
+    if out is not None and out.nbytes < size_bytes:
+        raise ValueError(f"out must have at least {size_bytes} bytes, got {out.nbytes}")
+    return np.ndarray(shape, dtype, out)
 
 
 @lru_cache(maxsize=64)

@@ -20,8 +20,9 @@ from privmm.coding.masks import KeyStream, Purpose, fill_from_key
 from privmm.coding.sharing import Integers, Sharing, Source
 from privmm.field import integer_check
 from privmm.field.gemm import multiply
+from privmm.field.packing import unpack_residues
 from privmm.field.polynomial import build_vandermonde
-from privmm.field.primes import PRIMES, Residues
+from privmm.field.primes import PRIMES, Buffer, Residues
 
 REPETITION_COUNT = 2
 # Four times the projection memory and work of REPETITION_COUNT, so it is used only to name the liar
@@ -113,6 +114,7 @@ class CheckedSide(NamedTuple):
 
 class StripeVerifier:
     def __init__(self, a: CheckedSide, b: CheckedSide) -> None:
+        self.a_sharing, self.b_sharing = a.sharing, b.sharing
         code = a.sharing.code
         self._primes = np.array(PRIMES[: code.prime_count])[:, None]
         self._a_vectors = a.secret.build_piece_vectors(a.sharing)
@@ -134,6 +136,12 @@ class StripeVerifier:
         expected = np.vecdot(self._expected_polynomial, _build_powers(point, coefficient_count, prime_count))
         actual = np.vecdot(multiply(self._a_vectors, piece), self._b_vectors)
         return not ((actual - expected) % self._primes).any()
+
+    def check_packed_piece(self, point: int, packed: Buffer) -> bool:
+        """Test an untrusted piece in its 12-bit wire form: its length, its range and Freivalds' test."""
+        shape = (len(self._primes), self.a_sharing.block_width, self.b_sharing.block_width)
+        piece = np.empty(shape, np.int16)
+        return unpack_residues(packed, piece.reshape(len(piece), -1)) and self.check_piece(point, piece)
 
     def check_product(self, product: Integers) -> bool:
         """Test a decoded stripe against the plaintext inputs."""

@@ -210,11 +210,14 @@ def multiply(left: Residues, right: Residues | PackedMatrix, out: Residues | Non
     return out
 
 
-def multiply_and_pack(left: Residues, right: Residues) -> Bytes:
+def multiply_and_pack(left: Residues, right: Residues, out: Bytes | None = None) -> Bytes:
     """Return an array whose row i is pack_residues(multiply(left, right)[:, i]), for `right` (p, k, n)."""
     check_array("right", right, np.int16, 3)
     _check_operands(left, right)
     packed_size = get_packed_size(right.shape[2])
-    data = np.empty((left.shape[1], len(left) * packed_size), np.uint8)
-    _run_kernel(left, right, data, (packed_size, 0, data.strides[0]))
-    return data
+    shape = (left.shape[1], len(left) * packed_size)
+    if out is None:
+        out = np.empty(shape, np.uint8)
+    check_output(out, np.uint8, shape)
+    _run_kernel(left, right, out, (packed_size, 0, out.strides[0]))
+    return out

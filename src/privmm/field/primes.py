@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 Residues = NDArray[np.int16]
 Bytes = NDArray[np.uint8]
+Buffer = bytes | bytearray | memoryview | Bytes
 
 PRIMES = (4093, 4091, 4079, 4073, 4057, 4051)
 MAX_POINT = PRIMES[-1] - 1

@@ -1,0 +1,58 @@
+import numpy as np
+import pytest
+
+from privmm.field.gemm import PackedMatrix, pack_right
+from privmm.field.packing import pack_residues
+from privmm.field.tasks import multiply_shares, unpack_tile
+from tests.field.oracle import copy_before_guard_page, draw_residues, multiply_reference
+
+
+def pack_matrix(matrix):
+    return pack_residues(np.ascontiguousarray(matrix).reshape(len(matrix), -1))
+
+
+def assert_pieces_are_exact(lefts, right, packed_right, thread_count=1):
+    expected = [pack_matrix(multiply_reference(left, right)) for left in lefts]
+    outs = [copy_before_guard_page(np.full_like(piece, 255)) for piece in expected]
+    multiply_shares([copy_before_guard_page(left) for left in lefts], packed_right, outs, thread_count)
+    for out, piece in zip(outs, expected, strict=True):
+        np.testing.assert_array_equal(out, piece)
+
+
+@pytest.mark.parametrize("thread_count", [1, 3])
+@pytest.mark.parametrize(
+    ("row_counts", "inner", "width"), [((1,), 1, 1), ((5, 1, 8), 515, 67), ((101, 54), 1100, 301)]
+)
+def test_pieces_equal_the_packed_products(row_counts, inner, width, thread_count):
+    rng = np.random.default_rng(0)
+    right = draw_residues(rng, (2, inner, width))
+    lefts = [draw_residues(rng, (2, row_count, inner)) for row_count in row_counts]
+    assert_pieces_are_exact(lefts, right, pack_right(right), thread_count)
+
+
+@pytest.mark.parametrize(
+    ("inner", "width", "step"), [(1, 1, 32), (1101, 131, 96), (1024, 7, 544), (97, 300, 32)]
+)
+def test_tiles_in_any_order_give_both_kinds_of_share(inner, width, step):
+    rng = np.random.default_rng(1)
+    values = draw_residues(rng, (3, width, inner))
+    a_share, b_share = copy_before_guard_page(np.zeros_like(values)), PackedMatrix.allocate((3, inner, width))
+    for start in rng.permutation(range(0, inner, step)).tolist():
+        tile = values[:, :, start : start + step]
+        for share in (a_share, b_share):
+            assert unpack_tile(copy_before_guard_page(pack_matrix(tile)), share, start, tile.shape[2])
+    np.testing.assert_array_equal(a_share, values)
+    assert_pieces_are_exact([a_share], values.transpose(0, 2, 1), b_share)
+
+
+@pytest.mark.parametrize("share", [np.zeros((2, 131, 33), np.int16), PackedMatrix.allocate((2, 33, 131))])
+def test_invalid_tile_is_rejected(share):
+    tile = np.zeros((2, 131, 33), np.int16)
+    payload = pack_matrix(tile)
+    assert unpack_tile(payload.tobytes(), share, 0, 33)
+    assert not unpack_tile(payload[:-1], share, 0, 33)
+    assert not unpack_tile(np.append(payload[:-1], payload[-1] | 0x10), share, 0, 33)
+    for index in [(0, 0, 0), (1, 70, 5), (1, 130, 32)]:
+        invalid_tile = tile.copy()
+        invalid_tile[index] = 2047
+        assert not unpack_tile(pack_matrix(invalid_tile), share, 0, 33)
