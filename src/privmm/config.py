@@ -5,7 +5,7 @@ Relative paths in a file are relative to that file's directory.
 
 import tomllib
 from pathlib import Path
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 import tomli_w
@@ -14,6 +14,12 @@ from privmm.errors import InvalidInputError
 
 Positive = Annotated[int, msgspec.Meta(gt=0)]
 NonNegative = Annotated[int, msgspec.Meta(ge=0)]
+MAX_COLLUSION_THRESHOLD = 2024
+"""2T + 1 workers need distinct points, of which there are 4,050."""
+CollusionThreshold = Annotated[int, msgspec.Meta(ge=1, le=MAX_COLLUSION_THRESHOLD)]
+MAX_HOLDER_RATIO = 1000
+HolderRatio = Annotated[float, msgspec.Meta(ge=1, le=MAX_HOLDER_RATIO)]
+DEFAULT_MAX_HOLDER_RATIO = 1.25
 GIB = 1 << 30
 MINIMUM_VOTER_COUNT_AFTER_RETIREMENT = 3
 
@@ -59,12 +65,24 @@ class EtcdConfig(msgspec.Struct, kw_only=True, frozen=True, forbid_unknown_field
     """Client URLs of an external etcd, in place of `members`."""
 
 
+class Policy(msgspec.Struct, kw_only=True, frozen=True):
+    """The privacy settings, which have one value for the whole cluster. The metadata store holds them."""
+
+    collusion_threshold: CollusionThreshold
+    entropy_device: str | None = None
+    """The absolute path of a device that masks are read from, in place of AES-256-CTR key streams."""
+    max_holder_ratio: HolderRatio = DEFAULT_MAX_HOLDER_RATIO
+    """A sharing has at most this many times its planned fleet as holders. 1 admits no newcomer."""
+
+
 class CoordinatorConfig(Config, kw_only=True, frozen=True):
+    """The fields of `policy` only initialize and confirm the cluster's. Services use `get_policy`."""
+
     name: str
     endpoint: Endpoint
     bind_host: str = "127.0.0.1"
     data_directory: Path
-    collusion_threshold: Positive
+    collusion_threshold: CollusionThreshold
     shard_count: Positive = 1
     has_express_shard: bool = False
     """Keep the first of several shards for tiny jobs, which then run 2 to 3 times as fast beside large ones.
@@ -79,7 +97,15 @@ class CoordinatorConfig(Config, kw_only=True, frozen=True):
     repair_delay_s: float = 10.0
     """How long a coordinator may be absent before its chunks are copied to another."""
     entropy_device: Path | None = None
-    """Read masks from this device and store them, in place of AES-256-CTR key streams."""
+    max_holder_ratio: HolderRatio = DEFAULT_MAX_HOLDER_RATIO
+
+    @property
+    def policy(self) -> Policy:
+        return Policy(
+            collusion_threshold=self.collusion_threshold,
+            entropy_device=None if self.entropy_device is None else str(self.entropy_device),
+            max_holder_ratio=self.max_holder_ratio,
+        )
 
 
 class WorkerConfig(Config, kw_only=True, frozen=True):
@@ -108,5 +134,13 @@ def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
 
 
 def save_config(path: Path, config: Config) -> None:
-    fields = msgspec.to_builtins(config, enc_hook=str)
+    _write_fields(path, msgspec.to_builtins(config, enc_hook=str))
+
+
+def update_config(path: Path, changes: dict[str, Any]) -> None:
+    """Replace top-level settings in a file. None removes a setting."""
+    _write_fields(path, tomllib.loads(path.read_text(encoding="utf-8-sig")) | changes)
+
+
+def _write_fields(path: Path, fields: dict[str, Any]) -> None:
     path.write_text(tomli_w.dumps({key: value for key, value in fields.items() if value is not None}))

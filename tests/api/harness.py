@@ -25,6 +25,7 @@ from privmm.coordinator.api import create_api_application
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.maintenance import run_maintenance
 from privmm.coordinator.control.membership import Membership
+from privmm.coordinator.control.policy import admit_coordinator
 from privmm.coordinator.telemetry import Telemetry
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.errors import ClusterUnavailableError
@@ -97,6 +98,7 @@ class Node:
         self.catalog = catalog = Catalog(self.store)
         await catalog.start()
         resources.push_async_callback(catalog.close)
+        await admit_coordinator(self.config, catalog)
         self.chunks = chunks = ChunkReplicator(self.config)
         resources.push_async_callback(chunks.close)
         coordinators = catalog.get_all(CoordinatorRecord)

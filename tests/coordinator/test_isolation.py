@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from privmm.config import Endpoint
+from privmm.config import Endpoint, Policy
 from privmm.coordinator.control import isolation
 from privmm.coordinator.shard.control import list_active_shards
 from privmm.metadata.records import CoordinatorRecord
@@ -29,7 +29,7 @@ def create_report(worker_count, is_retiring=False):
 async def test_isolation_needs_a_lasting_shortage_that_a_peer_lacks(monkeypatch, own_count, peer, expected):
     workers, states = dict.fromkeys(range(own_count)), []
     context = SimpleNamespace(
-        config=SimpleNamespace(collusion_threshold=2),
+        catalog=None,
         membership=SimpleNamespace(is_isolated=False),
         get_telemetry=lambda: (
             states.append(context.membership.is_isolated) or SimpleNamespace(workers=workers)
@@ -45,6 +45,7 @@ async def test_isolation_needs_a_lasting_shortage_that_a_peer_lacks(monkeypatch,
             await asyncio.sleep(0)
 
     monkeypatch.setattr(isolation, "gather_reports", gather_reports)
+    monkeypatch.setattr(isolation, "get_policy", lambda _: Policy(collusion_threshold=2))
     monkeypatch.setattr(isolation, "CHECK_INTERVAL_S", 0)
     task = asyncio.create_task(isolation.monitor_isolation(context))
     await wait_for_checks(isolation.MAX_FAILED_CHECK_COUNT + 2)

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from privmm.cli.connection import check_fleet_size, pass_client
+from privmm.cli.connection import Target, check_fleet_size, pass_client, pass_target
 from privmm.cli.options import (
     ADDRESS,
     EXISTING_DIRECTORY,
@@ -20,7 +20,7 @@ from privmm.cli.options import (
     fleet_options,
     json_option,
 )
-from privmm.cli.output import format_size, format_time, print_json, print_line, print_records
+from privmm.cli.output import format_size, format_time, print_json, print_line, print_record, print_records
 
 if TYPE_CHECKING:
     from privmm.client import Client
@@ -28,6 +28,8 @@ if TYPE_CHECKING:
     from privmm.deploy.local.settings import LocalOptions
 
 group = click.Group("cluster", help="Create, start, stop and inspect a cluster.")
+
+_HOLDER_RATIO_HELP = "The limit on a sharing's holders, as a multiple of its planned fleet."
 
 _settings_options = combine_options(
     fleet_options,
@@ -42,6 +44,9 @@ _settings_options = combine_options(
     add_option("--worker-disk", "worker_disk_bytes", type=SIZE, help="Disk for each worker's shares."),
     add_option(
         "--entropy-device", metavar="PATH", help="Read masks from this device, in place of AES-256-CTR."
+    ),
+    add_option(
+        "--max-holder-ratio", type=click.FloatRange(min=1), help=f"{_HOLDER_RATIO_HELP} Default: 1.25."
     ),
     add_option(
         "--sharing-lifetime-s", type=POSITIVE_NUMBER, help="How long shares are reused. Default: 24 hours."
@@ -192,6 +197,35 @@ def show_status(client: "Client", as_json: bool) -> None:
     print_line(
         f"Replication: {'healthy' if status.replication.is_healthy else 'degraded; stop no coordinator'}"
     )
+
+
+@group.command("policy")
+@json_option
+@pass_client
+def show_policy(client: "Client", as_json: bool) -> None:
+    """Show the collusion threshold, the entropy device and the holder ratio."""
+    print_record(client.get_policy(), as_json)
+
+
+@group.command("set-policy")
+@click.option("--collusion-threshold", "-T", type=POSITIVE_INTEGER, help="The new collusion threshold.")
+@click.option(
+    "--entropy-device", metavar="PATH", help="The device's absolute path, or `none` for AES-256-CTR."
+)
+@click.option("--max-holder-ratio", type=click.FloatRange(min=1), help=_HOLDER_RATIO_HELP)
+@click.option("--allow-weaker", is_flag=True, help="Confirm a change that weakens privacy.")
+@pass_target
+def set_policy(target: Target, allow_weaker: bool, **fields: Any) -> None:
+    """Change the privacy policy of the running cluster, and delete the sharings that are below it."""
+    changes = {key: None if value == "none" else value for key, value in fields.items() if value is not None}
+    if not changes:
+        raise click.UsageError("give --collusion-threshold, --entropy-device or --max-holder-ratio")
+    with target.connect() as client:
+        policy = client.set_policy(allow_weaker=allow_weaker, **changes)
+        if deployment := target.find_deployment(client):
+            deployment.save_policy(policy)
+    print_record(policy, as_json=False)
+    print_line("The policy is in force. Copy these values to each coordinator.toml on another machine.")
 
 
 @group.command("audit")

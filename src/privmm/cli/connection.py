@@ -24,6 +24,7 @@ from privmm.errors import ClusterUnavailableError, InvalidInputError
 if TYPE_CHECKING:
     from privmm.client import Client
     from privmm.config import ClientConfig, Endpoint
+    from privmm.deploy.deployment import Deployment
 
 
 @dataclasses.dataclass(frozen=True)
@@ -57,6 +58,15 @@ class Target:
             )
         overrides = {"coordinators": list(self.addresses), "credential_directory": self.credential_directory}
         return load_node_config(path, "client", ClientConfig, **overrides)
+
+    def find_deployment(self, client: "Client") -> "Deployment | None":
+        """Return the cluster directory, if it is that of the cluster of `client`."""
+        from privmm.deploy.deployment import SETTINGS_FILE_NAME, Deployment
+
+        if not (self.directory / SETTINGS_FILE_NAME).exists():
+            return None
+        deployment = Deployment.load(self.directory)
+        return deployment if deployment.authority.has_issued(client.config.credential_directory) else None
 
     def connect(self) -> "Client":
         from privmm.client import Client

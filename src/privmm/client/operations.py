@@ -1,13 +1,20 @@
 """The calls of a Client that inspect and change the cluster itself."""
 
+from typing import Any
+
+import msgspec
+
 from privmm.client.connection import Connection
 from privmm.client.transport import create_path
+from privmm.config import Policy
+from privmm.errors import InvalidInputError
 from privmm.protocol.api import check_name
 from privmm.protocol.operations_api import (
     AuditEvent,
     ClusterStatus,
     ExcludeRequest,
     Overview,
+    PolicyChange,
     RetirementStatus,
     WorkerInfo,
 )
@@ -15,6 +22,17 @@ from privmm.protocol.operations_api import (
 
 class ClusterOperations:
     _connection: Connection
+
+    def get_policy(self) -> Policy:
+        return self._connection.request("GET", create_path("policy"), Policy)
+
+    def set_policy(self, *, allow_weaker: bool = False, **changes: Any) -> Policy:
+        """Change fields of the Policy, and delete weaker sharings. A weaker value needs `allow_weaker`."""
+        try:
+            body = msgspec.convert(changes | {"allow_weaker": allow_weaker}, PolicyChange)
+        except msgspec.ValidationError as error:
+            raise InvalidInputError(f"invalid policy: {error}") from error
+        return self._connection.request("PATCH", create_path("policy"), Policy, body)
 
     def list_workers(self) -> list[WorkerInfo]:
         return self._connection.request("GET", create_path("workers"), list[WorkerInfo])

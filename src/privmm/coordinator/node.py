@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable
 
 from privmm.chunks.replication import ChunkReplicator
 from privmm.config import CoordinatorConfig
@@ -12,6 +13,7 @@ from privmm.coordinator.control.dispatcher import Dispatcher
 from privmm.coordinator.control.isolation import monitor_isolation
 from privmm.coordinator.control.maintenance import run_maintenance
 from privmm.coordinator.control.membership import Membership
+from privmm.coordinator.control.policy import admit_coordinator
 from privmm.coordinator.control.shard_pool import ShardPool
 from privmm.coordinator.serving import serve_application
 from privmm.errors import ClusterUnavailableError
@@ -28,7 +30,8 @@ async def serve_coordinator(config: CoordinatorConfig, store: MetadataStore) -> 
     pool = ShardPool(config)
     catalog, chunks = Catalog(store), ChunkReplicator(config)
     try:
-        await _start_catalog(catalog)
+        await _retry_while_unavailable(catalog.start)
+        await _retry_while_unavailable(lambda: admit_coordinator(config, catalog))
         context = Context(config, catalog, Membership(config, catalog), chunks, pool.get_telemetry)
         assigner = Assigner(context, pool)
         await run_until_stopped(asyncio.Event(), pool.run(), _serve_cluster(context, pool, assigner))
@@ -37,10 +40,10 @@ async def serve_coordinator(config: CoordinatorConfig, store: MetadataStore) -> 
         await chunks.close()
 
 
-async def _start_catalog(catalog: Catalog) -> None:
+async def _retry_while_unavailable(step: Callable[[], Awaitable[None]]) -> None:
     while True:
         try:
-            return await catalog.start()
+            return await step()
         except ClusterUnavailableError as error:
             _logger.warning("metadata_unavailable", extra={"error": str(error)})
             await asyncio.sleep(_RETRY_DELAY_S)

@@ -16,21 +16,24 @@ from typing import Any, Literal, Self
 import msgspec
 
 from privmm.config import (
+    MAX_COLLUSION_THRESHOLD,
     ClientConfig,
     Config,
     CoordinatorConfig,
     Endpoint,
     EtcdConfig,
+    HolderRatio,
     NonNegative,
+    Policy,
     Positive,
     WorkerConfig,
     save_config,
+    update_config,
 )
 from privmm.deploy.credentials.authority import DEFAULT_LIFETIME_DAYS, CertificateAuthority
 from privmm.deploy.credentials.registry import IssuedCertificate
 from privmm.deploy.ports import LOOPBACK_HOST
 from privmm.errors import InvalidInputError
-from privmm.field.primes import MAX_POINT
 from privmm.private_files import create_private_directory, write_private_file
 from privmm.protocol.identity import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME, Role
 
@@ -38,7 +41,6 @@ SETTINGS_FILE_NAME = "cluster.json"
 CREDENTIAL_DIRECTORY = Path("credential")
 ETCD_CREDENTIAL_DIRECTORY = Path("etcd-credential")
 DEFAULT_CLIENT_NAME = "operator"
-MAX_COLLUSION_THRESHOLD = (MAX_POINT - 1) // 2
 
 
 class ClusterSettings(msgspec.Struct, kw_only=True, frozen=True, forbid_unknown_fields=True):
@@ -55,6 +57,7 @@ class ClusterSettings(msgspec.Struct, kw_only=True, frozen=True, forbid_unknown_
     shard_memory_bytes: Positive | None = None
     sharing_lifetime_s: float | None = None
     entropy_device: str | None = None
+    max_holder_ratio: HolderRatio | None = None
     worker_memory_bytes: Positive | None = None
     worker_disk_bytes: NonNegative | None = None
     local_worker_count: NonNegative | None = None
@@ -141,10 +144,22 @@ class Deployment:
         except (OSError, msgspec.DecodeError) as error:
             raise InvalidInputError(f"cannot read {path}: {error}") from error
 
+    def reload_settings(self) -> None:
+        """Take over what another process has changed."""
+        self.settings = self.load(self.directory).settings
+
     def update_settings(self, **changes: object) -> None:
         self.settings = msgspec.structs.replace(self.settings, **changes)
         content = msgspec.json.format(msgspec.json.encode(self.settings))
         write_private_file(self.directory / SETTINGS_FILE_NAME, content + b"\n")
+
+    def save_policy(self, policy: Policy) -> None:
+        """Write `policy` to the settings, and to the coordinators' files that this directory holds."""
+        self.update_settings(**msgspec.structs.asdict(policy))
+        for name in self.settings.coordinators:
+            path = get_config_path(get_node_directory(self.directory, "coordinator", name), "coordinator")
+            if path.exists():
+                update_config(path, msgspec.structs.asdict(policy))
 
     def add_coordinator(self, name: str, endpoint: Endpoint, *, hosts_etcd: bool) -> Path:
         """Write the directory of a further coordinator, and return it."""
@@ -233,6 +248,7 @@ class Deployment:
             has_express_shard=settings.has_express_shard,
             shard_memory_bytes=settings.shard_memory_bytes,
             sharing_lifetime_s=settings.sharing_lifetime_s,
+            max_holder_ratio=settings.max_holder_ratio,
             entropy_device=settings.entropy_device and Path(settings.entropy_device),
         )
         return CoordinatorConfig(

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from privmm.config import Endpoint
+from privmm.config import CollusionThreshold, Endpoint, HolderRatio
 from privmm.protocol.api import JobState, JobStatus, Reply, Request
 
 WorkerState = Literal["active", "offline", "excluded"]
@@ -12,6 +12,17 @@ WorkerState = Literal["active", "offline", "excluded"]
 
 class ExcludeRequest(Request, frozen=True):
     reason: Annotated[str, msgspec.Meta(max_length=1000)] = "excluded by an operator"
+
+
+class PolicyChange(Request, frozen=True):
+    """An absent setting keeps its value."""
+
+    collusion_threshold: CollusionThreshold | msgspec.UnsetType = msgspec.UNSET
+    entropy_device: Annotated[str, msgspec.Meta(pattern="^/", max_length=4096)] | msgspec.UnsetType | None = (
+        msgspec.UNSET
+    )
+    max_holder_ratio: HolderRatio | msgspec.UnsetType = msgspec.UNSET
+    allow_weaker: bool = False
 
 
 class WorkerInfo(Reply, frozen=True, kw_only=True):

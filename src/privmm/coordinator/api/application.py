@@ -14,6 +14,7 @@ from privmm.coordinator.api import (
     monitoring,
     npy_streams,
     operations,
+    policy,
     reports,
     retirements,
     submission,
@@ -39,7 +40,17 @@ _STATUS_BY_ERROR = (
 
 ROUTES = RouteTable(
     route
-    for module in (matrices, npy_streams, submission, jobs, operations, retirements, reports, monitoring)
+    for module in (
+        matrices,
+        npy_streams,
+        submission,
+        jobs,
+        operations,
+        policy,
+        retirements,
+        reports,
+        monitoring,
+    )
     for route in module.routes
 )
 

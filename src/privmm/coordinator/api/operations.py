@@ -18,6 +18,7 @@ from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteT
 from privmm.coordinator.control import exclusions
 from privmm.coordinator.control.maintenance import get_replication_status
 from privmm.errors import InvalidInputError
+from privmm.metadata.access_records import get_policy
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
     AuditRecord,
@@ -71,7 +72,7 @@ def describe_workers(catalog: Catalog, reports: Sequence[NodeReport]) -> list[Wo
 def describe_cluster(api: ApiState, reports: Sequence[NodeReport]) -> ClusterStatus:
     worker_counts = Counter(worker.state for worker in describe_workers(api.catalog, reports))
     return ClusterStatus(
-        collusion_threshold=api.context.config.collusion_threshold,
+        collusion_threshold=get_policy(api.catalog).collusion_threshold,
         coordinators=[report.coordinator for report in reports],
         replication=project_record(get_replication_status(api.context), ReplicationInfo),
         worker_counts={state: worker_counts[state] for state in get_args(WorkerState)},

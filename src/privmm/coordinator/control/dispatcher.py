@@ -10,6 +10,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
@@ -28,6 +29,7 @@ from privmm.coordinator.control.job_planner import (
 )
 from privmm.coordinator.stored_masks import store_masks
 from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.metadata.access_records import POLICY_KEY, get_policy, is_below_policy
 from privmm.metadata.catalog import RecordKey
 from privmm.metadata.records import JobRecord, MatrixRecord, Plan, Record, ResultRecord, SharingSetRecord
 from privmm.protocol.api import MAX_MANIFEST_BYTES
@@ -158,7 +160,8 @@ class Dispatcher:
         fleet, needed_count = state.fleet, self._planner.get_min_worker_count(job)
         workers = (
             f"{fleet.usable_count} usable workers are connected and {fleet.excluded_count} are excluded, and "
-            f"collusion_threshold {self._context.config.collusion_threshold} needs {needed_count} that answer"
+            f"collusion_threshold {get_policy(self._catalog).collusion_threshold} needs {needed_count} "
+            "that answer"
         )
         prefix = f"the deadline of {job.deadline_at - job.submitted_at:.6g} s passed"
         if fleet.usable_count < needed_count:
@@ -173,18 +176,25 @@ class Dispatcher:
         for matrix_id, sets in self._index.sets_by_matrix.items():
             matrix = self._catalog.get(MatrixRecord, matrix_id)
             is_deleted = (matrix is None or matrix.is_deleted) and matrix_id not in self._index.use_counts
-            yield from (record.id for record in sets.values() if is_deleted or record.expires_at <= now)
+            yield from (
+                record.id
+                for record in sets.values()
+                if is_deleted
+                or record.expires_at <= now
+                or is_below_policy(record, get_policy(self._catalog))
+            )
 
     async def _start_jobs(self) -> None:
         if len(self._index.unfinished) == len(self._index.running):
             return
         state, batch = measure_fleet(self._context), _Batch()
+        batch.expected[POLICY_KEY] = self._catalog.get_revision(*POLICY_KEY)
         for job, size_class in self._iterate_startable_jobs(state, batch):
             try:
                 self._add_to_batch(batch, job, size_class, state)
             except Exception as error:  # It would end this leader, and then each successor.
                 batch.jobs[job.id] = self._build_planning_failure(job, error)
-            if batch.is_full or (batch.new_sets and self._context.config.entropy_device):
+            if batch.is_full or (batch.new_sets and get_policy(self._catalog).entropy_device):
                 break
         try:
             new_sets = [await self._add_masks(record, batch) for record in batch.new_sets]
@@ -212,12 +222,12 @@ class Dispatcher:
         return job_records.build_failed_job(self._catalog, job, cause)
 
     async def _add_masks(self, record: SharingSetRecord, batch: _Batch) -> SharingSetRecord:
-        device, job = self._context.config.entropy_device, next(reversed(batch.jobs.values()))
+        device, job = get_policy(self._catalog).entropy_device, next(reversed(batch.jobs.values()))
         if device is None:
             return record
         owner_id = f"{job.run_id}-{record.id[:16]}"
         return replace(
-            record, chunks=await store_masks(device, self._context.chunks, owner_id, record.partition)
+            record, chunks=await store_masks(Path(device), self._context.chunks, owner_id, record.partition)
         )
 
     def _iterate_startable_jobs(self, state: FleetState, batch: _Batch) -> Iterator[tuple[JobRecord, int]]:

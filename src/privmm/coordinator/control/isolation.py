@@ -5,6 +5,7 @@ import logging
 
 from privmm.coordinator.api.reports import gather_reports
 from privmm.coordinator.context import Context
+from privmm.metadata.access_records import get_policy
 from privmm.planning.planner import get_min_recovery_threshold
 
 CHECK_INTERVAL_S = 0.5
@@ -27,7 +28,7 @@ async def monitor_isolation(context: Context) -> None:
 
 
 async def _lacks_workers_of_peer(context: Context) -> bool:
-    threshold = context.config.collusion_threshold
+    threshold = get_policy(context.catalog).collusion_threshold
     min_worker_count = get_min_recovery_threshold(threshold, threshold)
     return len(context.get_telemetry().workers) < min_worker_count and any(
         report.coordinator.connected_worker_count >= min_worker_count and not report.coordinator.is_retiring

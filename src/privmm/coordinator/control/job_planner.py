@@ -15,6 +15,7 @@ from privmm.coordinator.context import Context
 from privmm.coordinator.control import job_records
 from privmm.coordinator.shard import control
 from privmm.field.primes import count_primes
+from privmm.metadata.access_records import get_policy
 from privmm.metadata.records import (
     CoordinatorRecord,
     ExclusionRecord,
@@ -130,7 +131,7 @@ class JobPlanner:
     ) -> tuple[Plan, list[SharingSetRecord]]:
         """Return a plan and its new sharing sets. `sets` are the existing ones of the job's inputs."""
         now, (left, right) = time.time(), self.get_inputs(job)
-        stores_masks = self._config.entropy_device is not None
+        stores_masks = get_policy(self._catalog).entropy_device is not None
         sets = [
             record
             for record in sets
@@ -201,7 +202,7 @@ class JobPlanner:
         return 4 * plan.layout.a.range_count if plan and has_expired else 1
 
     def _get_mask_count(self, matrix: MatrixRecord) -> int:
-        return 0 if matrix.public else self._config.collusion_threshold
+        return 0 if matrix.public else get_policy(self._catalog).collusion_threshold
 
     def _choose_shards(self, shards: list[str], choice: planner.Choice, a_set_id: str) -> tuple[str, ...]:
         """Keep stripes with the shards that hold their projections, unless a batch needs the other shards."""

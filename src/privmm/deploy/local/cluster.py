@@ -45,7 +45,7 @@ class LocalCluster:
         shards_per_coordinator: Default: a third of the cores or half the workers, whichever is less,
             divided among the coordinators. If that is more than one each, each also gets an express shard.
         shard_memory_bytes, worker_memory_bytes, worker_disk_bytes: Default: sized to the machine and fleet.
-        entropy_device, sharing_lifetime_s: As in a coordinator's configuration.
+        entropy_device, max_holder_ratio, sharing_lifetime_s: As in a coordinator's configuration.
     """
 
     def __init__(
@@ -62,6 +62,7 @@ class LocalCluster:
         worker_disk_bytes: int | None = None,
         entropy_device: str | os.PathLike[str] | None = None,
         sharing_lifetime_s: float | None = None,
+        max_holder_ratio: float | None = None,
     ) -> None:
         options = LocalOptions(
             workers=workers,
@@ -73,6 +74,7 @@ class LocalCluster:
             worker_disk_bytes=worker_disk_bytes,
             entropy_device=entropy_device,
             sharing_lifetime_s=sharing_lifetime_s,
+            max_holder_ratio=max_holder_ratio,
         )
         self.workers: list[WorkerNode] = []
         self.coordinators: list[CoordinatorNode] = []
@@ -111,6 +113,7 @@ class LocalCluster:
         """Start a worker with a new identity. With `wait`, return once the coordinators see it."""
         profile = WorkerProfile() if profile is None else check_profile(profile)
         with self._lock:
+            self._deployment.reload_settings()
             [worker] = self._create_workers([profile])
             self._deployment.update_settings(local_worker_count=len(self.workers))
             worker.start()
@@ -121,6 +124,7 @@ class LocalCluster:
     def add_coordinator(self, *, hosts_etcd: bool = False, wait: bool = True) -> CoordinatorNode:
         """Start a further coordinator. The cluster must have been created with more than one."""
         with self._lock:
+            self._deployment.reload_settings()
             name = self._deployment.authority.generate_name("coordinator")
             endpoint = reserve_endpoint(self._ports, self._deployment.settings)
             self._deployment.add_coordinator(name, endpoint, hosts_etcd=hosts_etcd)
@@ -150,7 +154,6 @@ class LocalCluster:
             find_etcd()
         self._resources.callback(self._ports.close)
         self._deployment = open_local_deployment(self.data_directory, assign_ports(settings, self._ports))
-        self.collusion_threshold = settings.collusion_threshold
         self.profile_path = get_profile_path(self.data_directory)
         self._deployment.write_config("client", DEFAULT_CLIENT_NAME, self.profile_path.parent)
         create_private_directory(self.data_directory / LOG_DIRECTORY)
@@ -168,6 +171,10 @@ class LocalCluster:
         for coordinator in self.coordinators:
             while not is_listening(coordinator.config):
                 self._wait_for_next_poll(deadline, f"{coordinator.name} does not listen")
+        with Client.from_file(self.profile_path, retry_timeout_s=READY_TIMEOUT_S) as client:
+            policy = client.set_policy(allow_weaker=True, **options.get_policy_changes())
+        self._deployment.save_policy(policy)
+        self.collusion_threshold = policy.collusion_threshold
         for worker in self.workers:
             worker.start()
         self.wait_until_ready()

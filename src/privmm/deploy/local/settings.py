@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from privmm.config import Endpoint, count_ports
+from privmm.config import MAX_HOLDER_RATIO, Endpoint, count_ports
 from privmm.deploy import machine
 from privmm.deploy.deployment import SETTINGS_FILE_NAME, ClusterSettings, Deployment, choose_etcd_members
 from privmm.deploy.ports import LOOPBACK_HOST, PortReserver
@@ -37,6 +37,7 @@ class LocalOptions(msgspec.Struct, kw_only=True):
     worker_disk_bytes: int | None = None
     entropy_device: str | os.PathLike[str] | None = None
     sharing_lifetime_s: float | None = None
+    max_holder_ratio: float | None = None
 
     def __post_init__(self) -> None:
         minimums = {
@@ -55,13 +56,26 @@ class LocalOptions(msgspec.Struct, kw_only=True):
             if not isinstance(lifetime_s, numbers.Real) or not 0 < float(lifetime_s) < float("inf"):
                 raise InvalidInputError(f"sharing_lifetime_s must be positive and finite, not {lifetime_s!r}")
             self.sharing_lifetime_s = float(lifetime_s)
+        if (ratio := self.max_holder_ratio) is not None:
+            if not isinstance(ratio, numbers.Real) or not 1 <= float(ratio) <= MAX_HOLDER_RATIO:
+                raise InvalidInputError(
+                    f"max_holder_ratio must be from 1 to {MAX_HOLDER_RATIO}, not {ratio!r}"
+                )
+            self.max_holder_ratio = float(ratio)
         if self.entropy_device is not None:
             self.entropy_device = os.path.abspath(self.entropy_device)
             if not os.access(self.entropy_device, os.R_OK):
                 raise InvalidInputError(f"entropy_device={self.entropy_device!r} is not a readable file")
 
+    def get_policy_changes(self) -> dict[str, Any]:
+        fields = {"entropy_device": self.entropy_device, "max_holder_ratio": self.max_holder_ratio}
+        return {key: value for key, value in fields.items() if value is not None}
+
     def resolve_settings(self, directory: Path) -> ClusterSettings:
-        """Return the settings in `directory`, or those of a new cluster, with these options applied."""
+        """Return the settings in `directory`, or those of a new cluster, with these options applied.
+
+        An existing cluster keeps its policy, which only its running coordinators can change.
+        """
         exists = (directory / SETTINGS_FILE_NAME).exists()
         settings = self._load_settings(directory) if exists else self._create_settings()
         changes: dict[str, Any] = {
@@ -70,8 +84,8 @@ class LocalOptions(msgspec.Struct, kw_only=True):
             "shard_memory_bytes": self.shard_memory_bytes,
             "worker_memory_bytes": self.worker_memory_bytes,
             "worker_disk_bytes": self.worker_disk_bytes,
-            "entropy_device": self.entropy_device,
             "sharing_lifetime_s": self.sharing_lifetime_s,
+            **({} if exists else self.get_policy_changes()),
         }
         return msgspec.structs.replace(
             settings, **{key: value for key, value in changes.items() if value is not None}
@@ -107,6 +121,8 @@ class LocalOptions(msgspec.Struct, kw_only=True):
                 raise InvalidInputError(
                     f"{directory} holds a cluster with {name}={stored_value}, not {getattr(self, name)}: "
                     "omit the setting, or choose another directory"
+                    + ". `privmm cluster set-policy` changes it"
+                    * (name == "collusion_threshold")
                 )
         return settings
 

@@ -1,0 +1,52 @@
+"""The cluster's privacy policy."""
+
+import msgspec
+
+from privmm.config import Policy
+from privmm.coordinator.api.routing import Call, RouteTable
+from privmm.coordinator.control.exclusions import append_audit_record
+from privmm.coordinator.control.policy import combine_policies, delete_weaker_sharings, describe_changes
+from privmm.metadata import access_records
+from privmm.metadata.access_records import POLICY_NAME, PolicyRecord
+from privmm.metadata.transactions import ConflictError, Transaction
+from privmm.protocol.operations_api import PolicyChange
+
+routes = RouteTable()
+
+
+@routes.add("GET", "/v1/policy")
+async def get_policy(call: Call) -> Policy:
+    """Return the collusion threshold, the entropy device and the holder ratio."""
+    await call.api.catalog.synchronize()
+    return access_records.get_policy(call.api.catalog)
+
+
+@routes.add("PATCH", "/v1/policy")
+async def set_policy(call: Call, body: PolicyChange) -> Policy:
+    """Change the policy on every coordinator, and delete the sharings that are below it."""
+    catalog = call.api.catalog
+    changes = {
+        name: value
+        for name in Policy.__struct_fields__
+        if (value := getattr(body, name)) is not msgspec.UNSET
+    }
+
+    def build(transaction: Transaction) -> Policy:
+        transaction.get(PolicyRecord, POLICY_NAME)
+        old = access_records.get_policy(catalog)
+        new = msgspec.structs.replace(old, **changes)
+        if (strictest := combine_policies(new, old)) != new and not body.allow_weaker:
+            raise ConflictError(
+                f"changing {describe_changes(strictest, new)} weakens privacy: "
+                "confirm it with allow_weaker (--allow-weaker)"
+            )
+        if new != old:
+            transaction.put(POLICY_NAME, PolicyRecord(policy=new))
+            append_audit_record(
+                transaction, "set_policy", POLICY_NAME, call.actor, describe_changes(old, new)
+            )
+        return new
+
+    policy = await call.commit(build)
+    await delete_weaker_sharings(catalog)
+    return policy

@@ -1,0 +1,102 @@
+"""Admission of a coordinator under the cluster's policy, and changes of that policy."""
+
+import itertools
+import logging
+
+from msgspec.structs import asdict, replace
+
+from privmm.config import CoordinatorConfig, Policy
+from privmm.coordinator.control.exclusions import append_audit_record
+from privmm.errors import InvalidInputError
+from privmm.metadata.access_records import (
+    POLICY_NAME,
+    AdmissionRecord,
+    PolicyRecord,
+    get_policy,
+    is_below_policy,
+)
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import CoordinatorRecord, InventoryRecord, JobRecord, SharingSetRecord
+from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
+from privmm.metadata.transactions import Transaction, run_transaction
+
+_logger = logging.getLogger(__name__)
+
+
+def describe_changes(old: Policy, new: Policy) -> str:
+    return ", ".join(
+        f"{name} from {value} to {getattr(new, name)}"
+        for name, value in asdict(old).items()
+        if value != getattr(new, name)
+    )
+
+
+def combine_policies(first: Policy, second: Policy) -> Policy:
+    """Return the stricter value of each setting. Of two entropy devices, that of `first` is kept."""
+    return Policy(
+        collusion_threshold=max(first.collusion_threshold, second.collusion_threshold),
+        entropy_device=first.entropy_device or second.entropy_device,
+        max_holder_ratio=min(first.max_holder_ratio, second.max_holder_ratio),
+    )
+
+
+async def admit_coordinator(config: CoordinatorConfig, catalog: Catalog) -> None:
+    """Store the policy if the cluster has none, and raise InvalidInputError if `config` contradicts it.
+
+    A configuration that is unchanged since its last admission contradicts nothing: an operator has changed
+    the policy since, and a restart must not fail for that. The stored policy applies in every case.
+    """
+    configured = config.policy
+
+    def build(transaction: Transaction) -> None:
+        stored = transaction.get(PolicyRecord, POLICY_NAME)
+        admission = transaction.get(AdmissionRecord, config.name)
+        if stored is not None and admission is not None and admission.policy == configured:
+            return
+        record = stored or _create_record(config, catalog)
+        is_founder = admission is None and config.name in record.founder_names
+        if is_founder:
+            record = replace(record, policy=combine_policies(record.policy, configured))
+        is_upgraded = is_founder and catalog.get(InventoryRecord, config.name) is not None
+        if record.policy != configured and not is_upgraded:
+            raise InvalidInputError(
+                f"the configuration of {config.name} disagrees with the cluster's policy: "
+                f"in coordinator.toml, change {describe_changes(configured, record.policy)}. "
+                "To change the policy itself, run `privmm cluster set-policy`"
+            )
+        if record != stored:
+            transaction.put(POLICY_NAME, record)
+        if stored is not None and record != stored:
+            changes = describe_changes(stored.policy, record.policy)
+            append_audit_record(transaction, "set_policy", POLICY_NAME, config.name, changes)
+        transaction.put(config.name, AdmissionRecord(policy=configured))
+
+    await run_transaction(catalog, build)
+    if changes := describe_changes(configured, get_policy(catalog)):
+        _logger.warning("configuration_outdated", extra={"required_changes": changes})
+
+
+def _create_record(config: CoordinatorConfig, catalog: Catalog) -> PolicyRecord:
+    """A store without a policy may hold sharings and plans, whose largest T is then the lower bound."""
+    codes = itertools.chain(
+        (record.partition.code for record in catalog.get_all(SharingSetRecord).values()),
+        (job.plan.layout.code for job in catalog.get_all(JobRecord).values() if job.plan),
+    )
+    mask_count = max((max(code.a_mask_count, code.b_mask_count) for code in codes), default=0)
+    names = {config.name, *catalog.get_all(InventoryRecord), *catalog.get_all(CoordinatorRecord)}
+    return PolicyRecord(
+        policy=replace(config.policy, collusion_threshold=max(mask_count, config.collusion_threshold)),
+        founder_names=tuple(sorted(names.union(config.etcd.members if config.etcd else ()))),
+    )
+
+
+async def delete_weaker_sharings(catalog: Catalog) -> None:
+    """Delete the sharing sets that are below the policy. Their running jobs are planned again."""
+    while set_ids := [
+        record.id
+        for record in catalog.get_all(SharingSetRecord).values()
+        if is_below_policy(record, get_policy(catalog))
+    ]:
+        await catalog.transact(
+            {}, {(SharingSetRecord, set_id): None for set_id in set_ids[:MAX_TRANSACTION_OPERATIONS]}
+        )

@@ -1,0 +1,42 @@
+"""Records of the cluster's privacy policy. Every service reads the policy with `get_policy`."""
+
+from privmm.config import Policy
+from privmm.errors import ClusterUnavailableError
+from privmm.metadata.catalog import Catalog, RecordKey
+from privmm.metadata.records import Record, SharingSetRecord
+
+POLICY_NAME = "cluster"
+
+
+class PolicyRecord(Record, frozen=True, kw_only=True):
+    """Named POLICY_NAME. A transaction that stores a plan must expect the revision that planning read."""
+
+    PREFIX = "policy/"
+    policy: Policy
+    founder_names: tuple[str, ...] = ()
+    """Coordinators that predate this record. The first start of each may make `policy` stricter."""
+
+
+class AdmissionRecord(Record, frozen=True, kw_only=True):
+    """The policy in a coordinator's configuration when it was last admitted, named by the coordinator."""
+
+    PREFIX = "admissions/"
+    policy: Policy
+
+
+POLICY_KEY: RecordKey = (PolicyRecord, POLICY_NAME)
+
+
+def get_policy(catalog: Catalog) -> Policy:
+    """Return the cluster's policy. It exists from the first coordinator's admission on."""
+    record = catalog.get(PolicyRecord, POLICY_NAME)
+    if record is None:
+        raise ClusterUnavailableError("the metadata store holds no policy: restart this coordinator")
+    return record.policy
+
+
+def is_below_policy(sharing_set: SharingSetRecord, policy: Policy) -> bool:
+    """Whether a private matrix's sharings have fewer masks than `policy` requires, or generated ones."""
+    mask_count = sharing_set.partition.code.get_mask_count(sharing_set.partition.side)
+    lacks_stored_masks = policy.entropy_device is not None and not sharing_set.chunks
+    return mask_count > 0 and (mask_count < policy.collusion_threshold or lacks_stored_masks)
