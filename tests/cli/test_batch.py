@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 import zarr
 
-from privmm import ClusterUnavailableError, Job, LocalCluster
+from privmm import ClusterUnavailableError, InvalidInputError, Job, LocalCluster
 from privmm.cli.batch import plan
 from privmm.cli.batch.budget import choose_result_limit
 from privmm.cli.batch.ledger import LEDGER_FILE_NAME, Ledger
@@ -270,7 +270,9 @@ def test_input_that_changes_during_its_upload_is_refused(run_batch, client, monk
 def test_rounding_error_is_reported_again_by_a_rerun(run_cli, client):
     np.save("weights/w1.npy", np.full((30, 2), 0.3))
     for _ in range(2):
-        result = run_cli(*BATCH, "--fractional-bits", 2, "--as-float", "--format", "csv")
+        result = run_cli(
+            *BATCH, "--fractional-bits", 2, "--tolerance", "inf", "--as-float", "--format", "csv"
+        )
         assert "rounding error of an input: 0.05, in w1.npy" in result.stdout
     assert len(list(Path("scores").glob("*.csv"))) == 6
 
@@ -293,3 +295,30 @@ def test_local_batch_shows_a_bar_on_a_terminal(start_cli, monkeypatch):
     assert process.wait() == 0
     assert b"6/6" in output and b"left" in output and b"[6/6]" not in output
     check_outputs()
+
+
+@pytest.mark.parametrize("name", ["features/site=b/part-0.csv", "features/south.xlsx", "weights/old/w.csv"])
+def test_input_that_is_not_scored_is_a_failure(run_cli, client, name):
+    Path(name).parent.mkdir(exist_ok=True)
+    Path(name).write_text("1,2\n")
+    Path("features/README.md").write_text("Cohorts")
+    summary = json.loads(run_cli(*BATCH, "--json", exit_code=1).stdout)
+    assert list(summary["failures"]) == ["/".join(name.split("/")[:2])]
+    check_outputs()
+
+
+def test_url_is_never_a_local_path(run_cli, client):
+    Path("nosuch:/bucket").mkdir(parents=True)
+    run_cli(*BATCH[:-1], "nosuch://bucket/scores", exit_code=1)
+    run_cli("multiply", "features/f0.npy", "weights/w0.npy", "-o", "nosuch://bucket/c.npy", exit_code=1)
+    job = client.submit(client.upload([[1]]), client.upload([[1]]))
+    for path in ("nosuch://bucket/c.npy", Path("nosuch://bucket/c.npy")):
+        with pytest.raises(InvalidInputError):
+            job.save(path)
+    assert os.listdir("nosuch:/bucket") == []
+
+
+def test_ruined_scores_fail_their_products(run_cli, client):
+    np.save("weights/w1.npy", np.full((30, 2), 2.5e-5))
+    result = run_cli(*BATCH, "--fractional-bits", 14, exit_code=1)
+    assert "3 computed" in result.stdout and "b needs fractional_bits=" in result.stderr

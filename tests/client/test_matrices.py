@@ -119,7 +119,7 @@ def test_fixed_point_reports_its_rounding_error(harness, client, tmp_path):
     harness.finishes_jobs = True
     a, b = client.upload([[0.5, 1.3]], fractional_bits=2), client.upload([[1.5], [2]], fractional_bits=1)
     assert client.get_matrix(a.name).max_rounding_error == pytest.approx(0.05)
-    job = client.submit(a, b)
+    job = client.submit(a, b, tolerance=0.2)
     assert job.result().tolist() == [[26]]
     assert job.result(as_float=True).tolist() == [[3.25]]
     job.save(tmp_path / "c.npy", as_float=True)
@@ -162,3 +162,20 @@ def test_closed_client_releases_its_waiters_and_refuses_calls(harness, client):
         job.result()
     with pytest.raises(PrivmmError, match="closed"):
         client.list_jobs()
+
+
+@pytest.mark.parametrize("value", ["false", "no", 1, [False]])
+def test_only_a_bool_sets_a_flag(client, value):
+    stored = client.upload([[1]], name="a")
+    for flag in ("public", "overwrite"):
+        with pytest.raises(InvalidInputError, match=f"{flag} must be True or False"):
+            client.upload([[2]], name="a" if flag == "overwrite" else None, **{flag: value})
+    with pytest.raises(InvalidInputError, match="as_float must be True or False"):
+        client.multiply([[1]], [[1]], as_float=value, deadline_s=1)
+    assert client.list_matrices() == [stored]
+
+
+def test_matrix_with_a_ttl_expires(client):
+    kept = client.upload([[1]])
+    client.upload([[1]], ttl_s=0.1)
+    wait_until(lambda: client.list_matrices() == [kept])

@@ -13,7 +13,7 @@ from privmm.chunks.format import get_chunk_shape, get_item_dtype, get_item_size
 from privmm.chunks.transfer import ChunkReceipt, ChunkTransfer
 from privmm.coding.parameters import divide_up
 from privmm.errors import InvalidInputError
-from privmm.metadata.records import Chunk, CoordinatorRecord, LabelDigest, ValueStatistics
+from privmm.metadata.records import Chunk, CoordinatorRecord, LabelDigest, Underflow, ValueStatistics
 from privmm.protocol.api import (
     MAX_CHUNK_COUNT,
     Dimension,
@@ -47,7 +47,8 @@ class CommitRequest(Request, frozen=True, kw_only=True):
     public: bool = False
     chunks: ChunkList
     statistics: ValueStatistics
-    max_rounding_error: float = 0.0
+    max_rounding_error: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    underflow: Underflow | None = None
     label_chunks: ChunkList = ()
     row_labels: LabelDigest | None = None
     column_labels: LabelDigest | None = None

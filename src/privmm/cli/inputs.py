@@ -4,6 +4,7 @@ import ast
 import contextlib
 import re
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import click
@@ -13,6 +14,19 @@ from privmm.cli.output import print_line
 from privmm.errors import InvalidInputError
 
 _UNTYPED_OPTIONS = ("header", "id_column", "ignore_columns", "skip_rows", "skip_empty_rows")
+
+
+class LocalPath(click.Path):
+    """Refuses a URL, which `click.Path` would take for a relative path."""
+
+    def __init__(self, **settings: Any) -> None:
+        super().__init__(path_type=Path, **settings)
+
+    def convert(self, value: Any, parameter: click.Parameter | None, context: click.Context | None) -> Any:
+        from privmm.client.arguments import check_local_path
+
+        check_local_path(value)
+        return super().convert(value, parameter, context)
 
 
 def _parse_reader_options(
@@ -83,6 +97,7 @@ def add_flag_hint(message: str, *sides: str) -> str:
     words = set(re.findall(r"\w+", message))
     prefixes = [f"--{side}-" if side else "--" for side in sides]
     hints = [prefix + flag for key, flag in flags.items() if key in words for prefix in prefixes]
+    hints += ["--tolerance ERROR"] if "tolerance" in words else []
     return f"{message.rstrip('.')}. On the command line: {', '.join(hints)}" if hints else message
 
 
@@ -95,9 +110,11 @@ def explain_flags(*sides: str) -> Iterator[None]:
 
 
 def report_fixed_point(
-    fractional_bits: int, as_float: bool, max_rounding_error: float, file_name: str
+    fractional_bits: int, as_float: bool, max_rounding_error: float, file_name: str, error_bound: float
 ) -> None:
     if max_rounding_error:
         print_line(f"Largest rounding error of an input: {max_rounding_error:.3g}, in {file_name}.")
+    if error_bound:
+        print_line(f"Rounding changes no score by more than {error_bound:.3g}.")
     if fractional_bits and not as_float:
         print_line(f"Values are exact integers in units of 2^-{fractional_bits}; --as-float writes decimals.")

@@ -8,12 +8,14 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from privmm.cli.connection import open_client, pass_target
-from privmm.cli.inputs import add_input_options, explain_flags, pop_input_options, report_fixed_point
+from privmm.cli.inputs import (
+    LocalPath,
+    add_input_options,
+    explain_flags,
+    pop_input_options,
+    report_fixed_point,
+)
 from privmm.cli.options import (
-    DIRECTORY,
-    EXISTING_DIRECTORY,
-    EXISTING_PATH,
-    PATH,
     POSITIVE_INTEGER,
     POSITIVE_NUMBER,
     SIZE,
@@ -33,7 +35,14 @@ deadline_option = add_option(
 as_float_option = add_option(
     "--as-float", is_flag=True, help="Write decimals in place of fixed-point integers."
 )
+tolerance_option = add_option(
+    "--tolerance",
+    type=click.FloatRange(min=0),
+    show_default="1% of a column's typical sum of |a| x |b|",
+    help="The largest error that rounding the inputs may cause in a score.",
+)
 _run_options = combine_options(
+    tolerance_option,
     as_float_option,
     deadline_option,
     add_option("--wait-for-workers", is_flag=True, help="Submit even if too few workers are active yet."),
@@ -43,15 +52,21 @@ _run_options = combine_options(
 
 
 @click.command("multiply")
-@click.argument("a", type=EXISTING_PATH)
-@click.argument("b", type=EXISTING_PATH)
-@add_option("--output", "-o", type=PATH, required=True, help="A .npy, .parquet, .csv or .tsv file.")
+@click.argument("a", type=LocalPath(exists=True))
+@click.argument("b", type=LocalPath(exists=True))
+@add_option("--output", "-o", type=LocalPath(), required=True, help="A .npy, .parquet, .csv or .tsv file.")
 @add_input_options("a")
 @add_input_options("b", "--fractional-bits", "b_fractional_bits")
 @_run_options
 @pass_target
 def multiply_files(
-    a: Path, b: Path, output: Path, as_float: bool, deadline_s: float, **arguments: Any
+    a: Path,
+    b: Path,
+    output: Path,
+    as_float: bool,
+    deadline_s: float,
+    tolerance: float | None,
+    **arguments: Any,
 ) -> None:
     """Multiply the matrices in two files."""
     from privmm.client import as_completed
@@ -73,10 +88,16 @@ def multiply_files(
         matrices = []
         for side, path, keywords in zip("ab", (a, b), options, strict=True):
             with explain_flags(side):
-                matrices.append(delete_later(client.upload(path, progress=is_interactive, **keywords)))
+                matrices.append(
+                    delete_later(
+                        client.upload(path, ttl_s=TEMPORARY_LIFETIME_S, progress=is_interactive, **keywords)
+                    )
+                )
         with explain_flags("a", "b"):
             job = delete_later(
-                client.submit(*matrices, deadline_s=deadline_s, result_ttl_s=TEMPORARY_LIFETIME_S)
+                client.submit(
+                    *matrices, deadline_s=deadline_s, result_ttl_s=TEMPORARY_LIFETIME_S, tolerance=tolerance
+                )
             )
         list(as_completed([job], progress=is_interactive))
         save_product(job, output, as_float)
@@ -84,7 +105,7 @@ def multiply_files(
     error, path = max(
         (matrix.max_rounding_error, path) for matrix, path in zip(matrices, (a, b), strict=True)
     )
-    report_fixed_point(job.fractional_bits, as_float, error, path.name)
+    report_fixed_point(job.fractional_bits, as_float, error, path.name, job.info.error_bound or 0.0)
 
 
 def save_product(job: "Job", path: Path, as_float: bool) -> None:
@@ -118,9 +139,25 @@ def _check_shapes(paths: tuple[Path, Path], options: list[dict[str, Any]]) -> No
 
 
 @click.command("batch")
-@add_option("--features", type=EXISTING_DIRECTORY, required=True, help="Left factors, one a file.")
-@add_option("--weights", type=EXISTING_DIRECTORY, required=True, help="Right factors, one a file.")
-@add_option("--output", "-o", type=DIRECTORY, required=True, help="Receives <features>__<weights>.<format>.")
+@add_option(
+    "--features",
+    type=LocalPath(exists=True, file_okay=False),
+    required=True,
+    help="Left factors, one a file.",
+)
+@add_option(
+    "--weights",
+    type=LocalPath(exists=True, file_okay=False),
+    required=True,
+    help="Right factors, one a file.",
+)
+@add_option(
+    "--output",
+    "-o",
+    type=LocalPath(file_okay=False),
+    required=True,
+    help="Receives <features>__<weights>.<format>.",
+)
 @add_option(
     "--format",
     "output_format",
@@ -153,6 +190,7 @@ def run_batch(
     as_json: bool,
     as_float: bool,
     deadline_s: float,
+    tolerance: float | None,
     **arguments: Any,
 ) -> None:
     """Multiply every feature file by every weight file.
@@ -164,8 +202,9 @@ def run_batch(
     from privmm.cli.batch.plan import estimate_input_bytes, list_inputs, list_products
     from privmm.cli.batch.runner import BatchRunner, summarize_batch
 
-    feature_files = list_inputs(features, "features", pop_input_options(arguments, "features"))
-    weight_files = list_inputs(weights, "weights", pop_input_options(arguments, "weights"))
+    unscored: dict[str, str] = {}
+    feature_files = list_inputs(features, "features", pop_input_options(arguments, "features"), unscored)
+    weight_files = list_inputs(weights, "weights", pop_input_options(arguments, "weights"), unscored)
     products = list_products(feature_files, weight_files, output, output_format, as_float)
     with open_ledger(output) as ledger:
         missing = [product for product in products if not ledger.is_complete(product)]
@@ -179,7 +218,13 @@ def run_batch(
                         result_limit_bytes = choose_result_limit(client.get_cluster_status(), input_bytes)
                     budget = ResultBudget(result_limit_bytes)
                     runner = BatchRunner(
-                        client, ledger, missing, deadline_s=deadline_s, as_float=as_float, budget=budget
+                        client,
+                        ledger,
+                        missing,
+                        deadline_s=deadline_s,
+                        as_float=as_float,
+                        tolerance=tolerance,
+                        budget=budget,
                     )
                     failures = runner.run(window, len(products))
             except (KeyboardInterrupt, PrivmmError, OSError):
@@ -190,6 +235,7 @@ def run_batch(
                 print_line(message, is_diagnostic=True)
                 raise
         summary = summarize_batch(ledger, products, len(missing), failures)
+    failures |= unscored
     if as_json:
         print_json(summary)
     else:
@@ -198,13 +244,11 @@ def run_batch(
             f"{len(failures)} failed. Outputs are in {output}."
         )
         report_fixed_point(
-            summary.fractional_bits, as_float, summary.max_rounding_error, summary.max_rounding_file
+            summary.fractional_bits, as_float, summary.max_rounding_error, summary.max_rounding_file, 0.0
         )
     _report_failures(failures, output)
     if failures:
-        raise click.ClickException(
-            f"{len(failures)} of {len(products)} products failed; a rerun retries only these"
-        )
+        raise click.ClickException(f"{len(failures)} products or inputs failed; a rerun retries only these")
 
 
 def _report_failures(failures: dict[str, str], output_directory: Path) -> None:

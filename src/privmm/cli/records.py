@@ -7,10 +7,10 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from privmm.cli.connection import pass_client
-from privmm.cli.inputs import add_input_options, explain_flags, pop_input_options
-from privmm.cli.options import EXISTING_PATH, PATH, add_option, json_option
+from privmm.cli.inputs import LocalPath, add_input_options, explain_flags, pop_input_options
+from privmm.cli.options import add_option, json_option
 from privmm.cli.output import format_shape, format_time, print_line, print_record, print_records
-from privmm.cli.products import as_float_option, deadline_option, save_product
+from privmm.cli.products import as_float_option, deadline_option, save_product, tolerance_option
 from privmm.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -25,10 +25,11 @@ matrix_group = click.Group("matrix", help="Upload, inspect and delete stored mat
 @click.argument("b_name")
 @click.option("--job-id", help="Makes the submission idempotent.")
 @deadline_option
+@tolerance_option
 @pass_client
-def submit_job(client: "Client", a_name: str, b_name: str, job_id: str | None, deadline_s: float) -> None:
+def submit_job(client: "Client", a_name: str, b_name: str, **options: Any) -> None:
     """Submit the product of two stored matrices, and print the job's ID."""
-    print_line(client.submit(a_name, b_name, deadline_s=deadline_s, job_id=job_id).id)
+    print_line(client.submit(a_name, b_name, **options).id)
 
 
 @job_group.command("list")
@@ -57,7 +58,7 @@ def show_job(client: "Client", job_id: str, as_json: bool) -> None:
 
 @job_group.command("save")
 @click.argument("job_id")
-@add_option("--output", "-o", type=PATH, required=True, help="A .npy, .parquet, .csv or .tsv file.")
+@add_option("--output", "-o", type=LocalPath(), required=True, help="A .npy, .parquet, .csv or .tsv file.")
 @as_float_option
 @pass_client
 def save_job(client: "Client", job_id: str, output: Path, as_float: bool) -> None:
@@ -89,7 +90,7 @@ def delete_jobs(client: "Client", job_ids: tuple[str, ...]) -> None:
 
 
 @matrix_group.command("upload")
-@click.argument("path", type=EXISTING_PATH)
+@click.argument("path", type=LocalPath(exists=True))
 @click.option("--name", help="Default: the file's name without its suffix.")
 @click.option("--overwrite", is_flag=True, help="Replace a matrix of the same name.")
 @add_input_options()

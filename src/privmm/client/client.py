@@ -1,5 +1,6 @@
 """The public, thread-safe entry point to a cluster."""
 
+import math
 import numbers
 import os
 import secrets
@@ -11,6 +12,7 @@ from typing import Any, Self, Unpack
 from numpy.typing import NDArray
 
 from privmm.chunks.manifests import Matrix
+from privmm.client.arguments import check_duration, check_flag, check_local_path, check_tolerance
 from privmm.client.connection import Connection
 from privmm.client.formats import ReadOptions, open_source
 from privmm.client.job import Job
@@ -24,9 +26,9 @@ from privmm.config import ClientConfig, load_config
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import (
     DEFAULT_DEADLINE_S,
-    MAX_DURATION_S,
     MAX_JOB_COUNT,
     MAX_REQUEST_JOB_COUNT,
+    MAX_SAMPLE_ENTRY_COUNT,
     JobInfo,
     SubmitRequest,
     check_name,
@@ -34,14 +36,23 @@ from privmm.protocol.api import (
 
 DEFAULT_RETRY_TIMEOUT_S = 30.0
 _SUBMIT_TIME_PER_JOB_S = 0.001
+_READ_TIME_PER_MATRIX_S = 0.01
+_READ_ENTRIES_PER_S = 2e7
 
 UseCounts = Mapping[Matrix, int] | Mapping[str, int]
 
 
-def _check_duration(name: str, value: float) -> float:
-    if not isinstance(value, numbers.Real) or not 0 < float(value) <= MAX_DURATION_S:
-        raise InvalidInputError(f"{name} must be above 0 and at most {MAX_DURATION_S} seconds, not {value!r}")
-    return float(value)
+def _estimate_submit_time(pairs: Sequence[tuple[Matrix, Matrix]]) -> float:
+    """Return the seconds that a healthy coordinator may take. It reads the inputs of rounded pairs."""
+    entry_counts: dict[tuple[str, str], int] = {}
+    for a, b in pairs:
+        if a.max_rounding_error or b.max_rounding_error:
+            entry_counts["a", a.id] = min(math.prod(a.shape), MAX_SAMPLE_ENTRY_COUNT)
+            entry_counts["b", b.id] = math.prod(b.shape)
+    read_time_s = sum(
+        _READ_TIME_PER_MATRIX_S + count / _READ_ENTRIES_PER_S for count in entry_counts.values()
+    )
+    return _SUBMIT_TIME_PER_JOB_S * len(pairs) + read_time_s
 
 
 def _check_use_count(count: int) -> int:
@@ -60,7 +71,7 @@ class Client(ClusterOperations):
                 "client.toml, or LocalCluster.connect"
             )
         self.config = config
-        self._connection = Connection(config, _check_duration("retry_timeout_s", retry_timeout_s))
+        self._connection = Connection(config, check_duration("retry_timeout_s", retry_timeout_s))
         weakref.finalize(self, self._connection.close)
 
     @classmethod
@@ -91,6 +102,7 @@ class Client(ClusterOperations):
         fractional_bits: int | None = None,
         public: bool = False,
         overwrite: bool = False,
+        ttl_s: float | None = None,
         progress: Progress = False,
         **options: Unpack[ReadOptions],
     ) -> Matrix:
@@ -101,14 +113,24 @@ class Client(ClusterOperations):
             value_bits: A public, enforced bound, sign included. The default is the dtype's.
             fractional_bits: Round to multiples of 2**-fractional_bits, ties to even.
             public: Let workers see this matrix.
+            ttl_s: The cluster deletes the matrix this long after the upload.
             progress: True for a bar, or a callback that gets the stored and total row counts.
         """
+        public, overwrite = check_flag("public", public), check_flag("overwrite", overwrite)
+        ttl_s = None if ttl_s is None else check_duration("ttl_s", ttl_s)
+        check_local_path(source)
         with (
             open_source(source, value_bits=value_bits, fractional_bits=fractional_bits, **options) as opened,
             open_progress(progress, "Uploading rows") as report_progress,
         ):
             return upload_source(
-                self._connection, opened, report_progress, name=name, overwrite=overwrite, public=public
+                self._connection,
+                opened,
+                report_progress,
+                name=name,
+                overwrite=overwrite,
+                public=public,
+                ttl_s=ttl_s,
             )
 
     def submit(
@@ -120,12 +142,16 @@ class Client(ClusterOperations):
         job_id: str | None = None,
         result_ttl_s: float | None = None,
         expected_use_counts: UseCounts | None = None,
+        tolerance: float | None = None,
     ) -> Job:
         """Submit the product of two matrices, or matrix names. The job is acknowledged on return.
 
         The same `job_id` and inputs return the existing job. With `result_ttl_s`, the job and its
         product are deleted that long after it ends. `expected_use_counts` says how many jobs of this and
         later calls use a matrix, so that the planner spreads the cost of its shares over all of them.
+
+        `tolerance` is the largest error that rounding the inputs may cause in an entry. A job whose proven
+        bound is larger is refused. The default is 1% of the mean sum of |a| x |b| in the entry's column.
         """
         [job] = self.submit_grid(
             [a],
@@ -134,6 +160,7 @@ class Client(ClusterOperations):
             job_ids=None if job_id is None else [job_id],
             result_ttl_s=result_ttl_s,
             expected_use_counts=expected_use_counts,
+            tolerance=tolerance,
         )
         return job
 
@@ -146,6 +173,7 @@ class Client(ClusterOperations):
         job_ids: Sequence[str] | None = None,
         result_ttl_s: float | None = None,
         expected_use_counts: UseCounts | None = None,
+        tolerance: float | None = None,
     ) -> list[Job]:
         """Submit every pair, with `a_list` outermost. If one pair is invalid, none is submitted."""
         a_matrices, b_matrices = (
@@ -158,6 +186,7 @@ class Client(ClusterOperations):
             job_ids=job_ids,
             result_ttl_s=result_ttl_s,
             expected_use_counts=expected_use_counts,
+            tolerance=tolerance,
         )
 
     def submit_pairs(
@@ -168,10 +197,11 @@ class Client(ClusterOperations):
         job_ids: Sequence[str] | None = None,
         result_ttl_s: float | None = None,
         expected_use_counts: UseCounts | None = None,
+        tolerance: float | None = None,
     ) -> list[Job]:
         """Submit the given pairs together, such as the part of a grid that is still missing."""
-        deadline_s = _check_duration("deadline_s", deadline_s)
-        result_ttl_s = None if result_ttl_s is None else _check_duration("result_ttl_s", result_ttl_s)
+        deadline_s = check_duration("deadline_s", deadline_s)
+        result_ttl_s = None if result_ttl_s is None else check_duration("result_ttl_s", result_ttl_s)
         if len(pairs) > MAX_REQUEST_JOB_COUNT:
             raise InvalidInputError(
                 f"one call submits at most {MAX_REQUEST_JOB_COUNT} jobs, not {len(pairs)}"
@@ -190,8 +220,10 @@ class Client(ClusterOperations):
             pairer.specify_job(check_name("job_id", job_id), a, b)
             for job_id, (a, b) in zip(job_ids, pairs, strict=True)
         ]
-        request = SubmitRequest(specifications, deadline_s, result_ttl_s, use_counts)
-        wait_s = _SUBMIT_TIME_PER_JOB_S * len(pairs)
+        request = SubmitRequest(
+            specifications, deadline_s, result_ttl_s, use_counts, check_tolerance(tolerance)
+        )
+        wait_s = _estimate_submit_time(pairs)
         infos = self._connection.request("POST", create_path("jobs"), list[JobInfo], request, wait_s=wait_s)
         return [Job(self._connection, info, self) for info in infos]
 
@@ -203,6 +235,7 @@ class Client(ClusterOperations):
         deadline_s: float = DEFAULT_DEADLINE_S,
         fractional_bits: int | None = None,
         as_float: bool = False,
+        tolerance: float | None = None,
     ) -> NDArray[Any]:
         """Upload, submit, fetch and clean up. An input that is a Matrix is used as it is, and is kept.
 
@@ -210,13 +243,20 @@ class Client(ClusterOperations):
         """
         if fractional_bits is not None and isinstance(b, Matrix):
             raise InvalidInputError("b is already uploaded: pass fractional_bits to upload instead")
-        _check_duration("deadline_s", deadline_s)
+        check_duration("deadline_s", deadline_s)
+        as_float, tolerance = check_flag("as_float", as_float), check_tolerance(tolerance)
+        check_local_path(a)
+        check_local_path(b)
         job_id, temporary_paths = secrets.token_hex(12), list[str]()
         try:
             matrices = upload_inputs(self._connection, a, b, fractional_bits, temporary_paths)
             temporary_paths.append(create_path("jobs", job_id))
             job = self.submit(
-                *matrices, deadline_s=deadline_s, job_id=job_id, result_ttl_s=TEMPORARY_LIFETIME_S
+                *matrices,
+                deadline_s=deadline_s,
+                job_id=job_id,
+                result_ttl_s=TEMPORARY_LIFETIME_S,
+                tolerance=tolerance,
             )
             return job.result(as_float=as_float)
         finally:

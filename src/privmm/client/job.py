@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.chunks.manifests import Manifest, read_rows, split_rows
+from privmm.client.arguments import check_flag, check_local_path
 from privmm.client.connection import Connection
 from privmm.client.formats import check_output_path, write_matrix
 from privmm.client.labels import Labels, read_labels
@@ -76,6 +77,7 @@ class Job:
 
         `timeout` bounds the wait for the job, not the download.
         """
+        as_float = check_flag("as_float", as_float)
         manifest = self._wait_for_manifest(timeout)
         product = self._connection.run(self._read_rows(manifest, (0, self.shape[0])))
         return product * 2.0**-self.fractional_bits if as_float else product
@@ -92,6 +94,8 @@ class Job:
         self, path: str | os.PathLike[str], *, timeout: float | None = None, as_float: bool = False
     ) -> None:
         """Stream the product to a file, atomically. The suffix selects the format; tables keep the labels."""
+        as_float = check_flag("as_float", as_float)
+        check_local_path(path)
         check_output_path(path)
         manifest = self._wait_for_manifest(timeout)
         labels = Labels() if os.fspath(path).endswith(".npy") else self._read_labels(manifest)

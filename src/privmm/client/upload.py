@@ -34,7 +34,7 @@ class Upload:
         self._connection = connection
         self._transport = connection.transport
         self._value_bits = value_bits
-        self._request = UploadRequest(None if name is None else check_name("name", name), bool(overwrite))
+        self._request = UploadRequest(None if name is None else check_name("name", name), overwrite)
         self._pending: deque[Future[ChunkReceipt]] = deque()
         self._receipts: list[ChunkReceipt] = []
         self._is_committed = False
@@ -138,7 +138,8 @@ def upload_source(
             ),
             fractional_bits=source.fractional_bits,
             max_rounding_error=float(source.max_rounding_error),
-            public=bool(public),
+            underflow=source._converter.underflow,
+            public=public,
             ttl_s=ttl_s,
         )
     report_progress(row_count, row_count)

@@ -1,6 +1,6 @@
 """Records of the metadata store. A record's key is its class's PREFIX followed by its name."""
 
-from typing import ClassVar, Literal
+from typing import Annotated, ClassVar, Literal
 
 import msgspec
 
@@ -35,6 +35,14 @@ class ValueStatistics(msgspec.Struct, frozen=True):
     max_column_sum: str = "0"
 
 
+class Underflow(msgspec.Struct, frozen=True):
+    """The non-zero values of a matrix that were rounded to 0. Secret."""
+
+    magnitude_sum: Annotated[float, msgspec.Meta(ge=0)]
+    has_zeroed_column: bool
+    """Whether a column that is stored as all zeros may hold such a value."""
+
+
 class LabelDigest(msgspec.Struct, frozen=True):
     """What a comparison of two label sequences needs."""
 
@@ -58,6 +66,8 @@ class MatrixRecord(Record, frozen=True, kw_only=True):
     chunks: tuple[Chunk, ...]
     statistics: ValueStatistics | None = None
     max_rounding_error: float = 0.0
+    underflow: Underflow | None = None
+    """None if unknown: any 0 may then be off by `max_rounding_error`."""
     label_chunks: tuple[Chunk, ...] = ()
     row_labels: LabelDigest | None = None
     column_labels: LabelDigest | None = None
@@ -152,6 +162,8 @@ class JobRecord(Record, frozen=True, kw_only=True):
     a_use_count: int = 1
     b_use_count: int = 1
     """The jobs of the same request that use each input, or the submitter's expected count if larger."""
+    error_bound: float | None = None
+    """Bounds the error that rounding the inputs causes in an entry. Records of version 0.1.0 have none."""
 
     @property
     def is_terminal(self) -> bool:

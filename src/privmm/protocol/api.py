@@ -23,6 +23,9 @@ MAX_DURATION_S = 365 * 24 * 3600
 MAX_WAIT_S = 60
 DEFAULT_DEADLINE_S = 12 * 3600.0
 UPLOAD_LIFETIME_S = 3600.0
+DEFAULT_RELATIVE_TOLERANCE = 0.01
+MAX_SAMPLE_ENTRY_COUNT = 1 << 26
+"""Of a rounded job, a coordinator reads the right factor and about this many entries of the left one."""
 
 MATRIX_ID_PATTERN = r"m-[0-9a-f]{32}"
 REQUEST_ID_HEADER = "Privmm-Request-Id"
@@ -102,6 +105,8 @@ class SubmitRequest(Request, frozen=True):
     result_ttl_s: Duration | None = None
     expected_use_counts: dict[str, UseCount] = {}
     """By matrix name or ID: how many jobs of this and later requests use it. A hint to the planner."""
+    tolerance: Annotated[float, msgspec.Meta(ge=0)] | None = None
+    """The largest error that rounding may cause. Default: 1% of each column's mean sum of |a| x |b|."""
 
 
 class RunQuery(Request, frozen=True):
@@ -134,6 +139,8 @@ class JobInfo(Reply, frozen=True, kw_only=True):
     deadline_at: float
     finished_at: float | None
     result_ttl_s: float | None
+    error_bound: float | None = None
+    """A proven bound on the error that rounding the inputs causes in an entry. None if it is unknown."""
 
 
 class PlanInfo(Reply, frozen=True, kw_only=True):

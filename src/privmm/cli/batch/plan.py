@@ -2,6 +2,7 @@
 
 import dataclasses
 import hashlib
+import re
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -16,6 +17,8 @@ from privmm.protocol.api import MAX_REQUEST_JOB_COUNT
 GROUP_BYTES = 1 << 30
 """Feature files are uploaded and submitted in groups of about this size. A later group's upload overlaps
 an earlier group's jobs."""
+
+_NON_DATA_PATTERN = re.compile(r"\..*|~\$.*|_SUCCESS|README(\.txt)?|.*\.md|Thumbs\.db", re.IGNORECASE)
 
 
 def compute_key(*fields: object) -> str:
@@ -61,15 +64,20 @@ class Product:
         return self.features, self.weights
 
 
-def list_inputs(directory: Path, side: str, options: Mapping[str, Any]) -> list[InputFile]:
+def list_inputs(
+    directory: Path, side: str, options: Mapping[str, Any], unscored: dict[str, str]
+) -> list[InputFile]:
+    """Return the inputs, and add each other entry that may hold data to `unscored`, with the cause."""
     inputs = []
     for path in sorted(directory.iterdir()):
-        if path.name.startswith((".", "~$")):
-            continue
-        if get_suffix(path):
+        if _NON_DATA_PATTERN.fullmatch(path.name):
+            print_line(f"Skipping {path}: it is no data file.", is_diagnostic=True)
+        elif get_suffix(path) and path.exists():
             inputs.append(InputFile(path, side, options))
-        else:
-            print_line(f"Skipping {path}: its suffix is not a matrix format's.", is_diagnostic=True)
+        elif not path.is_dir():
+            unscored[str(path)] = "it is not a readable matrix file: convert it, or move it elsewhere"
+        elif any(path.iterdir()):
+            unscored[str(path)] = "it is a subdirectory: move its files up, or score it in its own batch"
     if not inputs:
         raise InvalidInputError(
             f"--{side} {directory} has no file with a suffix of {', '.join(INPUT_SUFFIXES)}"

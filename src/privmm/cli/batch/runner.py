@@ -66,6 +66,7 @@ class BatchRunner:
         *,
         deadline_s: float,
         as_float: bool,
+        tolerance: float | None,
         budget: ResultBudget,
     ) -> None:
         self._client = client
@@ -73,6 +74,7 @@ class BatchRunner:
         self._products = products
         self._deadline_s = deadline_s
         self._as_float = as_float
+        self._tolerance = tolerance
         self._matrices: dict[InputFile, Matrix] = {}
         self._budget = budget
         self._use_counts: Counter[InputFile] = Counter()
@@ -218,6 +220,7 @@ class BatchRunner:
                 [(self._matrices[product.features], self._matrices[product.weights]) for product in products],
                 job_ids=[self._get_job_id(product) for product in products],
                 deadline_s=self._deadline_s,
+                tolerance=self._tolerance,
                 result_ttl_s=_RESULT_TTL_S,
                 expected_use_counts={
                     self._matrices[file]: self._use_counts[file] for file in _list_files(products)

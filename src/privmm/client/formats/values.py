@@ -1,6 +1,7 @@
 """Exact conversion of numbers to bounded fixed-point integers."""
 
 import math
+import sys
 import threading
 from collections.abc import Callable
 from decimal import Decimal
@@ -13,6 +14,7 @@ from numpy.typing import NDArray
 
 from privmm.client.formats.parallel import map_in_threads
 from privmm.errors import InvalidInputError
+from privmm.metadata.records import Underflow
 
 IntegerBlock = NDArray[np.signedinteger[Any]]
 CellLocator = Callable[[int, int], str]
@@ -52,8 +54,15 @@ class ValueConverter:
         self.fractional_bits = fractional_bits or 0
         self.dtype = np.dtype(f"int{next(bits for bits in (8, 16, 32, 64) if bits >= value_bits)}")
         self.max_rounding_error = 0.0
+        self._underflow_sum = 0.0
+        self._has_zeroed_column = False
         self._lock = threading.Lock()
         self._limit = 1 << (value_bits - 1)
+
+    @property
+    def underflow(self) -> Underflow | None:
+        is_known = math.isfinite(self._underflow_sum)
+        return Underflow(self._underflow_sum, self._has_zeroed_column) if is_known else None
 
     def convert_block(self, values: NDArray[Any], locate: CellLocator) -> IntegerBlock:
         """Return a C-contiguous block of self.dtype, which may share memory with values."""
@@ -87,6 +96,8 @@ class ValueConverter:
         uses_threads = is_column_major and values.shape[1] >= _MIN_THREADED_COLUMN_COUNT
         for _ in (map_in_threads if uses_threads else map)(convert_rows, range(0, len(values), tile_height)):
             pass
+        if self._underflow_sum and not self._has_zeroed_column and values[:, ~block.any(axis=0)].any():
+            self._has_zeroed_column = True
         return block
 
     def _convert_tile(self, values: NDArray[Any], output: IntegerBlock, is_in_range: bool) -> bool:
@@ -112,8 +123,12 @@ class ValueConverter:
         output[...] = rounded
         if not self.allows_rounding:
             return bool((rounded == scaled).all())
+        is_zero = rounded == 0
         rounded -= scaled
-        self.record_rounding_error(float(max(rounded.max(), -rounded.min())) / scale)
+        errors = np.abs(rounded, out=rounded)
+        max_error = float(errors.max())
+        errors *= is_zero
+        self.record_rounding_error(max_error / scale, float(errors.sum(dtype=np.float64)) / scale)
         return True
 
     def convert_scalar(self, value: object, locate: CellLocator, row: int, column: int) -> int:
@@ -127,7 +142,10 @@ class ValueConverter:
                     f"{locate(row, column)}: {value} is not a whole number. "
                     "Set fractional_bits (for example 14) to round to fixed point."
                 )
-            self.record_rounding_error(float(abs(Fraction(scaled - rounded, scale))))
+            error = max(float(abs(Fraction(scaled - rounded, scale))), sys.float_info.min)
+            self.record_rounding_error(error, 0.0 if rounded else error)
+            if not rounded:
+                self._has_zeroed_column = True
         if not self._contains(rounded, rounded):
             scaling = f" at fractional_bits={self.fractional_bits}" if self.fractional_bits else ""
             fixes = ["increase value_bits"] if self.value_bits < MAX_VALUE_BITS else []
@@ -138,8 +156,10 @@ class ValueConverter:
             )
         return rounded
 
-    def record_rounding_error(self, error: float) -> None:
+    def record_rounding_error(self, error: float, underflow_sum: float = math.inf) -> None:
+        """`underflow_sum` is the sum of the magnitudes that were rounded to 0, if it is known."""
         with self._lock:
+            self._underflow_sum += underflow_sum
             self.max_rounding_error = max(self.max_rounding_error, error)
 
     def _contains(self, minimum: int, maximum: int) -> bool:

@@ -8,6 +8,7 @@ import msgspec
 from privmm.chunks.manifests import Manifest
 from privmm.coordinator.api.matrices import get_coordinators
 from privmm.coordinator.api.reports import NodeReport, gather_reports
+from privmm.coordinator.api.rounding import compute_norm_bound
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import Chunk, Counters, JobRecord, MatrixRecord, Plan, ResultRecord
@@ -72,6 +73,9 @@ def describe_job(catalog: Catalog, job: JobRecord, reports: Sequence[NodeReport]
             for result in catalog.get_group(ResultRecord, job.run_id).values()
         )
         progress = 1.0 if job.state == "succeeded" else entry_count / max(1, job.shape[0] * job.shape[2])
+    a, b = catalog.get(MatrixRecord, job.a_id), catalog.get(MatrixRecord, job.b_id)
+    if job.error_bound is None and a and b:
+        job = msgspec.structs.replace(job, error_bound=compute_norm_bound(a, b))
     return JobStatus(
         **msgspec.structs.asdict(project_record(job, JobInfo)),
         **msgspec.structs.asdict(counters),

@@ -7,9 +7,12 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from functools import partial
 
+import msgspec
+
 from privmm.coordinator.api.matrices import require_matrix
+from privmm.coordinator.api.rounding import MatrixPair, check_rounding, is_rounded
 from privmm.coordinator.api.routing import Call, LimitError, RouteTable, project_record
-from privmm.errors import InvalidInputError
+from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.records import JobRecord, MatrixNameRecord, MatrixRecord
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import ConflictError, Transaction
@@ -75,11 +78,13 @@ class _Submission:
         self._submitted_at = time.time()
         self._a_use_counts = Counter(job.a for job in body.jobs)
         self._b_use_counts = Counter(job.b for job in body.jobs)
+        self._error_bounds: dict[tuple[str, str], float] | None = None
+        """By matrix IDs. None until `check_jobs` has read the rounded inputs."""
 
     def build_jobs(self, batch: Sequence[NamedSpecification], transaction: Transaction) -> list[JobRecord]:
         return [self._build_job(transaction, job_id, specification) for job_id, specification in batch]
 
-    def check_jobs(self, specifications: Sequence[NamedSpecification]) -> None:
+    async def check_jobs(self, specifications: Sequence[NamedSpecification]) -> None:
         transaction = Transaction(self._call.api.catalog)
         self.build_jobs(specifications, transaction)
         new_count, index = len(transaction.writes), self._call.api.jobs
@@ -90,6 +95,27 @@ class _Submission:
             )
         if new_count and len(index.by_run_id) + new_count > MAX_JOB_COUNT:
             raise LimitError(f"the cluster holds at most {MAX_JOB_COUNT} jobs: delete finished ones")
+        pairs = [
+            self._get_pair(transaction, job)
+            for job in transaction.writes.values()
+            if isinstance(job, JobRecord)
+        ]
+        self._error_bounds = await check_rounding(self._call.api.context.chunks, pairs, self._body.tolerance)
+
+    @staticmethod
+    def _get_pair(transaction: Transaction, job: JobRecord) -> MatrixPair:
+        a, b = require_matrix(transaction, job.a_id), require_matrix(transaction, job.b_id)
+        # A reordered copy has the rounding errors of its source.
+        if b.underflow is None and (source := transaction.catalog.get(MatrixRecord, b.source_id or b.id)):
+            b = msgspec.structs.replace(b, underflow=source.underflow)
+        return a, b
+
+    def _get_error_bound(self, a: MatrixRecord, b: MatrixRecord) -> float:
+        if self._error_bounds is None or not is_rounded((a, b)):
+            return 0.0
+        if (a.id, b.id) not in self._error_bounds:
+            raise ClusterUnavailableError("an input was replaced during the submission: submit again")
+        return self._error_bounds[a.id, b.id]
 
     def _build_job(self, transaction: Transaction, job_id: str, specification: JobSpecification) -> JobRecord:
         if existing := transaction.get(JobRecord, job_id):
@@ -100,6 +126,11 @@ class _Submission:
                 raise ConflictError(
                     f"job {job_id!r} already exists with other inputs: "
                     "choose another job_id, or delete the job"
+                )
+            if self._body.tolerance is not None and (existing.error_bound or 0.0) > self._body.tolerance:
+                raise ConflictError(
+                    f"job {job_id!r} already exists, and its error bound of {existing.error_bound:.3g} is "
+                    f"above the tolerance of {self._body.tolerance:.3g}"
                 )
             return existing
         # These reads join the transaction's comparisons, so a concurrent deletion cannot miss this job.
@@ -116,6 +147,7 @@ class _Submission:
             shape=(*a.shape, b.shape[1]),
             magnitude_bits=get_magnitude_bits(a, b),
             fractional_bits=a.fractional_bits + b.fractional_bits,
+            error_bound=self._get_error_bound(a, b),
             submitted_at=self._submitted_at,
             deadline_at=self._submitted_at + self._body.deadline_s,
             result_ttl_s=self._body.result_ttl_s,
@@ -156,10 +188,10 @@ async def submit_jobs(call: Call, body: SubmitRequest) -> list[JobInfo]:
         raise InvalidInputError("each job of a request must have its own id")
     submission = _Submission(call, body)
     try:
-        submission.check_jobs(specifications)
+        await submission.check_jobs(specifications)
     except InvalidInputError:
         await call.api.catalog.synchronize()
-        submission.check_jobs(specifications)
+        await submission.check_jobs(specifications)
     batches = list(enumerate(_split_batches(specifications)))
     jobs: list[JobRecord] = []
     for start in range(0, len(batches), CONCURRENT_TRANSACTION_COUNT):

@@ -1,0 +1,39 @@
+"""Validation of the arguments of public calls."""
+
+import numbers
+import os
+import re
+
+import numpy as np
+
+from privmm.errors import InvalidInputError
+from privmm.protocol.api import MAX_DURATION_S
+
+_URL_PATTERN = re.compile(r"[A-Za-z][A-Za-z0-9+.-]+:/")  # pathlib reduces "s3://bucket" to "s3:/bucket".
+_MAX_TOLERANCE = 1e300  # JSON has no infinity.
+
+
+def check_duration(name: str, value: float) -> float:
+    if not isinstance(value, numbers.Real) or not 0 < float(value) <= MAX_DURATION_S:
+        raise InvalidInputError(f"{name} must be above 0 and at most {MAX_DURATION_S} seconds, not {value!r}")
+    return float(value)
+
+
+def check_flag(name: str, value: object) -> bool:
+    """Refuse a value such as "false", which Python treats as true."""
+    if not isinstance(value, bool | np.bool_ | None):
+        raise InvalidInputError(f"{name} must be True or False, not {value!r}")
+    return bool(value)
+
+
+def check_tolerance(tolerance: object) -> float | None:
+    if tolerance is None:
+        return None
+    if isinstance(tolerance, bool) or not isinstance(tolerance, numbers.Real) or not float(tolerance) >= 0:
+        raise InvalidInputError(f"tolerance must be a number of at least 0, not {tolerance!r}")
+    return min(float(tolerance), _MAX_TOLERANCE)
+
+
+def check_local_path(path: object) -> None:
+    if isinstance(path, str | os.PathLike) and _URL_PATTERN.match(os.fspath(path)):
+        raise InvalidInputError(f"{os.fspath(path)} is a URL: give a local path")
