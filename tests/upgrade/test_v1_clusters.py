@@ -1,0 +1,154 @@
+"""Clusters that commit 02ca25c wrote open whole. generate_v1.py shows what they hold."""
+
+import json
+import os
+from concurrent.futures import CancelledError
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pandas as pd
+import pytest
+from click.testing import CliRunner
+
+from privmm import Client, ClusterUnavailableError, InvalidInputError, JobFailedError, LocalCluster
+from privmm.cli.main import root_group
+from privmm.config import ClientConfig, load_config
+from tests.deploy.helpers import wait_until
+from tests.upgrade.generate_v1 import BATCH_ARGUMENTS
+from tests.upgrade.snapshots import Snapshot
+
+TIMEOUT_S = 120
+SCORES = [[14.5, 534], [15.25, 610]]
+TALL = np.arange(600 * 16).reshape(600, 16) % 251 - 125
+NARROW = np.arange(-16, 16).reshape(16, 2)
+
+
+@pytest.fixture(scope="module", params=["v1/sqlite", "v1/etcd"])
+def snapshot(request):
+    return Snapshot(request.param)
+
+
+@pytest.fixture(scope="module")
+def cluster(snapshot, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("upgrade")
+    snapshot.restore_directory(directory)
+    with LocalCluster(data_directory=directory / "cluster") as opened:
+        yield opened
+
+
+@pytest.fixture
+def client(cluster, monkeypatch):
+    monkeypatch.chdir(cluster.data_directory.parent)
+    with cluster.connect() as connected:
+        yield connected
+
+
+def run_command(*arguments):
+    result = CliRunner().invoke(root_group, [*arguments, "--directory=cluster"], catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.stdout
+
+
+def check_scores(job, path):
+    job.save(path, timeout=TIMEOUT_S, as_float=True)
+    expected = pd.DataFrame(SCORES, pd.Index(["007", "Zoë"], name="patient_id"), ["risk", "cost"])
+    saved = pd.read_csv(path, dtype={"patient_id": str}).set_index("patient_id")
+    pd.testing.assert_frame_equal(saved, expected, check_dtype=False)
+
+
+@pytest.mark.parametrize("job_id", ["succeeded", "queued"])
+def test_job_delivers_labelled_scores(client, tmp_path, job_id):
+    check_scores(client.get_job(job_id), tmp_path / "scores.csv")
+
+
+def test_partly_committed_job_finishes_with_its_deleted_input(client):
+    np.testing.assert_array_equal(client.get_job("running").result(TIMEOUT_S), TALL @ NARROW)
+    assert "tall" not in {matrix.name for matrix in client.list_matrices()}
+
+
+def test_ended_jobs_keep_their_outcomes(client):
+    with pytest.raises(CancelledError):
+        client.get_job("cancelled").result(TIMEOUT_S)
+    with pytest.raises(JobFailedError, match="deadline"):
+        client.get_job("failed").result(TIMEOUT_S)
+    assert client.get_job("succeeded").get_status().accepted_piece_count >= 3
+    assert client.submit("cohort", "model", job_id="succeeded") == client.get_job("succeeded")
+
+
+def test_stored_matrices_serve_new_jobs(client, tmp_path):
+    check_scores(client.submit("cohort", "model"), tmp_path / "scores.csv")
+    weights = client.upload(pd.Series({"visits": 100, "age": 1}))
+    assert client.submit("cohort", weights).result(TIMEOUT_S).ravel().tolist() == [254, 61]
+    np.testing.assert_array_equal(
+        client.submit(client.upload(TALL), "narrow").result(TIMEOUT_S), TALL @ NARROW
+    )
+    assert client.get_matrix("ones").public and not client.get_matrix("cohort").public
+    with pytest.raises(InvalidInputError, match="overflow"):
+        client.submit("large", "ones")
+
+
+def test_exclusions_and_audit_trail_remain(client):
+    workers = {worker.name: worker for worker in client.list_workers()}
+    states = [workers[f"worker-{index}"].state for index in range(6)]
+    assert states == ["active"] * 4 + ["excluded"] * 2
+    assert workers["worker-4"].evidence == "returned to the provider"
+    actions = [event.action for event in client.list_audit_events()]
+    assert actions[:3] == ["revoke", "exclude", "exclude"]
+    status = client.get_cluster_status()
+    assert status.collusion_threshold == 1
+    wait_until(lambda: client.get_cluster_status().replication.is_healthy)
+
+
+def test_credentials_keep_their_validity_and_points(cluster, client):
+    def connect_as(name):
+        """A reopened cluster moves to other ports if the stored ones are in use."""
+        config = load_config(Path("cluster/clients", name, "client.toml"), ClientConfig)
+        return Client(msgspec.structs.replace(config, coordinators=client.config.coordinators))
+
+    with connect_as("analyst") as analyst:
+        assert analyst.multiply([[3]], [[4]]).item() == 12
+    with (
+        connect_as("departed") as departed,
+        pytest.raises(ClusterUnavailableError, match="revoked"),
+    ):
+        departed.list_jobs()
+    run_command("credential", "renew", "cluster/clients/analyst", "cluster/workers/worker-0")
+    with connect_as("analyst") as analyst:
+        assert analyst.get_matrix("cohort").shape == (2, 2)
+    cluster.add_worker()
+    assert [worker.point for worker in client.list_workers()] == list(range(1, 8))
+
+
+@pytest.fixture
+def original_change_times(snapshot, client, monkeypatch):
+    """A batch identifies a file's version by its ctime, which no call can set."""
+    times = {os.stat(file["path"]).st_ino: file["ctime_ns"] for file in snapshot.files if "ctime_ns" in file}
+    read_status = os.stat
+
+    def read_original_status(*arguments, **options):
+        status = read_status(*arguments, **options)
+        fields = {name: getattr(status, name) for name in dir(status) if name.startswith("st_")}
+        if status.st_ino not in times:
+            return status
+        extra_fields = {name: value for name, value in fields.items() if name.endswith(("time", "_ns"))}
+        return os.stat_result(tuple(status), extra_fields | {"st_ctime_ns": times[status.st_ino]})
+
+    monkeypatch.setattr(os, "stat", read_original_status)
+
+
+@pytest.mark.usefixtures("original_change_times")
+def test_interrupted_batch_computes_only_what_is_missing(client):
+    assert sum(job.id.startswith("batch-") for job in client.list_jobs()) == 2
+    modified_at = {path: path.stat().st_mtime_ns for path in Path("scores").glob("*.csv")}
+    summary = json.loads(run_command(*BATCH_ARGUMENTS, "--json"))
+    assert (summary["computed_count"], summary["skipped_count"], summary["failures"]) == (2, 2, {})
+    assert modified_at == {path: path.stat().st_mtime_ns for path in modified_at}
+    assert {path.stem: path.read_text() for path in Path("scores").glob("*.csv")} == {
+        "north__cost": "patient_id,cost\n007,534\n7,610\n",
+        "north__readmission": "patient_id,risk\n007,14.5\n7,15.25\n",
+        "south__cost": "patient_id,cost\ns1,388\ns2,797\n",
+        "south__readmission": "patient_id,risk\ns1,12\ns2,20.5\n",
+    }
+    assert not [job for job in client.list_jobs() if job.id.startswith("batch-")]
+    assert not [matrix for matrix in client.list_matrices() if matrix.name.startswith("batch-")]
