@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import jsonschema
+import msgspec
 import numpy as np
 import openapi_spec_validator
 import pandas as pd
@@ -136,6 +137,60 @@ def create_commit_request(matrix_id):
     }
 
 
+def upload_chunks(harness, matrix_id, values=((1, 1), (1, 1)), value_bits=8):
+    """Store each row as a chunk, and return the commit request."""
+    upload_chunk, values = harness.nodes[0].chunks.upload_chunk, np.array(values)
+    receipts = [
+        harness.run(upload_chunk(matrix_id, values[[row]], row, 0, value_bits)) for row in range(len(values))
+    ]
+    chunks = json.loads(msgspec.json.encode([receipt.chunk for receipt in receipts]))
+    return create_commit_request(matrix_id) | {
+        "shape": values.shape,
+        "value_bits": value_bits,
+        "chunks": chunks,
+    }
+
+
+@pytest.mark.parametrize("statistics", [{}, {"max_magnitude": "1", "max_row_sum": "3"}])
+def test_commit_does_not_trust_statistics(harness, client, statistics):
+    matrix_id = create_upload(harness)
+    request = upload_chunks(harness, matrix_id, [[2**62] * 3], 64) | {"statistics": statistics}
+    assert harness.send_request("POST", f"/v1/uploads/{matrix_id}/commit", request)[0] == 200
+    with pytest.raises(InvalidInputError, match=f"overflow.*{3 * 2**62}"):
+        client.submit("n", client.upload([[1]] * 3))
+
+
+@pytest.mark.parametrize(
+    ("value_bits", "chunk_fields", "cause"),
+    [
+        (9, [[0, 1], [0, 2], 2], "outside the range of value_bits=9"),
+        (8, [[0, 1], [0, 2], 2], "item_size must be 1"),
+        (8, [[0, 1], [0, 2], 1], "not uploaded with this range"),
+        (7, [[0, 1], [0, 4], 1], "outside the range of value_bits=7"),
+    ],
+)
+def test_commit_does_not_trust_value_bits_or_item_sizes(harness, value_bits, chunk_fields, cause):
+    matrix_id = create_upload(harness)
+    request = upload_chunks(harness, matrix_id, [[30_000, 1]], 16)
+    request["chunks"][0][1:4] = chunk_fields
+    request |= {"value_bits": value_bits, "shape": [1, chunk_fields[1][1]]}
+    status, body = harness.send_request("POST", f"/v1/uploads/{matrix_id}/commit", request)
+    assert status == 400 and cause in json.loads(body)["error"]
+
+
+@pytest.mark.parametrize("lost_count", [1, 2])
+def test_commit_confirms_the_copies_that_its_receipts_name(replicated_harness, lost_count):
+    harness, matrix_id = replicated_harness, create_upload(replicated_harness)
+    request = upload_chunks(harness, matrix_id)
+    chunk_id = request["chunks"][0][0]
+    for path in list(harness.directory.glob(f"*/chunks/{chunk_id}"))[:lost_count]:
+        path.unlink()
+    status, _ = harness.send_request("POST", f"/v1/uploads/{matrix_id}/commit", request)
+    copy_count = len(list(harness.directory.glob(f"*/chunks/{chunk_id}")))
+    expected = (200, 2, 1) if lost_count == 1 else (410, 0, 0)
+    assert (status, copy_count, len(harness.get_records(MatrixRecord))) == expected
+
+
 @pytest.mark.parametrize(
     "change_chunks",
     [
@@ -150,7 +205,7 @@ def test_invalid_manifest_is_refused(harness, change_chunks):
     unknown_request = create_commit_request(MATRIX_ID)
     assert harness.send_request("POST", f"/v1/uploads/{MATRIX_ID}/commit", unknown_request)[0] == 404
     matrix_id = create_upload(harness)
-    path, request = f"/v1/uploads/{matrix_id}", create_commit_request(matrix_id)
+    path, request = f"/v1/uploads/{matrix_id}", upload_chunks(harness, matrix_id)
     assert harness.send_request("POST", f"{path}/renew")[0] == 200
     invalid_request = request | {"chunks": change_chunks(request["chunks"])}
     assert harness.send_request("POST", f"{path}/commit", invalid_request)[0] == 400
@@ -164,14 +219,16 @@ def test_ended_upload_cannot_be_revived(harness, client, monkeypatch, ending):
     headers = {api.REQUEST_ID_HEADER: "request"}
     matrix_id = create_upload(harness, headers=headers)
     monkeypatch.undo()
-    path, request = f"/v1/uploads/{matrix_id}", create_commit_request(matrix_id)
+    path, request = f"/v1/uploads/{matrix_id}", upload_chunks(harness, matrix_id)
     if ending == "aborted":
         harness.send_request("DELETE", path)
     elif ending == "committed_and_deleted":
         assert harness.send_request("POST", f"{path}/commit", request)[0] == 200
         client.delete(client.get_matrix("n"))
-    wait_until(lambda: not any(map(harness.get_records, (UploadRecord, MatrixRecord, RequestRecord))))
-    new_id = create_upload(harness, headers=headers)
+    wait_until(lambda: not any(map(harness.get_records, (UploadRecord, MatrixRecord))))
+    wait_until(lambda: not any(record.matrix_id for record in harness.get_records(RequestRecord).values()))
+    assert harness.send_request("POST", "/v1/uploads", headers=headers)[0] == 409
+    new_id = create_upload(harness)
     assert new_id != matrix_id
     assert harness.send_request("PUT", path)[0] == 405
     assert harness.send_request("POST", f"{path}/renew")[0] == 404
@@ -236,7 +293,7 @@ def test_garbage_never_causes_a_server_error(harness, client):
     client.upload([[1]], name="x")
     matrix_id = create_upload(harness)
     label_fields = {
-        "label_chunks": create_commit_request(matrix_id)["chunks"],
+        "label_chunks": upload_chunks(harness, matrix_id)["chunks"],
         "row_labels": {"sha256": "0", "is_counter": False, "has_duplicates": False},
         "source_id": "x",
         "ttl_s": 1,
@@ -244,7 +301,7 @@ def test_garbage_never_causes_a_server_error(harness, client):
     requests = [
         ("/v1/jobs", {"jobs": [{"a": "x", "b": "x", "id": "j"}], "deadline_s": 5, "result_ttl_s": 5}),
         ("/v1/wait", {"run_ids": ["x"], "wait_s": 0}),
-        (f"/v1/uploads/{matrix_id}/commit", create_commit_request(matrix_id) | label_fields),
+        (f"/v1/uploads/{matrix_id}/commit", upload_chunks(harness, matrix_id) | label_fields),
     ]
     calls = [("POST", path, mutate_value(body, generator)) for path, body in requests for _ in range(100)]
     for route in ROUTES:

@@ -10,8 +10,9 @@ from privmm import ClusterUnavailableError, InvalidInputError
 from privmm.client import job as job_module
 from privmm.client import upload as upload_module
 from privmm.coordinator.api import housekeeping
+from privmm.coordinator.telemetry import WorkerReport
 from privmm.deploy.credentials.authority import CertificateAuthority
-from privmm.metadata.records import JobRecord, MatrixRecord
+from privmm.metadata.records import JobRecord, MatrixRecord, RequestRecord, UploadRecord
 from privmm.protocol.identity import load_identity
 from tests.api.harness import wait_until
 
@@ -73,6 +74,46 @@ def test_resumed_coordinator_does_not_repeat_a_retried_request(harness, client):
     assert client.list_jobs() == []
 
 
+@pytest.mark.parametrize("outcome", ["write", "no_change", "refusal"])
+def test_delayed_retry_has_no_effect_after_the_first_attempt_won(harness, client, outcome):
+    first, second, third = harness.nodes
+    first.telemetry.workers["w0"] = WorkerReport("w0", 1, 0, 0)
+    matrix, hedging = client.upload([[1]], name="m"), harness.connect([first, second])
+    hedging.list_workers()
+    if outcome == "write":
+        client.exclude_worker("w0")
+    first.mode = second.mode = "paused"
+    with ThreadPoolExecutor(1) as executor:
+        if outcome == "refusal":
+            future = executor.submit(hedging.upload, [[2]], name="m")
+        else:
+            future = executor.submit(hedging.reinstate_worker, "w0")
+        wait_until(lambda: second.held_request_count)
+        first.mode = "running"
+        assert isinstance(future.exception(), InvalidInputError) == (outcome == "refusal")
+    operator = harness.connect([third])
+    operator.exclude_worker("w0")
+    operator.delete(matrix)
+    second.mode = "running"
+    wait_until(lambda: not second.held_request_count)
+    assert [worker.state for worker in operator.list_workers()] == ["excluded"]
+    assert not harness.get_records(UploadRecord)
+
+
+def test_request_records_are_short_lived_and_an_older_attempt_stays_fenced(harness, client):
+    first, second, _ = harness.nodes
+    client.list_jobs()  # The first reply gives the coordinators' time.
+    matrix = client.upload([[1]])
+    first.mode = "paused"
+    client.delete(client.submit(matrix, matrix))
+    assert first.held_request_count == 1 and harness.get_records(RequestRecord)
+    harness.run(housekeeping.remove_expired_requests(second.catalog, time.time() + 600))
+    assert not harness.get_records(RequestRecord)
+    first.mode = "running"
+    wait_until(lambda: not first.held_request_count)
+    assert client.list_jobs() == []
+
+
 def test_reads_are_linearizable_on_a_lagging_coordinator(harness):
     writer, reader = harness.connect(harness.nodes[:1]), harness.connect(harness.nodes[1:2])
     harness.nodes[1].store.watch_delay_s = 0.05
@@ -88,7 +129,7 @@ def test_reads_are_linearizable_on_a_lagging_coordinator(harness):
 
 
 def test_deletion_never_takes_the_input_of_an_acknowledged_job(harness, monkeypatch):
-    monkeypatch.setattr(housekeeping, "INTERVAL_S", 0.002)
+    monkeypatch.setattr(housekeeping, "MIN_INTERVAL_S", 0.002)
     submitter, deleter = harness.connect(harness.nodes[1:2]), harness.connect(harness.nodes[2:])
     harness.nodes[1].store.watch_delay_s = 0.02
     generator = random.Random(0)

@@ -16,7 +16,7 @@ from collections.abc import Collection
 from privmm.chunks.context import MaintenanceContext
 from privmm.chunks.format import get_owner_id
 from privmm.chunks.index import get_chunk_index
-from privmm.metadata.records import JobRecord, MatrixRecord, Record, ResultRecord, UploadRecord
+from privmm.metadata.records import JobRecord, MatrixRecord, Record, RequestRecord, ResultRecord, UploadRecord
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 
 SECOND_DELETION_DELAY_S = 3.0
@@ -85,12 +85,13 @@ class Collector:
         for start in range(0, len(keys), MAX_TRANSACTION_OPERATIONS):
             await catalog.transact({}, dict.fromkeys(keys[start : start + MAX_TRANSACTION_OPERATIONS]))
         expired_uploads = {
-            name: catalog.get_revision(UploadRecord, name)
+            name: (catalog.get_revision(UploadRecord, name), upload.request_name)
             for name, upload in catalog.get_all(UploadRecord).items()
             if upload.expires_at < now
         }
-        for name, revision in expired_uploads.items():
-            await catalog.transact({(UploadRecord, name): revision}, {(UploadRecord, name): None})
+        for name, (revision, request_name) in expired_uploads.items():
+            keys = [(UploadRecord, name), *([(RequestRecord, request_name)] if request_name else [])]
+            await catalog.transact({(UploadRecord, name): revision}, dict.fromkeys(keys))
 
     async def _delete_unusable_files(self, chunk_ids: Collection[str]) -> None:
         """Each of `chunk_ids` must come from a listing or a record that was read before this call."""

@@ -10,23 +10,16 @@ import logging
 import time
 from collections.abc import Iterable, Mapping
 
-import aiohttp
-import msgspec
-
 from privmm.chunks.concurrency import map_concurrently
 from privmm.chunks.context import MaintenanceContext
-from privmm.chunks.format import MAX_FRAME_BYTES
-from privmm.chunks.http import check_response
+from privmm.chunks.copies import CONCURRENT_REPAIR_COUNT, request_repair, restore_open_uploads
 from privmm.chunks.index import get_chunk_index, replace_holders
 from privmm.chunks.repair_inventory import Inventory
-from privmm.chunks.server import RepairRequest
-from privmm.errors import PrivmmError
+from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import RecordKey
 from privmm.metadata.records import Chunk, CoordinatorRecord
 
 BATCH_SIZE = 64
-CONCURRENT_REPAIR_COUNT = 8
-REPAIR_TIMEOUT = aiohttp.ClientTimeout(total=30)
 MIN_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 8.0
 
@@ -53,6 +46,7 @@ class Repairer:
         self._absent_since: dict[str, float] = {}
         self._unusable_holders: set[str] = set()
         self._cluster_state: object = None
+        self._live_names = set(self._coordinators)
         # Ordered sets. Failed chunks wait in the second, so they never delay a first attempt.
         self._queue: dict[str, None] = {}
         self._retry_queue: dict[str, None] = {}
@@ -77,12 +71,18 @@ class Repairer:
             for chunk_id in set(batch) - failed_ids:
                 del self._retry_queue[chunk_id]
             if changes:
-                logger.info("chunks repaired", extra={"chunk_count": len(changes)})
+                logger.info("chunks_repaired", extra={"chunk_count": len(changes)})
                 self._retry_delay_s = MIN_RETRY_DELAY_S
             elif failed_ids and is_retry:
                 self._retry_at = time.monotonic() + self._retry_delay_s
                 self._retry_delay_s = min(2 * self._retry_delay_s, MAX_RETRY_DELAY_S)
             await asyncio.sleep(0)
+
+    async def repair_uploads(self) -> None:
+        """After a coordinator has left, copy uncommitted chunks early, so that their commit stays short."""
+        previous_names, self._live_names = self._live_names, set(self._coordinators)
+        if previous_names - self._live_names:
+            await restore_open_uploads(self._context, includes_peers=False)
 
     def _update_cluster_state(self) -> None:
         """Reconsider the chunks of unusable holders, but only after a change of membership."""
@@ -129,15 +129,10 @@ class Repairer:
         return chunk if is_responsible and target_count >= missing_count else None
 
     async def _request_repair(self, chunk: Chunk) -> HolderChange | None:
-        replicator = self._context.chunks
-        url = replicator.router.peers[self._name].choose_url("/repairs", MAX_FRAME_BYTES)
-        body = msgspec.json.encode(RepairRequest(chunk, self._get_retained_holders(chunk)))
         try:
-            async with replicator.session.post(url, data=body, timeout=REPAIR_TIMEOUT) as response:
-                await check_response(response)
-                holders = msgspec.json.decode(await response.read(), type=tuple[str, ...])
-        except (PrivmmError, OSError, aiohttp.ClientError) as error:
-            logger.warning("cannot repair a chunk", extra={"chunk_id": chunk.id, "error": str(error)})
+            holders = await request_repair(self._context.chunks, chunk, self._get_retained_holders(chunk))
+        except ClusterUnavailableError as error:
+            logger.warning("repair_failed", extra={"chunk_id": chunk.id, "error": str(error)})
             return None
         if self._name in holders:
             self.inventory.mark_repaired(chunk.id)

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Iterable
 
 from privmm.chunks.context import MaintenanceContext
+from privmm.chunks.copies import restore_open_uploads
 from privmm.chunks.index import get_chunk_index
 from privmm.metadata.records import CoordinatorRecord, InventoryRecord
 
@@ -33,6 +34,8 @@ class Inventory:
         if not context.membership.is_registered:
             return
         revision = context.catalog.get_revision(CoordinatorRecord, name)
+        if revision != self._registration_revision:
+            await restore_open_uploads(context, includes_peers=True)
         if revision != self._registration_revision or time.monotonic() > self._next_listing_at:
             held_ids = set(self._get_held_ids())
             self._unchecked_ids |= held_ids - await self._store.list_chunks()
@@ -42,7 +45,8 @@ class Inventory:
         self._unchecked_ids |= corrupt_ids
         if self._unchecked_ids:
             chunk_ids, self._unchecked_ids = self._unchecked_ids, set()
-            missing_ids = (await self._store.find_missing(chunk_ids) | corrupt_ids) & self._get_held_ids()
+            absent_ids = chunk_ids - (await self._store.get_sizes(chunk_ids)).keys()
+            missing_ids = (absent_ids | corrupt_ids) & self._get_held_ids()
             self.missing_ids -= chunk_ids
             self.missing_ids |= missing_ids
             self._on_missing(missing_ids)

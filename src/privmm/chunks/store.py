@@ -108,10 +108,17 @@ class ChunkStore:
     async def delete(self, chunk_ids: Iterable[str]) -> None:
         await self._run(lambda: self._delete_files(self.directory, filter(is_chunk_id, chunk_ids)))
 
-    async def find_missing(self, chunk_ids: Iterable[str]) -> set[str]:
-        return await self._run(
-            lambda: {name for name in chunk_ids if not (is_chunk_id(name) and self.get_path(name).exists())}
-        )
+    async def get_sizes(self, chunk_ids: Iterable[str]) -> dict[str, int]:
+        """Return the size in bytes of each chunk that has a file."""
+
+        def read_sizes() -> dict[str, int]:
+            sizes = {}
+            for chunk_id in filter(is_chunk_id, chunk_ids):
+                with contextlib.suppress(FileNotFoundError):
+                    sizes[chunk_id] = os.path.getsize(self.directory / chunk_id)
+            return sizes
+
+        return await self._run(read_sizes)
 
     async def list_chunks(self) -> set[str]:
         """Return the ID of every chunk file, and delete the temporary files of crashed writers."""

@@ -6,8 +6,8 @@ next one, and the first answer counts.
 
 import asyncio
 import datetime
+import email.utils
 import random
-import secrets
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -22,6 +22,7 @@ from yarl import URL
 from privmm.chunks.transfer import ChunkTransfer
 from privmm.config import ClientConfig, Endpoint
 from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.metadata.attempts import create_request_id
 from privmm.metadata.records import CoordinatorRecord
 from privmm.protocol.api import REQUEST_ID_HEADER, RETRY_HEADER, ErrorReply
 from privmm.protocol.identity import create_client_context, load_certificate
@@ -61,6 +62,8 @@ class Transport:
         self.chunks = ChunkTransfer(self.session)
         self._endpoints = random.sample(config.coordinators, len(config.coordinators))
         """In order of preference: the last one that answered is first."""
+        self._clock_offset_s: float | None = None
+        """The coordinators' clock less this machine's, from the last reply."""
 
     def set_coordinators(self, coordinators: Sequence[CoordinatorRecord]) -> None:
         self.chunks.set_coordinators(coordinators)
@@ -81,7 +84,11 @@ class Transport:
         timeout_s = self.retry_timeout_s if timeout_s is None else timeout_s
         deadline = time.monotonic() + timeout_s + wait_s
         payload = None if body is None else msgspec.json.encode(body)
-        headers = {REQUEST_ID_HEADER: secrets.token_hex(16), "Content-Type": "application/json"}
+        offset_s = self._clock_offset_s
+        request_id = create_request_id(
+            None if offset_s is None else time.time() + offset_s + timeout_s + wait_s
+        )
+        headers = {REQUEST_ID_HEADER: request_id, "Content-Type": "application/json"}
         attempts: dict[asyncio.Task[bytes], Endpoint] = {}
         retry_times: dict[Endpoint, float] = {}
         causes: dict[Endpoint, Exception] = {}
@@ -158,6 +165,8 @@ class Transport:
             async with self.session.request(
                 method, url, data=payload, headers=headers, timeout=timeout
             ) as response:
+                if date := response.headers.get("Date"):
+                    self._clock_offset_s = email.utils.parsedate_to_datetime(date).timestamp() - time.time()
                 content = await response.read()
         except (aiohttp.ClientError, OSError) as error:
             raise _RetryableError(f"unreachable: {error or 'timeout'}") from error
@@ -169,7 +178,7 @@ class Transport:
             message = f"HTTP status {response.status}"
         if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
             raise _RetryableError(message)
-        if response.status in (HTTPStatus.FORBIDDEN, HTTPStatus.TOO_MANY_REQUESTS):
+        if response.status in (HTTPStatus.FORBIDDEN, HTTPStatus.GONE, HTTPStatus.TOO_MANY_REQUESTS):
             raise ClusterUnavailableError(message)
         raise (NotFoundError if response.status == HTTPStatus.NOT_FOUND else InvalidInputError)(message)
 

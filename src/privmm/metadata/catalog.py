@@ -111,7 +111,8 @@ class Catalog:
         self, expected: Mapping[RecordKey, int], writes: Mapping[RecordKey, Record | None], lease_id: int = 0
     ) -> int | None:
         """Like `transact`, but attach the records to `lease_id`, and return the new revision or None."""
-        if max(len(expected), len(writes)) > MAX_TRANSACTION_OPERATIONS:
+        # One comparison more is allowed for the request horizon, which callers do not count.
+        if max(len(expected) - 1, len(writes)) > MAX_TRANSACTION_OPERATIONS:
             raise ValueError(f"a transaction exceeds {MAX_TRANSACTION_OPERATIONS} comparisons or writes")
         revision = await self.store.transact(
             {record_type.PREFIX + name: revision for (record_type, name), revision in expected.items()},

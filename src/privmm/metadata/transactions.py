@@ -1,27 +1,20 @@
 """Linearizable read-modify-write operations on the catalog."""
 
-import time
 from collections.abc import Callable
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
-from privmm.errors import InvalidInputError
+from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.metadata.attempts import HORIZON_NAME, Attempt, HorizonRecord
 from privmm.metadata.catalog import Catalog, RecordKey, RecordT
 from privmm.metadata.records import Record, RequestRecord
 
-REQUEST_LIFETIME_S = 24 * 3600.0
+__all__ = ["Attempt", "ConflictError", "ResultT", "Transaction", "run_transaction"]
 
 ResultT = TypeVar("ResultT")
 
 
 class ConflictError(InvalidInputError):
     """The request contradicts the stored state."""
-
-
-class Attempt(NamedTuple):
-    """One transmission of a request that a client may send to several coordinators."""
-
-    request_id: str
-    is_retry: bool
 
 
 class Transaction:
@@ -49,35 +42,36 @@ async def run_transaction(
     """Call `build` until its writes commit. It must write nothing once they have.
 
     A commit proves that the reads were current, so only a refusal or a call with no writes
-    waits for the mirror to synchronize.
+    waits for the mirror to synchronize. With `attempt`, those two outcomes are recorded as well:
+    another attempt could otherwise write after the state has changed.
     """
     is_synchronized = False
     while True:
-        transaction = Transaction(catalog)
+        transaction, refusal = Transaction(catalog), None
         try:
             result = build(transaction)
-            is_read_only = not transaction.writes
-            if attempt is not None:
-                _fence_other_attempts(transaction, attempt)
-        except InvalidInputError:
-            if is_synchronized:
-                raise
-        else:
-            if is_read_only and not is_synchronized:
-                pass
-            elif not transaction.writes or await catalog.transact(transaction.expected, transaction.writes):
-                return result
-            else:
-                is_synchronized = True
-                continue
-        await catalog.synchronize()
+        except InvalidInputError as error:
+            transaction.writes, refusal = {}, error
+        has_writes = bool(transaction.writes)
+        if attempt is not None:
+            refusal = _fence_other_attempts(transaction, attempt) or refusal
+        if not is_synchronized and (refusal or not has_writes):
+            await catalog.synchronize()
+        elif not transaction.writes or await catalog.transact(transaction.expected, transaction.writes):
+            if refusal:
+                raise refusal
+            return result
         is_synchronized = True
 
 
-def _fence_other_attempts(transaction: Transaction, attempt: Attempt) -> None:
-    """Keep a paused coordinator that resumes from repeating a request that its client retried elsewhere."""
+def _fence_other_attempts(transaction: Transaction, attempt: Attempt) -> ConflictError | None:
+    """Record `attempt` if it is the first of its request. Otherwise drop its writes, and return a refusal."""
     if transaction.get(RequestRecord, attempt.request_id) is not None:
-        if transaction.writes:
-            raise ConflictError("this request already took effect, and a later request changed its outcome")
-    elif attempt.is_retry:
-        transaction.put(attempt.request_id, RequestRecord(expires_at=time.time() + REQUEST_LIFETIME_S))
+        writes, transaction.writes = transaction.writes, {}
+        message = "this request was already answered, and a later request changed its outcome"
+        return ConflictError(message) if writes else None
+    horizon = transaction.get(HorizonRecord, HORIZON_NAME)
+    if horizon is not None and attempt.expires_at <= horizon.expired_at:
+        raise ClusterUnavailableError("the request's deadline has passed: check the coordinators' clocks")
+    transaction.put(attempt.request_id, RequestRecord(expires_at=attempt.expires_at))
+    return None

@@ -1,7 +1,8 @@
-"""Background duties of the API: expiry, deferred deletion, and the list of seen workers."""
+"""Background tasks of the API: expiry, deferred deletion, and the list of seen workers."""
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Iterator
 
@@ -11,6 +12,7 @@ from privmm.coordinator.api.matrices import mark_deleted
 from privmm.coordinator.api.routing import ApiState
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError
+from privmm.metadata.attempts import HORIZON_NAME, HorizonRecord, parse_deadline
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.records import (
     AuditRecord,
@@ -22,8 +24,12 @@ from privmm.metadata.records import (
 )
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import Transaction
+from privmm.runtime import wait_for_event
 
-INTERVAL_S = 0.5
+MIN_INTERVAL_S = 0.5
+REQUEST_SWEEP_INTERVAL_S = 30.0
+"""Moving the horizon makes the API transactions in flight start again, so it happens rarely."""
+IDLE_INTERVAL_S = 5.0
 WORKER_REFRESH_S = 6 * 3600.0
 WORKER_RETENTION_S = 7 * 24 * 3600.0
 MAX_AUDIT_RECORD_COUNT = 50_000
@@ -32,16 +38,32 @@ logger = logging.getLogger(__name__)
 
 
 async def run_housekeeping(api: ApiState) -> None:
+    """Run after a change of a record, at the next expiry of a matrix or job, or after IDLE_INTERVAL_S."""
+    changed, swept_at = asyncio.Event(), 0.0
+    api.catalog.subscribe(lambda *_: changed.set())
     while True:
-        await asyncio.sleep(INTERVAL_S)
+        await asyncio.sleep(MIN_INTERVAL_S)
         try:
             await record_seen_workers(api.catalog, api.context.get_telemetry())
             if api.context.membership.is_leader:
                 await remove_obsolete_records(api)
+                if time.monotonic() > swept_at + REQUEST_SWEEP_INTERVAL_S:
+                    await remove_expired_requests(api.catalog, time.time())
+                    swept_at = time.monotonic()
         except ClusterUnavailableError as error:
-            logger.warning("housekeeping postponed", extra={"error": str(error)})
+            logger.warning("housekeeping_postponed", extra={"error": str(error)})
         except Exception:
-            logger.exception("housekeeping failed")
+            logger.exception("housekeeping_failed")
+        await wait_for_event(changed, _get_sleep_duration(api))
+
+
+def _get_sleep_duration(api: ApiState) -> float:
+    if not api.context.membership.is_leader:
+        return IDLE_INTERVAL_S
+    matrices = api.catalog.get_all(MatrixRecord).values()
+    times = [record.expires_at for record in matrices if record.expires_at and not record.is_deleted]
+    next_expiry_at = min([*times, *api.jobs.expiry_times.values()], default=math.inf)
+    return max(0.0, min(IDLE_INTERVAL_S, next_expiry_at - time.time()))
 
 
 async def record_seen_workers(catalog: Catalog, telemetry: Telemetry) -> None:
@@ -61,6 +83,25 @@ async def remove_obsolete_records(api: ApiState) -> None:
         transaction = _build_batch(api)
         if not transaction.writes or not await api.catalog.transact(transaction.expected, transaction.writes):
             return
+
+
+async def remove_expired_requests(catalog: Catalog, now: float) -> None:
+    """Move the horizon first: it stops every attempt that one of these records would have stopped."""
+    expired = {
+        name: record for name, record in catalog.get_all(RequestRecord).items() if record.expires_at < now
+    }
+    if not expired:
+        return
+    transaction = Transaction(catalog)
+    times = [record.expires_at for name, record in expired.items() if parse_deadline(name) is not None]
+    if horizon := transaction.get(HorizonRecord, HORIZON_NAME):
+        times.append(horizon.expired_at)
+    transaction.put(HORIZON_NAME, HorizonRecord(expired_at=max(times, default=0.0)))
+    revisions = [((RequestRecord, name), catalog.get_revision(RequestRecord, name)) for name in expired]
+    if await catalog.transact(transaction.expected, transaction.writes):
+        for start in range(0, len(revisions), MAX_TRANSACTION_OPERATIONS):
+            batch: dict[RecordKey, int] = dict(revisions[start : start + MAX_TRANSACTION_OPERATIONS])
+            await catalog.transact(batch, dict.fromkeys(batch))
 
 
 def _build_batch(api: ApiState) -> Transaction:
@@ -106,9 +147,6 @@ def _advance_deletion(api: ApiState, transaction: Transaction, record: MatrixRec
 def _find_expired_records(api: ApiState, now: float) -> Iterator[RecordKey]:
     catalog = api.catalog
     yield from ((JobRecord, name) for name, expires_at in api.jobs.expiry_times.items() if expires_at < now)
-    for name, request in catalog.get_all(RequestRecord).items():
-        if request.expires_at < now:
-            yield RequestRecord, name
     for name, worker in catalog.get_all(WorkerRecord).items():
         if worker.seen_at + WORKER_RETENTION_S < now and catalog.get(ExclusionRecord, name) is None:
             yield WorkerRecord, name

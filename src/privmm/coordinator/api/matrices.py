@@ -3,12 +3,16 @@
 import re
 import secrets
 import time
+from collections.abc import Mapping
+from functools import partial
 
 import msgspec
+from aiohttp import web
 
-from privmm.chunks.format import MAX_FRAME_BYTES, get_frame_size, get_owner_id, is_chunk_id
-from privmm.chunks.manifests import CommitRequest, Manifest, Matrix, UploadReply, check_grid
+from privmm.chunks.copies import COPIES_PATH, ChunkLostError, CopyQuery, confirm_copies, list_local_copies
+from privmm.chunks.manifests import CommitRequest, Manifest, Matrix, UploadReply
 from privmm.coordinator.api.routing import Call, LimitError, NotFoundError, RouteTable, project_record
+from privmm.coordinator.api.upload_checks import check_manifest, compute_statistics
 from privmm.errors import InvalidInputError
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
@@ -18,11 +22,9 @@ from privmm.metadata.records import (
     RequestRecord,
     UploadRecord,
 )
-from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
+from privmm.metadata.transactions import Attempt, ConflictError, Transaction, run_transaction
 from privmm.protocol.api import (
     MATRIX_ID_PATTERN,
-    MAX_DIMENSION,
-    MAX_MANIFEST_BYTES,
     MAX_MATRIX_COUNT,
     MAX_UPLOAD_COUNT,
     UPLOAD_LIFETIME_S,
@@ -31,6 +33,10 @@ from privmm.protocol.api import (
 )
 
 routes = RouteTable()
+
+
+class _HolderChangedError(Exception):
+    """A holder has registered again since it confirmed its copies, possibly with another disk."""
 
 
 def find_matrix(transaction: Transaction, name_or_id: str) -> MatrixRecord | None:
@@ -76,24 +82,14 @@ def _find_replaced_matrix(transaction: Transaction, name: str | None, overwrite:
     return require_matrix(transaction, name)
 
 
-def _check_commit(matrix_id: str, body: CommitRequest) -> None:
-    check_grid(body.shape, body.chunks)
-    for chunk in body.chunks + body.label_chunks:
-        if not (is_chunk_id(chunk.id) and get_owner_id(chunk.id) == matrix_id and chunk.holders):
-            raise InvalidInputError(f"every chunk must come from a receipt of upload {matrix_id}")
-        is_in_range = all(0 <= index <= MAX_DIMENSION for index in chunk.rows + chunk.columns)
-        if not (is_in_range and 1 <= chunk.item_size <= 8 and get_frame_size(chunk) <= MAX_FRAME_BYTES):
-            raise InvalidInputError(f"chunk {chunk.id} has an invalid range or item_size")
-    if not all(re.fullmatch(r"[0-9]{1,40}", bound) for bound in msgspec.structs.astuple(body.statistics)):
-        raise InvalidInputError("statistics must be non-negative decimal integers of at most 40 digits")
-    if len(msgspec.msgpack.encode(body)) > MAX_MANIFEST_BYTES:
-        raise InvalidInputError(f"the manifest exceeds {MAX_MANIFEST_BYTES} bytes: split the matrix")
-
-
 def _require_upload(transaction: Transaction, matrix_id: str) -> UploadRecord:
     if upload := transaction.get(UploadRecord, matrix_id):
         return upload
-    raise NotFoundError(f"upload {matrix_id} does not exist or has expired: upload the matrix again")
+    raise _create_upload_error(matrix_id)
+
+
+def _create_upload_error(matrix_id: str) -> NotFoundError:
+    return NotFoundError(f"upload {matrix_id} does not exist or has expired: upload the matrix again")
 
 
 def _delete_upload(transaction: Transaction, matrix_id: str, upload: UploadRecord) -> None:
@@ -105,8 +101,12 @@ def _delete_upload(transaction: Transaction, matrix_id: str, upload: UploadRecor
 @routes.add("POST", "/v1/uploads")
 async def create_upload(call: Call, body: UploadRequest) -> UploadReply:
     """Start an upload, and return its new matrix ID and the coordinators that take its chunks."""
+    return UploadReply(await open_upload(call, body, call.get_attempt()), get_coordinators(call.api.catalog))
+
+
+async def open_upload(call: Call, body: UploadRequest, attempt: Attempt | None) -> str:
     # No caller chooses an ID. One that was used before could name collected chunks, or old sharings.
-    catalog, attempt, new_id = call.api.catalog, call.get_attempt(), f"m-{secrets.token_hex(16)}"
+    catalog, new_id = call.api.catalog, f"m-{secrets.token_hex(16)}"
     request_name = None if attempt is None else f"{attempt.request_id}-upload"
 
     def build(transaction: Transaction) -> str:
@@ -125,7 +125,7 @@ async def create_upload(call: Call, body: UploadRequest) -> UploadReply:
             transaction.put(request_name, RequestRecord(expires_at=expires_at, matrix_id=new_id))
         return new_id
 
-    return UploadReply(await call.commit(build), get_coordinators(catalog))
+    return await run_transaction(catalog, build, attempt)
 
 
 @routes.add("POST", "/v1/uploads/{matrix_id}/renew")
@@ -143,28 +143,68 @@ async def renew_upload(call: Call, matrix_id: str) -> None:
 
 @routes.add("POST", "/v1/uploads/{matrix_id}/commit")
 async def commit_upload(call: Call, matrix_id: str, body: CommitRequest) -> Matrix:
-    """Turn an upload into a durable matrix."""
-    _check_commit(matrix_id, body)
+    """Turn an upload into a durable matrix. The statistics and holders are determined again."""
+    check_manifest(matrix_id, body)
+    catalog = call.api.catalog
+    if catalog.get(UploadRecord, matrix_id) is None:
+        await catalog.synchronize()
+    while catalog.get(UploadRecord, matrix_id):
+        revisions = {
+            name: catalog.get_revision(CoordinatorRecord, name) for name in catalog.get_all(CoordinatorRecord)
+        }
+        try:
+            verified = await _verify_commit(call, body)
+            return project_record(
+                await call.commit(partial(_store_matrix, matrix_id, verified, revisions)), Matrix
+            )
+        except _HolderChangedError:
+            continue
+        except ChunkLostError as error:
+            await catalog.synchronize()
+            if catalog.get(UploadRecord, matrix_id):
+                raise web.HTTPGone(text=f"{error}. Upload the matrix again") from error
+    if record := catalog.get(MatrixRecord, matrix_id):
+        return project_record(record, Matrix)
+    raise _create_upload_error(matrix_id)
 
-    def build(transaction: Transaction) -> MatrixRecord:
-        if record := transaction.get(MatrixRecord, matrix_id):
-            return record
-        _delete_upload(transaction, matrix_id, _require_upload(transaction, matrix_id))
-        if replaced := _find_replaced_matrix(transaction, body.name, body.overwrite):
-            mark_deleted(transaction, replaced)
-        fields = msgspec.structs.asdict(body)
-        fields["name"] = body.name or matrix_id
-        del fields["overwrite"], fields["ttl_s"]
-        now = time.time()
-        record = MatrixRecord(
-            id=matrix_id, created_at=now, expires_at=body.ttl_s and now + body.ttl_s, **fields
-        )
-        transaction.put(matrix_id, record)
-        if body.name is not None:
-            transaction.put(body.name, MatrixNameRecord(matrix_id=matrix_id))
+
+async def _verify_commit(call: Call, body: CommitRequest) -> CommitRequest:
+    context, count = call.api.context, len(body.chunks)
+    chunks = tuple(await confirm_copies(context, body.chunks + body.label_chunks))
+    statistics = await compute_statistics(context.chunks, chunks[:count], body.value_bits)
+    return msgspec.structs.replace(
+        body, chunks=chunks[:count], label_chunks=chunks[count:], statistics=statistics
+    )
+
+
+def _store_matrix(
+    matrix_id: str, body: CommitRequest, revisions: Mapping[str, int], transaction: Transaction
+) -> MatrixRecord:
+    """`revisions` are those of the coordinators' registrations from before `body` was verified."""
+    if record := transaction.get(MatrixRecord, matrix_id):
         return record
+    _delete_upload(transaction, matrix_id, _require_upload(transaction, matrix_id))
+    for name in {name for chunk in body.chunks + body.label_chunks for name in chunk.holders}:
+        transaction.get(CoordinatorRecord, name)
+        if transaction.expected[CoordinatorRecord, name] != revisions.get(name, 0):
+            raise _HolderChangedError
+    if replaced := _find_replaced_matrix(transaction, body.name, body.overwrite):
+        mark_deleted(transaction, replaced)
+    fields = msgspec.structs.asdict(body)
+    fields["name"] = body.name or matrix_id
+    del fields["overwrite"], fields["ttl_s"]
+    now = time.time()
+    record = MatrixRecord(id=matrix_id, created_at=now, expires_at=body.ttl_s and now + body.ttl_s, **fields)
+    transaction.put(matrix_id, record)
+    if body.name is not None:
+        transaction.put(body.name, MatrixNameRecord(matrix_id=matrix_id))
+    return record
 
-    return project_record(await call.commit(build), Matrix)
+
+@routes.add("POST", COPIES_PATH)
+async def list_copies(call: Call, body: CopyQuery) -> dict[str, int]:
+    """Report the sizes of chunk files on this coordinator's own disk. Coordinators call it."""
+    return await list_local_copies(call.api.context.chunks.store, body)
 
 
 @routes.add("DELETE", "/v1/uploads/{matrix_id}")

@@ -145,7 +145,8 @@ async def upload_npy(call: Call, name: str, query: NpyUploadQuery) -> Matrix:
         shape, is_column_major, dtype = await _read_header(call.request.content)
         dtype_bits = 2 if dtype.kind == "b" else min(64, 8 * dtype.itemsize + (dtype.kind == "u"))
         value_bits = query.value_bits or dtype_bits
-        matrix_id = (await matrices.create_upload(call, UploadRequest(name, query.overwrite))).matrix_id
+        # Each attempt has its own upload, which it aborts on failure. Only the commit is fenced.
+        matrix_id = await matrices.open_upload(call, UploadRequest(name, query.overwrite), None)
         try:
             receipts = await _store_body(call, matrix_id, shape, is_column_major, dtype, value_bits)
             request = CommitRequest(
@@ -158,7 +159,7 @@ async def upload_npy(call: Call, name: str, query: NpyUploadQuery) -> Matrix:
                 statistics=combine_statistics(receipts),
             )
             return await matrices.commit_upload(call, matrix_id, request)
-        except (PrivmmError, ConnectionError):
+        except (PrivmmError, ConnectionError, web.HTTPError):
             with suppress(ClusterUnavailableError):
                 await matrices.abort_upload(call, matrix_id)
             raise
@@ -191,7 +192,7 @@ async def download_npy(call: Call, job_id: str, query: ResultQuery) -> web.Strea
                     )
         except (PrivmmError, TimeoutError) as error:
             # The status is sent, so a body shorter than Content-Length is the only way to report this.
-            logger.warning("download aborted", extra={"error": str(error)})
+            logger.warning("download_aborted", extra={"error": str(error)})
             if call.request.transport is not None:
                 call.request.transport.abort()
     return response

@@ -12,8 +12,11 @@ from privmm.chunks.repair import Repairer
 from privmm.coordinator.context import Context
 from privmm.errors import PrivmmError
 from privmm.metadata.records import CoordinatorRecord, InventoryRecord
+from privmm.runtime import wait_for_event
 
-STEP_INTERVAL_S = 0.25
+MIN_STEP_INTERVAL_S = 0.25
+IDLE_STEP_INTERVAL_S = 1.0
+"""A step runs after each change of a record. This interval serves only its own delays and expiry times."""
 
 logger = logging.getLogger(__name__)
 
@@ -65,20 +68,30 @@ async def run_maintenance(context: Context) -> None:
     """Run until cancelled. Each step has its own task, so a long repair does not delay collection."""
     repairer, collector = Repairer(context), Collector(context)
     async with asyncio.TaskGroup() as tasks:
+        # Shards report a corrupt copy through the file system, so check_disk has no event to wait for.
+        for step in (repairer.inventory.check_disk, repairer.inventory.scrub_disk):
+            tasks.create_task(_repeat_step(step, None))
         for step in (
-            repairer.inventory.check_disk,
-            repairer.inventory.scrub_disk,
             repairer.repair_chunks,
+            repairer.repair_uploads,
             collector.delete_files,
             collector.delete_records,
         ):
-            tasks.create_task(_repeat_step(step))
+            tasks.create_task(_repeat_step(step, _create_change_event(context)))
 
 
-async def _repeat_step(step: Callable[[], Awaitable[None]]) -> None:
+def _create_change_event(context: Context) -> asyncio.Event:
+    changed = asyncio.Event()
+    context.catalog.subscribe(lambda *_: changed.set())
+    return changed
+
+
+async def _repeat_step(step: Callable[[], Awaitable[None]], changed: asyncio.Event | None) -> None:
     while True:
         try:
             await step()
         except (PrivmmError, OSError) as error:
-            logger.warning("maintenance step failed", extra={"step": step.__name__, "error": str(error)})
-        await asyncio.sleep(STEP_INTERVAL_S)
+            logger.warning("maintenance_step_failed", extra={"step": step.__name__, "error": str(error)})
+        await asyncio.sleep(MIN_STEP_INTERVAL_S)
+        if changed is not None:
+            await wait_for_event(changed, IDLE_STEP_INTERVAL_S)

@@ -1,0 +1,161 @@
+"""Finds and restores the copies of chunks that no record references yet.
+
+Repair follows holder lists, and an open upload has none. Its receipts may be older than a holder's disk,
+so only the disks themselves tell which copies exist.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Collection, Sequence
+from typing import Annotated
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from privmm.chunks.concurrency import map_concurrently
+from privmm.chunks.context import MaintenanceContext
+from privmm.chunks.format import HEADER, MAX_FRAME_BYTES, get_frame_size, get_owner_id
+from privmm.chunks.http import check_response
+from privmm.chunks.replication import ChunkReplicator
+from privmm.chunks.routing import BUSY_HEDGE_DELAY_S, HEDGE_DELAY_S
+from privmm.chunks.server import RepairRequest
+from privmm.chunks.store import ChunkStore
+from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
+from privmm.metadata.records import Chunk, CoordinatorRecord, InventoryRecord, UploadRecord
+from privmm.protocol.api import MAX_CHUNK_COUNT, MAX_UPLOAD_COUNT, Request
+
+COPIES_PATH = "/v1/copies"
+CONCURRENT_REPAIR_COUNT = 8
+REPAIR_TIMEOUT = aiohttp.ClientTimeout(total=30)
+
+logger = logging.getLogger(__name__)
+
+
+class ChunkLostError(PrivmmError):
+    """No coordinator has a copy."""
+
+
+class CopyQuery(Request, frozen=True):
+    chunk_ids: Annotated[tuple[str, ...], msgspec.Meta(max_length=2 * MAX_CHUNK_COUNT)] = ()
+    owner_ids: Annotated[tuple[str, ...], msgspec.Meta(max_length=2 * MAX_UPLOAD_COUNT)] = ()
+
+
+async def list_local_copies(store: ChunkStore, query: CopyQuery) -> dict[str, int]:
+    """Return the size in bytes of each file that `query` selects, by chunk ID."""
+    owner_ids = set(query.owner_ids)
+    listed_ids = await store.list_chunks() if owner_ids else ()
+    owned_ids = [chunk_id for chunk_id in listed_ids if get_owner_id(chunk_id) in owner_ids]
+    return await store.get_sizes([*query.chunk_ids, *owned_ids])
+
+
+async def request_repair(
+    replicator: ChunkReplicator, chunk: Chunk, retained_holders: Collection[str]
+) -> tuple[str, ...]:
+    """Have a shard of this coordinator restore the chunk's copies, and return their holders."""
+    url = replicator.router.peers[replicator.name].choose_url("/repairs", MAX_FRAME_BYTES)
+    body = msgspec.json.encode(RepairRequest(chunk, tuple(retained_holders)))
+    try:
+        async with replicator.session.post(url, data=body, timeout=REPAIR_TIMEOUT) as response:
+            await check_response(response)
+            return msgspec.json.decode(await response.read(), type=tuple[str, ...])
+    except (PrivmmError, OSError, aiohttp.ClientError) as error:
+        raise ClusterUnavailableError(f"cannot copy chunk {chunk.id}: {error}") from error
+
+
+class _Survey:
+    """The answers of the live coordinators to one query."""
+
+    def __init__(self, context: MaintenanceContext) -> None:
+        self._replicator = context.chunks
+        self._peers = dict(context.catalog.get_all(CoordinatorRecord))
+        self._peers.pop(context.config.name, None)
+        self.sizes: defaultdict[str, dict[str, int]] = defaultdict(dict)
+        """By chunk ID, and then by coordinator."""
+        self.answered_names: set[str] = set()
+
+    async def collect_answers(self, query: CopyQuery) -> None:
+        """Wait for an unresponsive coordinator only while a chunk of `query.chunk_ids` lacks copies."""
+        self._add_answer(self._replicator.name, await list_local_copies(self._replicator.store, query))
+        tasks = {asyncio.create_task(self._query_peer(peer, query)) for peer in self._peers.values()}
+        started_at = time.monotonic()
+        try:
+            while tasks:
+                count = min((len(self.sizes[chunk_id]) for chunk_id in query.chunk_ids), default=0)
+                timeout_s = started_at + (HEDGE_DELAY_S if count else BUSY_HEDGE_DELAY_S) - time.monotonic()
+                if count >= self._replicator.copy_count or timeout_s <= 0:
+                    return
+                _, tasks = await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            # A cancelled request closes its connection, and the next commit would pay for a handshake.
+            for task in tasks:
+                asyncio.get_running_loop().call_later(HEDGE_DELAY_S, task.cancel)
+
+    async def _query_peer(self, peer: CoordinatorRecord, query: CopyQuery) -> None:
+        url = URL.build(scheme="https", host=peer.endpoint.host, port=peer.endpoint.port, path=COPIES_PATH)
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            async with self._replicator.session.post(url, data=msgspec.json.encode(query)) as response:
+                response.raise_for_status()
+                self._add_answer(peer.name, msgspec.json.decode(await response.read(), type=dict[str, int]))
+
+    def _add_answer(self, name: str, sizes: dict[str, int]) -> None:
+        self.answered_names.add(name)
+        for chunk_id, size_bytes in sizes.items():
+            self.sizes[chunk_id][name] = size_bytes
+
+
+async def confirm_copies(context: MaintenanceContext, chunks: Sequence[Chunk]) -> list[Chunk]:
+    """Return `chunks` with holders that have a copy now, after restoring any that is missing."""
+    if not chunks:
+        return []
+    survey, copy_count = _Survey(context), context.chunks.copy_count
+    await survey.collect_answers(CopyQuery(tuple(chunk.id for chunk in chunks)))
+
+    def find_holders(chunk: Chunk) -> Chunk:
+        sizes = survey.sizes[chunk.id]
+        if holders := [name for name in sizes if sizes[name] == get_frame_size(chunk)]:
+            return msgspec.structs.replace(chunk, holders=tuple(holders[:copy_count]))
+        if sizes:
+            raise InvalidInputError(f"chunk {chunk.id} was not uploaded with this range and item_size")
+        known_names = {*context.catalog.get_all(InventoryRecord), *context.catalog.get_all(CoordinatorRecord)}
+        if names := known_names.intersection(chunk.holders) - survey.answered_names:
+            raise ClusterUnavailableError(f"chunk {chunk.id} is on {sorted(names)}, and none answers")
+        raise ChunkLostError(f"no coordinator has chunk {chunk.id}: its holders have lost their disks")
+
+    async def restore_copies(chunk: Chunk) -> Chunk:
+        if len(chunk.holders) == copy_count:
+            return chunk
+        return msgspec.structs.replace(
+            chunk, holders=await request_repair(context.chunks, chunk, chunk.holders)
+        )
+
+    return await map_concurrently(restore_copies, list(map(find_holders, chunks)), CONCURRENT_REPAIR_COUNT)
+
+
+async def restore_open_uploads(context: MaintenanceContext, *, includes_peers: bool) -> None:
+    """Copy each uncommitted chunk whose only copy is on this disk or, with `includes_peers`, on any disk.
+
+    A failure here loses nothing that was acknowledged, because the commit confirms the copies again.
+    """
+    owner_ids = tuple(context.catalog.get_all(UploadRecord))
+    if not owner_ids or context.chunks.copy_count == 1:
+        return
+    survey = _Survey(context)
+    await survey.collect_answers(CopyQuery(owner_ids=owner_ids))
+    chunks = [
+        Chunk(chunk_id, (0, 1), (0, size_bytes - HEADER.size), 1, (name,))
+        for chunk_id, sizes in survey.sizes.items()
+        for name, size_bytes in sizes.items()
+        if len(sizes) == 1 and (includes_peers or name == context.config.name)
+    ]
+
+    async def restore_copy(chunk: Chunk) -> None:
+        try:
+            await request_repair(context.chunks, chunk, chunk.holders)
+        except ClusterUnavailableError as error:
+            logger.warning("repair_failed", extra={"chunk_id": chunk.id, "error": str(error)})
+
+    await map_concurrently(restore_copy, chunks, CONCURRENT_REPAIR_COUNT)
