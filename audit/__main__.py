@@ -14,8 +14,8 @@ from typing import Any
 import click
 
 from audit.checks import check_history
+from audit.compound_faults import FAULTS
 from audit.failover import TARGET_GAP_S, measure_failovers, run_failovers
-from audit.faults import FAULTS
 from audit.history import Event, History, read_events
 from audit.load import Load, LoadOptions
 from audit.network import enter_namespaces

@@ -29,6 +29,14 @@ def list_chunk_paths(node: CoordinatorNode) -> list[Path]:
     return sorted(path for path in (node.directory / "data" / "chunks").glob("*.*") if path.suffix != ".tmp")
 
 
+def list_chunk_sizes(node: CoordinatorNode) -> dict[str, int]:
+    sizes = {}
+    for path in list_chunk_paths(node):
+        with contextlib.suppress(FileNotFoundError):
+            sizes[path.name] = path.stat().st_size
+    return sizes
+
+
 def flip_bit(path: Path, generator: random.Random) -> bytes | None:
     """Return the corrupted content, or None if the chunk has been deleted."""
     in_header, fraction, bit_index = generator.random() < 0.2, generator.random(), generator.randrange(8)

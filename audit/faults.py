@@ -5,7 +5,6 @@ import os
 import random
 import signal
 import time
-from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import msgspec
@@ -222,8 +221,3 @@ class Fault:
         if disk == "old":
             disks.copy_directory(disks.get_snapshot_path(self._node), self._node.directory / "data")
         self._node.restart(wipe=disk == "empty")
-
-
-FAULTS: dict[str, Callable[[Fault], None]] = {
-    name: method for name, method in vars(Fault).items() if callable(method) and not name.startswith("_")
-}

@@ -128,7 +128,7 @@ class Load:
     def __init__(self, profile_path: Path, history: History, options: LoadOptions) -> None:
         self.options = options
         self.has_failed = threading.Event()
-        self._history, self._stop = history, threading.Event()
+        self.history, self._stop = history, threading.Event()
         self._prefix = f"audit-{secrets.token_hex(3)}"
         self._clients = [
             Client.from_file(profile_path, retry_timeout_s=min(_RETRY_TIMEOUT_S, options.timeout_s))
@@ -146,7 +146,7 @@ class Load:
 
     def __enter__(self) -> Self:
         status = self._clients[0].get_cluster_status()
-        self._history.record_fact(
+        self.history.record_fact(
             "load_start",
             prefix=self._prefix,
             seed=self.options.seed,
@@ -164,11 +164,11 @@ class Load:
         self._observer.close()
         for client in self._clients:
             client.close()
-        self._history.record_fact("load_end", prefix=self._prefix)
+        self.history.record_fact("load_end", prefix=self._prefix)
 
     def create_session(self, client: Client, name: str) -> Session:
         seed = f"{self.options.seed}/{name}"
-        return Session(client, self._history, f"{self._prefix}-{name}", seed, self.options.timeout_s)
+        return Session(client, self.history, f"{self._prefix}-{name}", seed, self.options.timeout_s)
 
     def get_cycle_counts(self) -> list[int]:
         return [user.cycle_count for user in self._users]
@@ -180,5 +180,5 @@ class Load:
         except SessionTimeoutError:
             self.has_failed.set()
         except Exception:
-            self._history.record_fact("exception", traceback=traceback.format_exc())
+            self.history.record_fact("exception", traceback=traceback.format_exc())
             self.has_failed.set()

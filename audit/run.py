@@ -14,7 +14,8 @@ from pathlib import Path
 
 from audit import disks
 from audit.cluster import AuditCluster
-from audit.faults import FAULTS, Fault, ScheduledFault
+from audit.compound_faults import FAULTS, CompoundFault
+from audit.faults import ScheduledFault
 from audit.history import History
 from audit.load import Load, LoadOptions
 from audit.recovery import RecoveryMonitor
@@ -124,7 +125,7 @@ def _inject_faults(
         for entry in schedule:
             index, name = entry.position, entry.name
             _snapshot_new_disks(cluster, history, monitor)
-            fault = Fault(cluster, load, monitor, workers, entry)
+            fault = CompoundFault(cluster, load, monitor, workers, entry)
             kind = "worker_fault" if name == "catch_liar" else "fault"
             with history.record_call(kind, name=name, details=fault.details) as event:
                 FAULTS[name](fault)

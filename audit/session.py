@@ -34,7 +34,7 @@ class Session:
         self._client, self._history, self._timeout_s = client, history, timeout_s
         self._names = (f"{name}-{index}" for index in itertools.count())
 
-    def upload_matrix(self, shape: tuple[int, int], is_zero: bool = False) -> Matrix:
+    def upload_matrix(self, shape: tuple[int, int], is_zero: bool = False, progress: Any = False) -> Matrix:
         spec = MatrixSpec(self.random.getrandbits(63), shape, self.random.choice(["int8", "int16"]), is_zero)
         values, matrices = spec.generate_values(), list[Matrix]()
         name = next(self._names)
@@ -43,7 +43,7 @@ class Session:
         def upload(event: Event) -> None:
             # An attempt without an answer may have taken its name.
             event.request["name"] = f"{name}.{next(attempt_indexes)}"
-            matrices.append(self._client.upload(values, name=event.request["name"]))
+            matrices.append(self._client.upload(values, name=event.request["name"], progress=progress))
             event.reply = {"id": matrices[0].id}
 
         self._require_success(self._repeat_call("upload", upload, spec=msgspec.to_builtins(spec)))

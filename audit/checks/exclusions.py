@@ -39,6 +39,7 @@ def check_exclusions(events: Sequence[Event], report: Report) -> None:
 
     faults, reports = select_events(events, "fault", "snapshot"), select_events(events, "admitted")
     reinstatements = select_events(events, "reinstate")
+    _check_reinstatements(events, reinstatements, report)
     delays_s = []
     for (name, excluded_at), seen_at in first_seen_at.items():
         # A reinstatement without an answer may apply at any later time.
@@ -69,3 +70,21 @@ def check_exclusions(events: Sequence[Event], report: Report) -> None:
         "count_without_fault": len(delays_s),
         "max_propagation_s": round(max(delays_s, default=0.0), 3),
     }
+
+
+def _check_reinstatements(events: Sequence[Event], calls: Sequence[Event], report: Report) -> None:
+    """A liar is often caught again before a listing shows it as active, so this reads the audit trail."""
+    if not calls:
+        return  # The reinstatements of an external operator are not in the history.
+    for event in select_events(events, "list_audit_events"):
+        for item in (item for item in event.reply or () if item["action"] == "reinstate"):
+            name, recorded_at = item["subject"], item["recorded_at"]
+            is_requested = any(
+                call.request["name"] == name
+                and call.start <= recorded_at
+                and (call.error or recorded_at <= call.end)
+                for call in calls
+            )
+            report.require(
+                "excluded", is_requested, f"{name} was reinstated at {recorded_at:.3f} with no request"
+            )

@@ -1,4 +1,4 @@
-"""Checks that an acknowledged matrix stays listed, under one ID."""
+"""Checks that an acknowledged matrix has two copies, and stays listed under one ID."""
 
 from collections.abc import Sequence
 
@@ -16,3 +16,6 @@ def check_matrices(events: Sequence[Event], report: Report) -> None:
     for event, ids in listings:
         changed = [name for name in ids.keys() & uploads.keys() if ids[name] != uploads[name].reply["id"]]
         report.require("unique", not changed, f"the listing at {event.start:.3f} has new IDs for {changed}")
+    for event in select_events(events, "fault"):
+        if (count := event.request.get("details", {}).get("acknowledged_copy_count")) is not None:
+            report.require("durable", count >= 2, f"an upload was acknowledged with {count} copies")

@@ -42,6 +42,13 @@ def test_promises_hold_under_faults(run_audit, tmp_path):
     assert list_promises(run.stdout, "held") == PROMISES.keys()
 
 
+def test_promises_hold_under_compound_faults(run_audit, tmp_path):
+    kinds = ("--kind", "delay_retry", "--kind", "wipe_during_upload", "--kind", "abandon_etcd_log")
+    run = run_audit("run", *SMALL_FLEET, *kinds, "--faults", 3, "--output", tmp_path / "record")
+    assert run.returncode == 0, run.stdout + run.stderr
+    assert list_promises(run.stdout, "held") == PROMISES.keys()
+
+
 def test_checker_catches_acknowledgement_with_one_copy(run_audit, tmp_path):
     options = ("--kind", "restart_with_empty_disk", "--faults", 3, "--timeout-s", 10)
     run = run_audit(

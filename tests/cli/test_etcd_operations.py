@@ -10,7 +10,7 @@ import pytest
 
 from privmm import Client, ClusterUnavailableError, LocalCluster
 from privmm.deploy.credentials.authority import CertificateAuthority
-from privmm.deploy.etcd.process import find_etcd
+from privmm.deploy.etcd.versions import find_etcd
 from privmm.deploy.ports import PortReserver
 from privmm.runtime import die_with_parent
 from tests.deploy.helpers import check_product, create_factors, wait_until

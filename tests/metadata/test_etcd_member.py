@@ -13,7 +13,7 @@ from privmm.deploy.etcd import directory as etcd_directory
 from privmm.deploy.etcd.log import read_log
 from privmm.deploy.etcd.member import find_etcd, force_recovery
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
-from privmm.metadata.etcd.gateway import EtcdError, Reply
+from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Reply
 from privmm.metadata.etcd.router import PROBE_READ
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 from privmm.metadata.store import Write
@@ -186,6 +186,35 @@ async def test_lone_survivor_recovers_only_on_command(cluster):
     destroyed.wipe_disk()
     await cluster.start_nodes([destroyed])
     assert await has_voters(cluster, cluster.nodes)
+
+
+async def test_log_that_a_recovery_abandoned_never_wins_again(cluster):
+    missing, emptied, survivor = await cluster.sort_by_leadership()
+    store, member_ids = await cluster.open_store(), await cluster.get_voter_ids(missing)
+    await survivor.kill()
+    for leader, target in [(missing, emptied), (emptied, missing)] * 2:
+        request = {"targetID": member_ids[target.name]}
+        await cluster.gateway.post(leader.client_url, "maintenance/transfer-leadership", request, Reply, 30)
+    await asyncio.gather(missing.kill(), emptied.kill())
+    emptied.wipe_disk()
+    await asyncio.to_thread(force_recovery, survivor.config)
+    await cluster.start_nodes([survivor, emptied])
+    acknowledged = {"data/after": await write_key(store, "data/after")}
+    await asyncio.gather(survivor.kill(), emptied.kill())
+    await cluster.start_nodes()
+    await assert_stored(store, acknowledged)
+
+
+async def test_idle_store_sends_no_probes(cluster, monkeypatch):
+    catalog, paths, post = await cluster.open_catalog(), [], EtcdGateway.post
+
+    def record_request(gateway, url, path, *arguments):
+        paths.append(path)
+        return post(gateway, url, path, *arguments)
+
+    monkeypatch.setattr(EtcdGateway, "post", record_request)
+    await catalog.wait_until(lambda: False, 3)
+    assert paths.count("kv/range") <= 2
 
 
 async def test_retired_member_is_removed_once_its_replacement_votes(cluster):

@@ -37,7 +37,9 @@ class ChunkReplicator(ChunkTransfer):
     def __init__(self, config: CoordinatorConfig) -> None:
         self.name = config.name
         self.copy_count = 1 if config.etcd is None else 2
-        self.store = ChunkStore(config.data_directory)
+        self.store = ChunkStore(
+            config.data_directory, config.etcd is not None and config.name in config.etcd.members
+        )
         connector = TlsConnector(create_transport_context(config.credential_directory), KEEPALIVE_TIMEOUT_S)
         super().__init__(
             aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES),

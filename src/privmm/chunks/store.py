@@ -29,6 +29,8 @@ T = TypeVar("T")
 
 MAX_RESERVED_BYTES = 512 << 20
 """Chunks leave this much free, or 5% of a smaller disk, so the metadata store can still record deletions."""
+ETCD_RESERVED_BYTES = 256 << 20
+"""The least that chunks leave free beside an etcd member, whose log grows by files of 64 MB."""
 TEMPORARY_FILE_LIFETIME_S = 600.0
 _THREAD_COUNT = 32
 
@@ -74,7 +76,8 @@ def _read_frame(path: Path, use_page_cache: bool) -> Frame:
 class ChunkStore:
     """Every method does its I/O on the store's own threads, so it never queues behind a kernel."""
 
-    def __init__(self, data_directory: Path) -> None:
+    def __init__(self, data_directory: Path, hosts_etcd: bool = False) -> None:
+        self._min_reserved_bytes = ETCD_RESERVED_BYTES if hosts_etcd else 0
         self.directory = data_directory / "chunks"
         self._corrupt_directory = self.directory / "corrupt"
         for directory in (data_directory, self.directory, self._corrupt_directory):
@@ -137,7 +140,7 @@ class ChunkStore:
     def _write_file(self, path: Path, frame: Frame) -> None:
         usage = os.statvfs(self.directory)
         reserved_bytes = min(MAX_RESERVED_BYTES, usage.f_blocks * usage.f_frsize // 20)
-        if usage.f_bavail * usage.f_frsize < reserved_bytes + frame.size:
+        if usage.f_bavail * usage.f_frsize < max(reserved_bytes, self._min_reserved_bytes) + frame.size:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         temporary_path = f"{path}.{secrets.token_hex(4)}.tmp"
         descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)

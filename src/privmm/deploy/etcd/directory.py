@@ -3,6 +3,7 @@
 data-<random>/        one etcd data directory for each join; the last is kept until the next has caught up
 data-<random>/voter   present once that member was promoted
 members.json          every member that a recovery must wait for
+reserve               disk space that is released when a member starts, so that a full disk cannot stop it
 force-recovery        an operator's request to recover without the unreachable members
 """
 
@@ -22,8 +23,11 @@ from privmm.deploy.etcd.log import LogPosition, read_log
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.metadata.etcd.gateway import Member, format_url
 
-REQUIRED_FREE_BYTES = 256 << 20
-"""etcd preallocates two log files of 64 MB."""
+REQUIRED_FREE_BYTES = 144 << 20
+"""etcd preallocates two log files of 64 MB. A joining member also needs two copies of the database."""
+RESERVE_MARGIN_BYTES = 16 << 20
+HEADROOM_BYTES = 128 << 20
+"""The reserve never takes the space that the running member needs for its next log file."""
 FORCE_REQUEST_LIFETIME_S = 600.0
 UNREADABLE_POSITION = LogPosition(0, 1)
 """Above an empty disk, so that a damaged cluster is never mistaken for a new one, and below any log."""
@@ -51,6 +55,7 @@ class MemberDirectory:
         self.path = config.data_directory / "etcd"
         self._member_list_path = self.path / "members.json"
         self._force_request_path = self.path / "force-recovery"
+        self._reserve_path = self.path / "reserve"
         self._name = config.name
         configured_urls = {name: get_client_url(endpoint) for name, endpoint in members.items()}
         try:
@@ -92,24 +97,42 @@ class MemberDirectory:
                 if is_voter and summary.position > position:
                     position, usable_path = summary.position, path
             except (OSError, PrivmmError) as error:
-                logger.warning("cannot read an etcd log", extra={"error": str(error)})
+                logger.warning("etcd_log_unreadable", extra={"error": str(error)})
             if position > best[0]:
                 best = (position, usable_path)
         return best
 
     def create_data_directory(self) -> Path:
         self.path.mkdir(mode=0o700, exist_ok=True)
-        free_bytes = shutil.disk_usage(self.path).free
-        if free_bytes < REQUIRED_FREE_BYTES:
+        self.release_reserve()
+        free_bytes, required_bytes = shutil.disk_usage(self.path).free, self._compute_required_bytes()
+        if free_bytes < required_bytes:
             raise ClusterUnavailableError(
                 f"the disk of {self.path} is full: {free_bytes} bytes are free, "
-                f"and etcd needs {REQUIRED_FREE_BYTES}"
+                f"and etcd needs {required_bytes}"
             )
         path = self.path / f"data-{secrets.token_hex(4)}"
         path.mkdir(mode=0o700)
         _synchronize_directory(self.path)
         _synchronize_directory(self.path.parent)
         return path
+
+    def allocate_reserve(self) -> None:
+        """Grow the reserve to what the next start needs, as far as the disk has space."""
+        with self._reserve_path.open("ab") as file:
+            size_bytes = min(
+                self._compute_required_bytes() + RESERVE_MARGIN_BYTES,
+                file.tell() + shutil.disk_usage(self.path).free - HEADROOM_BYTES,
+            )
+            if size_bytes > file.tell():
+                os.posix_fallocate(file.fileno(), file.tell(), size_bytes - file.tell())
+
+    def release_reserve(self) -> None:
+        self._reserve_path.unlink(missing_ok=True)
+
+    def _compute_required_bytes(self) -> int:
+        sizes = (path.stat().st_size for path in self.path.glob("data-*/member/snap/db"))
+        return REQUIRED_FREE_BYTES + 2 * max(sizes, default=0)
 
     def mark_voter(self, data_directory: Path) -> None:
         # etcd before 3.6.15 does not fsync the directory after it renames a snapshot from the leader.

@@ -5,6 +5,7 @@ sequence of frames: a 64-bit length, a protobuf record, and padding. Each record
 """
 
 import os
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,6 +20,8 @@ _CONFIGURATION_ENTRY = 1
 _ADD_VOTER_CHANGE, _UPDATE_CHANGE = 0, 2
 _VARINT_FIELD, _BYTES_FIELD = 0, 2
 _ALIGNMENT_BYTES = 8
+_MIN_TERM_INCREMENT = 1 << 20
+"""More elections than the members that a recovery leaves out can have held."""
 
 
 class LogPosition(NamedTuple):
@@ -37,7 +40,6 @@ class LogSummary:
     last_entry: LogPosition = LogPosition()  # noqa: RUF009
     last_snapshot: LogPosition = LogPosition()  # noqa: RUF009
     term: int = 0
-    vote: int = 0
     commit_index: int = 0
     is_voter: bool | None = None
     """From the last membership change that names this member; None if the files hold no such change."""
@@ -72,10 +74,14 @@ def commit_log(data_directory: Path) -> None:
 
     `etcd --force-new-cluster` discards the entries after the recorded commit index. That index lags behind
     the acknowledged writes on a follower, and is not fsynced on a leader.
+
+    The record also raises the term above that of any log which this recovery abandons, so such a log loses
+    every later comparison. The time in microseconds orders two recoveries that share no member.
     """
     summary = read_log(data_directory)
     term, entry_index = summary.position
-    state = _encode_integer_fields(max(term, summary.term), summary.vote, entry_index)
+    new_term = max(max(term, summary.term) + _MIN_TERM_INCREMENT, time.time_ns() // 1000)
+    state = _encode_integer_fields(new_term, 0, entry_index)
     record = _encode_integer_fields(_STATE_RECORD, google_crc32c.extend(summary.crc, state))
     record += _encode_varint(3 << 3 | _BYTES_FIELD) + _encode_varint(len(state)) + state
     padding_size = -len(record) % _ALIGNMENT_BYTES
@@ -111,7 +117,7 @@ def _apply_record(summary: LogSummary, record_type: int, fields: dict[int, Any])
     if record_type == _METADATA_RECORD:
         summary.member_id = first
     elif record_type == _STATE_RECORD:
-        summary.term, summary.vote, summary.commit_index = first, second, third
+        summary.term, summary.commit_index = first, third
     elif record_type == _SNAPSHOT_RECORD:
         summary.last_snapshot = LogPosition(second, first)
     elif record_type == _ENTRY_RECORD:

@@ -11,8 +11,8 @@ from collections.abc import AsyncIterator, Sequence, Set
 from privmm.config import CoordinatorConfig, EtcdConfig
 from privmm.deploy.etcd.directory import MemberDirectory, get_client_url, get_peer_url
 from privmm.deploy.etcd.log import commit_log
-from privmm.deploy.etcd.process import EtcdProcess, find_etcd, run_etcd
-from privmm.deploy.etcd.reconfiguration import Reconfigurator
+from privmm.deploy.etcd.process import EtcdProcess, run_etcd
+from privmm.deploy.etcd.reconfiguration import LOCK_KEY, Reconfigurator
 from privmm.deploy.etcd.recovery import (
     POLL_TIMEOUT_S,
     QUORUM_TIMEOUT_S,
@@ -23,6 +23,7 @@ from privmm.deploy.etcd.recovery import (
     force_recovery,
     poll_peers,
 )
+from privmm.deploy.etcd.versions import check_external_versions, find_etcd
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.metadata.etcd.gateway import (
     EtcdError,
@@ -34,6 +35,7 @@ from privmm.metadata.etcd.gateway import (
 )
 from privmm.metadata.etcd.router import EtcdRouter
 from privmm.metadata.etcd.store import EtcdStore
+from privmm.metadata.records import RetirementRecord
 
 __all__ = ["find_etcd", "force_recovery", "open_etcd_store"]
 
@@ -42,6 +44,9 @@ START_TIMEOUT_S = 300.0
 JOIN_WAIT_S = 15.0
 """How long start-up waits for the own member before it settles for the other members' quorum."""
 HEALTH_INTERVAL_S = 0.5
+IDLE_HEALTH_INTERVAL_S = 10.0
+"""A healthy member is checked when a request fails over, or when a key in _MEMBERSHIP_PREFIXES changes."""
+_MEMBERSHIP_PREFIXES = (LOCK_KEY.decode(), RetirementRecord.PREFIX)
 ISOLATION_TIMEOUT_S = 30.0
 MINIMUM_RESTART_DELAY_S = 0.05
 MAXIMUM_RESTART_DELAY_S = 5.0
@@ -60,15 +65,18 @@ async def open_etcd_store(config: CoordinatorConfig, etcd: EtcdConfig) -> AsyncI
     async with contextlib.AsyncExitStack() as stack:
         gateway = EtcdGateway(etcd.credential_directory)
         stack.push_async_callback(gateway.close)
-        local_url = None
+        local_url, check_requested = None, asyncio.Event()
         if config.name in etcd.members:
-            member = HostedMember(config, etcd, gateway)
+            member = HostedMember(config, etcd, gateway, check_requested)
             local_url = member.client_url
             urls += member.directory.other_client_urls.values()
             stack.push_async_callback(cancel_tasks, [asyncio.create_task(member.run())])
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(member.has_started.wait(), JOIN_WAIT_S)
-        store = EtcdStore(EtcdRouter(gateway, urls, local_url, min(2, len(etcd.members))))
+        router = EtcdRouter(gateway, urls, local_url, min(2, len(etcd.members)), check_requested.set)
+        store = EtcdStore(
+            router, lambda key: check_requested.set() if key.startswith(_MEMBERSHIP_PREFIXES) else None
+        )
         stack.push_async_callback(store.close)
         while True:
             try:
@@ -76,12 +84,21 @@ async def open_etcd_store(config: CoordinatorConfig, etcd: EtcdConfig) -> AsyncI
                 break
             except ClusterUnavailableError as error:
                 logger.warning("waiting for the metadata store", extra={"error": str(error)})
+        if etcd.external_urls:
+            await check_external_versions(gateway, urls)
         yield store
 
 
 class HostedMember:
-    def __init__(self, config: CoordinatorConfig, etcd: EtcdConfig, gateway: EtcdGateway) -> None:
-        find_etcd()
+    def __init__(
+        self,
+        config: CoordinatorConfig,
+        etcd: EtcdConfig,
+        gateway: EtcdGateway,
+        check_requested: asyncio.Event,
+    ) -> None:
+        self._program = find_etcd()
+        self._check_requested = check_requested
         self._config = config
         self._etcd = etcd
         self._gateway = gateway
@@ -96,6 +113,7 @@ class HostedMember:
         """Keep a member running until cancelled, or until this coordinator's retired member is removed."""
         while True:
             try:
+                self._program = await asyncio.to_thread(find_etcd)  # A package upgrade may have replaced it.
                 start = await StartElection(
                     self._config, self._etcd, self._gateway, self.directory
                 ).decide_start()
@@ -129,9 +147,12 @@ class HostedMember:
         else:
             logger.warning("recovering etcd from this member's log")
             path = seed.data_directory
+            await asyncio.to_thread(self.directory.release_reserve)
             await asyncio.to_thread(commit_log, path)
             options.append("--force-new-cluster")
-        process = await stack.enter_async_context(run_etcd(self._config, self._etcd, path, options))
+        process = await stack.enter_async_context(
+            run_etcd(self._program, self._config, self._etcd, path, options)
+        )
         member_id = await self._wait_until_serving(process, None)
         if seed.data_directory is not None:
             await self._update_peer_url(member_id)
@@ -172,7 +193,9 @@ class HostedMember:
                 for url in member.peer_urls
             )
             options = [f"--initial-cluster={initial_cluster}", "--initial-cluster-state=existing"]
-            process = await stack.enter_async_context(run_etcd(self._config, self._etcd, path, options))
+            process = await stack.enter_async_context(
+                run_etcd(self._program, self._config, self._etcd, path, options)
+            )
             member_id = await self._wait_until_serving(process, quorum.url)
             await asyncio.to_thread(self.directory.record_members, members, retired_names)
             # From here the log may hold acknowledged writes, even if the promotion's reply is lost.
@@ -218,25 +241,32 @@ class HostedMember:
         healthy_at = time.monotonic()
         try:
             while True:
+                self._check_requested.clear()
                 try:
-                    await self._maintain_membership()
+                    is_settled = await self._maintain_membership()
                     healthy_at = time.monotonic()
                 except EtcdError:
+                    is_settled = False
                     await self._check_quorum_can_return(time.monotonic() - healthy_at)
                 await process.wait_while_running(HEALTH_INTERVAL_S)
                 self._restart_delay_s = MINIMUM_RESTART_DELAY_S
+                if is_settled:
+                    await process.wait_while_running(IDLE_HEALTH_INTERVAL_S, self._check_requested)
+                    healthy_at = time.monotonic()
         except asyncio.CancelledError:
             with contextlib.suppress(EtcdError):
                 await self._local.transfer_leadership(set())
             raise
 
-    async def _maintain_membership(self) -> None:
+    async def _maintain_membership(self) -> bool:
+        """Return whether no join or retirement is in progress."""
         members, retired_names = await self._local.read_membership()
         try:
             self.directory.clear_forced_recovery()
             await asyncio.to_thread(self.directory.record_members, members, retired_names)
+            await asyncio.to_thread(self.directory.allocate_reserve)
         except OSError as error:
-            logger.warning("cannot save the etcd member list", extra={"error": str(error)})
+            logger.warning("etcd_directory_unwritable", extra={"error": str(error)})
         if self._config.name in retired_names:
             await self._local.transfer_leadership(retired_names)
         elif _find_retired(members, retired_names) and await self._local.can_remove_retired(
@@ -247,6 +277,10 @@ class HostedMember:
                 retired = _find_retired(members, retired_names)
                 if retired and await self._local.can_remove_retired(members, retired_names):
                     await self._local.change_member("remove", ID=retired.id)
+        is_changing = any(member.is_learner or member.name in retired_names for member in members)
+        return (
+            not is_changing and {member.name for member in members} >= self.directory.other_client_urls.keys()
+        )
 
     async def _check_quorum_can_return(self, unhealthy_duration_s: float) -> None:
         """Stopping is always safe. It is necessary once a recovery waits for this member's log."""

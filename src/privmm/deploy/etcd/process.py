@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import shutil
 import subprocess
 import sys
 from collections.abc import AsyncIterator, Sequence
@@ -11,7 +10,7 @@ from pathlib import Path
 
 from privmm.config import CoordinatorConfig, EtcdConfig
 from privmm.deploy.etcd.directory import get_client_url, get_peer_url
-from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.errors import ClusterUnavailableError
 from privmm.metadata.etcd.gateway import format_url
 from privmm.protocol.identity import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
@@ -31,7 +30,8 @@ if os.getppid() == int(sys.argv[1]):
 _FIXED_OPTIONS = (
     "--pre-vote=true",
     "--heartbeat-interval=100",
-    "--election-timeout=1000",
+    # Five heartbeats, the least that etcd accepts. A follower waits 1 to 2 times this long.
+    "--election-timeout=500",
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=5m",
     f"--quota-backend-bytes={4 << 30}",
@@ -53,25 +53,21 @@ _FIXED_OPTIONS = (
 )
 
 
-def find_etcd() -> Path:
-    path = shutil.which("etcd")
-    if path is None:
-        raise PrivmmError(
-            "several coordinators need etcd 3.4.14 to 3.6, and no `etcd` is on PATH: install it with "
-            "`sudo apt-get install etcd-server`, or from https://etcd.io/docs/latest/install/"
-        )
-    return Path(path)
-
-
 class EtcdProcess:
     def __init__(self, process: subprocess.Popen[bytes]) -> None:
         self._process = process
         self._output_tail = b""
         self._exit_task = asyncio.create_task(self._read_output())
 
-    async def wait_while_running(self, duration_s: float) -> None:
-        """Sleep for `duration_s`. Raise ClusterUnavailableError as soon as the process has ended."""
-        await asyncio.wait([self._exit_task], timeout=duration_s)
+    async def wait_while_running(self, duration_s: float, wakeup: asyncio.Event | None = None) -> None:
+        """Sleep for `duration_s` or until `wakeup`. Raise ClusterUnavailableError if the process ends."""
+        waiter = asyncio.create_task((wakeup or asyncio.Event()).wait())
+        try:
+            await asyncio.wait(
+                [self._exit_task, waiter], timeout=duration_s, return_when=asyncio.FIRST_COMPLETED
+            )
+        finally:
+            waiter.cancel()
         if self._exit_task.done():
             raise ClusterUnavailableError(
                 f"etcd ended with status {self._process.returncode}: "
@@ -95,7 +91,11 @@ class EtcdProcess:
 
 @contextlib.asynccontextmanager
 async def run_etcd(
-    config: CoordinatorConfig, etcd: EtcdConfig, data_directory: Path, start_options: Sequence[str]
+    program: Path,
+    config: CoordinatorConfig,
+    etcd: EtcdConfig,
+    data_directory: Path,
+    start_options: Sequence[str],
 ) -> AsyncIterator[EtcdProcess]:
     endpoint = etcd.members[config.name]
     credential_options = [
@@ -109,7 +109,7 @@ async def run_etcd(
     ]
     command = [
         *(sys.executable, "-I", "-S", "-c", _LAUNCH_SCRIPT, str(os.getpid())),
-        str(find_etcd()),
+        str(program),
         f"--name={config.name}",
         f"--data-dir={data_directory}",
         f"--listen-client-urls={format_url(config.bind_host, endpoint.etcd_client_port)}",

@@ -91,6 +91,7 @@ class MembersReply(Reply, frozen=True):
 
 class StatusReply(Reply, frozen=True):
     leader: str = ""
+    version: str = ""
 
 
 class _ErrorReply(msgspec.Struct):

@@ -3,12 +3,13 @@
 A paused or partitioned member refuses nothing, and a proposal that was forwarded to a dead leader gets no
 reply. A request's own timeout cannot tell either from a slow disk. So a monitor probes with linearizable
 reads, and a request is abandoned as soon as the monitor selects another member or sees a new Raft term.
+It probes while a request is overdue. Lease renewals are requests too, so idle probes can be rare.
 """
 
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from typing import NamedTuple, TypeVar
 
 from privmm.errors import ClusterUnavailableError
@@ -22,10 +23,12 @@ from privmm.metadata.etcd.gateway import (
     translate_errors,
 )
 
-PROBE_INTERVAL_S = 0.25
+PROBE_INTERVAL_S = 0.15
+IDLE_PROBE_INTERVAL_S = 10.0
 FAILOVER_DELAY_S = 0.5
 RETRY_DELAY_S = 0.05
 MEMBER_LIST_INTERVAL_S = 1.0
+LOCAL_PROBE_TIMEOUT_S = 0.25
 ATTEMPT_TIMEOUT_S = 5.0
 OPERATION_TIMEOUT_S = 10.0
 PROBE_READ = {"key": b"\0", "count_only": True}
@@ -42,11 +45,17 @@ class EtcdRouter:
     """Prefers `local_url` while it is healthy. Sends nothing to fewer than `minimum_voter_count` voters."""
 
     def __init__(
-        self, gateway: EtcdGateway, urls: Sequence[str], local_url: str | None, minimum_voter_count: int
+        self,
+        gateway: EtcdGateway,
+        urls: Sequence[str],
+        local_url: str | None,
+        minimum_voter_count: int,
+        on_failover: Callable[[], None],
     ) -> None:
+        self._on_failover = on_failover
         self.gateway = gateway
         self.revision = 0
-        """The store's revision at the last successful probe."""
+        """The store's revision in the latest reply."""
         self._initial_urls = list(urls)
         self._discovered_urls: list[str] = []
         self._members_listed_at = 0.0
@@ -102,11 +111,24 @@ class EtcdRouter:
 
     async def post_once(self, path: str, body: object, reply_type: type[ReplyT]) -> ReplyT:
         route = await self.get_route()
+        loop = asyncio.get_running_loop()
+        timer: asyncio.TimerHandle
+
+        def request_probe() -> None:
+            nonlocal timer
+            self._probe_requested.set()
+            timer = loop.call_later(PROBE_INTERVAL_S, request_probe)
+
         async with self.guard_route(route):
-            reply = await self.gateway.post(route.url, path, body, reply_type, None)
+            timer = loop.call_later(PROBE_INTERVAL_S, request_probe)
+            try:
+                reply = await self.gateway.post(route.url, path, body, reply_type, None)
+            finally:
+                timer.cancel()
             # Voters were counted for the route's term only, and a recovery starts a term with one voter.
             if reply.header.raft_term != route.raft_term:
                 raise EtcdError(f"{route.url}: the leader changed")
+            self.revision = max(self.revision, reply.header.revision)
             return reply
 
     async def post_with_retries(self, path: str, body: object, reply_type: type[ReplyT]) -> ReplyT:
@@ -125,7 +147,7 @@ class EtcdRouter:
             self._probe_requested.clear()
             self._set_route(await self._select_route())
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(PROBE_INTERVAL_S):
+                async with asyncio.timeout(IDLE_PROBE_INTERVAL_S):
                     await self._probe_requested.wait()
 
     async def _restore_local_route(self, local_url: str) -> None:
@@ -133,7 +155,7 @@ class EtcdRouter:
             await asyncio.sleep(MEMBER_LIST_INTERVAL_S)
             if self._route.url != local_url:
                 with contextlib.suppress(EtcdError, TimeoutError):
-                    async with asyncio.timeout(PROBE_INTERVAL_S):
+                    async with asyncio.timeout(LOCAL_PROBE_TIMEOUT_S):
                         self._set_route(await self._probe_member(local_url))
 
     def _set_route(self, route: Route) -> None:
@@ -152,6 +174,7 @@ class EtcdRouter:
             await asyncio.wait(tasks, timeout=FAILOVER_DELAY_S)
             if tasks[0].done() and tasks[0].exception() is None:
                 return tasks[0].result() if current_url == self._route.url else self._route
+            self._on_failover()
             urls = {*self._initial_urls, *self._discovered_urls}
             self._errors = {url: self._errors.get(url, f"{url}: no answer") for url in sorted(urls)}
             tasks += [asyncio.create_task(self._probe_until_healthy(url)) for url in urls]

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncGenerator, AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -57,7 +57,9 @@ class EtcdStore:
     every transaction compares the revision of EPOCH_KEY, and a retry first writes that key.
     """
 
-    def __init__(self, router: EtcdRouter) -> None:
+    def __init__(self, router: EtcdRouter, on_change: Callable[[str], None]) -> None:
+        """`on_change` gets each key that a watch delivers."""
+        self._on_change = on_change
         self._router = router
         self._epoch = 0
         self._transaction_slots = asyncio.Semaphore(MAX_CONCURRENT_TRANSACTIONS)
@@ -124,6 +126,8 @@ class EtcdStore:
                 async with contextlib.aclosing(self._stream_changes(route, revision)) as changes:
                     async for entries in changes:
                         revision = entries[-1].revision
+                        for entry in entries:
+                            self._on_change(entry.key)
                         yield entries
             except EtcdError:
                 await asyncio.sleep(RETRY_DELAY_S)
