@@ -1,12 +1,14 @@
 """Run a night from first upload to last download, and check every product.
 
-The default is the main job at one tenth in each dimension, on a local cluster.
+The default is the main job at one tenth in each dimension, on a local cluster. The night is one
+`Client.run_batch`, whose consumer checks and discards each product.
+Large inputs are generated as they are read.
 Usage: python -m benchmarks.night --help
 """
 
 import argparse
+import collections
 import contextlib
-import itertools
 import json
 import random
 import resource
@@ -23,11 +25,14 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 import privmm
 from benchmarks.common.blas import measure_blas_seconds
 from benchmarks.common.workload import ProductChecker, RandomMatrix
+from privmm.cli.options import SIZE
+from privmm.client.batch.summary import CpuMeter
 from privmm.testing import WorkerProfile
 
 FULL_SHAPE = (200_000, 20_000, 4_000)
 LYING_BEHAVIORS = ("random", "single_entry", "late", "replay", "malformed")
 SLOWDOWN = 3
+POLL_PERIOD_S = 0.3
 
 
 def parse_arguments(**defaults):
@@ -43,8 +48,12 @@ def parse_arguments(**defaults):
     add("--genotypes", action="store_true", help="int8 values from 0 to 2, times int32 weights")
     add("--seed", type=int, default=0)
     add("--downloads", type=int, default=3, help="products that are downloaded at a time")
-    add("--clients", type=int, default=1, help="client machines that download; see downloader.py")
-    add("--client-index", type=int, default=0, help="for downloader.py")
+    add("--clients", type=int, default=1, help="client machines; each runs this with the same options")
+    add("--client-index", type=int, default=0, help="this machine's part of the batch")
+    add("--window", type=int, default=2, help="groups of cohorts on the cluster at once")
+    add("--result-space", type=SIZE, help="limit on this client's undelivered products, such as 50GB")
+    add("--result-bits", type=int, help="the public bound on the products")
+    add("--max-value", type=int, help="bound the int16 values, so that the products fit --result-bits")
     add("--profile", type=Path, help="the client profile of an existing cluster, in place of a local one")
     add("--workers", type=int, default=300)
     add("--collusion-threshold", type=int, default=30)
@@ -120,123 +129,134 @@ def choose_pairs(arguments):
     return list(zip(a_indexes, b_indexes, strict=True))
 
 
-def get_client_index(job, arguments):
-    """Return the client that downloads `job`, whose ID ends with its index in the batch."""
-    return int(job.id.rpartition("-")[2]) % arguments.clients
-
-
-class UsageMeter:
-    """Sums the coordinators' CPU time and traffic. It samples, so a killed coordinator's part is kept."""
-
-    def __init__(self, client):
-        self._client, self._previous, self.totals = client, {}, np.zeros(3)
-        self._lock = threading.Lock()
-        self.sample_usage()
-        self.totals[:] = 0
-
-    def sample_usage(self):
-        with self._lock:
-            for info in self._client.get_cluster_status().coordinators:
-                if info.is_reachable:
-                    usage = np.array([info.cpu_s, info.sent_bytes, info.received_bytes])
-                    change = usage - self._previous.get(info.name, 0)
-                    self.totals += usage if change[0] < 0 else np.maximum(change, 0)
-                    self._previous[info.name] = usage
-
-    def sample_until(self, stop):
-        while not stop.wait(5):
-            self.sample_usage()
+def wait_for_matrix(client, name):
+    while (matrix := client.find_matrix(name)) is None:
+        time.sleep(POLL_PERIOD_S)
+    return matrix
 
 
 class Night:
-    """Runs batches of jobs on one set of matrices. Leaving the context checks every product."""
+    """Runs this client's part of batches on one set of matrices, and checks and discards each product."""
 
     def __init__(self, client, arguments):
         self._client, self._arguments = client, arguments
         (rows, inner, columns), seed = arguments.shape, arguments.seed
         a_type, b_type = ((np.int8, (0, 3)), (np.int32,)) if arguments.genotypes else ((), ())
-        self._cohorts = [RandomMatrix((rows, inner), (seed, 0, n), *a_type) for n in range(arguments.cohorts)]
-        self._models = [
-            RandomMatrix((inner, columns), (seed, 1, n), *b_type) for n in range(arguments.models)
-        ]
-        self._checker, self._matrices = ProductChecker(arguments.shape, seed), {}
-        self._meter, self._stop = UsageMeter(client), threading.Event()
-        self.events, self.excluded_count = [], 0
+        if arguments.max_value:
+            a_type = b_type = (np.int16, (-arguments.max_value, arguments.max_value + 1))
+        self.cohorts = [RandomMatrix((rows, inner), (seed, 0, n), *a_type) for n in range(arguments.cohorts)]
+        self.models = [RandomMatrix((inner, columns), (seed, 1, n), *b_type) for n in range(arguments.models)]
+        self._checker = ProductChecker(arguments.shape, seed)
+        self.events = []
 
-    def __enter__(self):
-        threading.Thread(target=self._meter.sample_until, args=(self._stop,), daemon=True).start()
-        return self
+    def run_batch(self, pairs, name="night", matrices=None, **options):
+        """Return the seconds, trusted CPU-seconds, share bytes and piece bytes of all parts.
 
-    def __exit__(self, *exception_info):
-        self._stop.set()
-        self.excluded_count = sum(worker.state == "excluded" for worker in self._client.list_workers())
-        for matrix in self._matrices.values():
-            self._client.delete(matrix)
-        for event in self.events:
-            a, b = self._cohorts[event["pair"][0]], self._models[event["pair"][1]]
-            if event["summary"] != self._checker.compute_expected_summary(a, b):
-                sys.exit(f"the product of cohort and model {event['pair']} is wrong")
-
-    def run_batch(self, pairs, use_counts=()):
-        """Return the seconds, trusted CPU-seconds, share bytes and piece bytes of the jobs of `pairs`.
-
-        `use_counts` tells the planner how often each A and each B will be used, beyond this batch.
+        `matrices` maps a cohort or model to its uploaded Matrix, if it has one.
         """
-        client, matrices = self._client, self._matrices
-        initial_usage, started_at = self._meter.totals.copy(), time.monotonic()
-        inputs = [(self._cohorts[a], self._models[b]) for a, b in pairs]
-        missing = [matrix for matrix in dict.fromkeys(itertools.chain(*inputs)) if matrix not in matrices]
-        with ThreadPoolExecutor(2) as executor:
-            matrices.update(zip(missing, executor.map(client.upload, missing), strict=True))
-        times = {"submitted_s": time.monotonic() - started_at}
-        stored_pairs = [(matrices[a], matrices[b]) for a, b in inputs]
-        counts = {m: count for pair in stored_pairs for m, count in zip(pair, use_counts, strict=False)}
-        jobs = client.submit_pairs(stored_pairs, expected_use_counts=counts)
-        pair_by_job, futures = dict(zip(jobs, pairs, strict=True)), []
-        with ThreadPoolExecutor(self._arguments.downloads * self._arguments.clients) as executor:
-            for job in privmm.as_completed(jobs):
-                event = times | {"pair": pair_by_job[job], "finished_s": time.monotonic() - started_at}
-                futures.append(executor.submit(self._download_product, job, event, started_at))
-        elapsed_s = max(future.result() for future in futures)
+        client, arguments, matrices = self._client, self._arguments, matrices or {}
+        repeats, pairs_by_names = collections.Counter(), {}
+        for a, b in pairs:  # A pair that is drawn again gets another name for the same model.
+            pairs_by_names[f"cohort-{a:04}", f"model-{b:04}-{repeats[a, b]}"] = (a, b)
+            repeats[a, b] += 1
+        features = {names[0]: self.cohorts[a] for names, (a, _) in pairs_by_names.items()}
+        weights = {names[1]: self.models[b] for names, (_, b) in pairs_by_names.items()}
+        expected = {
+            (a, b): self._checker.compute_expected_summary(self.cohorts[a], self.models[b])
+            for a, b in repeats
+        }
+
+        def check_product(product, blocks):
+            pair, finished_s = (
+                pairs_by_names[product.features, product.weights],
+                time.monotonic() - started_at,
+            )
+            if self._checker.summarize_product(blocks) != expected[pair]:
+                raise privmm.JobFailedError(f"the product of cohort and model {pair} is wrong")
+            times = {"submitted_s": product.job.info.submitted_at - wall_started_at, "finished_s": finished_s}
+            self._record_event(
+                product.job, times | {"pair": pair, "downloaded_s": time.monotonic() - started_at}
+            )
+
+        with self._start_together(name):
+            meter, traffic = CpuMeter(client), self._get_traffic()
+            with meter.measure_cpu():
+                started_at, wall_started_at = time.monotonic(), time.time()
+                summary = client.run_batch(
+                    *(
+                        {key: matrices.get(item, item) for key, item in side.items()}
+                        for side in (features, weights)
+                    ),
+                    consumer=check_product,
+                    pairs=pairs_by_names,
+                    name=f"{name}-{self._run_token}",
+                    part=(arguments.client_index, arguments.clients),
+                    download_count=arguments.downloads,
+                    window=arguments.window,
+                    result_space=arguments.result_space,
+                    result_bits=arguments.result_bits,
+                    **options,
+                )
+                self._wait_for_parts(summary.batch_id)
+                elapsed_s = time.monotonic() - started_at
         time.sleep(1)  # Shards report their traffic about twice a second.
-        self._meter.sample_usage()
-        return np.array([elapsed_s, *(self._meter.totals - initial_usage)])
+        changes = [np.maximum(0, value - traffic.get(key, 0)) for key, value in self._get_traffic().items()]
+        return np.array([elapsed_s, meter.cpu_s, *sum(changes)])
 
-    def _wait_for_summary(self, job):
+    def count_excluded_workers(self):
+        return sum(worker.state == "excluded" for worker in self._client.list_workers())
+
+    @contextlib.contextmanager
+    def _start_together(self, name):
+        """Wait for the other clients. Each stores a marker matrix once it is ready."""
+        client, arguments = self._client, self._arguments
+        names = [f"{name}-ready-{index}" for index in range(arguments.clients)]
+        marker = client.upload([[0]], name=names[arguments.client_index], overwrite=True, ttl_s=86400)
+        try:
+            markers = [wait_for_matrix(client, item) for item in names]
+            self._run_token = markers[0].id[-8:]
+            yield
+        finally:
+            client.delete(marker)
+
+    def _wait_for_parts(self, batch_id):
         while True:
-            for matrix in self._client.list_matrices():
-                if matrix.name.startswith(f"{job.id}_"):
-                    self._client.delete(matrix)
-                    return int(matrix.name.rpartition("_")[2])
-            time.sleep(0.3)
+            status = self._client.get_batch_status(batch_id)
+            states = [part.progress.state for part in status.parts]
+            if status.failures or ("interrupted" in states and "running" not in states):
+                sys.exit(f"the batch is {status.state}: {status.failures}")
+            if status.state == "succeeded":
+                return
+            time.sleep(POLL_PERIOD_S)
 
-    def _download_product(self, job, event, started_at):
-        if get_client_index(job, self._arguments):
-            event["summary"] = self._wait_for_summary(job)
-        else:
-            event["summary"] = self._checker.summarize_product(job.iterate_blocks())
-        event["downloaded_s"] = time.monotonic() - started_at
+    def _get_traffic(self):
+        coordinators = self._client.get_cluster_status().coordinators
+        return {info.name: np.array([info.sent_bytes, info.received_bytes]) for info in coordinators}
+
+    def _record_event(self, job, event):
         self.events.append(event)
         if self._arguments.events:
             status = job.get_status()
             traffic = {"sent_bytes": status.sent_bytes, "received_bytes": status.received_bytes}
             with self._arguments.events.open("a") as file:
                 print(json.dumps(event | traffic | {"plan": status.plan.reason}), file=file)
-        self._client.delete(job)
-        return event["downloaded_s"]
 
 
 def main():
     arguments = parse_arguments()
-    with open_client(arguments) as client, Night(client, arguments) as night:
-        elapsed_s, *usage = night.run_batch(choose_pairs(arguments))
-    events, job_count = night.events, len(night.events)
-    latencies_s = [event["downloaded_s"] - event["submitted_s"] for event in events]
+    pairs = choose_pairs(arguments)
+    with open_client(arguments) as client:
+        night = Night(client, arguments)
+        elapsed_s, *usage = night.run_batch(pairs)
+        excluded_count = night.count_excluded_workers()
+    events, job_count = night.events, len(pairs)
+    latencies_s = [event["downloaded_s"] - event["submitted_s"] for event in events] or [0]
     cpu_s, sent_bytes, received_bytes = np.array(usage) / job_count
     blas_s, client_usage = measure_blas_seconds(arguments.shape), resource.getrusage(resource.RUSAGE_SELF)
+    upload_s = min((event["submitted_s"] for event in events), default=0)
     print(f"{job_count} jobs of {' x '.join(map(str, arguments.shape))}: every product is exact")
-    print(f"elapsed {elapsed_s:.1f} s, of which upload {events[0]['submitted_s']:.1f} s")
-    print(f"{night.excluded_count} workers are excluded")
+    print(f"elapsed {elapsed_s:.1f} s, of which upload {upload_s:.1f} s")
+    print(f"{excluded_count} workers are excluded")
     print("latency from submission: p50 {:.1f} s, p99 {:.1f} s".format(*np.percentile(latencies_s, [50, 99])))
     print(f"trusted CPU a job: {cpu_s:.3g} s, or {cpu_s / blas_s:.1%} of local float64 BLAS ({blas_s:.3g} s)")
     print(f"traffic a job: {sent_bytes / 1e9:.3g} GB of shares, {received_bytes / 1e9:.3g} GB of pieces")

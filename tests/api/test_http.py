@@ -102,6 +102,9 @@ def test_openapi_description_is_valid_and_matches_the_replies(harness, client):
     openapi_spec_validator.validate(description)
     client.submit(client.upload([[1]], name="x"), "x", job_id="x")
     harness.finish_job("x")
+    progress = {"ledger_id": "l", "run_id": "r", "sequence_number": 1, "state": "running"}
+    report = {"name": "x", "part_index": 0, "part_count": 1, "product_count": 1, "progress": progress}
+    harness.send_request("PUT", "/v1/batches/x", report)
     checked_count = 0
     for path, operations in description["paths"].items():
         content = operations.get("get", {}).get("responses", {}).get("200", {}).get("content", {})

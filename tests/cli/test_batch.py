@@ -12,9 +12,9 @@ import pytest
 import zarr
 
 from privmm import ClusterUnavailableError, InvalidInputError, Job, LocalCluster
-from privmm.cli.batch import plan
-from privmm.cli.batch.budget import choose_result_limit
-from privmm.cli.batch.ledger import LEDGER_FILE_NAME, Ledger
+from privmm.client.batch import plan
+from privmm.client.batch.budget import choose_result_limit
+from privmm.client.batch.ledger import LEDGER_FILE_NAME, Ledger
 from privmm.config import Endpoint
 from tests.deploy.helpers import create_factors, wait_until
 
@@ -70,9 +70,9 @@ def test_rerun_computes_only_what_is_missing_or_changed(run_batch, client):
 def test_groups_free_cluster_space_before_later_groups_upload(run_batch, client, monkeypatch):
     stored_counts, record_output = [], Ledger.record_output
 
-    def count_records(ledger, product):
+    def count_records(*arguments):
         stored_counts.append((len(client.list_matrices()), len(client.list_jobs())))
-        record_output(ledger, product)
+        record_output(*arguments)
 
     monkeypatch.setattr(plan, "GROUP_BYTES", 1)
     monkeypatch.setattr(Ledger, "record_output", count_records)

@@ -5,13 +5,16 @@ import contextlib
 import re
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import click
 
 from privmm.cli.options import Decorator, add_option, combine_options
 from privmm.cli.output import print_line
 from privmm.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from privmm.client.scoring.options import ScoringOptions
 
 _UNTYPED_OPTIONS = ("header", "id_column", "ignore_columns", "skip_rows", "skip_empty_rows")
 
@@ -88,6 +91,20 @@ def pop_input_options(arguments: dict[str, Any], side: str = "") -> dict[str, An
     return options | dict(arguments.pop(f"{prefix}option"))
 
 
+def pop_scoring_options(arguments: dict[str, Any], features_side: str, weights_side: str) -> "ScoringOptions":
+    from privmm.client.scoring.options import ScoringKeywords, ScoringOptions
+
+    keywords = {}
+    for side, prefix in (("features", features_side), ("weights", weights_side)):
+        keywords[f"{side}_options"] = arguments.pop(f"{prefix}_option")
+        for name in ("value_bits", "fractional_bits", "public"):
+            keywords[f"{side}_{name}"] = arguments.pop(f"{prefix}_{name}")
+    keywords |= {
+        name: arguments.pop(name) for name in arguments.keys() & ScoringKeywords.__annotations__.keys()
+    }
+    return ScoringOptions(**keywords)
+
+
 def add_flag_hint(message: str, *sides: str) -> str:
     """Append the flags that set the keywords of `Client.upload` that an error message names."""
     from privmm.client.formats import ReadOptions
@@ -110,11 +127,15 @@ def explain_flags(*sides: str) -> Iterator[None]:
 
 
 def report_fixed_point(
-    fractional_bits: int, as_float: bool, max_rounding_error: float, file_name: str, error_bound: float
+    fractional_bits: int, as_float: bool, max_rounding_error: float, file_name: str, error_bound: float | None
 ) -> None:
     if max_rounding_error:
         print_line(f"Largest rounding error of an input: {max_rounding_error:.3g}, in {file_name}.")
-    if error_bound:
+    if error_bound is None:
+        print_line(
+            "An older privmm computed some outputs with no bound on their error: delete them to redo them."
+        )
+    elif error_bound:
         print_line(f"Rounding changes no score by more than {error_bound:.3g}.")
     if fractional_bits and not as_float:
         print_line(f"Values are exact integers in units of 2^-{fractional_bits}; --as-float writes decimals.")

@@ -6,7 +6,7 @@ from typing import Any
 
 import click
 
-from privmm.cli import cluster, coordinator, credential, demo, products, records, worker
+from privmm.cli import batch, cluster, coordinator, credential, demo, products, records, worker
 from privmm.cli.output import escape_text
 from privmm.errors import PrivmmError
 
@@ -33,7 +33,7 @@ class _ErrorReportingGroup(click.Group):
     commands=[
         demo.run_demo,
         products.multiply_files,
-        products.run_batch,
+        batch.group,
         cluster.group,
         coordinator.group,
         worker.group,

@@ -1,4 +1,4 @@
-"""`privmm multiply` and `privmm batch`."""
+"""`privmm multiply`, and the options that it shares with `privmm batch`."""
 
 import contextlib
 import sys
@@ -16,14 +16,12 @@ from privmm.cli.inputs import (
     report_fixed_point,
 )
 from privmm.cli.options import (
-    POSITIVE_INTEGER,
     POSITIVE_NUMBER,
-    SIZE,
     add_option,
     combine_options,
     fleet_options,
 )
-from privmm.cli.output import format_shape, print_json, print_line
+from privmm.cli.output import format_shape, print_line
 from privmm.errors import InvalidInputError, JobFailedError, PrivmmError
 
 if TYPE_CHECKING:
@@ -41,7 +39,13 @@ tolerance_option = add_option(
     show_default="1% of a column's typical sum of |a| x |b|",
     help="The largest error that rounding the inputs may cause in a score.",
 )
-_run_options = combine_options(
+result_bits_option = add_option(
+    "--result-bits",
+    type=click.IntRange(1, 64),
+    help="Public bound on the product's integers, sign included; fewer bits run faster.",
+)
+run_options = combine_options(
+    result_bits_option,
     tolerance_option,
     as_float_option,
     deadline_option,
@@ -57,7 +61,7 @@ _run_options = combine_options(
 @add_option("--output", "-o", type=LocalPath(), required=True, help="A .npy, .parquet, .csv or .tsv file.")
 @add_input_options("a")
 @add_input_options("b", "--fractional-bits", "b_fractional_bits")
-@_run_options
+@run_options
 @pass_target
 def multiply_files(
     a: Path,
@@ -66,6 +70,7 @@ def multiply_files(
     as_float: bool,
     deadline_s: float,
     tolerance: float | None,
+    result_bits: int | None,
     **arguments: Any,
 ) -> None:
     """Multiply the matrices in two files."""
@@ -96,7 +101,11 @@ def multiply_files(
         with explain_flags("a", "b"):
             job = delete_later(
                 client.submit(
-                    *matrices, deadline_s=deadline_s, result_ttl_s=TEMPORARY_LIFETIME_S, tolerance=tolerance
+                    *matrices,
+                    deadline_s=deadline_s,
+                    result_ttl_s=TEMPORARY_LIFETIME_S,
+                    tolerance=tolerance,
+                    result_bits=result_bits,
                 )
             )
         list(as_completed([job], progress=is_interactive))
@@ -136,127 +145,3 @@ def _check_shapes(paths: tuple[Path, Path], options: list[dict[str, Any]]) -> No
     if b.row_count is not None and (a.column_names is None or b.row_ids is None):
         with explain_flags("a"):
             check_inner_dimension(a.column_count, b.row_count)
-
-
-@click.command("batch")
-@add_option(
-    "--features",
-    type=LocalPath(exists=True, file_okay=False),
-    required=True,
-    help="Left factors, one a file.",
-)
-@add_option(
-    "--weights",
-    type=LocalPath(exists=True, file_okay=False),
-    required=True,
-    help="Right factors, one a file.",
-)
-@add_option(
-    "--output",
-    "-o",
-    type=LocalPath(file_okay=False),
-    required=True,
-    help="Receives <features>__<weights>.<format>.",
-)
-@add_option(
-    "--format",
-    "output_format",
-    type=click.Choice(["npy", "parquet", "csv", "tsv", "csv.gz", "tsv.gz"]),
-    default="npy",
-    help="Tables keep row IDs and column names; npy does not.",
-)
-@add_input_options("features")
-@add_input_options("weights", "--fractional-bits", "weights_fractional_bits")
-@add_option(
-    "--window", type=POSITIVE_INTEGER, default=2, help="Groups of feature files on the cluster at once."
-)
-@add_option(
-    "--result-space",
-    "result_limit_bytes",
-    type=SIZE,
-    show_default="half of the cluster's free space",
-    help="Limit on the products that are submitted and not yet downloaded, such as 50GB.",
-)
-@add_option("--json", "as_json", is_flag=True, help="Print the summary as JSON.")
-@_run_options
-@pass_target
-def run_batch(
-    features: Path,
-    weights: Path,
-    output: Path,
-    output_format: str,
-    window: int,
-    result_limit_bytes: int | None,
-    as_json: bool,
-    as_float: bool,
-    deadline_s: float,
-    tolerance: float | None,
-    **arguments: Any,
-) -> None:
-    """Multiply every feature file by every weight file.
-
-    A rerun computes only the outputs that are missing or whose inputs have changed.
-    """
-    from privmm.cli.batch.budget import ResultBudget, choose_result_limit
-    from privmm.cli.batch.ledger import open_ledger
-    from privmm.cli.batch.plan import estimate_input_bytes, list_inputs, list_products
-    from privmm.cli.batch.runner import BatchRunner, summarize_batch
-
-    unscored: dict[str, str] = {}
-    feature_files = list_inputs(features, "features", pop_input_options(arguments, "features"), unscored)
-    weight_files = list_inputs(weights, "weights", pop_input_options(arguments, "weights"), unscored)
-    products = list_products(feature_files, weight_files, output, output_format, as_float)
-    with open_ledger(output) as ledger:
-        missing = [product for product in products if not ledger.is_complete(product)]
-        failures: dict[str, str] = {}
-        if missing or (ledger.has_cluster_data and not arguments["local"]):
-            arguments["wait_for_workers"] |= not missing
-            try:
-                with open_client(**arguments) as client:
-                    if result_limit_bytes is None:
-                        input_bytes = estimate_input_bytes(missing, window)
-                        result_limit_bytes = choose_result_limit(client.get_cluster_status(), input_bytes)
-                    budget = ResultBudget(result_limit_bytes)
-                    runner = BatchRunner(
-                        client,
-                        ledger,
-                        missing,
-                        deadline_s=deadline_s,
-                        as_float=as_float,
-                        tolerance=tolerance,
-                        budget=budget,
-                    )
-                    failures = runner.run(window, len(products))
-            except (KeyboardInterrupt, PrivmmError, OSError):
-                complete_count = sum(map(ledger.is_complete, products))
-                message = (
-                    f"{complete_count} of {len(products)} outputs are complete; a rerun resumes the batch."
-                )
-                print_line(message, is_diagnostic=True)
-                raise
-        summary = summarize_batch(ledger, products, len(missing), failures)
-    failures |= unscored
-    if as_json:
-        print_json(summary)
-    else:
-        print_line(
-            f"{summary.computed_count} computed, {summary.skipped_count} already complete, "
-            f"{len(failures)} failed. Outputs are in {output}."
-        )
-        report_fixed_point(
-            summary.fractional_bits, as_float, summary.max_rounding_error, summary.max_rounding_file, 0.0
-        )
-    _report_failures(failures, output)
-    if failures:
-        raise click.ClickException(f"{len(failures)} products or inputs failed; a rerun retries only these")
-
-
-def _report_failures(failures: dict[str, str], output_directory: Path) -> None:
-    """Print each cause once, because one bad file fails all of its products."""
-    names_by_cause: dict[str, list[str]] = {}
-    for name, cause in sorted(failures.items()):
-        names_by_cause.setdefault(cause, []).append(name)
-    for cause, names in names_by_cause.items():
-        is_outdated = any((output_directory / name).exists() for name in names)
-        note = " Existing files of these names are outdated." if is_outdated else ""
-        print_line(f"Failed {', '.join(names)}: {cause.rstrip('.')}.{note}", is_diagnostic=True)

@@ -10,7 +10,13 @@ from privmm.cli.connection import pass_client
 from privmm.cli.inputs import LocalPath, add_input_options, explain_flags, pop_input_options
 from privmm.cli.options import add_option, json_option
 from privmm.cli.output import format_shape, format_time, print_line, print_record, print_records
-from privmm.cli.products import as_float_option, deadline_option, save_product, tolerance_option
+from privmm.cli.products import (
+    as_float_option,
+    deadline_option,
+    result_bits_option,
+    save_product,
+    tolerance_option,
+)
 from privmm.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -26,6 +32,7 @@ matrix_group = click.Group("matrix", help="Upload, inspect and delete stored mat
 @click.option("--job-id", help="Makes the submission idempotent.")
 @deadline_option
 @tolerance_option
+@result_bits_option
 @pass_client
 def submit_job(client: "Client", a_name: str, b_name: str, **options: Any) -> None:
     """Submit the product of two stored matrices, and print the job's ID."""

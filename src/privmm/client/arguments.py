@@ -34,6 +34,22 @@ def check_tolerance(tolerance: object) -> float | None:
     return min(float(tolerance), _MAX_TOLERANCE)
 
 
+def check_bit_count(name: str, value: object, minimum: int, maximum: int) -> int | None:
+    if value is None:
+        return None
+    if (
+        isinstance(value, bool)
+        or not isinstance(value, numbers.Integral)
+        or not minimum <= int(value) <= maximum
+    ):
+        raise InvalidInputError(f"{name} must be an integer from {minimum} to {maximum}, not {value!r}")
+    return int(value)
+
+
+def check_result_bits(result_bits: object) -> int | None:
+    return check_bit_count("result_bits", result_bits, 1, 64)
+
+
 def check_local_path(path: object) -> None:
     if isinstance(path, str | os.PathLike) and _URL_PATTERN.match(os.fspath(path)):
         raise InvalidInputError(f"{os.fspath(path)} is a URL: give a local path")

@@ -1,5 +1,6 @@
 """The public, thread-safe entry point to a cluster."""
 
+import contextlib
 import math
 import numbers
 import os
@@ -12,15 +13,26 @@ from typing import Any, Self, Unpack
 from numpy.typing import NDArray
 
 from privmm.chunks.manifests import Matrix
-from privmm.client.arguments import check_duration, check_flag, check_local_path, check_tolerance
+from privmm.client.arguments import (
+    check_duration,
+    check_flag,
+    check_local_path,
+    check_result_bits,
+    check_tolerance,
+)
+from privmm.client.batch.options import BatchOptions
+from privmm.client.batch.plan import BatchPlan
+from privmm.client.batch.run import run_batch
+from privmm.client.batch.summary import BatchSummary
 from privmm.client.connection import Connection
 from privmm.client.formats import ReadOptions, open_source
 from privmm.client.job import Job
 from privmm.client.operations import ClusterOperations
 from privmm.client.pairing import Pairer
 from privmm.client.progress import Progress, open_progress
+from privmm.client.scoring.options import ScoringOptions
 from privmm.client.temporary_inputs import TEMPORARY_LIFETIME_S, upload_inputs
-from privmm.client.transport import create_path
+from privmm.client.transport import NotFoundError, create_path
 from privmm.client.upload import upload_source
 from privmm.config import ClientConfig, load_config
 from privmm.errors import InvalidInputError
@@ -33,6 +45,7 @@ from privmm.protocol.api import (
     SubmitRequest,
     check_name,
 )
+from privmm.protocol.batch_api import BatchInfo, BatchStatus
 
 DEFAULT_RETRY_TIMEOUT_S = 30.0
 _SUBMIT_TIME_PER_JOB_S = 0.001
@@ -143,6 +156,7 @@ class Client(ClusterOperations):
         result_ttl_s: float | None = None,
         expected_use_counts: UseCounts | None = None,
         tolerance: float | None = None,
+        result_bits: int | None = None,
     ) -> Job:
         """Submit the product of two matrices, or matrix names. The job is acknowledged on return.
 
@@ -152,6 +166,8 @@ class Client(ClusterOperations):
 
         `tolerance` is the largest error that rounding the inputs may cause in an entry. A job whose proven
         bound is larger is refused. The default is 1% of the mean sum of |a| x |b| in the entry's column.
+        `result_bits` is a public bound on the product's integers, sign included, which can save primes.
+        A job whose product passes it fails.
         """
         [job] = self.submit_grid(
             [a],
@@ -161,6 +177,7 @@ class Client(ClusterOperations):
             result_ttl_s=result_ttl_s,
             expected_use_counts=expected_use_counts,
             tolerance=tolerance,
+            result_bits=result_bits,
         )
         return job
 
@@ -174,6 +191,7 @@ class Client(ClusterOperations):
         result_ttl_s: float | None = None,
         expected_use_counts: UseCounts | None = None,
         tolerance: float | None = None,
+        result_bits: int | None = None,
     ) -> list[Job]:
         """Submit every pair, with `a_list` outermost. If one pair is invalid, none is submitted."""
         a_matrices, b_matrices = (
@@ -187,6 +205,7 @@ class Client(ClusterOperations):
             result_ttl_s=result_ttl_s,
             expected_use_counts=expected_use_counts,
             tolerance=tolerance,
+            result_bits=result_bits,
         )
 
     def submit_pairs(
@@ -198,6 +217,8 @@ class Client(ClusterOperations):
         result_ttl_s: float | None = None,
         expected_use_counts: UseCounts | None = None,
         tolerance: float | None = None,
+        result_bits: int | None = None,
+        batch_id: str | None = None,
     ) -> list[Job]:
         """Submit the given pairs together, such as the part of a grid that is still missing."""
         deadline_s = check_duration("deadline_s", deadline_s)
@@ -221,7 +242,13 @@ class Client(ClusterOperations):
             for job_id, (a, b) in zip(job_ids, pairs, strict=True)
         ]
         request = SubmitRequest(
-            specifications, deadline_s, result_ttl_s, use_counts, check_tolerance(tolerance)
+            specifications,
+            deadline_s,
+            result_ttl_s,
+            use_counts,
+            check_tolerance(tolerance),
+            check_result_bits(result_bits),
+            batch_id,
         )
         wait_s = _estimate_submit_time(pairs)
         infos = self._connection.request("POST", create_path("jobs"), list[JobInfo], request, wait_s=wait_s)
@@ -236,6 +263,7 @@ class Client(ClusterOperations):
         fractional_bits: int | None = None,
         as_float: bool = False,
         tolerance: float | None = None,
+        result_bits: int | None = None,
     ) -> NDArray[Any]:
         """Upload, submit, fetch and clean up. An input that is a Matrix is used as it is, and is kept.
 
@@ -257,10 +285,39 @@ class Client(ClusterOperations):
                 job_id=job_id,
                 result_ttl_s=TEMPORARY_LIFETIME_S,
                 tolerance=tolerance,
+                result_bits=result_bits,
             )
             return job.result(as_float=as_float)
         finally:
             self._connection.try_delete(temporary_paths)
+
+    def run_batch(
+        self,
+        features: object,
+        weights: object,
+        output_directory: str | os.PathLike[str] | None = None,
+        **options: Any,
+    ) -> BatchSummary:
+        """Multiply every left factor by every right factor, into files named <features>__<weights>.npy.
+
+        `features` and `weights` are each a directory, or a dict from names to sources. A source is what
+        `upload` takes, a function that returns that, or a Matrix, which is kept. A rerun computes only what
+        is missing. A pair that fails is in the summary's `failures`, and does not stop the others.
+        `options` are the attributes of BatchOptions and ScoringKeywords.
+        """
+        names = options.keys() & BatchOptions.__annotations__.keys()
+        batch_options = BatchOptions(**{name: options.pop(name) for name in names})
+        plan = BatchPlan(features, weights, output_directory, ScoringOptions(**options), batch_options)
+        return run_batch(plan, lambda needs_workers: contextlib.nullcontext(self))
+
+    def list_batches(self) -> list[BatchInfo]:
+        """Return the batches, oldest first. They remain after their jobs are deleted."""
+        return self._connection.request("GET", create_path("batches"), list[BatchInfo])
+
+    def get_batch_status(self, batch_id: str) -> BatchStatus:
+        return self._connection.request(
+            "GET", create_path("batches", check_name("batch_id", batch_id)), BatchStatus
+        )
 
     def get_job(self, job_id: str) -> Job:
         path = create_path("jobs", check_name("job_id", job_id))
@@ -273,6 +330,11 @@ class Client(ClusterOperations):
 
     def get_matrix(self, name: str) -> Matrix:
         return self._connection.request("GET", create_path("matrices", check_name("name", name)), Matrix)
+
+    def find_matrix(self, name: str) -> Matrix | None:
+        with contextlib.suppress(NotFoundError):
+            return self.get_matrix(name)
+        return None
 
     def list_matrices(self) -> list[Matrix]:
         return self._connection.request("GET", create_path("matrices"), list[Matrix])

@@ -82,9 +82,13 @@ class Job:
         product = self._connection.run(self._read_rows(manifest, (0, self.shape[0])))
         return product * 2.0**-self.fractional_bits if as_float else product
 
-    def iterate_blocks(self, timeout: float | None = None) -> Generator[NDArray[np.int64], None, None]:
-        """Wait for the job. Then return its product as consecutive int64 row blocks, read ahead."""
-        return self._iterate_blocks(self._wait_for_manifest(timeout))
+    def iterate_blocks(
+        self, timeout: float | None = None, *, as_float: bool = False
+    ) -> Generator[NDArray[Any], None, None]:
+        """Wait for the job. Then return its product as consecutive row blocks, read ahead."""
+        as_float = check_flag("as_float", as_float)
+        blocks = self._iterate_blocks(self._wait_for_manifest(timeout))
+        return (block * 2.0**-self.fractional_bits for block in blocks) if as_float else blocks
 
     def get_labels(self, timeout: float | None = None) -> Labels:
         """Wait for the job, and return the row IDs of a and the column names of b."""

@@ -141,7 +141,7 @@ class JobRecord(Record, frozen=True, kw_only=True):
     shape: tuple[int, int, int]
     """Rows, inner dimension and columns."""
     magnitude_bits: int
-    """A signed integer of this many bits holds any entry; from shapes and `value_bits` alone, at most 64."""
+    """A signed integer of this many bits holds any entry; from public facts alone, at most `result_bits`."""
     submitted_at: float
     deadline_at: float
     state: JobState = "queued"
@@ -164,6 +164,9 @@ class JobRecord(Record, frozen=True, kw_only=True):
     """The jobs of the same request that use each input, or the submitter's expected count if larger."""
     error_bound: float | None = None
     """Bounds the error that rounding the inputs causes in an entry. Records of version 0.1.0 have none."""
+    result_bits: int | None = None
+    """The submitter's public bound on the entries. Unlike one from shapes, the product may pass it."""
+    batch_id: str | None = None
 
     @property
     def is_terminal(self) -> bool:

@@ -107,6 +107,9 @@ class SubmitRequest(Request, frozen=True):
     """By matrix name or ID: how many jobs of this and later requests use it. A hint to the planner."""
     tolerance: Annotated[float, msgspec.Meta(ge=0)] | None = None
     """The largest error that rounding may cause. Default: 1% of each column's mean sum of |a| x |b|."""
+    result_bits: ValueBits | None = None
+    """A public bound on the product's integers, sign included. A job whose product passes it fails."""
+    batch_id: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{1,64}$")] | None = None
 
 
 class RunQuery(Request, frozen=True):
@@ -141,6 +144,8 @@ class JobInfo(Reply, frozen=True, kw_only=True):
     result_ttl_s: float | None
     error_bound: float | None = None
     """A proven bound on the error that rounding the inputs causes in an entry. None if it is unknown."""
+    result_bits: int | None = None
+    batch_id: str | None = None
 
 
 class PlanInfo(Reply, frozen=True, kw_only=True):

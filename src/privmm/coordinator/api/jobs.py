@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import msgspec
 
 from privmm.chunks.manifests import Manifest
+from privmm.coordinator.api import batches
 from privmm.coordinator.api.matrices import get_coordinators
 from privmm.coordinator.api.reports import NodeReport, gather_reports
 from privmm.coordinator.api.rounding import compute_norm_bound
@@ -15,7 +16,7 @@ from privmm.metadata.records import Chunk, Counters, JobRecord, MatrixRecord, Pl
 from privmm.metadata.transactions import ConflictError, Transaction
 from privmm.protocol.api import JobInfo, JobStatus, PlanInfo, RunQuery, WaitReply, WaitRequest
 
-routes = RouteTable()
+routes = RouteTable(batches.routes)
 
 
 def _find_job(transaction: Transaction, job_id: str, query: RunQuery) -> JobRecord | None:
@@ -123,7 +124,9 @@ async def get_job(call: Call, job_id: str, query: RunQuery) -> JobInfo:
 async def get_job_status(call: Call, job_id: str, query: RunQuery) -> JobStatus:
     """Describe a job with its progress, traffic and plan."""
     catalog = call.api.catalog
-    reports = await gather_reports(call.api.context)
+    job = catalog.get(JobRecord, job_id)
+    # A batch asks once for each finished job, and must not wait for the other coordinators each time.
+    reports = [] if job and job.batch_id and job.is_terminal else await gather_reports(call.api.context)
     await catalog.synchronize()
     return describe_job(catalog, require_job(Transaction(catalog), job_id, query), reports)
 

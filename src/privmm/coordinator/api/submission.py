@@ -48,7 +48,8 @@ def get_magnitude_bits(a: MatrixRecord, b: MatrixRecord) -> int:
     if bound > INT64_MAX:
         raise InvalidInputError(
             f"the product may overflow int64: the bound on its entries is {bound}, above 2**63 - 1 = "
-            f"{INT64_MAX}. Scale the inputs down, or use fewer fractional_bits"
+            f"{INT64_MAX}. Drop {bound.bit_length() - 63} of its bits: lower the inputs' fractional_bits "
+            f"({a.fractional_bits} and {b.fractional_bits}) by that many in total, or scale the inputs down"
         )
     return magnitude_bits
 
@@ -145,7 +146,9 @@ class _Submission:
             a_name=a.name,
             b_name=b_source.name,
             shape=(*a.shape, b.shape[1]),
-            magnitude_bits=get_magnitude_bits(a, b),
+            magnitude_bits=min(get_magnitude_bits(a, b), self._body.result_bits or 64),
+            result_bits=self._body.result_bits,
+            batch_id=self._body.batch_id,
             fractional_bits=a.fractional_bits + b.fractional_bits,
             error_bound=self._get_error_bound(a, b),
             submitted_at=self._submitted_at,

@@ -2,7 +2,7 @@
 
 import contextlib
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 from privmm.protocol.api import MAX_UNFINISHED_JOB_COUNT
 from privmm.protocol.operations_api import ClusterStatus
@@ -35,18 +35,25 @@ class ResultBudget:
         self._error: BaseException | None = None
         self._condition = threading.Condition()
 
-    def reserve(self, sizes_bytes: Iterable[int]) -> int:
-        """Wait until the first product fits, reserve as many as fit in order, and return their count."""
+    def reserve(self, sweeps: Iterable[Sequence[int]]) -> int:
+        """Wait for room, reserve as many products as fit in order, and return their count.
+
+        A sweep holds the sizes of one left factor's products. It is reserved whole if two of them fit, so
+        that one can run while the other is delivered. A larger one is reserved product by product.
+        """
         count = 0
         with self._condition:
-            for size_bytes in sizes_bytes:
-                while not (count or self._error or self._has_room(size_bytes)):
-                    self._condition.wait()
-                self.raise_if_aborted()
-                if not self._has_room(size_bytes):
-                    break
-                self.add_existing(size_bytes)
-                count += 1
+            for sweep in sweeps:
+                is_whole = 2 * sum(sweep) <= self._limit_bytes and 2 * len(sweep) <= MAX_HELD_JOB_COUNT
+                for sizes_bytes in [sweep] if is_whole else ([size_bytes] for size_bytes in sweep):
+                    while not (count or self._error or self._has_room(sizes_bytes)):
+                        self._condition.wait()
+                    self.raise_if_aborted()
+                    if not self._has_room(sizes_bytes):
+                        return count
+                    self._held_bytes += sum(sizes_bytes)
+                    self._held_count += len(sizes_bytes)
+                    count += len(sizes_bytes)
         return count
 
     def add_existing(self, size_bytes: int) -> None:
@@ -79,6 +86,6 @@ class ResultBudget:
             self.abort(error)
             raise
 
-    def _has_room(self, size_bytes: int) -> bool:
-        fits = self._held_bytes + size_bytes <= self._limit_bytes and self._held_count < MAX_HELD_JOB_COUNT
-        return fits or self._held_count == 0
+    def _has_room(self, sizes_bytes: Sequence[int]) -> bool:
+        fits = self._held_bytes + sum(sizes_bytes) <= self._limit_bytes
+        return (fits and self._held_count + len(sizes_bytes) <= MAX_HELD_JOB_COUNT) or self._held_count == 0

@@ -1,0 +1,196 @@
+"""`privmm batch`, `privmm batch list` and `privmm batch status`."""
+
+import contextlib
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from privmm.cli.connection import open_client, pass_client, pass_target
+from privmm.cli.inputs import (
+    LocalPath,
+    add_flag_hint,
+    add_input_options,
+    pop_scoring_options,
+    report_fixed_point,
+)
+from privmm.cli.options import POSITIVE_INTEGER, SIZE, add_option, json_option
+from privmm.cli.output import format_size, format_time, print_json, print_line, print_records
+from privmm.cli.products import run_options
+from privmm.errors import PrivmmError
+
+if TYPE_CHECKING:
+    from privmm.client import Client
+    from privmm.client.batch.plan import BatchPlan
+    from privmm.client.batch.summary import BatchSummary
+
+_SIDES = ["features", "weights"]
+_INPUT_DIRECTORY = LocalPath(exists=True, file_okay=False)
+
+
+@click.group("batch", invoke_without_command=True, subcommand_metavar="[list | status]")
+@add_option("--features", type=_INPUT_DIRECTORY, help="Left factors, one a file.  [required]")
+@add_option("--weights", type=_INPUT_DIRECTORY, help="Right factors, one a file.  [required]")
+@add_option(
+    "--output",
+    "-o",
+    type=LocalPath(file_okay=False),
+    help="Receives <features>__<weights>.<format>.  [required]",
+)
+@add_option(
+    "--format",
+    type=click.Choice(["npy", "parquet", "csv", "tsv", "csv.gz", "tsv.gz"]),
+    default="npy",
+    help="Tables keep row IDs and column names; npy does not.",
+)
+@add_input_options("features")
+@add_input_options("weights", "--fractional-bits", "weights_fractional_bits")
+@add_option(
+    "--part", metavar="I/N", default="0/1", help="Compute part I, from 0, of N. Parts divide the weights."
+)
+@click.option("--name", help="Shown by `batch list`. The parts of a batch must agree on it.")
+@add_option(
+    "--window", type=POSITIVE_INTEGER, default=2, help="Groups of feature files on the cluster at once."
+)
+@add_option(
+    "--result-space",
+    type=SIZE,
+    show_default="half of the cluster's free space",
+    help="Limit on the products that are submitted and not yet downloaded, such as 50GB.",
+)
+@add_option("--json", "as_json", is_flag=True, help="Print the summary as JSON.")
+@run_options
+@pass_target
+def group(as_json: bool, **arguments: Any) -> None:
+    """Multiply every feature file by every weight file.
+
+    A rerun computes only the outputs that are missing or whose inputs have changed.
+    """
+    context = click.get_current_context()
+    if context.invoked_subcommand is not None:
+        if click.core.ParameterSource.COMMANDLINE in map(context.get_parameter_source, context.params):
+            raise click.UsageError(f"put the options after `{context.invoked_subcommand}`")
+        return
+    from privmm.cli.batch_progress import ProgressDisplay
+    from privmm.client.batch.options import BatchOptions
+    from privmm.client.batch.plan import BatchPlan
+    from privmm.client.batch.run import run_batch
+
+    paths = {name: arguments.pop(name) for name in ("features", "weights", "output")}
+    for name, path in paths.items():
+        if path is None:
+            raise click.UsageError(f"Missing option '--{name}'.")
+    scoring, display = pop_scoring_options(arguments, *_SIDES), ProgressDisplay()
+    names = ("format", "part", "name", "window", "result_space", "deadline_s")
+    options = BatchOptions(progress=display.show_progress, **{name: arguments.pop(name) for name in names})
+    plan = BatchPlan(paths["features"], paths["weights"], paths["output"], scoring, options)
+    for path in plan.ignored_paths:
+        print_line(f"Skipping {path}: it is no data file.", is_diagnostic=True)
+
+    def connect(needs_workers: bool) -> contextlib.AbstractContextManager["Client"]:
+        arguments["wait_for_workers"] |= not needs_workers
+        return open_client(**arguments)
+
+    try:
+        with display:
+            summary = run_batch(plan, connect)
+    except (KeyboardInterrupt, PrivmmError, OSError):
+        if display.is_started:
+            print_line("The complete outputs are kept, and a rerun resumes the batch.", is_diagnostic=True)
+        raise
+    if as_json:
+        print_json(summary)
+    else:
+        _print_summary(plan, summary)
+    if summary.failures:
+        _print_failures(plan, summary)
+        raise click.ClickException(f"{len(summary.failures)} failed; a rerun retries only these")
+
+
+def _print_summary(plan: "BatchPlan", summary: "BatchSummary") -> None:
+    print_line(
+        f"{summary.computed_count} computed, {summary.skipped_count} already complete, "
+        f"{len(summary.failures)} failed. Outputs are in {plan.output_directory}."
+    )
+    report_fixed_point(
+        summary.fractional_bits,
+        plan.scoring.as_float,
+        summary.max_rounding_error,
+        summary.max_rounding_file,
+        summary.error_bound,
+    )
+    if not summary.computed_count:
+        return
+    print_line(
+        f"Batch {summary.batch_id} took {summary.elapsed_s:.1f} s. "
+        f"Uploaded {format_size(summary.uploaded_bytes)}, "
+        f"downloaded {format_size(summary.downloaded_bytes)}, and exchanged "
+        f"{format_size(summary.sent_bytes + summary.received_bytes)} with workers."
+    )
+    # The coordinators also served the other parts, which are assumed to be of this size and concurrent.
+    part_note = ", for all running parts" if plan.part_count > 1 else ""
+    print_line(
+        f"Trusted CPU: {summary.trusted_cpu_s:.3g} s on the coordinators{part_note}, "
+        f"and {summary.client_cpu_s:.3g} s here. "
+        f"NumPy would compute these products locally in about {summary.local_cpu_s:.2g} CPU-seconds."
+    )
+    if summary.local_cpu_s < summary.trusted_cpu_s / plan.part_count:
+        print_line("Multiplying locally is cheaper for this batch.")
+
+
+def _print_failures(plan: "BatchPlan", summary: "BatchSummary") -> None:
+    from privmm.client.batch.reporting import group_failures
+
+    for cause, names in group_failures(summary.failures).items():
+        directory = plan.output_directory or Path()
+        is_outdated = any((directory / name).exists() for name in names if name not in plan.input_failures)
+        note = " Existing files of these names are outdated." if is_outdated else ""
+        sides = [side for side in _SIDES if cause.startswith(side)] or _SIDES
+        cause = add_flag_hint(cause, *sides)
+        print_line(f"Failed {', '.join(names)}: {cause.rstrip('.')}.{note}", is_diagnostic=True)
+
+
+@group.command("list")
+@json_option
+@pass_client
+def list_batches(client: "Client", as_json: bool) -> None:
+    """List batches, oldest first."""
+    columns = {
+        "ID": lambda batch: batch.id,
+        "STATE": lambda batch: batch.state,
+        "SUCCEEDED": lambda batch: f"{batch.succeeded_count}/{batch.product_count}",
+        "FAILED": lambda batch: batch.failed_count,
+        "STARTED": lambda batch: format_time(batch.started_at),
+        "NAME": lambda batch: batch.name,
+    }
+    print_records(client.list_batches(), columns, as_json)
+
+
+@group.command("status")
+@click.argument("batch_id", required=False)
+@json_option
+@pass_client
+def show_batch(client: "Client", batch_id: str | None, as_json: bool) -> None:
+    """Show the counts, parts and causes of failure of a batch, by default the newest."""
+    if batch_id is None:
+        if not (batches := client.list_batches()):
+            raise click.ClickException("the cluster has run no batch")
+        batch_id = batches[-1].id
+    status = client.get_batch_status(batch_id)
+    if as_json:
+        print_json(status)
+        return
+    print_line(f"Batch {status.id} ({status.name}): {status.state}")
+    print_line(f"{status.succeeded_count} of {status.product_count} succeeded, {status.failed_count} failed.")
+    descriptions = {
+        part.index: f"{part.progress.state}, {part.progress.succeeded_count} succeeded, "
+        f"{part.progress.failed_count} failed, last report at {format_time(part.updated_at)}"
+        for part in status.parts
+    }
+    for index in range(status.part_count):
+        print_line(f"Part {index}/{status.part_count}: {descriptions.get(index, 'not started')}")
+    for failure in status.failures:
+        omitted = (
+            f" and {failure.count - len(failure.names)} more" if failure.count > len(failure.names) else ""
+        )
+        print_line(f"Failed {', '.join(failure.names)}{omitted}: {failure.cause}")

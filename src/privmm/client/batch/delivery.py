@@ -1,0 +1,42 @@
+"""The delivery of one product: obtain its row blocks, write, fsync, rename, record, and acknowledge."""
+
+from concurrent.futures import CancelledError
+from contextlib import closing, suppress
+from typing import TYPE_CHECKING, NamedTuple
+
+from privmm.client.batch.ledger import Ledger
+from privmm.client.batch.options import BatchProduct
+from privmm.client.batch.plan import BatchPlan, Product
+from privmm.client.job import Job
+from privmm.client.transport import NotFoundError
+from privmm.errors import InvalidInputError, JobFailedError
+from privmm.protocol.api import JobStatus
+
+if TYPE_CHECKING:
+    from privmm.client.client import Client
+
+
+class Delivery(NamedTuple):
+    status: JobStatus | None
+    failure_cause: str | None
+
+
+def deliver_product(
+    client: "Client", plan: BatchPlan, ledger: Ledger, product: Product, job: Job
+) -> Delivery:
+    """Deliver a job that has ended. After an exception the job remains, for a rerun to deliver."""
+    try:
+        if plan.output_directory is not None:
+            job.save(plan.output_directory / product.output_name, as_float=plan.scoring.as_float)
+        elif plan.options.consumer is not None:
+            with closing(job.iterate_blocks(as_float=plan.scoring.as_float)) as blocks:
+                plan.options.consumer(BatchProduct(*product.names, job), blocks)
+    except (JobFailedError, CancelledError, InvalidInputError) as error:
+        delivery = Delivery(None, str(error))
+    else:
+        ledger.record_output(product, job.info.error_bound, job.fractional_bits)
+        delivery = Delivery(None, None)
+        with suppress(NotFoundError):
+            delivery = Delivery(job.get_status(), None)
+    client.delete(job)
+    return delivery

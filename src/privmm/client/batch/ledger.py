@@ -1,0 +1,172 @@
+"""The record, in the output directory, of which inputs each output was computed from.
+
+The order of writes makes a crash safe: the output is renamed into place, then recorded here, and only then
+is its job deleted. A crash in between costs one download, and never a recomputation or a wrong output.
+"""
+
+import contextlib
+import fcntl
+import os
+import secrets
+import sqlite3
+import threading
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from privmm.client.batch.inputs import Input, compute_key
+from privmm.client.batch.plan import BatchPlan, Product
+from privmm.errors import InvalidInputError
+from privmm.private_files import lock_directory
+
+LEDGER_FILE_NAME = ".privmm-batch-1.sqlite"
+"""The number is the format's version."""
+
+Entries = dict[str, Any]
+
+
+class Ledger:
+    """Thread-safe. Every write is durable on return. `others` are the directory's other ledgers."""
+
+    def __init__(
+        self,
+        plan: BatchPlan,
+        entries: Entries,
+        store_entries: Callable[[Mapping[str, object]], object],
+        others: Sequence[Entries] = (),
+    ) -> None:
+        self._directory = plan.output_directory
+        self._entries = entries
+        self._store_entries = store_entries
+        self._all_entries = [entries, *others]
+        self._lock = threading.Lock()
+        if "batch_id" not in entries:
+            self._write_entries({"batch_id": secrets.token_hex(6)})
+        self.id: str = entries["batch_id"]
+        self.batch_id = plan.shared_id if plan.part_count > 1 else self.id
+        self.name_prefix = f"batch-{self.id}-"
+        """Starts the name of each matrix and job that belongs to this ledger alone."""
+
+    @property
+    def has_cluster_data(self) -> bool:
+        """Whether an interrupted run may have left matrices or jobs on the cluster."""
+        return bool(self._entries.get("has_cluster_data"))
+
+    def record_cluster_data(self, has_cluster_data: bool) -> None:
+        self._write_entries({"has_cluster_data": has_cluster_data})
+
+    def is_complete(self, product: Product) -> bool:
+        """Return whether the output is the unchanged product of the current inputs."""
+        versions = self._find_values(compute_key(product.output_name))
+        return bool(versions and (version := self._compute_output_version(product)) and version in versions)
+
+    def record_output(self, product: Product, error_bound: float | None, fractional_bits: int) -> None:
+        self._write_entries(
+            {
+                compute_key(product.output_name): self._compute_output_version(product),
+                compute_key("error_bound", product.output_key): error_bound,
+                compute_key("fractional_bits", product.output_key): fractional_bits,
+            }
+        )
+
+    def get_error_bound(self, product: Product) -> float | None:
+        """Return None for a rounded output of version 0.1.0, which computed no bound."""
+        default = None if any(map(self.get_rounding_error, product.inputs)) else 0.0
+        return max(self._find_values(compute_key("error_bound", product.output_key)), default=default)
+
+    def get_fractional_bits(self, product: Product) -> int:
+        default = sum(item.options["fractional_bits"] or 0 for item in product.inputs)
+        return int(
+            max(self._find_values(compute_key("fractional_bits", product.output_key)), default=default)
+        )
+
+    def get_rounding_error(self, item: Input) -> float:
+        return float(max(self._find_values(item.key), default=0.0))
+
+    def record_rounding_error(self, item: Input, max_rounding_error: float) -> None:
+        if max_rounding_error != self.get_rounding_error(item):
+            self._write_entries({item.key: max_rounding_error})
+
+    def get_portable_key(self, item: Input) -> str:
+        """Read the input unless an earlier call or run has."""
+        name = compute_key("portable_key", item.key)
+        if name not in self._entries:
+            self._write_entries({name: item.compute_portable_key()})
+        return str(self._entries[name])
+
+    def _find_values(self, key: str) -> list[Any]:
+        return [entries[key] for entries in self._all_entries if entries.get(key) is not None]
+
+    def _write_entries(self, entries: Mapping[str, object]) -> None:
+        with self._lock:
+            self._store_entries(entries)
+            self._entries.update(entries)
+
+    def _compute_output_version(self, product: Product) -> str | None:
+        if self._directory is None or not (path := self._directory / product.output_name).is_file():
+            return None
+        status = path.stat()
+        return compute_key(product.output_key, status.st_size, status.st_mtime_ns)
+
+
+def _read_entries(connection: sqlite3.Connection) -> Entries:
+    return dict(connection.execute("SELECT key, value FROM entries"))
+
+
+def _read_other_ledgers(own_path: Path) -> Iterator[Entries]:
+    """An unreadable one only costs a recomputation."""
+    for path in set(own_path.parent.glob(".privmm-batch-1*.sqlite")) - {own_path}:
+        with contextlib.suppress(sqlite3.Error), contextlib.closing(sqlite3.connect(path)) as connection:
+            yield _read_entries(connection)
+
+
+@contextlib.contextmanager
+def _lock_part(directory: Path, lock_path: Path) -> Iterator[None]:
+    """The parts share the directory's lock, which a batch without parts takes alone."""
+    with contextlib.ExitStack() as resources:
+        for path, flags, mode in (
+            (directory, os.O_RDONLY, fcntl.LOCK_SH),
+            (lock_path, os.O_RDWR | os.O_CREAT, fcntl.LOCK_EX),
+        ):
+            descriptor = os.open(path, flags, 0o666)
+            resources.callback(os.close, descriptor)
+            try:
+                fcntl.flock(descriptor, mode | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise InvalidInputError(
+                    f"another privmm process runs this part in {directory}: stop it, or choose another part"
+                ) from None
+        yield
+
+
+@contextlib.contextmanager
+def open_ledger(plan: BatchPlan) -> Iterator[Ledger]:
+    """Lock the output directory, and remove the partial files that a killed run left."""
+    directory = plan.output_directory
+    if directory is None:
+        yield Ledger(plan, {}, lambda entries: None)
+        return
+    directory.mkdir(parents=True, exist_ok=True)
+    path = directory / LEDGER_FILE_NAME
+    with contextlib.ExitStack() as resources:
+        if plan.part_count > 1:
+            path = path.with_suffix(f".part-{plan.part_index}-of-{plan.part_count}.sqlite")
+            resources.enter_context(_lock_part(directory, path.with_suffix(".lock")))
+        else:
+            resources.callback(os.close, lock_directory(directory))
+            for partial_path in directory.glob(".privmm-*.tmp"):
+                partial_path.unlink()
+
+        def store_entries(entries: Mapping[str, object]) -> None:
+            with connection:
+                connection.executemany("REPLACE INTO entries VALUES (?, ?)", entries.items())
+
+        try:
+            connection = sqlite3.connect(path, check_same_thread=False)
+            resources.callback(connection.close)
+            connection.execute("CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value)")
+            yield Ledger(plan, _read_entries(connection), store_entries, list(_read_other_ledgers(path)))
+        except sqlite3.Error as error:
+            raise InvalidInputError(
+                f"cannot use {path}: {error}. Without this file, every output is recomputed"
+            ) from error

@@ -1,0 +1,93 @@
+"""The settings of a batch."""
+
+import dataclasses
+import numbers
+from collections.abc import Callable, Collection, Iterator, Mapping
+from typing import Any, NamedTuple
+
+from numpy.typing import NDArray
+
+from privmm.chunks.manifests import Matrix
+from privmm.client.arguments import check_duration
+from privmm.client.formats import OUTPUT_SUFFIXES
+from privmm.client.job import Job
+from privmm.errors import InvalidInputError
+from privmm.protocol.api import DEFAULT_DEADLINE_S, check_name
+from privmm.protocol.batch_api import MAX_PART_COUNT
+
+
+class BatchProduct(NamedTuple):
+    """What a consumer is told of a product."""
+
+    features: str
+    weights: str
+    job: Job
+
+
+class BatchProgress(NamedTuple):
+    finished_count: int
+    missing_count: int
+    """The products that were not complete when the run started."""
+    product_count: int
+    outcome: str
+    """Describes the product that has just finished. Empty before the first."""
+
+
+Consumer = Callable[[BatchProduct, Iterator[NDArray[Any]]], object]
+
+
+@dataclasses.dataclass(frozen=True, kw_only=True)
+class BatchOptions:
+    """
+    Attributes:
+        format: The suffix of the output files, without its dot.
+        consumer: Replaces the output files. It gets each product and an iterator over its row blocks, on one
+            of `download_count` threads. The product is deleted when it returns.
+        part: (index, count). This client computes the products of every count-th right factor.
+        pairs: The (features, weights) names to multiply. The default is every pair.
+        name: Shown in listings. The parts of a batch must agree on it.
+        window: The groups of left factors that are on the cluster at once.
+        result_space: The limit in bytes on products that are submitted and not yet delivered.
+        expected_use_counts: For inputs that are a Matrix: their uses by this batch and by later jobs.
+        progress: Called before the first product and after each, on any thread.
+    """
+
+    format: str = "npy"
+    consumer: Consumer | None = None
+    part: tuple[int, int] = (0, 1)
+    pairs: Collection[tuple[str, str]] | None = None
+    name: str | None = None
+    deadline_s: float = DEFAULT_DEADLINE_S
+    window: int = 2
+    result_space: int | None = None
+    download_count: int = 2
+    expected_use_counts: Mapping[Matrix, int] = dataclasses.field(default_factory=dict)
+    progress: Callable[[BatchProgress], object] | None = None
+
+    def __post_init__(self) -> None:
+        if f".{self.format}" not in OUTPUT_SUFFIXES:
+            formats = ", ".join(suffix[1:] for suffix in OUTPUT_SUFFIXES)
+            raise InvalidInputError(f"format must be one of {formats}, not {self.format!r}")
+        object.__setattr__(self, "part", parse_part(self.part))
+        check_duration("deadline_s", self.deadline_s)
+        if self.name is not None:
+            check_name("name", self.name)
+        for name, minimum in (("window", 1), ("download_count", 1), ("result_space", 0)):
+            value = getattr(self, name)
+            if value is not None and not (isinstance(value, numbers.Integral) and int(value) >= minimum):
+                raise InvalidInputError(f"{name} must be an integer of at least {minimum}, not {value!r}")
+        for name in ("consumer", "progress"):
+            if not (getattr(self, name) is None or callable(getattr(self, name))):
+                raise InvalidInputError(f"{name} must be a function, not {getattr(self, name)!r}")
+
+
+def parse_part(part: Any) -> tuple[int, int]:
+    try:
+        index, count = (int(str(item)) for item in (part.split("/") if isinstance(part, str) else part))
+    except (TypeError, ValueError):
+        index = count = 0
+    if not 0 <= index < count <= MAX_PART_COUNT:
+        raise InvalidInputError(
+            f"part must be I/N or (I, N), with 0 <= I < N <= {MAX_PART_COUNT}, not {part!r}"
+        )
+    return index, count

@@ -1,0 +1,153 @@
+"""The products of a batch, their order, and their division into parts and groups."""
+
+import dataclasses
+import os
+from collections import Counter
+from collections.abc import Collection, Iterable
+from pathlib import Path
+
+from privmm.client.arguments import check_local_path
+from privmm.client.batch.inputs import Input, InputListing, compute_key
+from privmm.client.batch.options import BatchOptions
+from privmm.client.scoring.options import ScoringOptions
+from privmm.errors import InvalidInputError
+from privmm.protocol.api import MAX_NAME_LENGTH, MAX_REQUEST_JOB_COUNT
+
+GROUP_BYTES = 1 << 30
+"""Left factors are uploaded and submitted in groups of about this size. A later group's upload overlaps
+an earlier group's jobs."""
+_MAX_FILE_NAME_BYTES = 255
+
+
+@dataclasses.dataclass(frozen=True, eq=False)
+class Product:
+    features: Input
+    weights: Input
+    names: tuple[str, str]
+    output_name: str
+    scoring: ScoringOptions
+
+    @property
+    def inputs(self) -> tuple[Input, Input]:
+        return self.features, self.weights
+
+    @property
+    def job_key(self) -> str:
+        return compute_key(self.features.key, self.weights.key, *self.scoring.list_job_settings())
+
+    @property
+    def output_key(self) -> str:
+        settings = self.scoring.list_job_settings()
+        return compute_key(self.features.key, self.weights.key, self.scoring.as_float, *settings)
+
+
+@dataclasses.dataclass
+class Group:
+    """Consecutive left factors. All parts have the same groups."""
+
+    features: list[Input] = dataclasses.field(default_factory=list)
+    size_bytes: int = 0
+    product_count: int = 0
+
+
+class BatchPlan:
+    """Reads no values, and needs no cluster."""
+
+    def __init__(
+        self,
+        features: object,
+        weights: object,
+        output_directory: str | os.PathLike[str] | None,
+        scoring: ScoringOptions,
+        options: BatchOptions,
+    ) -> None:
+        if (output_directory is None) == (options.consumer is None):
+            raise InvalidInputError("a batch takes either output_directory or consumer")
+        check_local_path(output_directory)
+        self.scoring, self.options = scoring, options
+        self.output_directory = None if output_directory is None else Path(output_directory).expanduser()
+        self.part_index, self.part_count = options.part
+        is_transient = output_directory is None
+        listings = (
+            InputListing(
+                features, "features", scoring.features_options, is_transient and self.part_count == 1
+            ),
+            InputListing(weights, "weights", scoring.weights_options, is_transient),
+        )
+        self.input_failures = listings[0].failures | listings[1].failures
+        self.ignored_paths = listings[0].ignored_paths + listings[1].ignored_paths
+        all_products = self._list_products(*listings)
+        self._check_outputs(all_products, listings)
+        self.features = list(dict.fromkeys(product.features for product in all_products))
+        used_weights = {product.weights for product in all_products}
+        self.weights = list(dict.fromkeys(item for _, item in listings[1].inputs if item in used_weights))
+        own_weights = set(self.weights[self.part_index :: self.part_count])
+        self.products = [product for product in all_products if product.weights in own_weights]
+        """This part's."""
+        self.product_count = len(all_products)
+        self.product_counts = Counter(product.features for product in all_products)
+        """Of all parts, by left factor."""
+        self.groups = self._group_features()
+        names = sorted(product.names for product in all_products)
+        self.shared_id = compute_key(names, self.part_count, options.name, scoring.describe_settings())[:12]
+        """Identifies a batch in parts by what is the same on every machine."""
+
+    @property
+    def name(self) -> str:
+        directory = self.output_directory
+        default = f"{self.features[0].name} and others" if self.part_count > 1 or not directory else directory
+        return (self.options.name or str(default).encode(errors="replace").decode())[-MAX_NAME_LENGTH:]
+
+    def estimate_input_bytes(self, products: Iterable[Product]) -> int:
+        """Return the size of the inputs that are on the cluster at once: weights, and the largest groups."""
+        missing = {product.features for product in products}
+        sizes = sorted(group.size_bytes for group in self.groups if not missing.isdisjoint(group.features))
+        return sum(sizes[-self.options.window :]) + sum(item.size_bytes or 0 for item in self.weights)
+
+    def _list_products(self, features: InputListing, weights: InputListing) -> list[Product]:
+        pairs = None if self.options.pairs is None else {tuple(pair) for pair in self.options.pairs}
+        products = [
+            Product(a, b, (a_name, b_name), f"{a_name}__{b_name}.{self.options.format}", self.scoring)
+            for index, (a_name, a) in enumerate(features.inputs)
+            # Alternating directions start each sweep with the weights that workers have used most recently.
+            for b_name, b in weights.inputs[:: -1 if index % 2 else 1]
+            if pairs is None or (a_name, b_name) in pairs
+        ]
+        if pairs is not None and (not pairs or pairs - {product.names for product in products}):
+            raise InvalidInputError("pairs must hold at least one (features, weights), and only their names")
+        return products
+
+    def _check_outputs(self, products: list[Product], listings: Collection[InputListing]) -> None:
+        directory = self.output_directory
+        if directory and any(
+            item.directory and item.directory.resolve() == directory.resolve() for item in listings
+        ):
+            raise InvalidInputError(f"the output {directory} is also an input directory: choose another")
+        [(name, count)] = Counter(product.output_name for product in products).most_common(1)
+        if count > 1:
+            pairs = [
+                f"{item.features.description} x {item.weights.description}"
+                for item in products
+                if item.output_name == name
+            ]
+            raise InvalidInputError(f"{' and '.join(pairs)} would both be written to {name}: rename an input")
+        name = max((product.output_name for product in products), key=lambda item: len(os.fsencode(item)))
+        if directory and len(os.fsencode(name)) > _MAX_FILE_NAME_BYTES:
+            raise InvalidInputError(
+                f"the output name {name} exceeds {_MAX_FILE_NAME_BYTES} bytes: rename an input"
+            )
+
+    def _group_features(self) -> list[Group]:
+        groups: list[Group] = []
+        for features in self.features:
+            size_bytes = GROUP_BYTES if features.size_bytes is None else features.size_bytes
+            if (
+                not groups
+                or groups[-1].size_bytes + size_bytes > GROUP_BYTES
+                or groups[-1].product_count >= MAX_REQUEST_JOB_COUNT // 4
+            ):
+                groups.append(Group())
+            groups[-1].features.append(features)
+            groups[-1].size_bytes += size_bytes
+            groups[-1].product_count += self.product_counts[features]
+        return groups

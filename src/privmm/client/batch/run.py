@@ -1,0 +1,158 @@
+"""One run of one part of a batch, from its ledger to its summary."""
+
+import contextlib
+import math
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
+from typing import TYPE_CHECKING
+
+from privmm.client.batch.budget import ResultBudget, choose_result_limit, get_result_size
+from privmm.client.batch.delivery import Delivery
+from privmm.client.batch.ledger import Ledger, open_ledger
+from privmm.client.batch.matrices import BatchMatrices
+from privmm.client.batch.options import BatchProgress
+from privmm.client.batch.plan import BatchPlan, Product
+from privmm.client.batch.reporting import PartReporter
+from privmm.client.batch.runner import BatchRunner
+from privmm.client.batch.shared_matrices import SharedMatrices
+from privmm.client.batch.summary import BatchSummary, CpuMeter, measure_blas_speed
+from privmm.client.transport import create_path
+from privmm.errors import ClusterUnavailableError, PrivmmError
+
+if TYPE_CHECKING:
+    from privmm.client.client import Client
+
+Connector = Callable[[bool], AbstractContextManager["Client"]]
+"""Gets whether there is anything to compute. It is not called if the cluster is not needed."""
+
+
+def run_batch(plan: BatchPlan, connect: Connector) -> BatchSummary:
+    started_at, initial_cpu_s = time.monotonic(), time.process_time()
+    with open_ledger(plan) as ledger:
+        run = _Run(plan, ledger)
+        if run.missing or ledger.has_cluster_data or plan.part_count > 1:
+            with connect(bool(run.missing)) as client:
+                run.compute_missing(client)
+        summary = run.summarize_outputs()
+    summary.elapsed_s, summary.client_cpu_s = (
+        time.monotonic() - started_at,
+        time.process_time() - initial_cpu_s,
+    )
+    return summary
+
+
+class _Run:
+    def __init__(self, plan: BatchPlan, ledger: Ledger) -> None:
+        self.missing = [product for product in plan.products if not ledger.is_complete(product)]
+        self._plan = plan
+        self._ledger = ledger
+        self._lock = threading.Lock()
+        self._finished_count = self._mac_count = 0
+        skipped_count = len(plan.products) - len(self.missing)
+        self._summary = BatchSummary(
+            batch_id=ledger.batch_id,
+            succeeded_count=skipped_count,
+            computed_count=0,
+            skipped_count=skipped_count,
+            failures=dict(plan.input_failures),
+            ignored_paths=plan.ignored_paths,
+            elapsed_s=0.0,
+        )
+
+    def compute_missing(self, client: "Client") -> None:
+        plan, ledger, summary = self._plan, self._ledger, self._summary
+        default_limit = choose_result_limit(
+            client.get_cluster_status(), plan.estimate_input_bytes(self.missing)
+        )
+        limit = (
+            default_limit // plan.part_count
+            if plan.options.result_space is None
+            else plan.options.result_space
+        )
+        reporter, meter = (
+            PartReporter(client._connection, plan, ledger, summary.skipped_count),
+            CpuMeter(client),
+        )
+
+        def report_delivery(product: Product, delivery: Delivery) -> None:
+            reporter.record_outcome(product.output_name, delivery.failure_cause)
+            self._record_delivery(product, delivery)
+
+        self._report_progress("")
+        with (
+            ThreadPoolExecutor(1) as executor,
+            meter.measure_cpu(),
+            reporter.hold_lease(),
+            self._delete_unless_resumable(client),
+            type(client)(
+                client.config, retry_timeout_s=client._connection.transport.retry_timeout_s
+            ) as own_client,
+        ):
+            blas_speed = executor.submit(measure_blas_speed)
+            matrices = (
+                SharedMatrices(own_client, plan, ledger, reporter, default_limit // 2)
+                if plan.part_count > 1
+                else BatchMatrices(own_client, plan, ledger)
+            )
+            budget = ResultBudget(limit)
+            BatchRunner(own_client, plan, ledger, matrices, budget, report_delivery).run(self.missing)
+        summary.uploaded_bytes, summary.trusted_cpu_s = sum(matrices.uploaded_sizes), meter.cpu_s
+        summary.local_cpu_s = self._mac_count / blas_speed.result()
+
+    def summarize_outputs(self) -> BatchSummary:
+        ledger, summary = self._ledger, self._summary
+        complete = [product for product in self._plan.products if product.output_name not in summary.failures]
+        if complete:
+            bounds = list(map(ledger.get_error_bound, complete))
+            summary.error_bound = None if None in bounds else max(bound or 0.0 for bound in bounds)
+            summary.fractional_bits = max(map(ledger.get_fractional_bits, complete))
+            worst = max(
+                (item for product in complete for item in product.inputs), key=ledger.get_rounding_error
+            )
+            summary.max_rounding_error, summary.max_rounding_file = (
+                ledger.get_rounding_error(worst),
+                worst.description,
+            )
+        return summary
+
+    @contextlib.contextmanager
+    def _delete_unless_resumable(self, client: "Client") -> Iterator[None]:
+        """Without an output directory no ledger is stored, so no run could adopt what this one leaves."""
+        try:
+            yield
+        except BaseException as error:
+            if self._plan.output_directory is None and not isinstance(error, ClusterUnavailableError):
+                with contextlib.suppress(PrivmmError):
+                    names = [("jobs", job.id) for job in client.list_jobs()]
+                    names += [("matrices", matrix.name) for matrix in client.list_matrices()]
+                    prefix = self._ledger.name_prefix
+                    client._connection.try_delete(
+                        [create_path(*name) for name in names if name[1].startswith(prefix)]
+                    )
+            raise
+
+    def _record_delivery(self, product: Product, delivery: Delivery) -> None:
+        summary, status = self._summary, delivery.status
+        with self._lock:
+            self._finished_count += 1
+            if delivery.failure_cause is not None:
+                summary.failures[product.output_name] = delivery.failure_cause
+            else:
+                summary.computed_count += 1
+                summary.succeeded_count += 1
+            if status is not None:
+                summary.sent_bytes += status.sent_bytes
+                summary.received_bytes += status.received_bytes
+                summary.downloaded_bytes += get_result_size((status.shape[0], status.shape[2]))
+                self._mac_count += math.prod(status.shape)
+            self._report_progress(
+                f"{'wrote' if delivery.failure_cause is None else 'failed'} {product.output_name}"
+            )
+
+    def _report_progress(self, outcome: str) -> None:
+        if self._plan.options.progress is not None:
+            counts = (self._finished_count, len(self.missing), len(self._plan.products))
+            self._plan.options.progress(BatchProgress(*counts, outcome))

@@ -1,0 +1,243 @@
+"""Uploads, submits and delivers the missing products of a batch, with the three stages overlapped."""
+
+import itertools
+import threading
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import FIRST_EXCEPTION, CancelledError, Future, ThreadPoolExecutor, wait
+from typing import TYPE_CHECKING
+
+from privmm.chunks.manifests import Matrix
+from privmm.client.batch.budget import ResultBudget, get_result_size
+from privmm.client.batch.delivery import Delivery, deliver_product
+from privmm.client.batch.inputs import Input, compute_key
+from privmm.client.batch.ledger import Ledger
+from privmm.client.batch.matrices import LIFETIME_S, BatchMatrices, create_name
+from privmm.client.batch.plan import BatchPlan, Product
+from privmm.client.job import Job, as_completed
+from privmm.client.transport import NotFoundError
+from privmm.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from privmm.client.client import Client
+
+_UPLOAD_THREAD_COUNT = 2
+_COLLECTION_THREAD_COUNT = 32
+_MAX_UPLOAD_ATTEMPT_COUNT = 3
+
+
+def _wait_for_all(futures: Iterable[Future[None]]) -> None:
+    """Raise the first failure as soon as it occurs."""
+    for future in wait(futures, return_when=FIRST_EXCEPTION).done:
+        future.result()
+
+
+class _Turn:
+    """Lets the next group follow this one."""
+
+    def __init__(self) -> None:
+        self.has_uploaded = threading.Event()
+        self.has_submitted = threading.Event()
+
+    def end(self) -> None:
+        self.has_uploaded.set()
+        self.has_submitted.set()
+
+
+class BatchRunner:
+    """An error that concerns all products closes `client`, which ends the calls of the other threads."""
+
+    def __init__(
+        self,
+        client: "Client",
+        plan: BatchPlan,
+        ledger: Ledger,
+        matrices: BatchMatrices,
+        budget: ResultBudget,
+        report_delivery: Callable[[Product, Delivery], None],
+    ) -> None:
+        self._client = client
+        self._plan = plan
+        self._ledger = ledger
+        self._matrices = matrices
+        self._budget = budget
+        self._report_delivery = report_delivery
+        self._use_counts: Counter[Input] = Counter()
+        """The products of each input that are not yet submitted, with those of the other parts."""
+        self._collections = ThreadPoolExecutor(_COLLECTION_THREAD_COUNT)
+        self._downloads = ThreadPoolExecutor(plan.options.download_count)
+
+    def run(self, products: Sequence[Product]) -> None:
+        adopted_jobs = self._recover_jobs(products)
+        self._matrices.recover_matrices(products)
+        self._ledger.record_cluster_data(True)
+        self._use_counts = self._plan.product_counts - Counter(item.features for item in self._plan.products)
+        self._use_counts.update(
+            item for product in products if product not in adopted_jobs for item in product.inputs
+        )
+        products_by_features: dict[Input, list[Product]] = {}
+        for product in products:
+            products_by_features.setdefault(product.features, []).append(product)
+        groups, previous_turn, futures = ThreadPoolExecutor(self._plan.options.window), _Turn(), []
+        previous_turn.end()
+        try:
+            for index, group in enumerate(self._plan.groups):
+                members = [
+                    product for item in group.features for product in products_by_features.get(item, [])
+                ]
+                # Adopted jobs hold cluster space, so they are collected before their group's turn.
+                adoption = self._start_collection(
+                    {adopted_jobs[item]: item for item in members if item in adopted_jobs}
+                )
+                unsubmitted, turn = [item for item in members if item not in adopted_jobs], _Turn()
+                futures.append(
+                    groups.submit(self._run_group, index, unsubmitted, adoption, previous_turn, turn)
+                )
+                previous_turn = turn
+            _wait_for_all(futures)
+        except BaseException:
+            self._budget.abort(CancelledError())
+            self._client.close()  # Acknowledged jobs continue.
+            raise
+        finally:
+            for executor in (groups, self._collections, self._downloads):
+                executor.shutdown(cancel_futures=True)
+        self._matrices.release_all()
+        self._ledger.record_cluster_data(False)
+
+    def _get_job_id(self, product: Product) -> str:
+        label, key = "__".join(product.names), product.job_key
+        # Several names may have the same inputs, and a long label is truncated.
+        is_aliased = product.names != (product.features.name, product.weights.name)
+        return create_name(self._ledger.name_prefix, label, compute_key(key, label) if is_aliased else key)
+
+    def _recover_jobs(self, products: Sequence[Product]) -> dict[Product, Job]:
+        """Adopt the jobs of an earlier run that are still needed, and delete the others."""
+        jobs: dict[Product, Job] = {}
+        if not self._ledger.has_cluster_data:
+            return jobs
+        products_by_id = {self._get_job_id(product): product for product in products}
+        for job in self._client.list_jobs():
+            product = products_by_id.get(job.id)
+            # Version 0.1.0 accepted a rounded job without a bound on its error.
+            is_checked = job.info.error_bound is not None or (
+                product and self._ledger.get_error_bound(product) == 0
+            )
+            if product and is_checked and job.info.state not in ("failed", "cancelled"):
+                jobs[product] = job
+                self._budget.add_existing(get_result_size(job.shape))
+            elif job.id.startswith(self._ledger.name_prefix):
+                self._client.delete(job)
+        return jobs
+
+    def _run_group(
+        self, index: int, unsubmitted: Sequence[Product], adoption: Future[None], previous: _Turn, turn: _Turn
+    ) -> None:
+        collections = [adoption]
+        with self._budget.abort_on_error():
+            try:
+                if unsubmitted:
+                    self._matrices.wait_for_window(index)
+                # One group uploads at a time, so that its jobs start as early as the link allows.
+                previous.has_uploaded.wait()
+                self._budget.raise_if_aborted()
+                pending = self._store_inputs(unsubmitted, turn.has_uploaded.set)
+                previous.has_submitted.wait()
+                while pending:
+                    count = self._budget.reserve(self._list_result_sizes(pending))
+                    collections.append(self._start_collection(self._submit_products(pending[:count])))
+                    pending = pending[count:]
+            finally:
+                turn.end()
+            _wait_for_all(collections)
+            self._matrices.release_group(index)
+
+    def _store_inputs(self, products: Sequence[Product], end_turn: Callable[[], None]) -> list[Product]:
+        """Return the products whose inputs are valid."""
+        matrices = self._matrices
+        uploads = ThreadPoolExecutor(_UPLOAD_THREAD_COUNT)
+
+        def store_all(inputs: Iterable[Input]) -> None:
+            ordered = matrices.sort_uploads(dict.fromkeys(inputs))
+            _wait_for_all([uploads.submit(matrices.store_input, item) for item in ordered])
+
+        try:
+            # Weights go first: if all are invalid, as without fractional_bits, no large upload is wasted.
+            store_all(product.weights for product in products)
+            if self._plan.part_count > 1:
+                end_turn()  # Another part may be uploading this group, and this one can upload the next.
+            store_all(product.features for product in products if not matrices.get_error(product.weights))
+        finally:
+            uploads.shutdown(wait=False, cancel_futures=True)
+        end_turn()
+        return [product for product in products if not self._fail_if_invalid(product)]
+
+    def _fail_if_invalid(self, product: Product) -> bool:
+        error = self._matrices.get_error(product.features) or self._matrices.get_error(product.weights)
+        if error:
+            self._report_delivery(product, Delivery(None, error))
+        return bool(error)
+
+    def _get_pair(self, product: Product) -> tuple[Matrix, Matrix]:
+        return self._matrices.get_matrix(product.features), self._matrices.get_matrix(product.weights)
+
+    def _get_result_size(self, product: Product) -> int:
+        a, b = self._get_pair(product)
+        return get_result_size((a.shape[0], b.shape[1]))
+
+    def _list_result_sizes(self, products: Sequence[Product]) -> Iterable[list[int]]:
+        for _, members in itertools.groupby(products, lambda product: product.features):
+            yield list(map(self._get_result_size, members))
+
+    def _submit_products(self, products: Sequence[Product], attempt_count: int = 1) -> dict[Job, Product]:
+        """One invalid pair fails a whole submission, so a refused submission is bisected."""
+        inputs = list(dict.fromkeys(item for product in products for item in product.inputs))
+        use_counts = {self._matrices.get_matrix(item): self._use_counts[item] for item in inputs}
+        for matrix, count in self._plan.options.expected_use_counts.items():
+            if matrix in use_counts:
+                use_counts[matrix] = max(count, use_counts[matrix])
+        try:
+            jobs = self._client.submit_pairs(
+                list(map(self._get_pair, products)),
+                job_ids=list(map(self._get_job_id, products)),
+                deadline_s=self._plan.options.deadline_s,
+                result_ttl_s=LIFETIME_S,
+                expected_use_counts=use_counts,
+                tolerance=self._plan.scoring.tolerance,
+                result_bits=self._plan.scoring.result_bits,
+                batch_id=self._ledger.batch_id,
+            )
+        except InvalidInputError as error:
+            is_retriable = isinstance(error, NotFoundError) and attempt_count < _MAX_UPLOAD_ATTEMPT_COUNT
+            if is_retriable and any([self._matrices.restore_if_deleted(item) for item in inputs]):  # noqa: C419
+                return self._submit_products(products, attempt_count + 1)
+            if middle := len(products) // 2:
+                halves = (products[:middle], products[middle:])
+                return self._submit_products(halves[0], attempt_count) | self._submit_products(
+                    halves[1], attempt_count
+                )
+            self._report_delivery(products[0], Delivery(None, str(error)))
+            self._budget.release(self._get_result_size(products[0]))
+            return {}
+        self._use_counts.subtract(item for product in products for item in product.inputs)
+        return dict(zip(jobs, products, strict=True))
+
+    def _start_collection(self, products_by_job: Mapping[Job, Product]) -> Future[None]:
+        def deliver_products() -> None:
+            with self._budget.abort_on_error():
+                _wait_for_all(
+                    [
+                        self._downloads.submit(self._deliver_product, products_by_job[job], job)
+                        for job in as_completed(products_by_job)
+                    ]
+                )
+
+        return self._collections.submit(deliver_products)
+
+    def _deliver_product(self, product: Product, job: Job) -> None:
+        with self._budget.abort_on_error():
+            self._budget.raise_if_aborted()
+            self._report_delivery(
+                product, deliver_product(self._client, self._plan, self._ledger, product, job)
+            )
+        self._budget.release(get_result_size(job.shape))

@@ -1,0 +1,101 @@
+"""What a run of a batch did and cost, beside the cost of multiplying locally."""
+
+import contextlib
+import functools
+import os
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from privmm.errors import PrivmmError
+
+if TYPE_CHECKING:
+    from privmm.client.client import Client
+
+SAMPLE_PERIOD_S = 10.0
+_BLAS_SIZE = 768
+_BLAS_PROGRAM = (
+    f"import numpy, time, timeit; a = numpy.ones(({_BLAS_SIZE}, {_BLAS_SIZE})); "
+    "print(min(timeit.repeat(lambda: a @ a, timer=time.process_time, number=1, repeat=3)))"
+)
+
+
+class BatchSummary(msgspec.Struct, kw_only=True):
+    """Counts are of this part's products. Costs are of this run."""
+
+    batch_id: str
+    succeeded_count: int
+    """`computed_count` plus `skipped_count`."""
+    computed_count: int
+    skipped_count: int
+    """The outputs that were already complete."""
+    failures: dict[str, str]
+    """The cause, by the name of an output or by the path of an input that is not a matrix."""
+    ignored_paths: list[str]
+    """Hidden files and the like in an input directory."""
+    elapsed_s: float
+    uploaded_bytes: int = 0
+    downloaded_bytes: int = 0
+    """At 8 bytes an entry."""
+    sent_bytes: int = 0
+    """Shares sent to workers."""
+    received_bytes: int = 0
+    """Pieces received from workers."""
+    trusted_cpu_s: float = 0.0
+    """Of all coordinators during the run, so it includes other parts and other users' jobs."""
+    client_cpu_s: float = 0.0
+    local_cpu_s: float = 0.0
+    """An estimate for the computed products with float64 BLAS, at the speed of this machine's cores."""
+    error_bound: float | None = 0.0
+    """The largest of all complete outputs. None if version 0.1.0 computed a rounded one."""
+    fractional_bits: int = 0
+    max_rounding_error: float = 0.0
+    max_rounding_file: str = ""
+
+
+@functools.cache
+def measure_blas_speed() -> float:
+    """Return one core's float64 multiply-adds a second. Only a new process can be limited to one thread."""
+    threads = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"), "1")
+    command = [sys.executable, "-P", "-c", _BLAS_PROGRAM]
+    return _BLAS_SIZE**3 / float(subprocess.check_output(command, env=os.environ | threads))
+
+
+class CpuMeter:
+    """Sums the coordinators' CPU time. It samples, so most of a killed coordinator's time is kept."""
+
+    def __init__(self, client: "Client") -> None:
+        self.cpu_s = 0.0
+        self._client = client
+        self._previous: dict[str, float] = {}
+        self._lock = threading.Lock()
+
+    @contextlib.contextmanager
+    def measure_cpu(self) -> Iterator[None]:
+        stop = threading.Event()
+
+        def sample_periodically() -> None:
+            while not stop.wait(SAMPLE_PERIOD_S):
+                with contextlib.suppress(PrivmmError):
+                    self._sample_cpu()
+
+        self._sample_cpu()
+        threading.Thread(target=sample_periodically, name="privmm-batch-cpu", daemon=True).start()
+        try:
+            yield
+        finally:
+            stop.set()
+        self._sample_cpu()
+
+    def _sample_cpu(self) -> None:
+        with self._lock:
+            for info in self._client.get_cluster_status().coordinators:
+                if info.is_reachable:
+                    previous = self._previous.get(info.name, info.cpu_s)
+                    has_restarted = info.cpu_s < previous / 2
+                    self.cpu_s += info.cpu_s if has_restarted else max(0.0, info.cpu_s - previous)
+                    self._previous[info.name] = info.cpu_s

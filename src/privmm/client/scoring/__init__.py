@@ -1,0 +1,1 @@
+"""The preparation of features and weights for multiplication: options, models and scales."""

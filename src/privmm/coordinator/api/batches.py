@@ -1,0 +1,157 @@
+"""The reports of the clients that run batches, and the status that they add up to."""
+
+import time
+
+import msgspec
+
+from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
+from privmm.errors import InvalidInputError
+from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.transactions import Transaction, run_transaction
+from privmm.protocol.batch_api import (
+    MAX_BATCH_COUNT,
+    MAX_EXAMPLE_COUNT,
+    PART_LEASE_S,
+    BatchInfo,
+    BatchState,
+    BatchStatus,
+    FailureCause,
+    PartReport,
+    PartStatus,
+)
+
+routes = RouteTable()
+
+
+def is_running(part: BatchPartRecord) -> bool:
+    return part.progress.state == "running" and time.time() < part.updated_at + PART_LEASE_S
+
+
+def _describe_part(record: BatchPartRecord) -> PartStatus:
+    part = project_record(record, PartStatus)
+    if record.progress.state == "running" and not is_running(record):
+        progress = msgspec.structs.replace(part.progress, state="interrupted", claimed_keys=[])
+        return msgspec.structs.replace(part, progress=progress)
+    return part
+
+
+def _merge_failures(parts: list[PartStatus]) -> list[FailureCause]:
+    failures: dict[str, FailureCause] = {}
+    for part in parts:
+        for item in part.progress.failures:
+            total = failures.get(item.cause, FailureCause(item.cause, 0, []))
+            names = (total.names + item.names)[:MAX_EXAMPLE_COUNT]
+            failures[item.cause] = FailureCause(item.cause, total.count + item.count, names)
+    return list(failures.values())
+
+
+def describe_batch(catalog: Catalog, batch: BatchRecord) -> BatchStatus:
+    records = catalog.get_group(BatchPartRecord, batch.id).values()
+    parts = sorted(map(_describe_part, records), key=lambda part: part.index)
+    states = [part.progress.state for part in parts]
+    failed_count = sum(part.progress.failed_count for part in parts)
+    state: BatchState = "running" if "running" in states else "incomplete"
+    if states.count("finished") == batch.part_count:
+        state = "failed" if failed_count else "succeeded"
+    return BatchStatus(
+        id=batch.id,
+        name=batch.name,
+        state=state,
+        part_count=batch.part_count,
+        product_count=batch.product_count,
+        succeeded_count=sum(part.progress.succeeded_count for part in parts),
+        failed_count=failed_count,
+        failures=_merge_failures(parts),
+        started_at=min(part.started_at for part in parts),
+        updated_at=max(part.updated_at for part in parts),
+        parts=parts,
+    )
+
+
+def _store_report(transaction: Transaction, batch_id: str, report: PartReport) -> None:
+    now, progress, name = time.time(), report.progress, f"{batch_id}/{report.part_index}"
+    batch = BatchRecord(
+        id=batch_id, name=report.name, part_count=report.part_count, product_count=report.product_count
+    )
+    stored = transaction.get(BatchRecord, batch_id)
+    if stored is not None and stored.part_count != batch.part_count:
+        raise InvalidInputError(f"batch {batch_id!r} has {stored.part_count} parts, not {batch.part_count}")
+    if stored != batch:
+        transaction.put(batch_id, batch)
+    previous = transaction.get(BatchPartRecord, name)
+    if previous is not None and previous.progress.run_id == progress.run_id:
+        if previous.progress.sequence_number >= progress.sequence_number:
+            return
+        started_at, is_new_attempt = previous.started_at, False
+    else:
+        started_at = now
+        # The same inputs go to a new output directory, so the other parts' counts are of the past.
+        is_new_attempt = previous is not None and previous.progress.ledger_id != progress.ledger_id
+        is_new_attempt = is_new_attempt and previous is not None and previous.progress.state == "finished"
+    if is_new_attempt or progress.claimed_keys:
+        for index in set(range(report.part_count)) - {report.part_index}:
+            if (other := transaction.get(BatchPartRecord, f"{batch_id}/{index}")) is None:
+                continue
+            if is_running(other):
+                keys = [key for key in progress.claimed_keys if key not in other.progress.claimed_keys]
+                progress = msgspec.structs.replace(progress, claimed_keys=keys)
+            elif is_new_attempt:
+                transaction.delete(BatchPartRecord, f"{batch_id}/{index}")
+    record = BatchPartRecord(
+        index=report.part_index, started_at=started_at, updated_at=now, progress=progress
+    )
+    transaction.put(name, record)
+
+
+def _delete_oldest_batch(transaction: Transaction) -> None:
+    batches = transaction.catalog.get_all(BatchRecord)
+    if len(batches) > MAX_BATCH_COUNT:
+        oldest = min(
+            batches.values(), key=lambda batch: describe_batch(transaction.catalog, batch).updated_at
+        )
+        transaction.get(BatchRecord, oldest.id)
+        transaction.delete(BatchRecord, oldest.id)
+        for index in range(oldest.part_count):
+            transaction.get(BatchPartRecord, f"{oldest.id}/{index}")
+            transaction.delete(BatchPartRecord, f"{oldest.id}/{index}")
+
+
+def _require_batch(catalog: Catalog, batch_id: str) -> BatchStatus:
+    if batch := catalog.get(BatchRecord, batch_id):
+        return describe_batch(catalog, batch)
+    raise NotFoundError(f"batch {batch_id!r} does not exist: the cluster keeps the newest {MAX_BATCH_COUNT}")
+
+
+@routes.add("PUT", "/v1/batches/{batch_id}")
+async def report_part(call: Call, batch_id: str, body: PartReport) -> BatchStatus:
+    """Store the progress of one part of a batch, and return that of all parts."""
+    if "/" in batch_id or body.part_index >= body.part_count:
+        raise InvalidInputError("batch_id must have no slash, and part_index must be below part_count")
+    catalog = call.api.catalog
+    # The sequence number makes a repeated report harmless.
+    await run_transaction(catalog, lambda transaction: _store_report(transaction, batch_id, body))
+    status = _require_batch(catalog, batch_id)
+    if len(catalog.get_all(BatchRecord)) > MAX_BATCH_COUNT:
+        await run_transaction(catalog, _delete_oldest_batch)
+    return status
+
+
+@routes.add("GET", "/v1/batches")
+async def list_batches(call: Call) -> list[BatchInfo]:
+    """List batches, oldest first."""
+    catalog = call.api.catalog
+    await catalog.synchronize()
+    batches = [describe_batch(catalog, batch) for batch in catalog.get_all(BatchRecord).values()]
+    fields = BatchInfo.__struct_fields__
+    return [
+        BatchInfo(**{name: getattr(batch, name) for name in fields})
+        for batch in sorted(batches, key=lambda batch: batch.started_at)
+    ]
+
+
+@routes.add("GET", "/v1/batches/{batch_id}")
+async def get_batch_status(call: Call, batch_id: str) -> BatchStatus:
+    """Describe a batch, with its counts, causes of failure and parts."""
+    await call.api.catalog.synchronize()
+    return _require_batch(call.api.catalog, batch_id)
