@@ -73,7 +73,7 @@ def test_labels_outlive_the_inputs_until_the_job_is_deleted(harness, client, tmp
     wait_until(lambda: not harness.get_records(MatrixRecord))
 
 
-@pytest.mark.parametrize("header", ["", "code,score\n"])
+@pytest.mark.parametrize("header", ["", "nr,score\n"])
 def test_unrecognized_numeric_ids_of_weights_are_not_matched_by_position(harness, client, tmp_path, header):
     harness.finishes_jobs = True
     features = client.upload(pd.DataFrame({"101": [1], "205": [2]}))

@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from privmm.client.formats import bands, tables
+from privmm.client.formats import bands, parquet, tables
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
 
@@ -90,7 +90,7 @@ def test_frame_without_rows(store_frame):
 def test_default_labels_and_value_bits(tmp_path):
     frame = pd.DataFrame(np.ones((2, 3), np.int16)).astype({1: np.uint16})
     _, matrix = read_matrix(frame)
-    assert (matrix.value_bits, matrix.row_ids, matrix.column_names) == (17, None, None)
+    assert (matrix.value_bits, matrix.row_ids, matrix.column_names) == (17, None, ["0", "1", "2"])
     frame.to_parquet(tmp_path / "a.parquet")
     _, matrix = read_matrix(tmp_path / "a.parquet")
     assert (matrix.value_bits, matrix.row_ids) == (17, None)
@@ -107,7 +107,7 @@ def test_series_is_one_column():
 )
 def test_wide_parquet_is_read_in_bands(tmp_path, monkeypatch, max_memory_bytes, index):
     monkeypatch.setattr(bands, "MAX_MEMORY_BYTES", max_memory_bytes)
-    monkeypatch.setattr(tables, "_BAND_BATCH_ROW_COUNT", 7)
+    monkeypatch.setattr(parquet, "_BAND_BATCH_ROW_COUNT", 7)
     values = np.random.default_rng(0).integers(-(2**15), 2**15, (50, 400))
     values[:, 1] += 2**60
     frame = pd.DataFrame(values, index).add_prefix("f")

@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from privmm.client.formats.alignment import is_counter
+from privmm.client.formats.names import DefaultNames
 from privmm.client.transport import Transport
 from privmm.metadata.records import Chunk, LabelDigest
 
@@ -17,7 +18,14 @@ class Labels(msgspec.Struct, frozen=True, kw_only=True):
     row_id_name: str | None = None
     column_names: list[str] | None = None
     may_hide_ids: bool = False
-    """Whether the first column of values may be numeric row IDs that the reader did not recognize."""
+    """Whether the source was a table that may have row IDs which the reader did not recognize."""
+    has_default_column_names: bool = False
+    """Whether the columns are 0, 1, ... of a pandas frame. column_names is then None."""
+
+    def __post_init__(self) -> None:
+        if isinstance(self.column_names, DefaultNames):
+            msgspec.structs.force_setattr(self, "column_names", None)
+            msgspec.structs.force_setattr(self, "has_default_column_names", True)
 
 
 def compute_digest(labels: Sequence[str] | None) -> LabelDigest | None:

@@ -5,14 +5,15 @@ from contextlib import suppress
 from functools import partial
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from privmm.chunks.format import get_chunk_shape, get_item_dtype, get_item_size
 from privmm.chunks.manifests import Manifest, Matrix
 from privmm.client.connection import Connection
 from privmm.client.formats import get_row_order
-from privmm.client.formats.alignment import is_counter
-from privmm.client.formats.numeric_ids import is_id_column
-from privmm.client.labels import Labels, read_labels
+from privmm.client.hidden_labels import Operand, check_hidden_labels
+from privmm.client.labels import Labels, compute_digest, read_labels
 from privmm.client.transport import NotFoundError, create_path
 from privmm.client.upload import MAX_BLOCK_BYTES, Upload
 from privmm.errors import InvalidInputError
@@ -25,46 +26,51 @@ class Pairer:
 
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
-        self._aligned_ids: dict[tuple[LabelDigest, str], str] = {}
-        self._checked_pairs: set[tuple[LabelDigest, str]] = set()
+        self._aligned_ids: dict[tuple[LabelDigest | str, str], str] = {}
+        self._manifests: dict[str, tuple[Manifest, Labels]] = {}
 
     def specify_job(self, job_id: str, a: Matrix, b: Matrix) -> JobSpecification:
         features, weights = a.column_labels, b.row_labels
-        if features is not None and weights is None and (features, b.id) not in self._checked_pairs:
-            self._check_hidden_ids(a, b)
-            self._checked_pairs.add((features, b.id))
-        if features is None or weights is None or (features == weights and not features.has_duplicates):
+        is_unlabelled = features is None and weights is None and b.column_labels is None
+        is_aligned = features and features == weights and not (features.has_duplicates or features.is_counter)
+        if is_unlabelled or is_aligned:
             return JobSpecification(a.id, b.id, job_id)
-        if (features, b.id) not in self._aligned_ids:
-            self._aligned_ids[features, b.id] = self._align_weights(a, features, b)
-        aligned_id = self._aligned_ids[features, b.id]
-        return JobSpecification(a.id, aligned_id, job_id, match_by_position=aligned_id == b.id)
+        key = (features or a.id, b.id)
+        if key not in self._aligned_ids:
+            self._aligned_ids[key] = self._align_weights(a, b)
+        aligned_id = self._aligned_ids[key]
+        is_positional = aligned_id == b.id and None not in (features, weights) and features != weights
+        return JobSpecification(a.id, aligned_id, job_id, match_by_position=is_positional)
 
-    def _check_hidden_ids(self, a: Matrix, b: Matrix) -> None:
-        """Refuse to match by position if the first column of `b` holds the numeric feature names of `a`."""
-        manifest, labels = self._read_manifest(b)
-        names = self._read_manifest(a)[1].column_names if labels.may_hide_ids else None
-        if not names or is_counter(names, [0]) or not any(map(str.isdecimal, names)):
-            return
-        transport = self._connection.transport
-        read_column = partial(transport.chunks.read_region, manifest.chunks, (0, b.shape[0]), (0, 1))
-        column = self._connection.run(transport.retry_transfer(read_column))[:, 0]
-        if is_id_column(names, [str(value >> b.fractional_bits) for value in column.tolist()]):
-            raise InvalidInputError(
-                "the first column of the weights holds the features' column names, but was read as values. "
-                "For the weights, set id_column=0 to match rows by name, or id_column=False to keep it"
-            )
+    def _create_operand(self, matrix: Matrix) -> Operand:
+        transport, (manifest, labels) = self._connection.transport, self._read_manifest(matrix)
+        resolution = 2.0**-matrix.fractional_bits
 
-    def _align_weights(self, a: Matrix, features: LabelDigest, b: Matrix) -> str:
+        def read_values(row_count: int, column_count: int) -> NDArray[np.float64]:
+            read = partial(transport.chunks.read_region, manifest.chunks, (0, row_count), (0, column_count))
+            return self._connection.run(transport.retry_transfer(read)).astype(np.float64) * resolution
+
+        return Operand(labels, matrix.shape, read_values, resolution)
+
+    def _align_weights(self, a: Matrix, b: Matrix) -> str:
+        """Return the ID of `b`, or of its copy in the order of the features."""
+        feature_names = self._read_labels(a).column_names
+        if (
+            feature_names is None
+            and b.row_labels is not None
+            and self._read_labels(a).has_default_column_names
+        ):
+            feature_names = list(map(str, range(a.shape[1])))
+        order = get_row_order(feature_names, self._read_labels(b).row_ids) if feature_names else None
+        if order is None:
+            check_hidden_labels(self._create_operand(a), self._create_operand(b))
+            return b.id
         # The name is a function of the pair, so that every client and every retry finds the same copy.
-        name = "aligned-" + hashlib.sha256(f"{b.id}/{features.sha256}".encode()).hexdigest()
+        digest = compute_digest(feature_names)
+        name = "aligned-" + hashlib.sha256(f"{b.id}/{digest and digest.sha256}".encode()).hexdigest()
         if copy := self._find_matrix(name):
             return copy.id
-        feature_names = self._read_manifest(a)[1].column_names
         manifest, labels = self._read_manifest(b)
-        order = get_row_order(feature_names, labels.row_ids)
-        if order is None:
-            return b.id
         try:
             labels = msgspec.structs.replace(labels, row_ids=feature_names)
             return self._copy_rows(b, manifest, order, labels, name).id
@@ -78,11 +84,17 @@ class Pairer:
             return self._connection.request("GET", create_path("matrices", name), Matrix)
         return None
 
+    def _read_labels(self, matrix: Matrix) -> Labels:
+        return self._read_manifest(matrix)[1]
+
     def _read_manifest(self, matrix: Matrix) -> tuple[Manifest, Labels]:
-        connection = self._connection
-        manifest = connection.request("GET", create_path("matrices", matrix.id, "manifest"), Manifest)
-        connection.schedule(connection.transport.set_coordinators, manifest.coordinators)
-        return manifest, connection.run(read_labels(connection.transport, manifest.row_label_chunks))
+        if matrix.id not in self._manifests:
+            connection = self._connection
+            manifest = connection.request("GET", create_path("matrices", matrix.id, "manifest"), Manifest)
+            connection.schedule(connection.transport.set_coordinators, manifest.coordinators)
+            labels = connection.run(read_labels(connection.transport, manifest.row_label_chunks))
+            self._manifests[matrix.id] = manifest, labels
+        return self._manifests[matrix.id]
 
     def _copy_rows(
         self, b: Matrix, manifest: Manifest, order: list[int], labels: Labels, name: str

@@ -1,5 +1,6 @@
 """Alignment of labelled weight rows with labelled feature columns."""
 
+import re
 from collections import Counter
 from collections.abc import Generator, Sequence
 from contextlib import ExitStack
@@ -11,6 +12,7 @@ from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
 
 _MAX_LISTED_NAME_COUNT = 10
+_NUMBER_PATTERN = re.compile(r"[-+]?[0-9]{1,40}([.,][0-9]*)?([eE][-+]?[0-9]{1,2})?")
 
 
 def get_row_order(
@@ -32,7 +34,9 @@ def get_row_order(
     if not missing_names and not unused_ids:
         order = [index_by_id[name] for name in feature_names]
         return None if order == list(range(len(order))) else order
-    is_disjoint = len(missing_names) == len(feature_names)
+    is_disjoint = len(missing_names) == len(feature_names) and not (
+        parse_numbers(feature_names) & parse_numbers(weight_row_ids)
+    )
     counter_count = is_counter(feature_names) + is_counter(weight_row_ids)
     if len(feature_names) == len(weight_row_ids) and counter_count >= (1 if is_disjoint else 2):
         return None
@@ -81,6 +85,11 @@ def align_rows(source: MatrixSource, names: Sequence[str]) -> MatrixSource:
 def is_counter(labels: Sequence[str], starts: Sequence[int] = (0, 1)) -> bool:
     """Return whether labels are consecutive integers that begin at one of starts."""
     return any(all(label == str(number) for number, label in enumerate(labels, start)) for start in starts)
+
+
+def parse_numbers(labels: Sequence[str]) -> set[float]:
+    """Return the values of the labels that are numbers, so that 250 and 250.00 compare equal."""
+    return {float(label.replace(",", ".")) for label in labels if _NUMBER_PATTERN.fullmatch(label)}
 
 
 def check_unique_names(names: Sequence[str], description: str) -> None:

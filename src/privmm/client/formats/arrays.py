@@ -45,7 +45,7 @@ def create_slice_reader(
             )
         for start in range(0, row_count, step):
             stop = min(start + step, row_count)
-            yield converter.convert_block(read_rows(start, stop), reader.create_locator(start))
+            yield reader.convert_block(converter, read_rows(start, stop), start)
 
     reader = MatrixReader(description, row_count, column_count, get_dtype_bits(dtype), read_blocks)
     return reader
@@ -70,6 +70,8 @@ def open_sequence(rows: Any) -> MatrixReader:
     """Open nested sequences, or any other object that NumPy can convert."""
     if not isinstance(rows, list | tuple):
         return open_array(np.asanyarray(rows))
+    if any(hasattr(row, "keys") or hasattr(row, "_fields") for row in rows):
+        raise InvalidInputError("The rows of the list have labels. Pass pandas.DataFrame(rows) to keep them.")
     try:
         array: NDArray[Any] = np.asarray(rows)
     except ValueError as error:

@@ -15,10 +15,11 @@ _ID_NAME_PATTERN = re.compile(
 )
 _LEADING_ID_NAME_PATTERN = re.compile(
     r"index|key|name|row|row.?names?|patient|person|subject|sample|member|feature|feature.?name"
-    r"|variable|term|gene|snp|variant|(patient|subject|sample|member|record).?(no\.?|number|key)",
+    r"|variable|term|gene|snp|variant|code|(patient|subject|sample|member|record).?(no\.?|number|key)",
     re.IGNORECASE,
 )
-_UNNAMED_PATTERN = re.compile(r"|Unnamed: 0|\.\.\.1|__index_level_\d+__")
+_INDEX_LEVEL_PATTERN = re.compile(r"__index_level_\d+__|__null_dask_index__")
+_UNNAMED_PATTERN = re.compile(rf"|Unnamed: 0|\.\.\.1|{_INDEX_LEVEL_PATTERN.pattern}")
 
 
 @dataclass(frozen=True)
@@ -27,7 +28,7 @@ class ColumnSelection:
     id_name: str | None
     value_indexes: list[int]
     may_hide_ids: bool = False
-    """Whether only the default rules make the first of several columns a value column."""
+    """Whether id_column is unset and no column with a name holds the row IDs, so a value column might."""
 
 
 def is_id_name(name: str) -> bool:
@@ -54,7 +55,8 @@ def select_columns(
     if isinstance(ignore_columns, str | int):
         ignore_columns = [ignore_columns]
     ignored = {_find_column(description, names, "ignore_columns", key) for key in ignore_columns}
-    index_columns = [index for index in index_columns if index not in ignored]
+    levels = [index for index, name in enumerate(names) if _INDEX_LEVEL_PATTERN.fullmatch(name)]
+    index_columns = [index for index in dict.fromkeys([*index_columns, *levels]) if index not in ignored]
     ignored.update(index_columns, empty_columns)
     candidates = [index for index in range(len(names)) if index not in ignored]
     id_column = options.get("id_column")
@@ -69,7 +71,7 @@ def select_columns(
     is_named = id_index is not None and not _UNNAMED_PATTERN.fullmatch(names[id_index])
     id_name = names[id_index] if id_index is not None and is_named else None
     value_indexes = [index for index in candidates if index != id_index]
-    return ColumnSelection(id_index, id_name, value_indexes, id_index is None and len(value_indexes) > 1)
+    return ColumnSelection(id_index, id_name, value_indexes, id_column is None and not is_named)
 
 
 def _detect_id_column(

@@ -1,7 +1,8 @@
 """Readers of the formats that hold named arrays: HDF5, Zarr and .npz."""
 
+import posixpath
 import zipfile
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from io import BufferedIOBase
 from pathlib import Path
@@ -11,49 +12,135 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.formats.alignment import format_names
-from privmm.client.formats.arrays import NpyStream, create_slice_reader, open_array
+from privmm.client.formats.arrays import NpyStream, create_slice_reader
+from privmm.client.formats.datasets import open_dataset
 from privmm.client.formats.extras import import_extra
+from privmm.client.formats.names import check_label_count, format_row_ids
+from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.source import MatrixReader
 from privmm.errors import InvalidInputError
 
+_DIMENSION_ATTRIBUTES = ("_ARRAY_DIMENSIONS", "DIMENSION_LABELS", "DIMENSION_LIST")
+_NETCDF_PLACEHOLDER = "This is a netCDF dimension but not a netCDF variable"
 
-def open_hdf5(path: Path, dataset: str | None, resources: ExitStack) -> MatrixReader:
+
+def open_hdf5(path: Path, options: ReadOptions, resources: ExitStack) -> MatrixReader:
     h5py = import_extra("h5py", "hdf5")
     file = resources.enter_context(h5py.File(path, "r"))
-    if "pandas_type" in next(iter(file.values()), file).attrs:
-        raise InvalidInputError(f"{path} is a pandas HDFStore. Pass pandas.read_hdf(path), or use Parquet.")
     names: list[str] = []
     file.visit(names.append)
-    matrix_names = [name for name in names if getattr(file[name], "ndim", None) == 2]
-    return open_array(file[_select_dataset(path, matrix_names, dataset)], str(path))
+    members = {name: file[name] for name in names}
+    if any("pandas_type" in member.attrs for member in members.values()):
+        raise InvalidInputError(f"{path} is a pandas HDFStore. Pass pandas.read_hdf(path), or use Parquet.")
+    return open_member(str(path), members[_select_dataset(path, members, options)], members, options)
 
 
-def open_zarr(path: Path, dataset: str | None) -> MatrixReader:
+def open_zarr(path: Path, options: ReadOptions) -> MatrixReader:
     zarr = import_extra("zarr", "zarr")
     node = zarr.open(path, mode="r")
-    if isinstance(node, zarr.Group):
-        members = node.members(max_depth=None)
-        matrix_names = sorted(name for name, member in members if getattr(member, "ndim", None) == 2)
-        node = node[_select_dataset(path, matrix_names, dataset)]
-    return open_array(node, str(path))
+    if not isinstance(node, zarr.Group):
+        return open_member(str(path), node, {}, options)
+    members = dict(sorted(node.members(max_depth=None)))
+    return open_member(str(path), members[_select_dataset(path, members, options)], members, options)
 
 
-def open_npz(path: Path, dataset: str | None, resources: ExitStack) -> MatrixReader:
+def open_member(
+    description: str, array: Any, members: Mapping[str, Any], options: ReadOptions
+) -> MatrixReader:
+    """Open an HDF5 dataset or a Zarr array, with the labels in other members and in its attributes."""
+    reader = open_dataset(array, description, options)
+    attributes = {name: value for name, value in array.attrs.items() if name not in _DIMENSION_ATTRIBUTES}
+    vectors = {name: np.array(value, object) for name, value in attributes.items()} | dict(members)
+    _add_labels(reader, vectors, _get_coordinates(array, members), options)
+    return reader
+
+
+def _get_coordinates(array: Any, members: Mapping[str, Any]) -> list[Any]:
+    """Return the vector that the format attaches to each axis, or None."""
+    if hasattr(array, "dims"):
+        scales = [next(iter(dimension.values()), None) for dimension in array.dims]
+        return [
+            None if scale is None or _NETCDF_PLACEHOLDER in str(scale.attrs.get("NAME")) else scale
+            for scale in scales
+        ]
+    names = array.attrs.get("_ARRAY_DIMENSIONS") or getattr(array.metadata, "dimension_names", None)
+    return [
+        members.get(posixpath.join(posixpath.dirname(array.path), name or "/")) for name in names or ("", "")
+    ]
+
+
+def _add_labels(
+    reader: MatrixReader, members: Mapping[str, Any], coordinates: Sequence[Any], options: ReadOptions
+) -> None:
+    """Label each axis with the vector that an option names, its coordinate, or text of its length."""
+    vectors = {
+        name: member for name, member in members.items() if len(getattr(member, "shape", None) or ()) == 1
+    }
+    reader.vector_names = set(vectors)
+    choices = {"row_ids": options.get("row_ids"), "column_names": options.get("column_names")}
+    selected = [
+        coordinate if choice is None else vectors.get(choice) if isinstance(choice, str) else None
+        for choice, coordinate in zip(choices.values(), coordinates, strict=True)
+    ]
+    is_square = reader.row_count == reader.column_count
+    for axis, (option_name, length) in enumerate(
+        zip(choices, (reader.row_count, reader.column_count), strict=True)
+    ):
+        vector = selected[axis]
+        if vector is None and choices[option_name] is None:
+            names = [
+                name
+                for name, other in vectors.items()
+                if other.shape == (length,) and other.dtype.kind in "OSTU" and length
+                if not any(_is_same_vector(other, used) for used in selected)
+                and isinstance(other[:1].tolist()[0], str | bytes)
+            ]
+            if len(names) > 1 or (names and is_square):
+                raise InvalidInputError(
+                    f"{reader.description} holds text that may label axis {axis}: {format_names(names)}. "
+                    f"Set {option_name} to the name of its labels, or to False."
+                )
+            vector = vectors[names[0]] if names else None
+        if vector is not None:
+            labels = format_row_ids(reader.description, vector[:].tolist())
+            check_label_count(reader.description, option_name, labels, length or 0)
+            setattr(reader, option_name, labels)
+
+
+def _is_same_vector(first: Any, second: Any) -> bool:
+    return first is second or getattr(first, "name", 0) == getattr(second, "name", 1)
+
+
+def open_npz(path: Path, options: ReadOptions, resources: ExitStack) -> MatrixReader:
     archive = resources.enter_context(zipfile.ZipFile(path))
     names = [name.removesuffix(".npy") for name in archive.namelist() if name.endswith(".npy")]
 
-    def open_member(name: str) -> NpyStream:
-        return NpyStream(cast(BufferedIOBase, resources.enter_context(archive.open(f"{name}.npy"))))
+    members = {
+        name: NpyStream(cast(BufferedIOBase, resources.enter_context(archive.open(f"{name}.npy"))))
+        for name in names
+    }
+    if {"format", "shape", "data"} <= members.keys():
+        reader = _open_sparse_members(path, members)
+    else:
+        reader = members[_select_dataset(path, members, options)].open_matrix(str(path))
+    vectors = {
+        name: member.read_elements(member.shape[0])
+        for name, member in members.items()
+        if len(member.shape) == 1
+        if member.dtype.kind in "SU"
+        or any(name == value for value in options.values() if isinstance(value, str))
+    }
+    _add_labels(reader, vectors, [None, None], options)
+    return reader
 
-    if not {"format", "shape", "data"} <= set(names):
-        matrix_names = [name for name in names if len(open_member(name).shape) == 2]
-        return open_member(_select_dataset(path, matrix_names, dataset)).open_matrix(str(path))
+
+def _open_sparse_members(path: Path, members: Mapping[str, NpyStream]) -> MatrixReader:
     sparse = import_extra("scipy.sparse", "sparse")
-    if open_member("format").read_elements(1).astype(str)[0] != "csr":
+    if members["format"].read_elements(1).astype(str)[0] != "csr":
         return open_sparse(sparse.load_npz(path), str(path))
-    shape_stream = open_member("shape")
+    shape_stream = members["shape"]
     shape = tuple(shape_stream.read_elements(shape_stream.shape[0]).tolist())
-    data, indices, offsets = open_member("data"), open_member("indices"), open_member("indptr")
+    data, indices, offsets = members["data"], members["indices"], members["indptr"]
     row_offsets = offsets.read_elements(offsets.shape[0])
     if row_offsets[0] != 0 or row_offsets[-1] > data.shape[0] or (np.diff(row_offsets) < 0).any():
         raise InvalidInputError(f"{path} is corrupt: indptr does not match data. Save the matrix again.")
@@ -82,7 +169,11 @@ def _densify(rows: Any) -> NDArray[Any]:
     return np.asarray(rows.toarray())
 
 
-def _select_dataset(path: Path, matrix_names: Sequence[str], dataset: str | None) -> str:
+def _select_dataset(path: Path, members: Mapping[str, Any], options: ReadOptions) -> str:
+    dataset = options.get("dataset")
+    matrix_names = [
+        name for name, member in members.items() if len(getattr(member, "shape", None) or ()) == 2
+    ]
     if not matrix_names:
         raise InvalidInputError(f"{path} holds no 2-dimensional array.")
     if dataset is None and len(matrix_names) == 1:

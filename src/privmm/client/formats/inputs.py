@@ -1,5 +1,6 @@
 """Selection of the reader for an object or a path."""
 
+import math
 import os
 import sys
 from contextlib import ExitStack
@@ -10,7 +11,9 @@ from typing import Any, Unpack
 import numpy as np
 
 from privmm.client.formats.arrays import NpyStream, open_array, open_sequence
-from privmm.client.formats.containers import open_hdf5, open_npz, open_sparse, open_zarr
+from privmm.client.formats.containers import open_hdf5, open_member, open_npz, open_sparse, open_zarr
+from privmm.client.formats.missing import parse_fill_value
+from privmm.client.formats.names import DefaultNames, check_label_count, format_row_ids
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.source import MatrixReader, MatrixSource, translate_read_errors
 from privmm.client.formats.suffixes import (
@@ -23,6 +26,8 @@ from privmm.client.formats.suffixes import (
 from privmm.client.formats.values import MAX_FRACTIONAL_BITS, MAX_VALUE_BITS, ValueConverter
 from privmm.errors import InvalidInputError
 
+_LABEL_ATTRIBUTES = ("columns", "column_names", "colnames", "var_names", "coords", "to_pandas")
+
 
 def open_source(
     source: object,
@@ -31,7 +36,7 @@ def open_source(
     fractional_bits: int | None = None,
     **options: Unpack[ReadOptions],
 ) -> MatrixSource:
-    """Open an array-like, a SciPy sparse matrix, a pandas frame or a path for one pass.
+    """Open an array-like, a SciPy sparse matrix, a pandas, Polars or Arrow table, or a path for one pass.
 
     Args:
         value_bits: Enforced bound on the fixed-point integers, sign included. The default is the
@@ -45,6 +50,10 @@ def open_source(
         raise InvalidInputError(
             f"Unknown reader option {unknown_names[0]!r}. Use {', '.join(ReadOptions.__annotations__)}."
         )
+    for name in ("header", "skip_empty_rows", "raw_values"):
+        if not isinstance(options.get(name), bool | None):
+            raise InvalidInputError(f"{name} must be True or False, not {options.get(name)!r}.")
+    fill_value = parse_fill_value(options.get("fill_missing"))
     with ExitStack() as resources:
         if isinstance(source, str | os.PathLike):
             with translate_read_errors(str(source)):
@@ -52,6 +61,10 @@ def open_source(
         else:
             with translate_read_errors(f"the {type(source).__name__}"):
                 reader = _open_object(source, options)
+        _apply_label_options(reader, options)
+        reader.fill_value = fill_value
+        if fill_value:
+            reader.dtype_bits = max(reader.dtype_bits, math.ceil(abs(fill_value)).bit_length() + 1)
         default_bits = min(reader.dtype_bits + (fractional_bits or 0), MAX_VALUE_BITS)
         converter = ValueConverter(value_bits or default_bits, fractional_bits)
         return MatrixSource(reader, converter, resources.pop_all())
@@ -65,13 +78,50 @@ def _check_bit_count(name: str, value: object, minimum: int, maximum: int) -> in
     return int(value)
 
 
+def _apply_label_options(reader: MatrixReader, options: ReadOptions) -> None:
+    for name, count in (("column_names", reader.column_count), ("row_ids", reader.row_count)):
+        value: Any = options.get(name)
+        own_labels = getattr(reader, name)
+        has_labels = own_labels is not None and not isinstance(own_labels, DefaultNames)
+        if value is None or value is False or (isinstance(value, str) and value in reader.vector_names):
+            continue
+        with translate_read_errors(f"{name}, which must be a sequence, a vector's name or a file"):
+            if isinstance(value, str | os.PathLike):
+                value = Path(value).expanduser().read_text("utf-8-sig").strip().splitlines()
+            elif isinstance(value, set | frozenset):
+                raise TypeError("a set has no order.")
+            labels = format_row_ids(name, value)
+        if has_labels and sorted(labels) == sorted(own_labels):
+            continue
+        if has_labels or count is None:
+            raise InvalidInputError(
+                f"{name} is for arrays, but {reader.description} is a table or has others."
+            )
+        check_label_count(reader.description, name, labels, count)
+        setattr(reader, name, labels)
+
+
 def _open_object(source: Any, options: ReadOptions) -> MatrixReader:
-    # An instance implies that its library is loaded, so neither is imported here.
+    # An instance implies that its library is loaded, so none is imported here.
     pandas, sparse = sys.modules.get("pandas"), sys.modules.get("scipy.sparse")
+    library_name = type(source).__module__.partition(".")[0]
+    if library_name == "xarray":
+        source = source.to_pandas()
     if pandas and isinstance(source, pandas.DataFrame | pandas.Series):
-        from privmm.client.formats.tables import open_frame
+        from privmm.client.formats.frames import open_frame
 
         return open_frame(pandas.DataFrame(source), options)
+    if hasattr(source, "__arrow_c_stream__"):
+        from privmm.client.formats.tables import open_arrow_stream
+
+        return open_arrow_stream(source, options)
+    if library_name in ("h5py", "zarr") and hasattr(source, "dtype"):
+        return open_member("The array", source, {}, options)
+    if any(hasattr(type(source), name) for name in _LABEL_ATTRIBUTES) or hasattr(source, "columns"):
+        raise InvalidInputError(
+            f"The {type(source).__name__} has labels that privmm cannot read. "
+            "Convert it to a pandas or Polars DataFrame, or to an Arrow table."
+        )
     if sparse and sparse.issparse(source):
         return open_sparse(source)
     if isinstance(getattr(source, "dtype", None), np.dtype) and hasattr(source, "__getitem__"):
@@ -86,14 +136,14 @@ def _open_path(path: Path, options: ReadOptions, resources: ExitStack) -> Matrix
     if suffix == ".npy":
         return NpyStream(resources.enter_context(path.open("rb"))).open_matrix(str(path))
     if suffix == ".npz":
-        return open_npz(path, options.get("dataset"), resources)
+        return open_npz(path, options, resources)
     if suffix in HDF5_SUFFIXES:
-        return open_hdf5(path, options.get("dataset"), resources)
+        return open_hdf5(path, options, resources)
     if suffix == ".zarr":
-        return open_zarr(path, options.get("dataset"))
+        return open_zarr(path, options)
     # These modules import pyarrow, which the other formats do not need.
     if suffix in PARQUET_SUFFIXES:
-        from privmm.client.formats.tables import open_parquet
+        from privmm.client.formats.parquet import open_parquet
 
         return open_parquet(path, options, resources)
     if suffix in TEXT_SUFFIXES:

@@ -2,7 +2,10 @@
 
 import itertools
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
 
 from privmm.errors import InvalidInputError
 
@@ -52,6 +55,15 @@ def _has_long_ids(first: Sequence[str], others: Sequence[Sequence[str]]) -> bool
     )
 
 
-def is_id_column(feature_names: Sequence[str], values: Sequence[str]) -> bool:
-    """Return whether a column of weights holds most of the feature names."""
-    return len({*values} & {*feature_names}) > max(1, len(feature_names) // 2)
+def holds_labels(values: NDArray[np.float64], labels: Collection[float], resolution: float) -> bool:
+    """Return whether `values`, which were rounded to `resolution`, hold most of the numeric `labels`."""
+    numbers, values = np.array(sorted(labels)), np.unique(values)
+    tolerance = resolution / 2 + np.where(numbers % 1, np.abs(numbers) * np.finfo(np.float32).eps, 0)
+    first, last = (
+        np.searchsorted(values, numbers - tolerance),
+        np.searchsorted(values, numbers + tolerance, "right"),
+    )
+    match_count = len(np.unique(first[first < last]))
+    if np.array_equal(numbers, np.arange(len(numbers))):  # Small weights often are some of 0, 1, 2, ...
+        return match_count >= max(3, len(numbers))
+    return match_count > max(1, len(numbers) // 2)

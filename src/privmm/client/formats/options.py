@@ -1,7 +1,7 @@
 """Reader options."""
 
-from collections.abc import Sequence
-from typing import TypedDict
+from collections.abc import Iterable, Sequence
+from typing import Literal, TypedDict
 
 
 class ReadOptions(TypedDict, total=False):
@@ -18,6 +18,11 @@ class ReadOptions(TypedDict, total=False):
         thousands: Thousands separator (CSV, TSV).
         encoding: Text encoding, UTF-8 by default (CSV, TSV).
         dataset: Name of the array in a container (HDF5, Zarr, .npz).
+        column_names: Names for a source without any: a sequence, the name of a vector in the container,
+            or a text file with one name a line. False reads none from a container.
+        row_ids: The same for the rows (arrays and containers).
+        fill_missing: The number that replaces each missing value.
+        raw_values: Whether to read the stored numbers, whatever scale or missing value the file declares.
     """
 
     header: bool | None
@@ -30,3 +35,7 @@ class ReadOptions(TypedDict, total=False):
     thousands: str | None
     encoding: str | None
     dataset: str | None
+    column_names: Iterable[object] | str | Literal[False] | None
+    row_ids: Iterable[object] | str | Literal[False] | None
+    fill_missing: float | str | None
+    raw_values: bool | None

@@ -1,17 +1,21 @@
 """The one-pass stream of integer row blocks that every reader provides."""
 
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
-from typing import Self
+from typing import Any, Self
 
 import numpy as np
+from numpy.typing import NDArray
 
+from privmm.client.formats.missing import fill_missing_values
+from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.values import CellLocator, IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError, PrivmmError
 
 READ_SIZE_BYTES = 32 << 20
 """Target size of the unconverted rows that a reader holds."""
+BlockReader = Callable[[ValueConverter, int], Generator[IntegerBlock, None, None]]
 
 
 @dataclass
@@ -26,12 +30,26 @@ class MatrixReader:
     row_count: int | None
     column_count: int
     dtype_bits: int
-    read_blocks: Callable[[ValueConverter, int], Generator[IntegerBlock, None, None]]
+    read_blocks: BlockReader
     column_names: list[str] | None = None
     row_ids: list[str] | None = None
     row_id_name: str | None = None
     may_hide_ids: bool = False
-    """Whether the first column is numeric and could still be row IDs, as far as the options say."""
+    """Whether the source is a table that may have row IDs which the default rules did not recognize."""
+    fill_value: int | float | None = None
+    vector_names: Collection[str] = ()
+    """The vectors of a container, which column_names and row_ids may name."""
+
+    def convert_block(
+        self,
+        converter: ValueConverter,
+        values: NDArray[Any],
+        first_row: int,
+        column_indexes: list[int] | None = None,
+    ) -> IntegerBlock:
+        if self.fill_value is not None:
+            values = fill_missing_values(values, self.fill_value)
+        return converter.convert_block(values, self.create_locator(first_row, column_indexes))
 
     def create_locator(self, first_row: int, column_indexes: list[int] | None = None) -> CellLocator:
         """Return the locator of a block that starts at first_row and holds the given columns."""
@@ -114,6 +132,15 @@ def regroup_rows(blocks: Iterable[IntegerBlock], row_count: int) -> Iterator[Int
                 yield group
     if parts:
         yield parts[0] if len(parts) == 1 else np.concatenate(parts)
+
+
+def check_unscaled(description: str, fractional_bits: int, options: ReadOptions) -> None:
+    """Refuse a fixed-point output of privmm, whose integers are not its values."""
+    if fractional_bits and not options.get("raw_values"):
+        raise InvalidInputError(
+            f"{description} holds fixed-point integers in units of 2^-{fractional_bits}. "
+            "Save the product with as_float, or set raw_values=True to read the integers."
+        )
 
 
 @contextmanager

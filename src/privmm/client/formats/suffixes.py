@@ -3,11 +3,12 @@
 import os
 from pathlib import Path
 
-TEXT_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz")
+_DELIMITED_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz")
+TEXT_SUFFIXES = (*_DELIMITED_SUFFIXES, ".txt", ".txt.gz")
 PARQUET_SUFFIXES = (".parquet", ".pq")
 HDF5_SUFFIXES = (".h5", ".hdf5")
-OUTPUT_SUFFIXES = (".npy", *PARQUET_SUFFIXES, *TEXT_SUFFIXES)
-INPUT_SUFFIXES = (*OUTPUT_SUFFIXES, ".npz", *HDF5_SUFFIXES, ".zarr")
+OUTPUT_SUFFIXES = (".npy", *PARQUET_SUFFIXES, *_DELIMITED_SUFFIXES)
+INPUT_SUFFIXES = (".npy", *PARQUET_SUFFIXES, *TEXT_SUFFIXES, ".npz", *HDF5_SUFFIXES, ".zarr")
 
 
 def get_suffix(path: str | os.PathLike[str]) -> str:

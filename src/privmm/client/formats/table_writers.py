@@ -16,6 +16,7 @@ from privmm.client.formats.parallel import map_in_threads
 
 FORMAT_VERSION = "1"
 ID_COLUMN_KEY = b"privmm.id_column"
+FRACTIONAL_BITS_KEY = b"privmm.fractional_bits"
 _ROW_GROUP_SIZE_BYTES = 128 << 20
 _WRITE_BUFFER_BYTES = 1 << 20
 _TEXT_BATCH_CELL_COUNT = 1 << 18
@@ -55,7 +56,7 @@ def write_parquet(
 ) -> None:
     check_unique_names(labels.names, "column name in a Parquet output")
     types = [pa.from_numpy_dtype(dtype)] * labels.column_count
-    metadata = {b"privmm.version": FORMAT_VERSION, b"privmm.fractional_bits": str(fractional_bits)}
+    metadata = {b"privmm.version": FORMAT_VERSION, FRACTIONAL_BITS_KEY: str(fractional_bits)}
     if labels.row_ids is not None:
         types.insert(0, pa.string())
     metadata[ID_COLUMN_KEY] = "" if labels.row_ids is None else labels.names[0]

@@ -27,7 +27,7 @@ from privmm.client.formats.text_layout import (
     detect_layout,
 )
 from privmm.client.formats.text_numbers import parse_cells
-from privmm.client.formats.values import IntegerBlock, ValueConverter, create_missing_value_error
+from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
 
 _SEGMENT_LENGTH = 1 << 20
@@ -40,6 +40,8 @@ _MAX_SAMPLE_LINE_COUNT = 200
 def open_text(path: Path, options: ReadOptions, resources: ExitStack) -> MatrixReader:
     description, suffix = str(path), get_suffix(path)
     options = _check_options(options)
+    if ".tsv" in suffix and not options.get("delimiter"):
+        options = {**options, "delimiter": "\t"}
     stream = resources.enter_context(pa.input_stream(path, "gzip" if suffix.endswith(".gz") else None))
     file = io.TextIOWrapper(
         io.BufferedReader(stream, _SEGMENT_LENGTH), options.get("encoding") or "utf-8-sig"
@@ -52,12 +54,12 @@ def open_text(path: Path, options: ReadOptions, resources: ExitStack) -> MatrixR
         sample.append(line if sample else line.removeprefix("\ufeff"))
         if len(sample) >= _MIN_SAMPLE_LINE_COUNT and sum(map(len, sample)) > _SEGMENT_LENGTH:
             break
-    layout = detect_layout(description, sample, first_line, "\t" if ".tsv" in suffix else ",", options)
+    layout = detect_layout(description, sample, first_line, options)
     selection = layout.selection
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
         segments = _read_segments(file, "".join(sample[layout.first_data_line - first_line :]), layout)
-        parser = _SegmentParser(description, layout, converter)
+        parser = _SegmentParser(description, layout, converter, reader.fill_value, options)
         for block, row_ids in map_in_threads(parser.parse_segment, segments):
             if reader.row_ids is not None:
                 reader.row_ids += row_ids
@@ -91,9 +93,6 @@ def _check_options(options: ReadOptions) -> ReadOptions:
     decimal = options.get("decimal")
     if decimal is not None and (decimal not in (".", ",") or decimal == options.get("thousands")):
         raise InvalidInputError(f"decimal must be '.' or ',' and differ from thousands, not {decimal!r}.")
-    for name in ("header", "skip_empty_rows"):
-        if not isinstance(options.get(name), bool | None):
-            raise InvalidInputError(f"{name} must be True or False, not {options.get(name)!r}.")
     if (options.get("skip_rows") or 0) < 0:
         raise InvalidInputError(f"skip_rows must not be negative, but is {options['skip_rows']}.")
     return options
@@ -134,7 +133,17 @@ def _read_segments(file: TextIO, prefix: str, layout: TextLayout) -> Iterator[tu
 class _SegmentParser:
     """Converts segments independently of each other, on any thread."""
 
-    def __init__(self, description: str, layout: TextLayout, converter: ValueConverter) -> None:
+    def __init__(
+        self,
+        description: str,
+        layout: TextLayout,
+        converter: ValueConverter,
+        fill_value: int | float | None,
+        options: ReadOptions,
+    ) -> None:
+        self._fill_value = fill_value
+        # Empty rows may be a spreadsheet's padding, so fill_missing alone does not make them data.
+        self._fills_empty_rows = fill_value is not None and options.get("skip_empty_rows") is False
         self._description = description
         self._layout = layout
         self._converter = converter
@@ -152,7 +161,8 @@ class _SegmentParser:
         row_ids = [] if selection.id_index is None else get_column(selection.id_index).to_pylist()
         locate = partial(self._locate_cell, line_numbers, row_ids)
         if selection.id_index is not None and "" in row_ids:
-            raise create_missing_value_error(locate(row_ids.index(""), selection.id_index))
+            location = locate(row_ids.index(""), selection.id_index)
+            raise InvalidInputError(f"{location}: missing row ID. Fill it in or remove the row.")
         for index in layout.empty_columns:
             if (row := pc.index(pc.equal(get_column(index), ""), False).as_py()) >= 0:
                 raise InvalidInputError(f"{locate(row, index)}: the column has no name. Name or clear it.")
@@ -171,6 +181,7 @@ class _SegmentParser:
             layout.number_format,
             self._converter,
             lambda row, column: locate(row, selection.value_indexes[column]),
+            self._fill_value,
         )
         return block, row_ids
 
@@ -213,11 +224,13 @@ class _SegmentParser:
                 if not any(map(str.strip, record)):
                     if layout.skips_empty_rows or len(record) < 2 <= field_count:
                         continue
-                    location = self._locate_cell([line_number], [], 0, layout.selection.value_indexes[0])
-                    raise InvalidInputError(
-                        f"{location}: missing value, in a row of empty cells. Fill in the values, "
-                        "or set skip_empty_rows=True if such rows are not data."
-                    )
+                    if not self._fills_empty_rows:
+                        location = self._locate_cell([line_number], [], 0, layout.selection.value_indexes[0])
+                        raise InvalidInputError(
+                            f"{location}: missing value, in a row of empty cells. Set skip_empty_rows=True "
+                            "if such rows are not data, or else skip_empty_rows=False and fill_missing."
+                        )
+                    record = record or [""]
                 if len(record) != field_count:
                     record = self._resize_record(record, line_number)
                 cells += record
@@ -231,7 +244,8 @@ class _SegmentParser:
     def _resize_record(self, record: list[str], line_number: int) -> list[str]:
         """Add or remove empty cells at the end. An added value cell is reported later as missing."""
         field_count = self._layout.field_count
-        if any(map(str.strip, record[field_count:])):
+        is_truncated = self._fill_value is not None and self._is_value[len(record) :].any()
+        if is_truncated or any(map(str.strip, record[field_count:])):
             raise InvalidInputError(
                 f"{self._description}, line {line_number} has {len(record)} fields, but the first row has "
                 f"{field_count} (delimiter {self._layout.delimiter!r}). "

@@ -2,24 +2,28 @@
 
 import csv
 import re
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from itertools import pairwise
 from typing import NamedTuple
 
-from privmm.client.formats.alignment import is_counter
+from privmm.client.formats.alignment import format_names, is_counter
 from privmm.client.formats.columns import ColumnSelection, is_id_name, select_columns
 from privmm.client.formats.numeric_ids import check_numeric_ids
 from privmm.client.formats.options import ReadOptions
-from privmm.client.formats.text_numbers import MISSING_PATTERN, NumberFormat
+from privmm.client.formats.text_delimiter import detect_delimiter
+from privmm.client.formats.text_numbers import (
+    MISSING_PATTERN,
+    QUANTITY_PATTERN,
+    NumberFormat,
+    create_ambiguous_mark_error,
+    is_label,
+)
 from privmm.errors import InvalidInputError
 
 ZERO_PADDED_PATTERN = re.compile(r"^\s*0[0-9]+\s*$")
-_DELIMITERS = "\t;|, "  # In order of precedence.
 _SAMPLE_COLUMN_COUNT = 200
-# Deliberately loose: a formatted amount must be refused as a value, not taken for a label.
-_QUANTITY_PATTERN = re.compile(
-    r"[-+\u2212($€£\s]*[.,]?\d[\d.,'\s]*(e[-+]?\d+)?[-%)$€£\s]*|true|false|[-+]?inf(inity)?", re.IGNORECASE
-)
 _GROUPED_PATTERN = re.compile(r"[-+\u2212]?[1-9]\d{0,2}([.,'\s])\d{3}(?:\1\d{3})*(?:(?!\1)([.,])\d+)?")
 _DECIMAL_PATTERN = re.compile(r"[-+\u2212]?\d*([.,])\d+(e[-+]?\d+)?", re.IGNORECASE)
 
@@ -27,6 +31,8 @@ _DECIMAL_PATTERN = re.compile(r"[-+\u2212]?\d*([.,])\d+(e[-+]?\d+)?", re.IGNOREC
 class _Record(NamedTuple):
     line_number: int
     cells: list[str]
+    is_quoted: bool
+    """Whether the first cell is."""
 
 
 @dataclass(frozen=True)
@@ -44,15 +50,15 @@ class TextLayout:
 
 
 def detect_layout(
-    description: str, lines: Sequence[str], first_line: int, default_delimiter: str, options: ReadOptions
+    description: str, lines: Sequence[str], first_line: int, options: ReadOptions
 ) -> TextLayout:
     """Return the layout of a file, given a sample of its lines that starts at line first_line."""
     delimiter = options.get("delimiter")
     if lines and (declaration := re.fullmatch(r'"?sep=(.)"?\n?', lines[0])):
         delimiter, lines, first_line = delimiter or declaration[1], lines[1:], first_line + 1
-    delimiter = delimiter or _detect_delimiter(lines, default_delimiter)
+    delimiter = delimiter or detect_delimiter(description, lines, options)
     records = _parse_records(lines, first_line, delimiter)
-    names, rows = _split_header(description, records, options)
+    names, rows = _split_header(description, records, delimiter, options)
     field_count = len(names or rows[0].cells)
     if names:
         unnamed_columns = [index for index, name in enumerate(names) if not name and rows]
@@ -67,7 +73,9 @@ def detect_layout(
         options,
         empty_columns=empty_columns,
     )
-    if selection.may_hide_ids:
+    if names and options.get("header") is None:
+        _check_single_header(description, [names[index] for index in selection.value_indexes])
+    if selection.may_hide_ids and selection.id_index is None and len(selection.value_indexes) > 1:
         first_columns = (
             [_get_cell(row, index) for row in filled_rows]
             for index in selection.value_indexes[:_SAMPLE_COLUMN_COUNT]
@@ -88,39 +96,21 @@ def detect_layout(
     )
 
 
-def _detect_delimiter(lines: Sequence[str], default_delimiter: str) -> str:
-    """Return the delimiter that yields the largest proportion of numeric cells."""
-    if default_delimiter == "\t":
-        return default_delimiter
-
-    def get_score(delimiter: str) -> float:
-        rows = (next(csv.reader([line[:2000].strip()], delimiter=delimiter)) for line in lines)
-        return sum(
-            sum(bool(_QUANTITY_PATTERN.fullmatch(cell)) for cell in row) / len(row)
-            for row in rows
-            if len(row) > 1
-        )
-
-    scores = {delimiter: get_score(delimiter) for delimiter in _DELIMITERS}
-    if scores[","]:
-        del scores[" "]
-    return max(scores, key=scores.__getitem__) if any(scores.values()) else default_delimiter
-
-
 def _parse_records(lines: Sequence[str], first_line: int, delimiter: str) -> list[_Record]:
     """Return the records that follow any leading blank lines."""
     parser = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
     records: list[_Record] = []
     line_number = first_line
     for cells in parser:
-        if records or lines[line_number - first_line].strip(" \n"):
-            records.append(_Record(line_number, [cell.strip() for cell in cells]))
+        line = lines[line_number - first_line].strip(" \n")
+        if records or line:
+            records.append(_Record(line_number, [cell.strip() for cell in cells], line.startswith('"')))
         line_number = first_line + parser.line_num
     return records
 
 
 def _split_header(
-    description: str, records: list[_Record], options: ReadOptions
+    description: str, records: list[_Record], delimiter: str, options: ReadOptions
 ) -> tuple[list[str] | None, list[_Record]]:
     """Return the column names, if any, and the data records."""
     if not any(cell for record in records for cell in record.cells):
@@ -135,11 +125,31 @@ def _split_header(
     if not has_header:
         return None, records
     names = [first.cells[0].removeprefix("#").strip(), *first.cells[1:]]
-    # R's write.table omits the name of the row ID column.
-    is_short = filled_rows and all(len(row.cells) == len(names) + 1 and row.cells[-1] for row in filled_rows)
-    if is_short and (len(names) > 1 or _is_label(filled_rows[0].cells[0])):
+    if filled_rows and _omits_id_name(names, filled_rows, delimiter):
         names.insert(0, "")
     return names, rows
+
+
+def _omits_id_name(names: list[str], rows: list[_Record], delimiter: str) -> bool:
+    """Return whether each row has an ID before its named cells, as R's write.table writes it."""
+    if not all(len(row.cells) == len(names) + 1 and row.cells[-1] for row in rows):
+        return False
+    # The extra cell may also come from a decimal comma or from digit grouping.
+    split_number = re.compile(r"(.*\s)?[-+]?\d+,\d+|[-+]?\d{1,3} \d{3}([.,]\d+)?")
+    return rows[0].is_quoted or not all(
+        any(split_number.fullmatch(delimiter.join(pair)) for pair in pairwise(row.cells))
+        and (delimiter == " " or not is_label(row.cells[0].rpartition(" ")[2]))
+        for row in rows
+    )
+
+
+def _check_single_header(description: str, value_names: list[str]) -> None:
+    """The upper row of a two-level header repeats a name, or leaves it out, above each group of columns."""
+    if names := [name for name, count in Counter(value_names).items() if count > 1 or not name]:
+        raise InvalidInputError(
+            f"{description} has duplicate or empty column names ({format_names(names)}), as a header of two "
+            "rows does. Set skip_rows=1 and header=True to use the second row, or header=True if it is data."
+        )
 
 
 def _count_title_records(records: list[_Record]) -> int:
@@ -149,13 +159,13 @@ def _count_title_records(records: list[_Record]) -> int:
         filled_cells = [cell for cell in record.cells if cell]
         following = records[index + 1].cells if index + 1 < len(records) else []
         precedes_data = len(following) == len(record.cells) and any(
-            map(_QUANTITY_PATTERN.fullmatch, following[-1:])
+            map(QUANTITY_PATTERN.fullmatch, following[-1:])
         )
         is_comment = record.cells and re.match(r"#(\s|#|$)", record.cells[0])
         if is_comment and not (precedes_data and len(record.cells) > 1):
             comment_count = index + 1
-        elif filled_cells and (precedes_data or any(record.cells[1:]) or not _is_label(filled_cells[0])):
-            has_names = _is_name(filled_cells[-1]) or is_id_name(filled_cells[0])
+        elif filled_cells and (precedes_data or any(record.cells[1:]) or not is_label(filled_cells[0])):
+            has_names = _is_name(filled_cells[-1]) or _is_id_header(filled_cells[0], records[index + 1 :])
             # In a single column, only an empty line distinguishes a title from a header above a bad value.
             is_distinct = len(record.cells) > 1 or not any(records[index - 1].cells)
             return index if has_names and is_distinct else comment_count
@@ -167,20 +177,24 @@ def _is_header(description: str, first: _Record, rows: list[_Record]) -> bool:
     if not MISSING_PATTERN.fullmatch(corner):
         corner = corner.removeprefix("#").strip()
     first_id = rows[0].cells[0] if rows else ""
-    name_count = sum(map(_is_name, others))
-    number_count = sum(_QUANTITY_PATTERN.fullmatch(cell) is not None for cell in others)
-    if is_id_name(corner) or (_is_name(corner) and not others):
+    # Text above a column of text is no evidence of a header.
+    name_count = sum(
+        _is_name(cell) and not (rows and all(is_label(_get_cell(row, index)) for row in rows))
+        for index, cell in enumerate(others, 1)
+    )
+    number_count = sum(QUANTITY_PATTERN.fullmatch(cell) is not None for cell in others)
+    if _is_id_header(corner, rows) or (_is_name(corner) and not number_count and all(map(_is_name, others))):
         return True
-    if name_count and (not corner or (_is_label(corner) and name_count > number_count)):
+    if name_count and (not corner or (is_label(corner) and name_count > number_count)):
         return True
-    if not corner and others and (is_counter(others, [0]) or _is_label(first_id)):
+    if not corner and others and (is_counter(others, [0]) or is_label(first_id)):
         return True
     if name_count:
         cause = f"mixes numbers and text such as {next(filter(_is_name, others))!r}"
     elif not corner and number_count:
         cause = "starts with an empty cell, which is a missing value (row 0, column 0) or an unnamed column"
-    elif _is_label(corner):
-        if re.search(r"\d", corner) and (not rows or _is_label(first_id)):
+    elif is_label(corner):
+        if re.search(r"\d", corner) and (not rows or is_label(first_id)):
             return False
         cause = f"starts with {corner!r}, which is a row ID or a column name"
     elif is_counter(first.cells, [0]):
@@ -193,15 +207,22 @@ def _is_header(description: str, first: _Record, rows: list[_Record]) -> bool:
     )
 
 
+def _is_id_header(cell: str, rows: list[_Record]) -> bool:
+    """Return whether a cell names the ID column, unlike the first of the IDs ID_001, ID_002 or id_a, id_b."""
+    next_id = _get_cell(rows[0], 0) if rows else ""
+    resembles_next_id = is_id_name(next_id) and (next_id[:3] == cell[:3] or next_id[-3:] == cell[-3:])
+    return is_id_name(cell) and not re.search(r"\d", cell) and not resembles_next_id
+
+
 def _has_labels(description: str, rows: list[_Record], index: int) -> bool:
     """Return whether a column holds row IDs, judging by its cells."""
     padded_rows = [row for row in rows if ZERO_PADDED_PATTERN.match(_get_cell(row, index))]
-    label_rows = [row for row in rows if _is_label(_get_cell(row, index))]
+    label_rows = [row for row in rows if is_label(_get_cell(row, index))]
     if padded_rows:
         other_cells = (cell for row in rows for cell in row.cells[index + 1 : _SAMPLE_COLUMN_COUNT])
         if not any(map(ZERO_PADDED_PATTERN.match, other_cells)):
             return True
-    elif not label_rows or not any(_QUANTITY_PATTERN.fullmatch(_get_cell(row, index)) for row in rows):
+    elif not label_rows or not any(QUANTITY_PATTERN.fullmatch(_get_cell(row, index)) for row in rows):
         return bool(label_rows)
     row = (padded_rows or label_rows)[0]
     raise create_ambiguous_id_error(f"{description}, line {row.line_number}", row.cells[index], index)
@@ -230,21 +251,14 @@ def _detect_number_format(
                 decimal = decimal or match[1]
     for separator, (line_number, cell) in separators.items():
         if decimal is None and (separator == "," or (separator == "." and delimiter == ";")):
-            raise InvalidInputError(
-                f"{description}, line {line_number}: {separator!r} in {cell!r} is either a decimal mark or a "
-                f"thousands separator. Set decimal={separator!r} or thousands={separator!r}."
-            )
-    decimal = decimal or "."
-    return NumberFormat(decimal, next((separator for separator in separators if separator != decimal), None))
+            raise create_ambiguous_mark_error(f"{description}, line {line_number}", cell, separator)
+    thousands = next((separator for separator in separators if separator != (decimal or ".")), None)
+    return NumberFormat(decimal or ".", thousands, decimal is None and delimiter == ";")
 
 
 def _get_cell(record: _Record, index: int) -> str:
     return record.cells[index] if index < len(record.cells) else ""
 
 
-def _is_label(cell: str) -> bool:
-    return not _QUANTITY_PATTERN.fullmatch(cell) and not MISSING_PATTERN.fullmatch(cell)
-
-
 def _is_name(cell: str) -> bool:
-    return _is_label(cell) and any(map(str.isalpha, cell))
+    return is_label(cell) and any(map(str.isalpha, cell))

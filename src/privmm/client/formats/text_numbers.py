@@ -14,6 +14,11 @@ from privmm.client.formats.values import CellLocator, IntegerBlock, ValueConvert
 from privmm.errors import InvalidInputError
 
 MISSING_PATTERN = re.compile(r"|-|\.|\?|[+-]?nan|#?n/?a|<na>|null|none|#[a-z/0]+[!?]", re.IGNORECASE)
+# Deliberately loose: a formatted amount must be refused as a value, not taken for a label.
+QUANTITY_PATTERN = re.compile(
+    r"[-+\u2212($€£\s]*[.,]?\d[\d.,'\s]*(e[-+]?\d+)?[-%)$€£\s]*|true|false|[-+]?inf(inity)?", re.IGNORECASE
+)
+_DOT_GROUPED_PATTERN = r"^\s*[^0-9.]?[1-9][0-9]{0,2}\.[0-9]{3}\s*$"
 _NUMBER_PATTERN = r"^[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]{1,9})?$"
 _MAX_EXACT_FLOAT = 2.0**52  # From here on, a float64 cannot represent a tie.
 
@@ -22,6 +27,19 @@ _MAX_EXACT_FLOAT = 2.0**52  # From here on, a float64 cannot represent a tie.
 class NumberFormat:
     decimal: str
     thousands: str | None
+    is_dot_ambiguous: bool = False
+    """Whether nothing has shown yet that the dot of a cell such as 2.000 is a decimal mark."""
+
+
+def is_label(cell: str) -> bool:
+    return not QUANTITY_PATTERN.fullmatch(cell) and not MISSING_PATTERN.fullmatch(cell)
+
+
+def create_ambiguous_mark_error(location: str, cell: str, mark: str) -> InvalidInputError:
+    return InvalidInputError(
+        f"{location}: {mark!r} in {cell!r} is either a decimal mark or a thousands separator. "
+        f"Set decimal={mark!r} or thousands={mark!r}."
+    )
 
 
 def parse_cells(
@@ -30,10 +48,21 @@ def parse_cells(
     number_format: NumberFormat,
     converter: ValueConverter,
     locate: CellLocator,
+    fill_value: int | float | None,
 ) -> IntegerBlock:
     """Convert a row-major Arrow array of strings."""
     if len(cells) == 0:
         return np.empty(shape, converter.dtype)
+    if number_format.is_dot_ambiguous and (np.frombuffer(cells.buffers()[2], np.uint8) == ord(".")).any():
+        index = pc.index(pc.match_substring_regex(cells, _DOT_GROUPED_PATTERN), True).as_py()
+        if index >= 0:
+            raise create_ambiguous_mark_error(locate(*divmod(index, shape[1])), cells[index].as_py(), ".")
+    if fill_value is not None:
+        is_missing = pc.match_substring_regex(
+            cells, rf"^\s*({MISSING_PATTERN.pattern})\s*$", ignore_case=True
+        )
+        fill_text = f"{Decimal(fill_value):f}".replace(".", number_format.decimal)
+        cells = pc.if_else(is_missing, fill_text, cells)
     numbers = _normalize_marks(cells, number_format)
     try:
         values = _cast_cells(numbers)

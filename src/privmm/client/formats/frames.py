@@ -1,0 +1,78 @@
+"""Reader of pandas frames."""
+
+from collections.abc import Generator
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from privmm.client.formats.columns import select_columns
+from privmm.client.formats.names import DefaultNames, format_label, format_row_ids
+from privmm.client.formats.options import ReadOptions
+from privmm.client.formats.source import MatrixReader
+from privmm.client.formats.tables import TableLayout, get_arrow_dtype
+from privmm.client.formats.values import IntegerBlock, ValueConverter
+
+
+def open_frame(frame: Any, options: ReadOptions) -> MatrixReader:
+    """Open a pandas DataFrame. The levels of its index follow its columns, as in a Parquet file."""
+    description = "The DataFrame"
+    index, column_count = frame.index, frame.shape[1]
+    names, types = list(map(format_label, frame.columns)), list(frame.dtypes)
+    levels = [index.get_level_values(level) for level in range(index.nlevels)]
+    if index.names == [None] and _is_default_index(index):
+        levels = []
+    names += ["" if level.name is None else str(level.name) for level in levels]
+
+    def get_column(column: int) -> Any:
+        return frame.iloc[:, column] if column < column_count else levels[column - column_count]
+
+    def has_text(column: int) -> bool:
+        values = get_column(column)
+        if values.dtype == object:
+            return any(isinstance(value, str | bytes) for value in values.array[:1])
+        return _get_pandas_dtype(values.dtype) is None
+
+    selection = select_columns(description, names, has_text, options, range(column_count, len(names)))
+    layout = TableLayout(description, names, selection, lambda column: _get_pandas_dtype(types[column]))
+
+    def get_values(rows: range, columns: list[int], dtype: np.dtype[Any]) -> NDArray[Any]:
+        part = frame.iloc[rows.start : rows.stop].iloc[:, columns]
+        if dtype.kind != "O" and all(isinstance(types[column], np.dtype) for column in columns):
+            return np.asarray(part.to_numpy())
+        is_missing = part.isna().to_numpy(bool)
+        if not is_missing.any():
+            return np.asarray(part.astype(dtype))
+        values = np.zeros(part.shape, dtype)
+        for column, (_, cells) in enumerate(part.items()):
+            values[~is_missing[:, column], column] = cells.dropna().astype(dtype)
+        return np.ma.array(values, mask=is_missing)
+
+    def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
+        for start in range(0, len(frame), layout.batch_row_count):
+            rows = range(start, min(start + layout.batch_row_count, len(frame)))
+            yield layout.convert_rows(reader, converter, rows, partial(get_values, rows))
+
+    reader = layout.create_reader(len(frame), read_blocks)
+    if _is_default_index(frame.columns):
+        reader.column_names = DefaultNames(layout.column_names)
+    if selection.id_index is not None:
+        ids = get_column(selection.id_index)
+        reader.row_ids = format_row_ids(description, ids.astype(object).where(ids.notna(), None).tolist())
+    return reader
+
+
+def _is_default_index(index: Any) -> bool:
+    return index.dtype.kind == "i" and np.array_equal(index, np.arange(len(index)))
+
+
+def _get_pandas_dtype(pandas_dtype: Any) -> np.dtype[Any] | None:
+    """Return the NumPy dtype of a NumPy, nullable, Arrow, sparse or categorical column of numbers."""
+    if hasattr(pandas_dtype, "pyarrow_dtype"):
+        return get_arrow_dtype(pandas_dtype.pyarrow_dtype)
+    if hasattr(pandas_dtype, "categories"):
+        dtype = _get_pandas_dtype(pandas_dtype.categories.dtype)
+        return None if dtype is None or dtype.kind == "O" else dtype
+    dtype = getattr(pandas_dtype, "numpy_dtype", getattr(pandas_dtype, "subtype", pandas_dtype))
+    return dtype if isinstance(dtype, np.dtype) and dtype.kind in "biufO" else None

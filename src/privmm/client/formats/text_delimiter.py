@@ -1,0 +1,53 @@
+"""Recognition of a text table's delimiter from its first lines."""
+
+import csv
+import re
+from collections.abc import Sequence
+
+from privmm.client.formats.options import ReadOptions
+from privmm.client.formats.text_numbers import is_label
+from privmm.errors import InvalidInputError
+
+_DELIMITERS = "\t;|, "  # In order of precedence: a later one may be part of a number or a name.
+_NUMBER_PATTERN = re.compile(r"\s*[-+\u2212]?\d+([.,' ]\d+)*(e[-+]?\d+)?\s*", re.IGNORECASE)
+_DECIMAL_COMMA_PATTERN = re.compile(r"-0,\d+|-?\d+,0\d+")
+
+
+def detect_delimiter(description: str, lines: Sequence[str], options: ReadOptions) -> str:
+    """Return the delimiter that splits off a value in the most lines. The header breaks a tie."""
+    marks = {options.get("decimal"), options.get("thousands")}
+    lines = [line.strip(" \n") for line in lines if line.strip()]
+
+    def split_line(line: str, delimiter: str) -> list[str]:
+        if delimiter in marks and _NUMBER_PATTERN.fullmatch(line):
+            return []
+        try:
+            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True, strict=True))
+        except csv.Error:
+            return []
+        return cells if len(cells) > 1 else []
+
+    def compute_score(delimiter: str) -> tuple[int, bool, bool]:
+        has_values = [not all(map(is_label, split_line(line, delimiter))) for line in lines]
+        header_index = has_values.index(True) - 1 if any(has_values) else len(lines) - 1
+        splits_header = header_index >= 0 and bool(split_line(lines[header_index], delimiter))
+        return (
+            sum(has_values),
+            splits_header and (any(has_values) or delimiter != " "),
+            delimiter not in marks,
+        )
+
+    scores = {delimiter: compute_score(delimiter) for delimiter in _DELIMITERS}
+    delimiter = max(scores, key=scores.__getitem__)
+    if not any(scores[delimiter][:2]):  # The table has one column.
+        return ";" if "," in marks else ","
+    is_one_number = all(map(_NUMBER_PATTERN.fullmatch, lines)) and all(line.count(",") < 2 for line in lines)
+    if (
+        delimiter == ","
+        and is_one_number
+        and (line := next(filter(_DECIMAL_COMMA_PATTERN.fullmatch, lines), ""))
+    ):
+        raise InvalidInputError(
+            f"{description}: the line {line!r} is one number or two. Set decimal=',' or delimiter=','."
+        )
+    return delimiter
