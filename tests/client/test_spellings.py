@@ -42,7 +42,11 @@ def check_example(client, generator, spellings, directory):
             matrices.append(client.upload(source, fractional_bits=2, **options))
         job = client.submit(*matrices)
     except InvalidInputError as error:
-        assert UNUSUAL_SPELLINGS.keys() & set(spellings), (spellings, error)
+        # A header of unquoted numbers with no ID name, above numeric IDs, is also a row with a missing value.
+        is_ambiguous = names[0][0].isdigit() and {"pandas csv, unnamed index", "R write.table, tabs"} & {
+            *spellings
+        }
+        assert UNUSUAL_SPELLINGS.keys() & {*spellings} or (is_ambiguous and "header" in str(error)), spellings
         return
     labels = job.get_labels()
     assert (labels.row_ids, labels.column_names) == (patient_ids, model_names), spellings

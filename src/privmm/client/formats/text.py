@@ -249,6 +249,6 @@ class _SegmentParser:
             raise InvalidInputError(
                 f"{self._description}, line {line_number} has {len(record)} fields, but the first row has "
                 f"{field_count} (delimiter {self._layout.delimiter!r}). "
-                "Correct it, or set delimiter or skip_rows."
+                "Correct it, or set delimiter, header or skip_rows."
             )
         return record[:field_count] + [""] * (field_count - len(record))

@@ -10,7 +10,7 @@ from privmm.errors import InvalidInputError
 
 _DELIMITERS = "\t;|, "  # In order of precedence: a later one may be part of a number or a name.
 _NUMBER_PATTERN = re.compile(r"\s*[-+\u2212]?\d+([.,' ]\d+)*(e[-+]?\d+)?\s*", re.IGNORECASE)
-_DECIMAL_COMMA_PATTERN = re.compile(r"-0,\d+|-?\d+,0\d+")
+_DECIMAL_COMMA_PATTERN = re.compile(r"-0,\d*[1-9]|-?\d+,0\d+")
 
 
 def detect_delimiter(description: str, lines: Sequence[str], options: ReadOptions) -> str:

@@ -31,8 +31,7 @@ _DECIMAL_PATTERN = re.compile(r"[-+\u2212]?\d*([.,])\d+(e[-+]?\d+)?", re.IGNOREC
 class _Record(NamedTuple):
     line_number: int
     cells: list[str]
-    is_quoted: bool
-    """Whether the first cell is."""
+    first_line: str
 
 
 @dataclass(frozen=True)
@@ -104,7 +103,7 @@ def _parse_records(lines: Sequence[str], first_line: int, delimiter: str) -> lis
     for cells in parser:
         line = lines[line_number - first_line].strip(" \n")
         if records or line:
-            records.append(_Record(line_number, [cell.strip() for cell in cells], line.startswith('"')))
+            records.append(_Record(line_number, [cell.strip() for cell in cells], line))
         line_number = first_line + parser.line_num
     return records
 
@@ -121,7 +120,9 @@ def _split_header(
     filled_rows = [row for row in rows if any(row.cells)]
     has_header = options.get("header")
     if has_header is None:
-        has_header = _is_header(description, first, filled_rows)
+        has_header = _has_numeric_names(first, filled_rows, delimiter) or _is_header(
+            description, first, filled_rows
+        )
     if not has_header:
         return None, records
     names = [first.cells[0].removeprefix("#").strip(), *first.cells[1:]]
@@ -136,7 +137,7 @@ def _omits_id_name(names: list[str], rows: list[_Record], delimiter: str) -> boo
         return False
     # The extra cell may also come from a decimal comma or from digit grouping.
     split_number = re.compile(r"(.*\s)?[-+]?\d+,\d+|[-+]?\d{1,3} \d{3}([.,]\d+)?")
-    return rows[0].is_quoted or not all(
+    return rows[0].first_line.startswith('"') or not all(
         any(split_number.fullmatch(delimiter.join(pair)) for pair in pairwise(row.cells))
         and (delimiter == " " or not is_label(row.cells[0].rpartition(" ")[2]))
         for row in rows
@@ -172,6 +173,19 @@ def _count_title_records(records: list[_Record]) -> int:
     return min(comment_count, len(records) - 1)
 
 
+def _has_numeric_names(first: _Record, rows: list[_Record], delimiter: str) -> bool:
+    """Return whether the first row is a header of R's, whose names may all be numbers."""
+    if not rows or any(row.first_line.endswith('"') for row in rows) or "," in first.cells[-1]:
+        return False
+    if first.first_line == delimiter.join(f'"{cell}"' for cell in first.cells):
+        return rows[0].first_line.startswith('"')
+    return (
+        not _is_id(first.cells[0])
+        and _is_id(rows[0].cells[0])
+        and _omits_id_name(first.cells, rows, delimiter)
+    )
+
+
 def _is_header(description: str, first: _Record, rows: list[_Record]) -> bool:
     corner, others = first.cells[0], first.cells[1:]
     if not MISSING_PATTERN.fullmatch(corner):
@@ -185,9 +199,9 @@ def _is_header(description: str, first: _Record, rows: list[_Record]) -> bool:
     number_count = sum(QUANTITY_PATTERN.fullmatch(cell) is not None for cell in others)
     if _is_id_header(corner, rows) or (_is_name(corner) and not number_count and all(map(_is_name, others))):
         return True
-    if name_count and (not corner or (is_label(corner) and name_count > number_count)):
+    if (not corner and any(map(_is_name, others))) or (is_label(corner) and name_count > number_count):
         return True
-    if not corner and others and (is_counter(others, [0]) or is_label(first_id)):
+    if not corner and others and (is_counter(others, [0]) or _is_id(first_id)):
         return True
     if name_count:
         cause = f"mixes numbers and text such as {next(filter(_is_name, others))!r}"
@@ -258,6 +272,10 @@ def _detect_number_format(
 
 def _get_cell(record: _Record, index: int) -> str:
     return record.cells[index] if index < len(record.cells) else ""
+
+
+def _is_id(cell: str) -> bool:
+    return is_label(cell) or bool(ZERO_PADDED_PATTERN.match(cell))
 
 
 def _is_name(cell: str) -> bool:
