@@ -24,9 +24,8 @@ require_programs() {
   if ((${#packages[@]})); then install_debian_packages "${packages[@]}"; fi
 }
 
-# Usage: create_environment [UV_SYNC_OPTION...]
-# Installs the versions in uv.lock into .venv, and puts .venv/bin first on PATH.
-create_environment() {
+# Usage: run_uv ARGUMENT...
+run_uv() {
   local uv=uv
   if ! uv --version >/dev/null 2>&1; then
     uv=build/uv/bin/uv
@@ -36,6 +35,12 @@ create_environment() {
       build/uv/bin/pip install --quiet uv
     fi
   fi
-  "$uv" sync --quiet --frozen --inexact --compile-bytecode "$@"
+  "$uv" "$@"
+}
+
+# Usage: create_environment [UV_SYNC_OPTION...]
+# Installs the versions in uv.lock into .venv, and puts .venv/bin first on PATH.
+create_environment() {
+  run_uv sync --quiet --frozen --inexact --compile-bytecode "$@"
   export PATH="$PWD/.venv/bin:$PATH"
 }
