@@ -24,7 +24,7 @@ def save_hdf5(path, **datasets):
 def save_zarr_group(path, **datasets):
     group = zarr.open_group(path, mode="w")
     for name, values in datasets.items():
-        group.create_array(name, data=values, chunks=(20, 3))
+        group.create_array(name, shape=values.shape, dtype=values.dtype, chunks=(20, 3))[:] = values
 
 
 WRITERS = {
@@ -62,7 +62,7 @@ def test_sparse_matrix_in_memory(sparse_format):
 
 def test_sparse_index_out_of_range_is_refused(tmp_path):
     np.savez(tmp_path / "a.npz", format=b"csr", shape=[1, 2], data=[1], indices=[900], indptr=[0, 1])
-    with pytest.raises(InvalidInputError, match="indices"):
+    with pytest.raises(InvalidInputError, match=r"indices|index values"):
         read_matrix(tmp_path / "a.npz")
 
 

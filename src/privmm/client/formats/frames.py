@@ -24,18 +24,22 @@ def open_frame(frame: Any, options: ReadOptions) -> MatrixReader:
     if index.names == [None] and _is_default_index(index):
         levels = []
     names += ["" if level.name is None else str(level.name) for level in levels]
+    types += [level.dtype for level in levels]
 
     def get_column(column: int) -> Any:
         return frame.iloc[:, column] if column < column_count else levels[column - column_count]
 
-    def has_text(column: int) -> bool:
-        values = get_column(column)
-        if values.dtype == object:
-            return any(isinstance(value, str | bytes) for value in values.array[:1])
-        return _get_pandas_dtype(values.dtype) is None
+    def get_dtype(column: int) -> np.dtype[Any] | None:
+        """Return None for a column of labels."""
+        dtype = _get_pandas_dtype(types[column])
+        is_object = dtype is not None and dtype.kind == "O"
+        has_text = is_object and any(isinstance(value, str | bytes) for value in get_column(column).array[:1])
+        return None if has_text else dtype
 
-    selection = select_columns(description, names, has_text, options, range(column_count, len(names)))
-    layout = TableLayout(description, names, selection, lambda column: _get_pandas_dtype(types[column]))
+    selection = select_columns(
+        description, names, lambda column: get_dtype(column) is None, options, range(column_count, len(names))
+    )
+    layout = TableLayout(description, names, selection, get_dtype)
 
     def get_values(rows: range, columns: list[int], dtype: np.dtype[Any]) -> NDArray[Any]:
         part = frame.iloc[rows.start : rows.stop].iloc[:, columns]

@@ -48,7 +48,8 @@ def open_parquet(path: Path, options: ReadOptions, resources: ExitStack) -> Matr
     layout = ArrowLayout(str(path), schema, file.metadata.num_rows, options)
 
     def read_batches(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
-        return layout.convert_batches(reader, converter, file.iter_batches(layout.batch_row_count))
+        batches = file.iter_batches(layout.batch_row_count) if file.num_row_groups else ()  # For Arrow 18.
+        return layout.convert_batches(reader, converter, batches)
 
     def read_column(group_index: int, index: int | None) -> Any:
         return file.reader.read_row_group(group_index, [index]).column(0)
