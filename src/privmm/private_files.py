@@ -18,13 +18,23 @@ def create_private_directory(path: Path) -> None:
 
 
 def write_private_file(path: Path, content: bytes, *, synchronize: bool = True) -> None:
-    """Replace `path` atomically with a file of mode 0600. `synchronize` fsyncs the content first."""
+    """Replace `path` atomically with a file of mode 0600. `synchronize` makes it durable."""
     with tempfile.NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.", delete=False) as file:
         file.write(content)
         file.flush()
         if synchronize:
             os.fsync(file.fileno())
     os.replace(file.name, path)
+    if synchronize:
+        synchronize_directory(path.parent)
+
+
+def synchronize_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def lock_directory(directory: Path) -> int:

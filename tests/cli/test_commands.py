@@ -13,6 +13,7 @@ from privmm.cli.options import ADDRESS, SIZE
 from privmm.config import Endpoint
 from tests.deploy.helpers import create_factors, get_worker_states, wait_until
 
+OPERATIONS_DOCUMENT = (Path(__file__).parents[2] / "docs/operations.md").read_text()
 DOCUMENT = (Path(__file__).parents[2] / "docs/cli.md").read_text()
 
 
@@ -33,7 +34,7 @@ def list_commands(command=root_group, words=()):
 @pytest.mark.parametrize("words", list_commands(), ids=" ".join)
 def test_command_has_help_and_documentation(run_cli, words):
     assert "Usage:" in run_cli(*words, "--help").output
-    assert f"`{' '.join(words)}" in DOCUMENT
+    assert f"`{' '.join(words)}" in DOCUMENT or f"privmm {' '.join(words)}" in OPERATIONS_DOCUMENT
 
 
 def test_entry_point_imports_no_large_library():

@@ -1,8 +1,12 @@
 import contextlib
+import http.client
 import time
+from pathlib import Path
 
 import numpy as np
 import psutil
+
+from privmm.protocol.identity import create_client_context
 
 
 def wait_until(predicate, timeout_s=120):
@@ -37,3 +41,23 @@ def check_product(client, seed=0):
 
 def get_worker_states(client):
     return {worker.name: worker.state for worker in client.list_workers()}
+
+
+def open_request(credential_directory, port, method, path, body=None):
+    """Send a request to 127.0.0.1, and return its connection before the reply."""
+    context = create_client_context(credential_directory)
+    connection = http.client.HTTPSConnection("127.0.0.1", port, context=context, timeout=120)
+    connection.request(method, path, body)
+    return connection
+
+
+def send_request(*arguments):
+    """Return the status and the body."""
+    with contextlib.closing(open_request(*arguments)) as connection:
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
+def enroll_node(run_cli, cluster, role, *arguments):
+    """Return the new node's directory."""
+    return Path(run_cli(role, "enroll", "-d", cluster.data_directory, *arguments).stdout.strip())

@@ -13,7 +13,7 @@ from privmm import InvalidInputError, PrivmmError
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.deploy.credentials.registry import lock_registry
 from privmm.field.primes import MAX_POINT
-from privmm.protocol.authorization import IDENTITY_KEY, create_role_middleware
+from privmm.protocol.authorization import IDENTITY_KEY, AccessGuard
 from privmm.protocol.identity import (
     create_client_context,
     create_server_context,
@@ -98,7 +98,8 @@ async def test_middleware_checks_role_and_revocation_on_every_request(issue):
         return web.json_response(request[IDENTITY_KEY].name)
 
     revoked = set()
-    application = web.Application(middlewares=[create_role_middleware(["client"], revoked.__contains__)])
+    guard = AccessGuard(lambda request: "analyst", revoked.__contains__)
+    application = web.Application(middlewares=[guard.authorize_request])
     application.router.add_get("/", get_name)
     runner = web.AppRunner(application)
     await runner.setup()
@@ -113,7 +114,7 @@ async def test_middleware_checks_role_and_revocation_on_every_request(issue):
 
         assert await send_request(client_context) == (200, "client")
         status, body = await send_request(worker_context)
-        assert status == 403 and "worker credential" in body["error"]
+        assert status == 403 and "has the worker role" in body["error"]
         revoked.add(load_identity(client).serial)
         status, body = await send_request(client_context)
         assert status == 403 and "revoked" in body["error"]

@@ -29,13 +29,17 @@ from privmm.chunks.statistics import ChunkReceipt, compute_magnitude_bounds
 from privmm.config import CoordinatorConfig, NonNegative, Positive
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.metadata.records import Chunk
-from privmm.protocol.authorization import IDENTITY_KEY, create_role_middleware
+from privmm.protocol.authorization import IDENTITY_KEY, AccessGuard, RequiredRole
 
 FRAME_COUNT = 12
 SOURCE_FRAME_COUNT = 4
 MAX_REQUEST_COUNT = 512
 BODY_IDLE_TIMEOUT_S = 15.0
-_CLIENT_ROUTES = ("upload", "download", "ping")
+_ROLES_BY_ROUTE_NAME: dict[str | None, RequiredRole] = {
+    "upload": "analyst",
+    "download": "analyst",
+    "ping": "analyst",
+}
 
 Index = Annotated[NonNegative, msgspec.Meta(le=1 << 60)]
 
@@ -105,14 +109,7 @@ class DataServer:
 
     @web.middleware
     async def guard_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        """Restrict clients to their routes, bound the waiting requests, and report errors as JSON."""
-        if (
-            request[IDENTITY_KEY].role != "coordinator"
-            and request.match_info.route.name not in _CLIENT_ROUTES
-        ):
-            return _create_response(
-                {"error": "this route requires the coordinator role"}, HTTPStatus.FORBIDDEN
-            )
+        """Bound the waiting requests, and report errors as JSON."""
         self._request_count += 1
         try:
             if self._request_count > MAX_REQUEST_COUNT:
@@ -194,8 +191,11 @@ def create_data_application(
 ) -> web.Application:
     """Return the data port's application. A route added to it later requires the coordinator role."""
     server = DataServer(replicator)
+    guard = AccessGuard(
+        lambda request: _ROLES_BY_ROUTE_NAME.get(request.match_info.route.name, "coordinator"), is_revoked
+    )
     application = web.Application(
-        middlewares=[create_role_middleware({"client", "coordinator"}, is_revoked), server.guard_request],
+        middlewares=[guard.authorize_request, server.guard_request],
         handler_args={"read_bufsize": READ_BUFFER_BYTES // 4, "auto_decompress": False},
     )
     application.router.add_get("/ping", server.answer_probe, name="ping")

@@ -228,11 +228,35 @@ def set_policy(target: Target, allow_weaker: bool, **fields: Any) -> None:
     print_line("The policy is in force. Copy these values to each coordinator.toml on another machine.")
 
 
+@group.command("uploads")
+@json_option
+@pass_client
+def list_uploads(client: "Client", as_json: bool) -> None:
+    """List the open uploads. A running client renews its own, so an abandoned one has the earliest expiry."""
+    columns = {
+        "ID": lambda upload: upload.matrix_id,
+        "EXPIRES": lambda upload: format_time(upload.expires_at),
+    }
+    print_records(client.list_uploads(), columns, as_json)
+
+
+@group.command("abort-upload")
+@click.argument("matrix_ids", nargs=-1, required=True)
+@pass_client
+def abort_uploads(client: "Client", matrix_ids: tuple[str, ...]) -> None:
+    """Abort open uploads, and free their disk space. A client that still runs one gets an error."""
+    if unknown_ids := set(matrix_ids) - {upload.matrix_id for upload in client.list_uploads()}:
+        raise click.ClickException(f"no open upload has the ID {', '.join(sorted(unknown_ids))}")
+    for matrix_id in matrix_ids:
+        client.abort_upload(matrix_id)
+        print_line(f"Aborted {matrix_id}.")
+
+
 @group.command("audit")
 @json_option
 @pass_client
 def list_audit_events(client: "Client", as_json: bool) -> None:
-    """List exclusions, reinstatements, revocations and retirements."""
+    """List the changes of exclusions, credentials, coordinators and the policy."""
     columns = {
         "TIME": lambda event: format_time(event.recorded_at),
         "ACTION": lambda event: event.action,

@@ -68,6 +68,14 @@ class Target:
         deployment = Deployment.load(self.directory)
         return deployment if deployment.authority.has_issued(client.config.credential_directory) else None
 
+    def load_deployment(self, client: "Client") -> "Deployment":
+        from privmm.deploy.deployment import Deployment
+
+        deployment = Deployment.load(self.directory)
+        if not deployment.authority.has_issued(client.config.credential_directory):
+            raise InvalidInputError(f"the profile is not of the cluster in {self.directory}: set --directory")
+        return deployment
+
     def connect(self) -> "Client":
         from privmm.client import Client
 

@@ -23,8 +23,11 @@ from privmm.cli.output import print_line
 if TYPE_CHECKING:
     from privmm.client import Client
     from privmm.config import Endpoint
+    from privmm.protocol.operations_api import RetirementStatus
 
 _DRAIN_POLL_INTERVAL_S = 1.0
+_ERASURE_POLL_INTERVAL_S = 0.1
+_ERASURE_TIMEOUTS_S: dict[str | None, float] = {"requested": 15.0, "started": 600.0}
 
 group = click.Group("coordinator", help="Run, add, retire and recover coordinators.")
 
@@ -69,11 +72,13 @@ def add_coordinator(address: "Endpoint", name: str | None, hosts_etcd: bool, dir
 
 @group.command("retire")
 @click.argument("name")
-@click.option("--cancel", is_flag=True, help="End the retirement, so that the coordinator takes work again.")
+@click.option(
+    "--cancel", is_flag=True, help="End an unfinished retirement, so that the coordinator takes work again."
+)
 @pass_target
 def retire_coordinator(target: Target, name: str, cancel: bool) -> None:
-    """Move a coordinator's work and data to the others, and wait until it can be stopped."""
-    from privmm.deploy.deployment import SETTINGS_FILE_NAME, Deployment
+    """Move a coordinator's work and data to the others, erase it, and revoke its certificates."""
+    from privmm.deploy.fleet import revoke_identities
 
     with target.connect() as client:
         if cancel:
@@ -82,11 +87,33 @@ def retire_coordinator(target: Target, name: str, cancel: bool) -> None:
             return
         client.retire_coordinator(name)
         _wait_until_drained(client, name)
-    if (target.directory / SETTINGS_FILE_NAME).exists():
-        deployment = Deployment.load(target.directory)
-        if deployment.authority.has_issued(client.config.credential_directory):
+        client.erase_coordinator(name)
+        status = _wait_until_erased(client, name)
+        if deployment := target.find_deployment(client):
+            revoke_identities(deployment, client, "coordinator", [name])
             deployment.remove_coordinator(name)
-    print_line(f"{name} holds no data, runs no stripe and is no etcd member. It can be stopped.")
+    if status.erasure_state == "finished":
+        print_line(
+            f"{name} holds no data and no key, runs no stripe and is no etcd member. It can be stopped."
+        )
+    else:
+        cause = status.erasure_error or "it did not answer"
+        print_line(f"{name} runs no stripe and is no etcd member. It can be stopped.")
+        print_line(f"Its disk may still hold plaintext and keys ({cause}): erase or destroy that disk.")
+    if deployment:
+        print_line("Its certificates are revoked.")
+    else:
+        print_line(f"In the cluster directory, run `privmm credential revoke coordinator {name}`.")
+
+
+def _wait_until_erased(client: "Client", name: str) -> "RetirementStatus":
+    """Give up on a coordinator that does not start, or does not finish, its erasure."""
+    started_at = time.monotonic()
+    while True:
+        status = client.get_retirement_status(name)
+        if time.monotonic() - started_at >= _ERASURE_TIMEOUTS_S.get(status.erasure_state, 0):
+            return status
+        time.sleep(_ERASURE_POLL_INTERVAL_S)
 
 
 def _wait_until_drained(client: "Client", name: str) -> None:

@@ -1,7 +1,7 @@
 """`privmm credential ...`, and the enrollment of workers and clients."""
 
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import click
 
@@ -34,24 +34,15 @@ def create_enroll_command(role: Literal["worker", "client"]) -> click.Command:
     @directory_option
     @json_option
     def enroll_nodes(
-        name: str | None,
-        count: int,
-        output: Path | None,
-        lifetime_days: float,
-        directory: Path,
-        as_json: bool,
+        name: str | None, count: int, output: Path | None, directory: Path, as_json: bool, **options: Any
     ) -> None:
         from privmm.deploy.deployment import Deployment
 
         if name is not None and count > 1:
             raise click.UsageError("one name is one identity: omit NAME to use --count")
         deployment = Deployment.load(directory)
-        # A local cluster names its own workers "worker-<index>", and may still grow.
-        prefix = role if deployment.settings.local_worker_count is None else f"external-{role}"
-        names = deployment.authority.register_identities(role, [name] * count, prefix)
-        paths = deployment.enroll_nodes(
-            role, {item: output and output / item for item in names}, lifetime_days
-        )
+        names = deployment.register_identities(role, [name] * count)
+        paths = deployment.enroll_nodes(role, {item: output and output / item for item in names}, **options)
         if as_json:
             print_json([{"name": item, "directory": path} for item, path in paths.items()])
         else:
@@ -61,7 +52,16 @@ def create_enroll_command(role: Literal["worker", "client"]) -> click.Command:
     return enroll_nodes
 
 
-client_group = click.Group("client", [create_enroll_command("client")], help="Enroll clients.")
+_add_role_option = click.option(
+    "--role",
+    "client_role",
+    type=click.Choice(["operator", "analyst", "monitor"]),
+    default="analyst",
+    help="An analyst handles matrices and jobs. A monitor reads health and metrics. An operator may do all.",
+)
+client_group = click.Group(
+    "client", [_add_role_option(create_enroll_command("client"))], help="Enroll clients."
+)
 
 
 @group.command("list")
@@ -72,7 +72,7 @@ def list_credentials(directory: Path, as_json: bool) -> None:
     from privmm.deploy.deployment import Deployment
 
     columns = {
-        "ROLE": lambda item: item.role,
+        "ROLE": lambda item: f"client ({item.client_role})" if item.client_role else item.role,
         "NAME": lambda item: item.name,
         "POINT": lambda item: item.point or "",
         "EXPIRES": lambda item: format_time(item.expires_at),
@@ -86,10 +86,10 @@ def list_credentials(directory: Path, as_json: bool) -> None:
 @click.argument("paths", nargs=-1, required=True, type=EXISTING_DIRECTORY)
 @lifetime_option
 @directory_option
-def renew_credentials(paths: tuple[Path, ...], lifetime_days: float, directory: Path) -> None:
+def renew_credentials(paths: tuple[Path, ...], lifetime_days: float | None, directory: Path) -> None:
     """Replace the certificate.pem files in node or credential directories.
 
-    Key, name and point stay the same. A node reads its new certificate when it restarts.
+    Key, name, role and point stay the same. `privmm worker renew` renews a worker without its files.
     """
     from privmm.deploy.deployment import Deployment
 
@@ -97,7 +97,10 @@ def renew_credentials(paths: tuple[Path, ...], lifetime_days: float, directory: 
     for path in paths:
         renewed = deployment.renew_credentials(path, lifetime_days)
         if not renewed:
-            raise InvalidInputError(f"{path} holds no certificate.pem of the cluster in {directory}")
+            raise InvalidInputError(
+                f"{path} holds no certificate.pem from the authority in {directory}. "
+                "For a worker that a coordinator has certified, run `privmm worker renew NAME`"
+            )
         for item in renewed:
             print_line(
                 f"Renewed the {item.role} certificate of {item.name} until {format_time(item.expires_at)}."
@@ -110,22 +113,25 @@ def renew_credentials(paths: tuple[Path, ...], lifetime_days: float, directory: 
 @pass_target
 def revoke_credential(target: Target, role: str, name: str) -> None:
     """Permanently refuse every certificate of an identity."""
-    from privmm.deploy.deployment import Deployment
+    from privmm.deploy.fleet import revoke_identities
     from privmm.protocol.identity import load_identity
 
-    authority = Deployment.load(target.directory).authority
     with target.connect() as client:
         identity = load_identity(client.config.credential_directory)
         if (identity.role, identity.name) == (role, name):
             raise InvalidInputError(
-                f"this command runs as {name}: enroll another client, and set --profile to it"
+                f"this command runs as {name}: enroll another client with --role operator, "
+                "and set --profile to it"
             )
-        if not authority.has_issued(client.config.credential_directory):
-            raise InvalidInputError(
-                f"the profile is not of the cluster in {target.directory}: set --directory"
-            )
-        client.get_cluster_status()
-        serials = authority.revoke_identity(role, name)
-        for serial in serials:
-            client.revoke_certificate(serial)
+        serials = revoke_identities(target.load_deployment(client), client, role, [name])
     print_line(f"Revoked every certificate of {name}: {', '.join(serials)}.")
+
+
+@group.command("sync")
+@pass_target
+def synchronize_revocations(target: Target) -> None:
+    """Send every revocation in the cluster directory to the running cluster."""
+    with target.connect() as client:
+        revocations = target.load_deployment(client).list_revocations()
+        client.revoke_certificates(revocations)
+    print_line(f"The cluster refuses all {len(revocations)} revoked certificates.")

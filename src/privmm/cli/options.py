@@ -105,8 +105,7 @@ directory_option = add_option(
 lifetime_option = add_option(
     "--lifetime-days",
     type=click.FloatRange(0, 3650, min_open=True),
-    default=365.0,
-    help="Validity of the certificate.",
+    help="Validity of the certificate. Default: 1 for a worker, and 365 for others.",
 )
 fleet_options = combine_options(
     add_option("--workers", type=click.IntRange(min=0), help="Number of local workers."),

@@ -5,14 +5,16 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
+from privmm.cli import fleet
 from privmm.cli.connection import pass_client
 from privmm.cli.credential import create_enroll_command
 from privmm.cli.options import (
     ADDRESS,
     DIRECTORY,
-    EXISTING_PATH,
+    PATH,
     SIZE,
     add_option,
+    get_default_directory,
     json_option,
     load_node_config,
 )
@@ -23,12 +25,15 @@ if TYPE_CHECKING:
     from privmm.config import Endpoint
 
 group = click.Group(
-    "worker", [create_enroll_command("worker")], help="Enroll, run, list and exclude workers."
+    "worker",
+    [create_enroll_command("worker"), *fleet.commands],
+    help="Enroll, run, list and exclude workers.",
 )
 
 
 @group.command("run")
-@add_option("--config", "-c", type=EXISTING_PATH, required=True, help="A worker.toml or its directory.")
+@add_option("--config", "-c", type=PATH, help="A worker.toml or its directory, which --join creates.")
+@add_option("--join", "token_text", metavar="TOKEN", help="Enroll first, with a token from `worker token`.")
 @add_option(
     "--data-directory",
     "--cache-directory",
@@ -41,16 +46,26 @@ group = click.Group(
 @add_option(
     "--address", "addresses", type=ADDRESS, multiple=True, help="Replaces the coordinators' addresses."
 )
-def run_worker(config: Path, addresses: "tuple[Endpoint, ...]", **overrides: Any) -> None:
-    """Run one worker until SIGTERM."""
-    from privmm.config import WorkerConfig
-    from privmm.deploy.machine import raise_file_limit
-    from privmm.worker import node
+def run_worker(
+    config: Path | None, token_text: str | None, addresses: "tuple[Endpoint, ...]", **overrides: Any
+) -> None:
+    """Run one worker until SIGTERM, or until its certificate expires.
 
-    raise_file_limit()
-    node.run_worker(
-        load_node_config(config, "worker", WorkerConfig, coordinators=list(addresses), **overrides)
-    )
+    With --join and no --config, the worker keeps its key and cache in --data-directory, or else in
+    ~/.local/share/privmm/workers/<name>. The same command restarts it.
+    """
+    from privmm.config import WorkerConfig
+    from privmm.deploy.worker import join_worker, run_worker
+
+    if token_text is not None:
+        config = join_worker(
+            token_text, config or overrides.pop("cache_directory"), get_default_directory().parent, addresses
+        )
+    elif config is None:
+        raise click.UsageError("give --config, or --join with a token")
+    elif not config.exists():
+        raise click.UsageError(f"--config {str(config)!r} does not exist")
+    run_worker(load_node_config(config, "worker", WorkerConfig, coordinators=list(addresses), **overrides))
 
 
 @group.command("list")
@@ -60,7 +75,7 @@ def list_workers(client: "Client", as_json: bool) -> None:
     """List workers with their states and speeds."""
     columns = {
         "NAME": lambda info: info.name,
-        "STATE": lambda info: info.state,
+        "STATE": lambda info: f"{info.state}, revoked" if info.is_revoked else info.state,
         "POINT": lambda info: info.point,
         "GMAC/S": lambda info: f"{info.macs_per_second / 1e9:.2f}",
         "LINK": lambda info: f"{format_size(info.link_bytes_per_second)}/s",
@@ -87,3 +102,18 @@ def reinstate_worker(client: "Client", name: str) -> None:
     """End a worker's exclusion."""
     client.reinstate_worker(name)
     print_line(f"{name} is reinstated.")
+
+
+@group.command("forget")
+@click.argument("names", nargs=-1)
+@click.option(
+    "--offline", is_flag=True, help="Forget all offline workers, and excluded ones that are revoked."
+)
+@pass_client
+def forget_workers(client: "Client", names: tuple[str, ...], offline: bool) -> None:
+    """Remove dead workers from the list. This revokes nothing, and one that connects is listed again."""
+    if bool(names) == offline:
+        raise click.UsageError("give either NAMES or --offline")
+    if unknown_names := set(names) - {worker.name for worker in client.list_workers()}:
+        raise click.ClickException(f"the worker list has no {', '.join(sorted(unknown_names))}")
+    print_line(f"Forgot {len(client.forget_workers(list(names) or None))} workers.")

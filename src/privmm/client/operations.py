@@ -1,5 +1,6 @@
 """The calls of a Client that inspect and change the cluster itself."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -9,15 +10,23 @@ from privmm.client.transport import create_path
 from privmm.config import Policy
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import check_name
+from privmm.protocol.enrollment_api import WORKER_LIFETIME_S
 from privmm.protocol.operations_api import (
     AuditEvent,
     ClusterStatus,
     ExcludeRequest,
+    ForgetRequest,
     Overview,
     PolicyChange,
+    RenewalRequest,
     RetirementStatus,
+    Revocation,
+    RevocationRequest,
+    UploadInfo,
     WorkerInfo,
 )
+
+_REVOCATION_BATCH_SIZE = 2000
 
 
 class ClusterOperations:
@@ -49,6 +58,27 @@ class ClusterOperations:
             "POST", create_path("certificates", check_name("serial", serial), "revoke"), None
         )
 
+    def revoke_certificates(self, revocations: Sequence[Revocation]) -> None:
+        for start in range(0, len(revocations), _REVOCATION_BATCH_SIZE):
+            body = RevocationRequest(list(revocations[start : start + _REVOCATION_BATCH_SIZE]))
+            self._connection.request("POST", create_path("revocations"), None, body)
+
+    def renew_workers(self, names: list[str], lifetime_s: float = WORKER_LIFETIME_S) -> None:
+        """Let these workers fetch a certificate that lasts until `lifetime_s` from now."""
+        self._connection.request("POST", create_path("renewals"), None, RenewalRequest(names, lifetime_s))
+
+    def forget_workers(self, names: list[str] | None = None) -> list[str]:
+        """Unlist these, or all, offline workers and revoked excluded ones. Return their names."""
+        return self._connection.request(
+            "POST", create_path("workers", "forget"), list[str], ForgetRequest(names)
+        )
+
+    def list_uploads(self) -> list[UploadInfo]:
+        return self._connection.request("GET", create_path("uploads"), list[UploadInfo])
+
+    def abort_upload(self, matrix_id: str) -> None:
+        self._connection.request("DELETE", create_path("uploads", check_name("matrix_id", matrix_id)), None)
+
     def retire_coordinator(self, name: str) -> None:
         """Start to drain a coordinator. Stop it once `get_retirement_status` reports `can_stop`."""
         self._connection.request("PUT", create_path("retirements", check_name("name", name)), None)
@@ -56,6 +86,10 @@ class ClusterOperations:
     def get_retirement_status(self, name: str) -> RetirementStatus:
         path = create_path("retirements", check_name("name", name))
         return self._connection.request("GET", path, RetirementStatus)
+
+    def erase_coordinator(self, name: str) -> None:
+        """Order a drained coordinator to delete its data and keys. See `get_retirement_status`."""
+        self._connection.request("POST", create_path("retirements", check_name("name", name), "erase"), None)
 
     def cancel_retirement(self, name: str) -> None:
         self._connection.request("DELETE", create_path("retirements", check_name("name", name)), None)

@@ -1,6 +1,7 @@
 """A coordinator's main process."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 
@@ -10,18 +11,24 @@ from privmm.coordinator.api import create_api_application
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.assigner import Assigner
 from privmm.coordinator.control.dispatcher import Dispatcher
+from privmm.coordinator.control.erasure import erase_coordinator, wait_for_erasure_request
 from privmm.coordinator.control.isolation import monitor_isolation
 from privmm.coordinator.control.maintenance import run_maintenance
 from privmm.coordinator.control.membership import Membership
 from privmm.coordinator.control.policy import admit_coordinator
+from privmm.coordinator.control.revocations import restore_access_state
 from privmm.coordinator.control.shard_pool import ShardPool
 from privmm.coordinator.serving import serve_application
 from privmm.errors import ClusterUnavailableError
+from privmm.metadata.access_records import ErasureRecord
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.etcd.access import check_anonymous_access
+from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.store import MetadataStore
 from privmm.runtime import run_until_stopped
 
 _RETRY_DELAY_S = 0.5
+_ETCD_CHECK_INTERVAL_S = 300.0
 _logger = logging.getLogger(__name__)
 
 
@@ -31,10 +38,21 @@ async def serve_coordinator(config: CoordinatorConfig, store: MetadataStore) -> 
     catalog, chunks = Catalog(store), ChunkReplicator(config)
     try:
         await _retry_while_unavailable(catalog.start)
+        await _check_external_etcd(config, store)
+        await _retry_while_unavailable(lambda: restore_access_state(config, catalog))
         await _retry_while_unavailable(lambda: admit_coordinator(config, catalog))
         context = Context(config, catalog, Membership(config, catalog), chunks, pool.get_telemetry)
         assigner = Assigner(context, pool)
-        await run_until_stopped(asyncio.Event(), pool.run(), _serve_cluster(context, pool, assigner))
+        await run_until_stopped(
+            asyncio.Event(),
+            pool.run(),
+            _serve_cluster(context, pool, assigner),
+            _monitor_external_etcd(config, store),
+            wait_for_erasure_request(config, catalog),
+        )
+        if catalog.get(ErasureRecord, config.name):
+            await _retry_while_unavailable(lambda: erase_coordinator(config, catalog))
+            await asyncio.Event().wait()  # A service manager would restart a process that exits.
     finally:
         await catalog.close()
         await chunks.close()
@@ -47,6 +65,21 @@ async def _retry_while_unavailable(step: Callable[[], Awaitable[None]]) -> None:
         except ClusterUnavailableError as error:
             _logger.warning("metadata_unavailable", extra={"error": str(error)})
             await asyncio.sleep(_RETRY_DELAY_S)
+
+
+async def _check_external_etcd(config: CoordinatorConfig, store: MetadataStore) -> None:
+    if config.etcd is not None and config.etcd.external_urls and isinstance(store, EtcdStore):
+        urls = list(config.etcd.external_urls)
+        with contextlib.suppress(ClusterUnavailableError):
+            urls += [url for member in await store.list_members() for url in member.client_urls]
+        await check_anonymous_access(config.etcd, urls)
+
+
+async def _monitor_external_etcd(config: CoordinatorConfig, store: MetadataStore) -> None:
+    """A member may have been down at the start, or be restarted with other options."""
+    while True:
+        await asyncio.sleep(_ETCD_CHECK_INTERVAL_S)
+        await _check_external_etcd(config, store)
 
 
 async def _serve_cluster(context: Context, pool: ShardPool, assigner: Assigner) -> None:

@@ -16,6 +16,7 @@ class WorkerReport(msgspec.Struct):
     """Multiply-adds a second, summed over primes."""
     link_bytes_per_second: float = 0.0
     accepted_piece_count: int = 0
+    certificate_expires_at: float = 0.0
 
 
 class Telemetry(msgspec.Struct):

@@ -9,11 +9,13 @@ A node's directory refers to nothing outside it, so it can be copied to any mach
 """
 
 import shutil
-from collections.abc import Mapping
+import time
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self
 
 import msgspec
+from cryptography import x509
 
 from privmm.config import (
     MAX_COLLUSION_THRESHOLD,
@@ -30,12 +32,25 @@ from privmm.config import (
     save_config,
     update_config,
 )
-from privmm.deploy.credentials.authority import DEFAULT_LIFETIME_DAYS, CertificateAuthority
+from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.deploy.credentials.registry import IssuedCertificate
+from privmm.deploy.credentials.tokens import JoinToken
 from privmm.deploy.ports import LOOPBACK_HOST
 from privmm.errors import InvalidInputError
+from privmm.metadata.access_state import AUTHORITY_FILE_NAME, AccessState, save_access_state
 from privmm.private_files import create_private_directory, write_private_file
-from privmm.protocol.identity import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME, Role
+from privmm.protocol.certificates import is_signed_by
+from privmm.protocol.enrollment_api import MAX_RENEWAL_S
+from privmm.protocol.identity import (
+    CA_FILE_NAME,
+    CERTIFICATE_FILE_NAME,
+    ISSUER_KEY_FILE_NAME,
+    KEY_FILE_NAME,
+    ClientRole,
+    Role,
+    load_certificate,
+)
+from privmm.protocol.operations_api import Revocation
 
 SETTINGS_FILE_NAME = "cluster.json"
 CREDENTIAL_DIRECTORY = Path("credential")
@@ -60,6 +75,7 @@ class ClusterSettings(msgspec.Struct, kw_only=True, frozen=True, forbid_unknown_
     max_holder_ratio: HolderRatio | None = None
     worker_memory_bytes: Positive | None = None
     worker_disk_bytes: NonNegative | None = None
+    worker_certificate_lifetime_days: float | None = None
     local_worker_count: NonNegative | None = None
     """None unless every node runs on this machine, under a LocalCluster."""
 
@@ -98,6 +114,22 @@ def _omit_none(**fields: object) -> dict[str, Any]:
     return {key: value for key, value in fields.items() if value is not None}
 
 
+def create_worker_config(coordinators: list[Endpoint], **budgets: int | None) -> WorkerConfig:
+    return WorkerConfig(
+        credential_directory=CREDENTIAL_DIRECTORY,
+        coordinators=coordinators,
+        cache_directory=Path("cache"),
+        **_omit_none(**budgets),
+    )
+
+
+def _create_revocation(item: IssuedCertificate) -> Revocation:
+    """A coordinator may have renewed a worker just before its revocation, for at most MAX_RENEWAL_S."""
+    lapses_at = max(item.expires_at, item.revoked_at or 0) + MAX_RENEWAL_S if item.role == "worker" else None
+    fields = {"serial": item.serial, "role": item.role, "name": item.name, "lapses_at": lapses_at}
+    return msgspec.convert(fields, Revocation)
+
+
 class Deployment:
     def __init__(self, directory: Path, settings: ClusterSettings) -> None:
         self.directory = directory
@@ -125,7 +157,7 @@ class Deployment:
                 CertificateAuthority.create(deployment.etcd_authority_directory)
             for name in settings.coordinators:
                 deployment._enroll_coordinator(name)
-            deployment.enroll_nodes("client", {DEFAULT_CLIENT_NAME: None})
+            deployment.enroll_nodes("client", {DEFAULT_CLIENT_NAME: None}, client_role="operator")
             deployment.update_settings()
         except BaseException:
             shutil.rmtree(directory)
@@ -179,7 +211,11 @@ class Deployment:
         return self._enroll_coordinator(name)
 
     def remove_coordinator(self, name: str) -> None:
-        """Leave a retired coordinator out of the configuration files that are written from now on."""
+        """Leave a retired coordinator out of later configuration files, and delete this copy of its keys."""
+        directory = get_node_directory(self.directory, "coordinator", name)
+        for file_name in (KEY_FILE_NAME, ISSUER_KEY_FILE_NAME):
+            for path in directory.glob(f"*/{file_name}"):
+                path.unlink(missing_ok=True)
         self.update_settings(
             coordinators={key: value for key, value in self.settings.coordinators.items() if key != name},
             etcd_members=[member for member in self.settings.etcd_members if member != name],
@@ -189,7 +225,8 @@ class Deployment:
         self,
         role: Literal["worker", "client"],
         directories: Mapping[str, Path | None],
-        lifetime_days: float = DEFAULT_LIFETIME_DAYS,
+        lifetime_days: float | None = None,
+        client_role: ClientRole = "analyst",
     ) -> dict[str, Path]:
         """Write a credential and a configuration for each name. None selects the default directory."""
         paths = {
@@ -201,20 +238,85 @@ class Deployment:
             create_private_directory(path)
             self.write_config(role, name, path)
         credentials = {name: path / CREDENTIAL_DIRECTORY for name, path in paths.items()}
-        self.authority.issue_batch(credentials, role, lifetime_days)
+        if role == "worker" and lifetime_days is None:
+            lifetime_days = self.settings.worker_certificate_lifetime_days
+        self.authority.issue_batch(credentials, role, lifetime_days, client_role)
         return paths
 
-    def renew_credentials(self, path: Path, lifetime_days: float) -> list[IssuedCertificate]:
+    def register_identities(
+        self, role: Literal["worker", "client"], names: Sequence[str | None]
+    ) -> list[str]:
+        """Record new identities, generating a name for each None, and return their names."""
+        # A local cluster names its own workers "worker-<index>", and may still grow.
+        prefix = role if self.settings.local_worker_count is None else f"external-{role}"
+        return self.authority.register_identities(role, names, prefix)
+
+    def create_tokens(self, names: Sequence[str], lifetime_s: float) -> list[JoinToken]:
+        settings = self.settings
+        return [
+            JoinToken(
+                self.authority.certificate,
+                certificate,
+                key,
+                list(settings.coordinators.values()),
+                settings.worker_memory_bytes,
+                settings.worker_disk_bytes,
+            )
+            for certificate, key in self.authority.issue_join_certificates(names, lifetime_s)
+        ]
+
+    def list_authorities(self) -> list[CertificateAuthority]:
+        """Return the cluster's authority, and then that of a hosted etcd."""
+        if not self.etcd_authority_directory.exists():
+            return [self.authority]
+        return [self.authority, CertificateAuthority.load(self.etcd_authority_directory)]
+
+    def find_credentials(
+        self, paths: Iterable[Path]
+    ) -> Iterator[tuple[CertificateAuthority, Path, x509.Certificate]]:
+        """Yield the credentials in node or credential directories that this cluster's authorities signed."""
+        authorities = self.list_authorities()
+        for path in paths:
+            for directory in (path, path / CREDENTIAL_DIRECTORY, path / ETCD_CREDENTIAL_DIRECTORY):
+                if (directory / CERTIFICATE_FILE_NAME).exists():
+                    certificate = load_certificate(directory)
+                    for authority in authorities:
+                        if is_signed_by(certificate, authority.certificate):
+                            yield authority, directory, certificate
+
+    def renew_credentials(self, path: Path, lifetime_days: float | None) -> list[IssuedCertificate]:
         """Renew this cluster's certificates in a node or credential directory."""
-        authorities = [self.authority]
-        if self.etcd_authority_directory.exists():
-            authorities.append(CertificateAuthority.load(self.etcd_authority_directory))
         return [
             authority.renew(directory, lifetime_days)
-            for directory in (path, path / CREDENTIAL_DIRECTORY, path / ETCD_CREDENTIAL_DIRECTORY)
-            for authority in authorities
-            if (directory / CERTIFICATE_FILE_NAME).exists() and authority.has_issued(directory)
+            for authority, directory, _ in self.find_credentials([path])
         ]
+
+    def revoke_identities(self, role: str, names: Collection[str]) -> list[str]:
+        """Record the revocation here, also of a coordinator's etcd certificates, and return the serials."""
+        serials = self.authority.revoke_identities(role, names)
+        if role == "coordinator":
+            for etcd_authority in self.list_authorities()[1:]:
+                serials += etcd_authority.revoke_identities("etcd", names)
+        self.write_revocations(self.settings.coordinators)
+        return serials
+
+    def list_revocations(self) -> list[Revocation]:
+        """Return the registries' revocations that have not lapsed."""
+        revocations = (
+            _create_revocation(item)
+            for authority in self.list_authorities()
+            for item in authority.list_certificates()
+            if item.is_revoked
+        )
+        return [item for item in revocations if not item.has_lapsed(time.time())]
+
+    def write_revocations(self, coordinator_names: Iterable[str]) -> None:
+        """A coordinator that is set up again from its directory then knows them before it serves."""
+        state = AccessState(revocations=self.list_revocations())
+        for name in coordinator_names if state.revocations else ():
+            directory = get_node_directory(self.directory, "coordinator", name) / CREDENTIAL_DIRECTORY
+            if directory.exists():
+                save_access_state(directory / AUTHORITY_FILE_NAME, state)
 
     def write_config(self, role: Role, name: str, node_directory: Path, **defaults: Any) -> None:
         """Write a node's configuration from the settings. `defaults` replaces settings that are None."""
@@ -226,12 +328,7 @@ class Deployment:
             budgets = _omit_none(
                 memory_bytes=self.settings.worker_memory_bytes, disk_bytes=self.settings.worker_disk_bytes
             )
-            config = WorkerConfig(
-                credential_directory=CREDENTIAL_DIRECTORY,
-                coordinators=endpoints,
-                cache_directory=Path("cache"),
-                **defaults | budgets,
-            )
+            config = create_worker_config(endpoints, **defaults | budgets)
         else:
             config = ClientConfig(credential_directory=CREDENTIAL_DIRECTORY, coordinators=endpoints)
         save_config(get_config_path(node_directory, role), config)
@@ -276,6 +373,7 @@ class Deployment:
             etcd_authority = CertificateAuthority.load(self.etcd_authority_directory)
             etcd_authority.issue(directory / ETCD_CREDENTIAL_DIRECTORY, "etcd", name, hosts)
         self.write_config("coordinator", name, directory)
+        self.write_revocations([name])
         return directory
 
 

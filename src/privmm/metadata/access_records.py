@@ -1,9 +1,10 @@
-"""Records of the cluster's privacy policy. Every service reads the policy with `get_policy`."""
+"""Records of the privacy policy, revocation and enrollment. Services read the policy with `get_policy`."""
 
 from privmm.config import Policy
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.records import Record, SharingSetRecord
+from privmm.protocol.operations_api import ErasureState, Revocation
 
 POLICY_NAME = "cluster"
 
@@ -15,6 +16,8 @@ class PolicyRecord(Record, frozen=True, kw_only=True):
     policy: Policy
     founder_names: tuple[str, ...] = ()
     """Coordinators that predate this record. The first start of each may make `policy` stricter."""
+    changed_at: float = 0.0
+    """When an operator last changed `policy`. It grows with every change."""
 
 
 class AdmissionRecord(Record, frozen=True, kw_only=True):
@@ -40,3 +43,36 @@ def is_below_policy(sharing_set: SharingSetRecord, policy: Policy) -> bool:
     mask_count = sharing_set.partition.code.get_mask_count(sharing_set.partition.side)
     lacks_stored_masks = policy.entropy_device is not None and not sharing_set.chunks
     return mask_count > 0 and (mask_count < policy.collusion_threshold or lacks_stored_masks)
+
+
+class RevokedIdentityRecord(Record, frozen=True, kw_only=True):
+    """Whose certificate a RevocationRecord of the same name refuses, if the revoker has said so."""
+
+    PREFIX = "revoked-identities/"
+    revocation: Revocation
+
+
+class JoinRecord(Record, frozen=True, kw_only=True):
+    """A used join token, named by its serial. It is kept until the token has expired."""
+
+    PREFIX = "joins/"
+    public_key: bytes
+    joined_at: float
+    expires_at: float
+
+
+class RenewalRecord(Record, frozen=True, kw_only=True):
+    """An operator's permission to certify a worker until `expires_at`, named by the worker."""
+
+    PREFIX = "renewals/"
+    expires_at: float
+    certified_until: float = 0.0
+    """The expiry of the last certificate that the worker has fetched."""
+
+
+class ErasureRecord(Record, frozen=True, kw_only=True):
+    """An order to a drained coordinator to delete its data and keys, named by that coordinator."""
+
+    PREFIX = "erasures/"
+    state: ErasureState = "requested"
+    error: str = ""

@@ -1,41 +1,96 @@
-"""Authorization of HTTP requests by the role in the peer's certificate."""
+"""Authorization of HTTP requests by the role in the peer's certificate, for as long as they run."""
 
-from collections.abc import Callable, Collection
+import asyncio
+from collections.abc import Callable
 
 from aiohttp import web
-from aiohttp.typedefs import Handler, Middleware
+from aiohttp.typedefs import Handler
 
 from privmm.errors import PrivmmError
-from privmm.protocol.identity import Identity, get_peer_identity
+from privmm.protocol.identity import ClientRole, Identity, Role, get_peer_identity
 
 IDENTITY_KEY = web.RequestKey("identity", Identity)
+RECHECK_INTERVAL_S = 0.25
+
+RequiredRole = Role | ClientRole
+_RANKED_ROLES = ("monitor", "analyst", "operator", "coordinator")
+"""Each may do all that the earlier ones may. Any other role opens only the routes that name it."""
 
 
-def create_role_middleware(roles: Collection[str], is_revoked: Callable[[str], bool]) -> Middleware:
-    """Answer 403 unless the peer has one of `roles`, and store its Identity in request[IDENTITY_KEY].
+def has_role(identity: Identity, required_role: RequiredRole) -> bool:
+    role = identity.client_role or identity.role
+    if role in _RANKED_ROLES and required_role in _RANKED_ROLES:
+        return _RANKED_ROLES.index(role) >= _RANKED_ROLES.index(required_role)
+    return role == required_role
 
-    `is_revoked` gets the certificate's serial on every request, so revocation covers open connections.
+
+class AccessGuard:
+    """`authorize_request` is a middleware that stores the peer's Identity in request[IDENTITY_KEY].
+
+    `is_revoked` gets a certificate's serial. A request in flight ends within RECHECK_INTERVAL_S of its
+    revocation, or at once if the owner then calls `end_revoked_requests`.
     """
 
+    def __init__(
+        self, get_required_role: Callable[[web.Request], RequiredRole], is_revoked: Callable[[str], bool]
+    ) -> None:
+        self._get_required_role = get_required_role
+        self._is_revoked = is_revoked
+        self._serials: dict[asyncio.Timeout, str] = {}
+        """Of the requests in flight, by the timeout that cancels each."""
+        self._recheck_timer: asyncio.TimerHandle | None = None
+
     @web.middleware
-    async def authorize_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+    async def authorize_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
             identity = get_peer_identity(request.transport)
         except PrivmmError as error:
             return _refuse_request(str(error))
-        if identity.role not in roles:
+        if not has_role(identity, required_role := self._get_required_role(request)):
             return _refuse_request(
-                f"a {identity.role} credential is not accepted here; "
-                f"use a {' or '.join(sorted(roles))} credential"
+                f"this request needs the {required_role} role, and {identity.name} has the "
+                f"{identity.client_role or identity.role} role"
             )
-        if is_revoked(identity.serial):
-            return _refuse_request(
-                f"certificate {identity.serial} is revoked; ask an operator for a new credential"
-            )
-        request[IDENTITY_KEY] = identity
-        return await handler(request)
+        if not self._is_revoked(identity.serial):
+            request[IDENTITY_KEY] = identity
+            if (response := await self._run_until_revoked(request, handler, identity.serial)) is not None:
+                return response
+        if request.writer.output_size and request.transport is not None:
+            request.transport.abort()  # The status is sent, so only a truncated body can report the refusal.
+        return _refuse_request(
+            f"certificate {identity.serial} is revoked; ask an operator for a new credential"
+        )
 
-    return authorize_request
+    def end_revoked_requests(self) -> None:
+        for timeout, serial in self._serials.items():
+            if timeout.when() is None and self._is_revoked(serial):
+                timeout.reschedule(0)
+
+    async def _run_until_revoked(
+        self, request: web.Request, handler: Handler, serial: str
+    ) -> web.StreamResponse | None:
+        try:
+            async with asyncio.timeout(None) as timeout:
+                self._serials[timeout] = serial
+                self._schedule_recheck()
+                try:
+                    response = await handler(request)
+                finally:
+                    del self._serials[timeout]
+        except TimeoutError:
+            if not timeout.expired():
+                raise
+            return None
+        return None if self._is_revoked(serial) else response
+
+    def _schedule_recheck(self) -> None:
+        if self._serials and self._recheck_timer is None:
+            self._recheck_timer = asyncio.get_running_loop().call_later(RECHECK_INTERVAL_S, self._recheck)
+
+    def _recheck(self) -> None:
+        self._recheck_timer = None
+        self.end_revoked_requests()
+        self._schedule_recheck()
 
 
 def _refuse_request(message: str) -> web.Response:

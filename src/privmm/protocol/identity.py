@@ -1,11 +1,13 @@
 """Identities in X.509 certificates, and the mutual TLS 1.3 contexts that authenticate them.
 
-A certificate's subject holds the role (OU), the name (CN) and the point (serialNumber). The point is
-therefore a signed constant of a worker's identity, which no message can change.
+A certificate's subject holds the role (OU), the name (CN), the point (serialNumber) and a client's role
+(title). The point is therefore a signed constant of a worker's identity, which no message can change.
 """
 
 import asyncio
+import contextlib
 import datetime
+import math
 import ssl
 from collections.abc import Mapping
 from pathlib import Path
@@ -19,11 +21,16 @@ from OpenSSL import SSL
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.field.primes import MAX_POINT
 
-Role = Literal["coordinator", "worker", "client"]
+Role = Literal["coordinator", "worker", "client", "token"]
+"""A token's certificate opens only the join of the worker that it names."""
+ClientRole = Literal["operator", "analyst", "monitor"]
 
 CA_FILE_NAME = "ca.pem"
 CERTIFICATE_FILE_NAME = "certificate.pem"
 KEY_FILE_NAME = "key.pem"
+ISSUER_FILE_NAME = "worker-issuer.pem"
+"""In a coordinator's credential: a second trust anchor, whose name constraint admits only workers."""
+ISSUER_KEY_FILE_NAME = "worker-issuer-key.pem"
 _SSL_MODE_ENABLE_PARTIAL_WRITE = 1
 
 # Subject attributes, under the names that `ssl.SSLObject.getpeercert` gives them.
@@ -31,6 +38,7 @@ _ATTRIBUTE_NAMES = {
     NameOID.ORGANIZATIONAL_UNIT_NAME: "organizationalUnitName",
     NameOID.COMMON_NAME: "commonName",
     NameOID.SERIAL_NUMBER: "serialNumber",
+    NameOID.TITLE: "title",
 }
 
 
@@ -41,22 +49,25 @@ class Identity(msgspec.Struct, frozen=True):
     """A worker's evaluation point, from 1 to MAX_POINT; 0 for other roles."""
     serial: str
     """The certificate's serial number in lower-case hexadecimal, without leading zeros."""
+    expires_at: float = math.inf
+    """When the certificate expires, in seconds since the epoch. A TlsTransport closes then by itself."""
+    client_role: ClientRole | None = None
+    """None unless `role` is "client". A client certificate without a title is an operator's."""
 
 
-def create_subject(role: str, name: str, point: int) -> x509.Name:
-    values = (role, name, str(point))
-    return x509.Name(
-        [x509.NameAttribute(oid, value) for oid, value in zip(_ATTRIBUTE_NAMES, values, strict=True)]
-    )
+def create_subject(role: str, name: str, point: int, client_role: ClientRole | None = None) -> x509.Name:
+    values = zip(_ATTRIBUTE_NAMES, (role, name, str(point), client_role), strict=True)
+    return x509.Name([x509.NameAttribute(oid, value) for oid, value in values if value is not None])
 
 
 def _parse_identity(certificate: Mapping[str, Any]) -> Identity:
     subject = dict(attribute for group in certificate["subject"] for attribute in group)
     serial_number = int(certificate["serialNumber"], 16)
-    role, name, point_text = (subject.get(key, "") for key in _ATTRIBUTE_NAMES.values())
-    valid_points = range(1, MAX_POINT + 1) if role == "worker" else range(1)
+    role, name, point_text, title = (subject.get(key, "") for key in _ATTRIBUTE_NAMES.values())
+    valid_points = range(1, MAX_POINT + 1) if role in ("worker", "token") else range(1)
     if (
         role not in get_args(Role)
+        or title not in ("", *get_args(ClientRole))
         or not name
         or not point_text.isdecimal()
         or int(point_text) not in valid_points
@@ -64,15 +75,22 @@ def _parse_identity(certificate: Mapping[str, Any]) -> Identity:
         raise PrivmmError(
             f"the certificate has no valid identity: role={role!r}, name={name!r}, point={point_text!r}"
         )
-    return Identity(cast(Role, role), name, int(point_text), f"{serial_number:x}")
+    client_role = cast(ClientRole, title or "operator") if role == "client" else None
+    # A TlsTransport gives the number, and the ssl module a text.
+    expires_at = certificate.get("expires_at") or ssl.cert_time_to_seconds(certificate["notAfter"])
+    return Identity(cast(Role, role), name, int(point_text), f"{serial_number:x}", expires_at, client_role)
 
 
 def describe_certificate(certificate: x509.Certificate | None) -> dict[str, Any]:
-    """Return the subject and serial number in the form of `ssl.SSLObject.getpeercert`."""
+    """Return the subject and serial number in the form of `ssl.SSLObject.getpeercert`, and `expires_at`."""
     if certificate is None:
         return {}
     subject = [[(_ATTRIBUTE_NAMES.get(item.oid, ""), str(item.value))] for item in certificate.subject]
-    return {"subject": subject, "serialNumber": f"{certificate.serial_number:x}"}
+    return {
+        "subject": subject,
+        "serialNumber": f"{certificate.serial_number:x}",
+        "expires_at": certificate.not_valid_after_utc.timestamp(),
+    }
 
 
 def get_peer_identity(transport: asyncio.BaseTransport | None) -> Identity:
@@ -91,8 +109,12 @@ def load_certificate(credential_directory: Path) -> x509.Certificate:
         raise InvalidInputError(f"cannot read the certificate {path}: {error}") from error
 
 
+def get_certificate_identity(certificate: x509.Certificate) -> Identity:
+    return _parse_identity(describe_certificate(certificate))
+
+
 def load_identity(credential_directory: Path) -> Identity:
-    return _parse_identity(describe_certificate(load_certificate(credential_directory)))
+    return get_certificate_identity(load_certificate(credential_directory))
 
 
 def _create_context(protocol: ssl._SSLMethod, credential_directory: Path) -> ssl.SSLContext:
@@ -101,7 +123,7 @@ def _create_context(protocol: ssl._SSLMethod, credential_directory: Path) -> ssl
     if expires_at < datetime.datetime.now(datetime.UTC):
         raise InvalidInputError(
             f"the credential in {directory} expired on {expires_at:%Y-%m-%d %H:%M} UTC; "
-            "renew it with `privmm credential renew`"
+            "renew it with `privmm credential renew`, or give a worker a new join token"
         )
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
@@ -124,6 +146,8 @@ def create_server_context(credential_directory: Path) -> ssl.SSLContext:
     context = _create_context(ssl.PROTOCOL_TLS_SERVER, credential_directory)
     # No client resumes a session, so tickets would only cost handshake time.
     context.num_tickets = 0
+    if (issuer_path := Path(credential_directory) / ISSUER_FILE_NAME).exists():
+        context.load_verify_locations(issuer_path)
     return context
 
 
@@ -131,14 +155,47 @@ def create_client_context(credential_directory: Path) -> ssl.SSLContext:
     return _create_context(ssl.PROTOCOL_TLS_CLIENT, credential_directory)
 
 
+class _ContextSource:
+    """Holds the context for the present certificate of a credential directory."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._file_state = self._get_file_state()
+        self.context = _build_transport_context(directory)
+
+    def reload_context(self) -> None:
+        """Keep the present context while the files are missing, partly copied or invalid."""
+        with contextlib.suppress(OSError, InvalidInputError, SSL.Error):
+            if (file_state := self._get_file_state()) != self._file_state:
+                self.context, self._file_state = _build_transport_context(self._directory), file_state
+
+    def _get_file_state(self) -> list[tuple[int, int]]:
+        paths = (self._directory / name for name in (CERTIFICATE_FILE_NAME, ISSUER_FILE_NAME))
+        return [(status.st_ino, status.st_ctime_ns) for status in (p.stat() for p in paths if p.exists())]
+
+
 def create_transport_context(credential_directory: Path) -> SSL.Context:
     """Return a context with the same policy, for either end of a TlsTransport."""
-    directory = Path(credential_directory)
+    source = _ContextSource(Path(credential_directory))
+    source.context.set_app_data(source)
+    return source.context
+
+
+def create_tls_connection(context: SSL.Context) -> SSL.Connection:
+    """Use the present certificate of a transport context's directory, so that a renewal needs no restart."""
+    source: _ContextSource = context.get_app_data()
+    source.reload_context()
+    return SSL.Connection(source.context)
+
+
+def _build_transport_context(directory: Path) -> SSL.Context:
     create_client_context(directory)  # Reports an expired or unreadable credential.
     context = SSL.Context(SSL.TLS_METHOD)
     context.set_min_proto_version(SSL.TLS1_3_VERSION)
     context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
     context.load_verify_locations(directory / CA_FILE_NAME)
+    if (directory / ISSUER_FILE_NAME).exists():
+        context.load_verify_locations(directory / ISSUER_FILE_NAME)
     context.use_certificate_chain_file(directory / CERTIFICATE_FILE_NAME)
     context.use_privatekey_file(directory / KEY_FILE_NAME)
     context.set_options(SSL.OP_NO_TICKET)

@@ -6,12 +6,41 @@ import msgspec
 
 from privmm.config import CollusionThreshold, Endpoint, HolderRatio
 from privmm.protocol.api import JobState, JobStatus, Reply, Request
+from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
 
 WorkerState = Literal["active", "offline", "excluded"]
+ErasureState = Literal["requested", "started", "finished", "failed"]
+WorkerName = Annotated[str, msgspec.Meta(max_length=63)]
 
 
 class ExcludeRequest(Request, frozen=True):
     reason: Annotated[str, msgspec.Meta(max_length=1000)] = "excluded by an operator"
+
+
+class Revocation(Request, frozen=True):
+    serial: Annotated[str, msgspec.Meta(pattern="^[1-9a-f][0-9a-f]{0,39}$")]
+    """In lower-case hexadecimal, without leading zeros."""
+    role: Literal["", "coordinator", "etcd", "worker", "client"] = ""
+    name: WorkerName = ""
+    lapses_at: float | None = None
+    """By when every certificate with this serial has expired. None keeps the revocation for good."""
+
+    def has_lapsed(self, now: float) -> bool:
+        return self.lapses_at is not None and self.lapses_at < now
+
+
+class RevocationRequest(Request, frozen=True):
+    revocations: list[Revocation]
+
+
+class RenewalRequest(Request, frozen=True):
+    names: list[WorkerName]
+    lifetime_s: Annotated[float, msgspec.Meta(gt=0, le=MAX_RENEWAL_S)] = WORKER_LIFETIME_S
+
+
+class ForgetRequest(Request, frozen=True):
+    names: list[WorkerName] | None = None
+    """None selects every worker that can be forgotten."""
 
 
 class PolicyChange(Request, frozen=True):
@@ -35,6 +64,16 @@ class WorkerInfo(Reply, frozen=True, kw_only=True):
     excluded_at: float | None = None
     evidence: str | None = None
     job_id: str | None = None
+    is_revoked: bool = False
+    certificate_expires_at: float | None = None
+    """Known while the worker is connected."""
+
+
+class UploadInfo(Reply, frozen=True, kw_only=True):
+    """An upload that is neither committed nor aborted."""
+
+    matrix_id: str
+    expires_at: float
 
 
 class AuditEvent(Reply, frozen=True, kw_only=True):
@@ -89,6 +128,9 @@ class RetirementStatus(Reply, frozen=True, kw_only=True):
     is_etcd_member: bool
     lacks_etcd_replacement: bool
     """Whether fewer than three other members vote, so that this one cannot be removed."""
+    erasure_state: ErasureState | None = None
+    """It is "finished" once the chunks, etcd files and keys are deleted, and the certificates revoked."""
+    erasure_error: str = ""
 
 
 class ClusterStatus(Reply, frozen=True, kw_only=True):

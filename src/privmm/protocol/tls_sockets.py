@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import aiohappyeyeballs
 from OpenSSL import SSL
 
-from privmm.protocol.identity import describe_certificate
+from privmm.protocol.identity import create_tls_connection, describe_certificate
 from privmm.protocol.tls_transport import TlsTransport, convert_tls_error, read_tls_output
 
 HANDSHAKE_TIMEOUT_S = 60.0
@@ -86,7 +86,7 @@ async def _start_transport(
 ) -> ProtocolT:
     try:
         connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        tls = SSL.Connection(context)
+        tls = create_tls_connection(context)
         if is_server:
             tls.set_accept_state()
         else:
@@ -104,7 +104,7 @@ async def _start_transport(
     except BaseException:
         connected.close()
         raise
-    TlsTransport(connected, tls, protocol, extra)
+    TlsTransport(connected, tls, protocol, extra).abort_at(extra["peercert"]["expires_at"])
     return protocol
 
 

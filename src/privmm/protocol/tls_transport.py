@@ -13,12 +13,15 @@ import itertools
 import socket
 import ssl
 import threading
+import time
 from collections.abc import Callable, Iterable
 from typing import Any, cast
 
 from OpenSSL import SSL
 
 CLOSE_TIMEOUT_S = 30.0
+_CLOCK_CHECK_INTERVAL_S = 300.0
+"""Timers run on the monotonic clock, which ignores a step of the wall clock and a suspension."""
 _RECORD_BYTES = 1 << 14
 _SLICE_BYTES = 1 << 17
 """OpenSSL gets this much at a time. Each connection keeps two BIOs of about this size."""
@@ -72,6 +75,7 @@ class TlsTransport(asyncio.Transport):
         self._is_protocol_paused = self._is_reading = self._is_closing = self._is_closed = False
         self._has_writer = self._is_read_scheduled = False
         self._close_timer: asyncio.Handle | None = None
+        self._expiry_timer: asyncio.Handle | None = None
         self.resume_reading()
         self._run_guarded(protocol.connection_made, self)
 
@@ -91,6 +95,14 @@ class TlsTransport(asyncio.Transport):
 
     def abort(self) -> None:
         self._close_socket(None)
+
+    def abort_at(self, expires_at: float) -> None:
+        """Abort when the wall clock reaches `expires_at`, the expiry of the peer's certificate."""
+        if (remaining_s := expires_at - time.time()) <= 0:
+            self._close_socket(ssl.SSLError(ssl.SSL_ERROR_SSL, "the peer's certificate has expired"))
+        elif not self._is_closed:
+            delay_s = min(remaining_s, _CLOCK_CHECK_INTERVAL_S)
+            self._expiry_timer = self._loop.call_later(delay_s, self.abort_at, expires_at)
 
     def is_reading(self) -> bool:
         return self._is_reading and not self._is_closing
@@ -248,8 +260,8 @@ class TlsTransport(asyncio.Transport):
         self._is_reading = False
         self._backlog.clear()
         self._backlog_bytes = 0
-        if self._close_timer:
-            self._close_timer.cancel()
+        for timer in filter(None, (self._close_timer, self._expiry_timer)):
+            timer.cancel()
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._socket.close()

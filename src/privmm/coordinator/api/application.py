@@ -1,4 +1,4 @@
-"""Assembly of the routes, authorization, error replies and background duties."""
+"""Assembly of the routes, authorization, error replies and background tasks."""
 
 import asyncio
 from collections.abc import AsyncIterator
@@ -9,6 +9,8 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from privmm.coordinator.api import (
+    credentials,
+    enrollment,
     jobs,
     matrices,
     monitoring,
@@ -24,10 +26,10 @@ from privmm.coordinator.api.openapi import create_description
 from privmm.coordinator.api.routing import ApiState, Call, LimitError, NotFoundError, RouteTable
 from privmm.coordinator.context import Context
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
-from privmm.metadata.records import RevocationRecord
+from privmm.metadata.records import Record, RevocationRecord
 from privmm.metadata.transactions import ConflictError
 from privmm.protocol.api import MAX_REQUEST_BYTES
-from privmm.protocol.authorization import create_role_middleware
+from privmm.protocol.authorization import AccessGuard, RequiredRole
 
 _STATUS_BY_ERROR = (
     (NotFoundError, 404),
@@ -47,6 +49,7 @@ ROUTES = RouteTable(
         jobs,
         operations,
         policy,
+        credentials,
         retirements,
         reports,
         monitoring,
@@ -55,7 +58,7 @@ ROUTES = RouteTable(
 )
 
 
-@ROUTES.add("GET", "/openapi.json")
+@ROUTES.add("GET", "/openapi.json", role="analyst")
 async def get_openapi_description(call: Call) -> dict[str, Any]:
     """Return this description."""
     return create_description(ROUTES)
@@ -78,25 +81,35 @@ def create_api_application(context: Context) -> web.Application:
         api.response_counts[response.status] += 1
         return response
 
-    async def run_background_duties(application: web.Application) -> AsyncIterator[None]:
-        task = asyncio.create_task(run_housekeeping(api))
+    async def run_background_tasks(application: web.Application) -> AsyncIterator[None]:
+        coroutines = (run_housekeeping(api), api.access_state.run(), credentials.run_credential_sweeps(api))
+        tasks = list(map(asyncio.create_task, coroutines))
         yield
-        task.cancel()
-        await asyncio.wait([task])
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
 
     async def end_long_polls(application: web.Application) -> None:
         api.jobs.release_waiters()
 
-    authorize = create_role_middleware(
-        ("client", "coordinator"), lambda serial: serial in context.catalog.get_all(RevocationRecord)
+    def observe_change(record_type: type[Record], name: str, record: Record | None) -> None:
+        if record_type is RevocationRecord:
+            guard.end_revoked_requests()
+
+    roles: dict[web.AbstractRoute, RequiredRole] = {}
+    guard = AccessGuard(
+        lambda request: roles.get(request.match_info.route, "monitor"),  # Any client may get 404 and 405.
+        lambda serial: serial in context.catalog.get_all(RevocationRecord),
     )
+    context.catalog.subscribe(observe_change)
     application = web.Application(
-        middlewares=[translate_errors, authorize], client_max_size=MAX_REQUEST_BYTES
+        middlewares=[translate_errors, guard.authorize_request], client_max_size=MAX_REQUEST_BYTES
     )
-    for route in ROUTES:
+    for route in ROUTES + enrollment.routes:
         # aiohttp's default pattern excludes braces, which a name may contain.
         pattern = route.path.replace("}", ":[^/]+}")
-        application.router.add_route(route.method, pattern, partial(route.handle_request, api))
-    application.cleanup_ctx.append(run_background_duties)
+        handler = partial(route.handle_request, api)
+        roles[application.router.add_route(route.method, pattern, handler)] = route.role
+    application.cleanup_ctx.append(run_background_tasks)
     application.on_shutdown.append(end_long_polls)
     return application

@@ -1,19 +1,25 @@
 """The health check and Prometheus metrics. They expose counts only."""
 
+import contextlib
 from collections.abc import Iterator
+from importlib.metadata import version
 
 from aiohttp import web
+from cryptography import x509
 from prometheus_client import CONTENT_TYPE_LATEST, PROCESS_COLLECTOR, Metric, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily
 from prometheus_client.registry import Collector
 
-from privmm.coordinator.api.operations import describe_cluster, read_cluster_status
-from privmm.coordinator.api.reports import create_local_report
+from privmm.coordinator.api.operations import describe_cluster, describe_workers, read_cluster_status
+from privmm.coordinator.api.reports import NodeReport, create_local_report
 from privmm.coordinator.api.routing import ApiState, Call, RouteTable
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
+from privmm.protocol.authorization import IDENTITY_KEY
+from privmm.protocol.identity import CA_FILE_NAME, CERTIFICATE_FILE_NAME, Identity
 from privmm.protocol.operations_api import Health
 
 LOW_DISK_FRACTION = 0.05
+_VERSION = version("privmm")
 
 routes = RouteTable()
 
@@ -21,8 +27,9 @@ routes = RouteTable()
 class _ApiCollector(Collector):
     """Reads only this coordinator's memory, so that a scrape works without a quorum."""
 
-    def __init__(self, api: ApiState) -> None:
+    def __init__(self, api: ApiState, scraper: Identity) -> None:
         self._api = api
+        self._scraper = scraper
 
     def collect(self) -> Iterator[Metric]:
         report = create_local_report(self._api.context)
@@ -56,17 +63,43 @@ class _ApiCollector(Collector):
         for status, count in self._api.response_counts.items():
             responses.add_metric([str(status)], count)
         yield responses
+        yield InfoMetricFamily("privmm_build", "The version of this coordinator", {"version": _VERSION})
+        yield self._collect_expiries(report)
         yield from PROCESS_COLLECTOR.collect()
 
+    def _collect_expiries(self, report: NodeReport) -> Metric:
+        """The role "client" is the scraper's own certificate, and "worker" the earliest of an active one."""
+        config = self._api.context.config
+        workers = describe_workers(self._api.catalog, [report])
+        expiries = {"client": self._scraper.expires_at}
+        paths = {
+            "coordinator": config.credential_directory / CERTIFICATE_FILE_NAME,
+            "authority": config.credential_directory / CA_FILE_NAME,
+        } | ({"etcd": config.etcd.credential_directory / CERTIFICATE_FILE_NAME} if config.etcd else {})
+        for role, path in paths.items():
+            with contextlib.suppress(OSError, ValueError):  # An operator may be copying the file.
+                certificate = x509.load_pem_x509_certificate(path.read_bytes())
+                expiries[role] = certificate.not_valid_after_utc.timestamp()
+        if times := [
+            w.certificate_expires_at for w in workers if w.state == "active" and w.certificate_expires_at
+        ]:
+            expiries["worker"] = min(times)
+        gauge = GaugeMetricFamily(
+            "privmm_certificate_expiry_timestamp_seconds", "When a certificate expires", labels=["role"]
+        )
+        for role, expires_at in expiries.items():
+            gauge.add_metric([role], expires_at)
+        return gauge
 
-@routes.add("GET", "/metrics", reply_media_type="text/plain")
+
+@routes.add("GET", "/metrics", role="monitor", reply_media_type="text/plain")
 async def get_metrics(call: Call) -> web.Response:
     """Return this coordinator's metrics in the Prometheus text format."""
-    body = generate_latest(_ApiCollector(call.api))
+    body = generate_latest(_ApiCollector(call.api, call.request[IDENTITY_KEY]))
     return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
 
-@routes.add("GET", "/health")
+@routes.add("GET", "/health", role="monitor")
 async def get_health(call: Call) -> Health:
     """Answer 200 if this coordinator reaches the metadata store, with any problems; otherwise 503."""
     cluster, _ = await read_cluster_status(call.api)
@@ -91,4 +124,6 @@ async def get_health(call: Call) -> Health:
         for node in cluster.coordinators
         if node.disk_free_bytes < LOW_DISK_FRACTION * node.disk_total_bytes
     ]
+    if error := call.api.access_state.error:
+        problems.append(f"revocations would not survive the loss of the metadata store: {error}")
     return Health(status="degraded" if problems else "ok", problems=problems)

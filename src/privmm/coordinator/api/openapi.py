@@ -41,6 +41,7 @@ def _describe_route(route: Route, schemas: dict[Any, Any], components: dict[str,
     operation: dict[str, Any] = {
         "operationId": route.handler.__name__,
         "summary": route.summary,
+        "description": f"Needs the {route.role} role, or a higher one.",
         "parameters": parameters,
         "responses": {
             "200": {"description": "Success", "content": {route.reply_media_type: reply}},

@@ -1,5 +1,7 @@
 """The cluster's privacy policy."""
 
+import time
+
 import msgspec
 
 from privmm.config import Policy
@@ -32,7 +34,7 @@ async def set_policy(call: Call, body: PolicyChange) -> Policy:
     }
 
     def build(transaction: Transaction) -> Policy:
-        transaction.get(PolicyRecord, POLICY_NAME)
+        stored = transaction.get(PolicyRecord, POLICY_NAME)
         old = access_records.get_policy(catalog)
         new = msgspec.structs.replace(old, **changes)
         if (strictest := combine_policies(new, old)) != new and not body.allow_weaker:
@@ -41,12 +43,14 @@ async def set_policy(call: Call, body: PolicyChange) -> Policy:
                 "confirm it with allow_weaker (--allow-weaker)"
             )
         if new != old:
-            transaction.put(POLICY_NAME, PolicyRecord(policy=new))
+            changed_at = max(time.time(), stored.changed_at + 1 if stored else 0)
+            transaction.put(POLICY_NAME, PolicyRecord(policy=new, changed_at=changed_at))
             append_audit_record(
                 transaction, "set_policy", POLICY_NAME, call.actor, describe_changes(old, new)
             )
         return new
 
     policy = await call.commit(build)
+    await call.api.access_state.save_state()
     await delete_weaker_sharings(catalog)
     return policy

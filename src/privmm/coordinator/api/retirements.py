@@ -7,6 +7,7 @@ from privmm.coordinator.api.operations import read_reports
 from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteTable
 from privmm.coordinator.control import exclusions
 from privmm.coordinator.control.maintenance import get_replication_status
+from privmm.metadata.access_records import ErasureRecord
 from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 from privmm.metadata.transactions import ConflictError, Transaction
@@ -41,11 +42,14 @@ async def get_retirement_status(call: Call, name: str) -> RetirementStatus:
         and len(voter_names - retired_names - {name}) < MINIMUM_VOTER_COUNT_AFTER_RETIREMENT
     )
     is_member = name in voter_names or lacks_replacement
+    erasure = call.api.catalog.get(ErasureRecord, name)
     return RetirementStatus(
         can_stop=not (chunk_count or is_busy or is_member),
         chunk_count=chunk_count,
         is_etcd_member=is_member,
         lacks_etcd_replacement=lacks_replacement,
+        erasure_state=erasure.state if erasure else None,
+        erasure_error=erasure.error if erasure else "",
     )
 
 
@@ -68,11 +72,33 @@ async def retire_coordinator(call: Call, name: str) -> None:
     await call.commit(build)
 
 
-@routes.add("DELETE", "/v1/retirements/{name}")
-async def cancel_retirement(call: Call, name: str) -> None:
-    """Let a retiring or retired coordinator take chunks and stripes again."""
+@routes.add("POST", "/v1/retirements/{name}/erase")
+async def erase_coordinator(call: Call, name: str) -> None:
+    """Order a drained coordinator to delete its data and keys, and to revoke its certificates."""
+    catalog = call.api.catalog
+    await catalog.synchronize()
+    retirement_revision = catalog.get_revision(RetirementRecord, name)
+    can_stop = (await get_retirement_status(call, name)).can_stop
 
     def build(transaction: Transaction) -> None:
+        if transaction.get(ErasureRecord, name):
+            return
+        transaction.get(RetirementRecord, name)
+        if not can_stop or catalog.get_revision(RetirementRecord, name) != retirement_revision:
+            raise ConflictError(f"{name!r} is not drained: retire it, and wait until it can be stopped")
+        transaction.put(name, ErasureRecord())
+        exclusions.append_audit_record(transaction, "erase", name, call.actor)
+
+    await call.commit(build)
+
+
+@routes.add("DELETE", "/v1/retirements/{name}")
+async def cancel_retirement(call: Call, name: str) -> None:
+    """Let a retiring or drained coordinator take chunks and stripes again."""
+
+    def build(transaction: Transaction) -> None:
+        if transaction.get(ErasureRecord, name):
+            raise ConflictError(f"the retirement of {name!r} is final: add a new coordinator instead")
         if transaction.get(RetirementRecord, name):
             transaction.delete(RetirementRecord, name)
             exclusions.append_audit_record(transaction, "cancel_retirement", name, call.actor)

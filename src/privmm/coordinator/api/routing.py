@@ -13,13 +13,15 @@ from aiohttp import web
 
 from privmm.coordinator.api.job_lookup import JobLookup
 from privmm.coordinator.context import Context
+from privmm.coordinator.control.revocations import AccessStateWriter
 from privmm.errors import InvalidInputError
 from privmm.metadata.transactions import Attempt, ResultT, Transaction, run_transaction
 from privmm.protocol.api import REQUEST_ID_HEADER, RETRY_HEADER, check_name
-from privmm.protocol.authorization import IDENTITY_KEY
+from privmm.protocol.authorization import IDENTITY_KEY, RequiredRole
 
 JSON = "application/json"
 MAX_STREAM_COUNT = 4
+_DATA_PATH_PATTERN = re.compile(r"/v1/(matrices|uploads|jobs|wait|batches)(/|$)")
 
 HandlerT = TypeVar("HandlerT", bound=Callable[..., Awaitable[Any]])
 TargetT = TypeVar("TargetT")
@@ -38,6 +40,7 @@ class ApiState:
         self.context = context
         self.catalog = context.catalog
         self.jobs = JobLookup(context.catalog)
+        self.access_state = AccessStateWriter(context.config, context.catalog)
         self.response_counts: Counter[int] = Counter()
         self.stream_slots = asyncio.Semaphore(MAX_STREAM_COUNT)
         """Bounds the memory of .npy transfers, which pass through this process."""
@@ -75,6 +78,7 @@ class Route:
     types: dict[str, Any]
     request_media_type: str
     reply_media_type: str
+    role: RequiredRole
 
     @property
     def summary(self) -> str:
@@ -103,11 +107,22 @@ class Route:
 
 class RouteTable(list[Route]):
     def add(
-        self, method: str, path: str, *, request_media_type: str = JSON, reply_media_type: str = JSON
+        self,
+        method: str,
+        path: str,
+        *,
+        role: RequiredRole | None = None,
+        request_media_type: str = JSON,
+        reply_media_type: str = JSON,
     ) -> Callable[[HandlerT], HandlerT]:
+        """`role` is by default "analyst" for matrices, uploads, jobs and batches, and else "operator"."""
+        required_role = role or ("analyst" if _DATA_PATH_PATTERN.match(path) else "operator")
+
         def register_handler(handler: HandlerT) -> HandlerT:
             types = get_type_hints(handler)
-            self.append(Route(method, path, handler, types, request_media_type, reply_media_type))
+            self.append(
+                Route(method, path, handler, types, request_media_type, reply_media_type, required_role)
+            )
             return handler
 
         return register_handler

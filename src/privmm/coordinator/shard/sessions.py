@@ -132,6 +132,7 @@ class WorkerSession(Connection[messages.WorkerMessage]):
             self.report = WorkerReport(
                 self.identity.name, self.identity.point, message.memory_bytes, message.disk_bytes
             )
+            self.report.certificate_expires_at = self.identity.expires_at
             self.record_speeds(message.speeds)
             self._listener.admit_session(self)
             if message.needs_probe and self.is_active:

@@ -1,48 +1,41 @@
 """The certificate authority (CA), which issues one credential to each identity.
 
-A credential is a directory with ca.pem, certificate.pem and key.pem. There is no join secret: only the
-holder of the CA's key creates identities.
+A credential is a directory with ca.pem, certificate.pem and key.pem. Only the holder of the CA's key creates
+identities. A coordinator's credential also holds the worker issuer, which certifies the key of a worker
+whose identity the CA has created.
 """
 
-import datetime
-import ipaddress
 import re
-import secrets
-from collections.abc import Mapping, Sequence
+import time
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
-from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from privmm.deploy.credentials.registry import IssuedCertificate, Registry, create_registry, lock_registry
 from privmm.errors import InvalidInputError
 from privmm.private_files import create_private_directory, write_private_file
+from privmm.protocol.certificates import DAY_S, PEM, Signer, generate_key, is_signed_by, serialize_key
+from privmm.protocol.enrollment_api import WORKER_LIFETIME_S
 from privmm.protocol.identity import (
     CA_FILE_NAME,
     CERTIFICATE_FILE_NAME,
+    ISSUER_FILE_NAME,
+    ISSUER_KEY_FILE_NAME,
     KEY_FILE_NAME,
+    ClientRole,
     create_subject,
     load_certificate,
 )
 
-DEFAULT_LIFETIME_DAYS = 365.0
-_CA_LIFETIME_DAYS = 7300.0
-_CLOCK_SKEW = datetime.timedelta(days=1)
 _CA_KEY_FILE_NAME = "ca-key.pem"
 _REGISTRY_FILE_NAME = "registry.sqlite"
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
-_PEM = serialization.Encoding.PEM
-_KEY_USAGES = {
-    "coordinator": [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH],
-    "etcd": [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH],
-    "worker": [ExtendedKeyUsageOID.CLIENT_AUTH],
-    "client": [ExtendedKeyUsageOID.CLIENT_AUTH],
-}
+_SERVER_ROLES = ("coordinator", "etcd")
+_ROLES = (*_SERVER_ROLES, "worker", "client")
 
 
 def validate_name(name: str) -> None:
@@ -53,13 +46,18 @@ def validate_name(name: str) -> None:
         )
 
 
+def get_lifetime_s(role: str, lifetime_days: float | None) -> float:
+    """None selects the role's default. A worker's is short, because spot machines change hands."""
+    if lifetime_days is not None:
+        return lifetime_days * DAY_S
+    return WORKER_LIFETIME_S if role == "worker" else 365 * DAY_S
+
+
 class CertificateAuthority:
-    def __init__(
-        self, directory: Path, certificate: x509.Certificate, key: ec.EllipticCurvePrivateKey
-    ) -> None:
+    def __init__(self, directory: Path, signer: Signer) -> None:
         self.directory = directory
-        self._certificate = certificate
-        self._key = key
+        self.certificate = signer.certificate
+        self._signer = signer
         self._registry_path = directory / _REGISTRY_FILE_NAME
 
     @classmethod
@@ -70,31 +68,15 @@ class CertificateAuthority:
                 f"{directory} already holds a certificate authority; choose another directory"
             )
         create_private_directory(directory)
-        key = ec.generate_private_key(ec.SECP256R1())
-        subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"privmm CA {secrets.token_hex(4)}")])
-        certificate = (
-            _create_builder(subject, key.public_key(), _CA_LIFETIME_DAYS, is_authority=True)
-            .issuer_name(subject)
-            .sign(key, hashes.SHA256())
-        )
+        signer = Signer.create("privmm CA")
         create_registry(directory / _REGISTRY_FILE_NAME)
-        write_private_file(directory / _CA_KEY_FILE_NAME, _serialize_key(key))
-        write_private_file(directory / CA_FILE_NAME, certificate.public_bytes(_PEM))
-        return cls(directory, certificate, key)
+        _save_signer(signer, directory / CA_FILE_NAME, directory / _CA_KEY_FILE_NAME)
+        return cls(directory, signer)
 
     @classmethod
     def load(cls, directory: Path) -> Self:
         directory = Path(directory)
-        try:
-            certificate = x509.load_pem_x509_certificate((directory / CA_FILE_NAME).read_bytes())
-            key = serialization.load_pem_private_key((directory / _CA_KEY_FILE_NAME).read_bytes(), None)
-        except (OSError, ValueError) as error:
-            raise InvalidInputError(
-                f"cannot read the certificate authority in {directory}: {error}"
-            ) from error
-        if not isinstance(key, ec.EllipticCurvePrivateKey):
-            raise InvalidInputError(f"{directory / _CA_KEY_FILE_NAME} is not an elliptic curve key")
-        return cls(directory, certificate, key)
+        return cls(directory, Signer.load(directory / CA_FILE_NAME, directory / _CA_KEY_FILE_NAME))
 
     def issue(
         self,
@@ -103,12 +85,17 @@ class CertificateAuthority:
         name: str,
         hosts: Sequence[str] = (),
         point: int = 0,
-        lifetime_days: float = DEFAULT_LIFETIME_DAYS,
+        lifetime_days: float | None = None,
+        client_role: ClientRole = "operator",
     ) -> IssuedCertificate:
         """Write a credential with a new key. A known worker keeps its point, and 0 allocates one."""
         with lock_registry(self._registry_path) as registry:
-            issued, files = self._create_credential(registry, role, name, hosts, point, lifetime_days)
+            issued, files = self._create_credential(
+                registry, role, name, hosts, point, lifetime_days, client_role
+            )
         _write_credential(Path(output_directory), files, synchronize=True)
+        if role == "coordinator":
+            self.copy_worker_issuer(Path(output_directory))
         return issued
 
     def generate_name(self, role: str) -> str:
@@ -131,31 +118,64 @@ class CertificateAuthority:
         return registered
 
     def issue_batch(
-        self, output_directories: Mapping[str, Path], role: str, lifetime_days: float = DEFAULT_LIFETIME_DAYS
+        self,
+        output_directories: Mapping[str, Path],
+        role: str,
+        lifetime_days: float | None = None,
+        client_role: ClientRole = "operator",
     ) -> list[IssuedCertificate]:
         """Write a credential for each name. Only the registry is fsynced: a lost credential loses no data."""
         with lock_registry(self._registry_path) as registry:
             created = [
-                self._create_credential(registry, role, name, (), 0, lifetime_days)
+                self._create_credential(registry, role, name, (), 0, lifetime_days, client_role)
                 for name in output_directories
             ]
         for directory, (_, files) in zip(output_directories.values(), created, strict=True):
             _write_credential(directory, files, synchronize=False)
         return [issued for issued, _ in created]
 
+    def issue_join_certificates(
+        self, names: Sequence[str], lifetime_s: float
+    ) -> list[tuple[x509.Certificate, ec.EllipticCurvePrivateKey]]:
+        """Return a certificate and key for each worker name, which open nothing but that worker's join."""
+        credentials = []
+        with lock_registry(self._registry_path) as registry:
+            for name in names:
+                key, point = generate_key(), registry.register_identity("worker", name, 0)
+                certificate = self._signer.sign_certificate(
+                    create_subject("token", name, point), key.public_key(), time.time() + lifetime_s
+                )
+                serial, expires_at = _get_serial(certificate), certificate.not_valid_after_utc.timestamp()
+                registry.add_certificate(
+                    IssuedCertificate(
+                        "worker", name, point, serial, expires_at + WORKER_LIFETIME_S, False, None, expires_at
+                    )
+                )
+                credentials.append((certificate, key))
+        return credentials
+
+    def copy_worker_issuer(self, credential_directory: Path) -> None:
+        """Add the cluster's one worker issuer to a coordinator's credential. The first call creates it."""
+        paths = self.directory / ISSUER_FILE_NAME, self.directory / ISSUER_KEY_FILE_NAME
+        with lock_registry(self._registry_path):
+            if not paths[0].exists():
+                _save_signer(Signer.create("privmm worker issuer", only_role="worker"), *paths)
+        _save_signer(Signer.load(*paths), *(credential_directory / path.name for path in paths))
+
     def has_issued(self, credential_directory: Path) -> bool:
-        return self._has_signed(load_certificate(credential_directory))
+        return is_signed_by(load_certificate(credential_directory), self.certificate)
 
     def renew(
-        self, credential_directory: Path, lifetime_days: float = DEFAULT_LIFETIME_DAYS
+        self, credential_directory: Path, lifetime_days: float | None = None, *, keeps_serial: bool = False
     ) -> IssuedCertificate:
-        """Replace certificate.pem with one for the same key, name, point and hosts. key.pem is not read."""
+        """Replace certificate.pem with one for the same key, subject and hosts. key.pem is not read.
+
+        Automatic renewal sets `keeps_serial`, so that it undoes no revocation which only the cluster knows.
+        """
         old = load_certificate(credential_directory)
         with lock_registry(self._registry_path) as registry:
-            record = {item.serial: item for item in registry.list_certificates()}.get(
-                f"{old.serial_number:x}"
-            )
-            if record is None or not self._has_signed(old):
+            record = registry.get_certificate(_get_serial(old))
+            if record is None or not is_signed_by(old, self.certificate):
                 raise InvalidInputError(
                     f"the authority in {self.directory} did not issue {credential_directory}"
                 )
@@ -169,11 +189,25 @@ class CertificateAuthority:
                 if isinstance(extension.value, x509.SubjectAlternativeName)
                 for host in extension.value
             ]
+            serial = record.serial if keeps_serial else None
             issued, certificate = self._sign_certificate(
-                registry, record.role, record.name, hosts, record.point, old.public_key(), lifetime_days
+                registry, record, hosts, old.public_key(), lifetime_days, serial
             )
+        if record.role == "coordinator":
+            self.copy_worker_issuer(credential_directory)
         write_private_file(credential_directory / CERTIFICATE_FILE_NAME, certificate)
         return issued
+
+    def extend_workers(self, names: Collection[str], expires_at: float) -> None:
+        """Record that the coordinators may certify these workers until `expires_at`."""
+        with lock_registry(self._registry_path) as registry:
+            for name in names:
+                certificates = _list_identity_certificates(registry, "worker", name)
+                record = max(certificates, key=lambda item: item.expires_at)
+                if record.is_revoked or record.expires_at < time.time():
+                    state = "is revoked" if record.is_revoked else "has expired"
+                    raise InvalidInputError(f"the certificate of {name!r} {state}; enroll a new worker")
+                registry.extend_certificate(record.serial, expires_at)
 
     def list_certificates(self) -> list[IssuedCertificate]:
         with lock_registry(self._registry_path) as registry:
@@ -181,104 +215,86 @@ class CertificateAuthority:
 
     def revoke_identity(self, role: str, name: str) -> list[str]:
         """Prevent renewal of an identity's certificates, and return their serials."""
+        return self.revoke_identities(role, [name])
+
+    def revoke_identities(self, role: str, names: Collection[str]) -> list[str]:
         with lock_registry(self._registry_path) as registry:
             serials = [
-                item.serial for item in registry.list_certificates() if (item.role, item.name) == (role, name)
+                item.serial for name in names for item in _list_identity_certificates(registry, role, name)
             ]
-            if not serials:
-                raise InvalidInputError(f"no {role} is named {name!r}; see `privmm credential list`")
             for serial in serials:
                 registry.mark_revoked(serial)
         return serials
 
-    def _has_signed(self, certificate: x509.Certificate) -> bool:
-        try:
-            certificate.verify_directly_issued_by(self._certificate)
-        except (ValueError, TypeError, InvalidSignature):
-            return False
-        return True
-
     def _create_credential(
-        self, registry: Registry, role: str, name: str, hosts: Sequence[str], point: int, lifetime_days: float
-    ) -> tuple[IssuedCertificate, dict[str, bytes]]:
-        key = ec.generate_private_key(ec.SECP256R1())
-        issued, certificate = self._sign_certificate(
-            registry, role, name, hosts, point, key.public_key(), lifetime_days
-        )
-        return issued, {
-            CA_FILE_NAME: self._certificate.public_bytes(_PEM),
-            KEY_FILE_NAME: _serialize_key(key),
-            CERTIFICATE_FILE_NAME: certificate,
-        }
-
-    def _sign_certificate(
         self,
         registry: Registry,
         role: str,
         name: str,
         hosts: Sequence[str],
         point: int,
-        public_key: CertificatePublicKeyTypes,
-        lifetime_days: float,
-    ) -> tuple[IssuedCertificate, bytes]:
-        if role not in _KEY_USAGES:
-            raise InvalidInputError(f"role={role!r} is invalid: use one of {', '.join(_KEY_USAGES)}")
+        lifetime_days: float | None,
+        client_role: ClientRole,
+    ) -> tuple[IssuedCertificate, dict[str, bytes]]:
+        if role not in _ROLES:
+            raise InvalidInputError(f"role={role!r} is invalid: use one of {', '.join(_ROLES)}")
         validate_name(name)
-        point = registry.register_identity(role, name, point)
-        builder = (
-            _create_builder(create_subject(role, name, point), public_key, lifetime_days, is_authority=False)
-            .issuer_name(self._certificate.subject)
-            .add_extension(x509.ExtendedKeyUsage(_KEY_USAGES[role]), critical=False)
-            .add_extension(
-                x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key()), critical=False
-            )
+        key, point = generate_key(), registry.register_identity(role, name, point)
+        identity = IssuedCertificate(
+            role, name, point, "", 0, False, client_role if role == "client" else None
         )
-        if hosts:
-            names = [_create_host_name(host) for host in dict.fromkeys(hosts)]
-            builder = builder.add_extension(x509.SubjectAlternativeName(names), critical=False)
-        certificate = builder.sign(self._key, hashes.SHA256())
-        serial, expires_at = f"{certificate.serial_number:x}", certificate.not_valid_after_utc.timestamp()
-        registry.add_certificate(role, name, serial, expires_at)
-        return IssuedCertificate(role, name, point, serial, expires_at, False), certificate.public_bytes(_PEM)
+        issued, certificate = self._sign_certificate(
+            registry, identity, hosts, key.public_key(), lifetime_days, None
+        )
+        return issued, {
+            CA_FILE_NAME: self.certificate.public_bytes(PEM),
+            KEY_FILE_NAME: serialize_key(key),
+            CERTIFICATE_FILE_NAME: certificate,
+        }
+
+    def _sign_certificate(
+        self,
+        registry: Registry,
+        identity: IssuedCertificate,
+        hosts: Sequence[str],
+        public_key: CertificatePublicKeyTypes,
+        lifetime_days: float | None,
+        serial: str | None,
+    ) -> tuple[IssuedCertificate, bytes]:
+        """Of `identity`, the role, name, point and client role are used."""
+        role, name, point, client_role = identity.role, identity.name, identity.point, identity.client_role
+        certificate = self._signer.sign_certificate(
+            create_subject(role, name, point, client_role),
+            public_key,
+            time.time() + get_lifetime_s(role, lifetime_days),
+            serial=serial,
+            is_server=role in _SERVER_ROLES,
+            hosts=hosts,
+        )
+        expires_at = certificate.not_valid_after_utc.timestamp()
+        issued = IssuedCertificate(
+            role, name, point, _get_serial(certificate), expires_at, False, client_role
+        )
+        if serial is None:
+            registry.add_certificate(issued)
+        else:
+            registry.extend_certificate(serial, expires_at)
+        return issued, certificate.public_bytes(PEM)
 
 
-def _create_builder(
-    subject: x509.Name, public_key: CertificatePublicKeyTypes, lifetime_days: float, *, is_authority: bool
-) -> x509.CertificateBuilder:
-    now = datetime.datetime.now(datetime.UTC)
-    key_usage = x509.KeyUsage(
-        digital_signature=True,
-        key_cert_sign=is_authority,
-        crl_sign=is_authority,
-        content_commitment=False,
-        key_encipherment=False,
-        data_encipherment=False,
-        key_agreement=False,
-        encipher_only=False,
-        decipher_only=False,
-    )
-    return (
-        x509.CertificateBuilder()
-        .subject_name(subject)
-        .public_key(public_key)
-        .serial_number(x509.random_serial_number())
-        .not_valid_before(now - _CLOCK_SKEW)
-        .not_valid_after(now + datetime.timedelta(days=lifetime_days))
-        .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), critical=True)
-        .add_extension(key_usage, critical=True)
-        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
-    )
+def _get_serial(certificate: x509.Certificate) -> str:
+    return f"{certificate.serial_number:x}"
 
 
-def _create_host_name(host: str) -> x509.GeneralName:
-    try:
-        return x509.IPAddress(ipaddress.ip_address(host))
-    except ValueError:
-        return x509.DNSName(host)
+def _list_identity_certificates(registry: Registry, role: str, name: str) -> list[IssuedCertificate]:
+    if certificates := registry.list_identity_certificates(role, name):
+        return certificates
+    raise InvalidInputError(f"no {role} is named {name!r}; see `privmm credential list`")
 
 
-def _serialize_key(key: ec.EllipticCurvePrivateKey) -> bytes:
-    return key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+def _save_signer(signer: Signer, certificate_path: Path, key_path: Path) -> None:
+    write_private_file(key_path, serialize_key(signer.key))
+    write_private_file(certificate_path, signer.certificate.public_bytes(PEM))
 
 
 def _write_credential(directory: Path, files: Mapping[str, bytes], *, synchronize: bool) -> None:

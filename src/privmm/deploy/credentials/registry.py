@@ -2,6 +2,7 @@
 
 import contextlib
 import sqlite3
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -9,8 +10,9 @@ import msgspec
 
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.field.primes import MAX_POINT
+from privmm.protocol.identity import ClientRole
 
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
 _LOCK_TIMEOUT_S = 120
 _SCHEMA = f"""
 CREATE TABLE identities (role TEXT, name TEXT, point INTEGER NOT NULL, PRIMARY KEY (role, name));
@@ -22,8 +24,17 @@ CREATE TABLE points (point INTEGER PRIMARY KEY, holder_count INTEGER NOT NULL);
 CREATE INDEX points_by_holder_count ON points (holder_count, point);
 WITH RECURSIVE series(point) AS (SELECT 1 UNION ALL SELECT point + 1 FROM series WHERE point < {MAX_POINT})
     INSERT INTO points SELECT point, 0 FROM series;
-PRAGMA user_version = {_FORMAT_VERSION};
+PRAGMA user_version = 1;
 """
+_MIGRATION_FROM_VERSION_1 = (
+    "ALTER TABLE certificates ADD COLUMN client_role TEXT",
+    "ALTER TABLE certificates ADD COLUMN token_expires_at REAL",
+    "ALTER TABLE certificates ADD COLUMN revoked_at REAL",
+    "UPDATE certificates SET client_role = 'operator' WHERE role = 'client'",
+    "UPDATE certificates SET revoked_at = strftime('%s', 'now') WHERE is_revoked",
+    "CREATE INDEX certificates_by_identity ON certificates (role, name)",
+    "PRAGMA user_version = 2",
+)
 
 
 class IssuedCertificate(msgspec.Struct, frozen=True):
@@ -33,6 +44,10 @@ class IssuedCertificate(msgspec.Struct, frozen=True):
     serial: str
     expires_at: float
     is_revoked: bool
+    client_role: ClientRole | None = None
+    token_expires_at: float | None = None
+    """Set if this is a join token. `expires_at` is then the latest expiry of its worker's certificate."""
+    revoked_at: float | None = None
 
 
 class Registry:
@@ -77,23 +92,42 @@ class Registry:
             index += 1
         return f"{prefix}-{index}"
 
-    def add_certificate(self, role: str, name: str, serial: str, expires_at: float) -> None:
+    def add_certificate(self, item: IssuedCertificate) -> None:
         self._connection.execute(
-            "INSERT INTO certificates VALUES (?, ?, ?, ?, 0)", (serial, role, name, expires_at)
+            "INSERT INTO certificates VALUES (?, ?, ?, ?, 0, ?, ?, NULL)",
+            (item.serial, item.role, item.name, item.expires_at, item.client_role, item.token_expires_at),
+        )
+
+    def extend_certificate(self, serial: str, expires_at: float) -> None:
+        self._connection.execute(
+            "UPDATE certificates SET expires_at = max(expires_at, ?) WHERE serial = ?", (expires_at, serial)
         )
 
     def mark_revoked(self, serial: str) -> None:
-        self._connection.execute("UPDATE certificates SET is_revoked = 1 WHERE serial = ?", (serial,))
+        self._connection.execute(
+            "UPDATE certificates SET is_revoked = 1, revoked_at = ? WHERE serial = ? AND NOT is_revoked",
+            (time.time(), serial),
+        )
+
+    def get_certificate(self, serial: str) -> IssuedCertificate | None:
+        return next(iter(self._select_certificates("serial = ?", serial)), None)
+
+    def list_identity_certificates(self, role: str, name: str) -> list[IssuedCertificate]:
+        return self._select_certificates("role = ? AND name = ?", role, name)
 
     def list_certificates(self) -> list[IssuedCertificate]:
+        return self._select_certificates("TRUE")
+
+    def _select_certificates(self, condition: str, *parameters: str) -> list[IssuedCertificate]:
+        """Return them oldest first."""
+        fields = IssuedCertificate.__struct_fields__
         rows = self._connection.execute(
-            "SELECT role, name, point, serial, expires_at, is_revoked"
-            " FROM certificates JOIN identities USING (role, name) ORDER BY certificates.rowid"
+            f"SELECT {', '.join(fields)} FROM certificates JOIN identities USING (role, name)"
+            f" WHERE {condition} ORDER BY certificates.rowid",
+            parameters,
         )
-        return [
-            IssuedCertificate(role, name, point, serial, expires_at, bool(is_revoked))
-            for role, name, point, serial, expires_at, is_revoked in rows
-        ]
+        records = [dict(zip(fields, row, strict=True)) for row in rows]
+        return msgspec.convert(records, list[IssuedCertificate], strict=False)
 
 
 def create_registry(path: Path) -> None:
@@ -115,7 +149,10 @@ def lock_registry(path: Path) -> Iterator[Registry]:
             connection.execute("PRAGMA synchronous = EXTRA")
             connection.execute("BEGIN IMMEDIATE")
             version = connection.execute("PRAGMA user_version").fetchone()[0]
-            if version != _FORMAT_VERSION:
+            if version == 1:
+                for statement in _MIGRATION_FROM_VERSION_1:
+                    connection.execute(statement)
+            elif version != _FORMAT_VERSION:
                 raise InvalidInputError(f"{path} has format version {version}, expected {_FORMAT_VERSION}")
             yield Registry(connection)
     except sqlite3.Error as error:

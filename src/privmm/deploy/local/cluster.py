@@ -19,6 +19,7 @@ from privmm.deploy.deployment import DEFAULT_CLIENT_NAME, ClusterSettings, get_p
 from privmm.deploy.etcd.member import find_etcd
 from privmm.deploy.local.nodes import LOG_DIRECTORY, CoordinatorNode, Node, WorkerNode, check_profile
 from privmm.deploy.local.readiness import find_unready_cause, is_listening
+from privmm.deploy.local.renewal import keep_certificates_valid
 from privmm.deploy.local.settings import LocalOptions, assign_ports, open_local_deployment, reserve_endpoint
 from privmm.deploy.local.supervisor import Supervisor, read_log_tail
 from privmm.deploy.ports import PortReserver
@@ -46,6 +47,7 @@ class LocalCluster:
             divided among the coordinators. If that is more than one each, each also gets an express shard.
         shard_memory_bytes, worker_memory_bytes, worker_disk_bytes: Default: sized to the machine and fleet.
         entropy_device, max_holder_ratio, sharing_lifetime_s: As in a coordinator's configuration.
+        worker_certificate_lifetime_days: Default: 1. The cluster renews its own certificates.
     """
 
     def __init__(
@@ -63,6 +65,7 @@ class LocalCluster:
         entropy_device: str | os.PathLike[str] | None = None,
         sharing_lifetime_s: float | None = None,
         max_holder_ratio: float | None = None,
+        worker_certificate_lifetime_days: float | None = None,
     ) -> None:
         options = LocalOptions(
             workers=workers,
@@ -75,6 +78,7 @@ class LocalCluster:
             entropy_device=entropy_device,
             sharing_lifetime_s=sharing_lifetime_s,
             max_holder_ratio=max_holder_ratio,
+            worker_certificate_lifetime_days=worker_certificate_lifetime_days,
         )
         self.workers: list[WorkerNode] = []
         self.coordinators: list[CoordinatorNode] = []
@@ -164,8 +168,11 @@ class LocalCluster:
         )
         self._resources.callback(self._supervisor.close)
         for name in settings.coordinators:
-            self._create_coordinator(name).start()
+            self._create_coordinator(name)
         self._create_workers(worker_profiles)
+        self._resources.enter_context(keep_certificates_valid(self._deployment, self._list_node_directories))
+        for coordinator in self.coordinators:
+            coordinator.start()
         # Workers that found no shard would back off, and so delay the start.
         deadline = time.monotonic() + READY_TIMEOUT_S
         for coordinator in self.coordinators:
@@ -178,6 +185,9 @@ class LocalCluster:
         for worker in self.workers:
             worker.start()
         self.wait_until_ready()
+
+    def _list_node_directories(self) -> list[Path]:
+        return [self.profile_path.parent, *(node.directory for node in (*self.coordinators, *self.workers))]
 
     def _open_directory(self, data_directory: str | os.PathLike[str] | None) -> int:
         """Create and lock `self.data_directory`, and return the lock's descriptor."""
@@ -204,6 +214,7 @@ class LocalCluster:
         self._deployment.write_config(
             "coordinator", name, coordinator.directory, shard_memory_bytes=memory_bytes
         )
+        self._deployment.authority.copy_worker_issuer(coordinator.config.credential_directory)
         self.coordinators.append(coordinator)
         return coordinator
 

@@ -11,6 +11,7 @@ from privmm.config import CoordinatorConfig, WorkerConfig, load_config
 from privmm.deploy.deployment import (
     CREDENTIAL_DIRECTORY,
     ETCD_CREDENTIAL_DIRECTORY,
+    Deployment,
     get_config_path,
     get_node_directory,
 )
@@ -115,6 +116,10 @@ class Node:
 
 class CoordinatorNode(Node):
     role = "coordinator"
+
+    def start(self) -> None:
+        Deployment.load(self.directory.parents[1]).write_revocations([self.name])
+        super().start()
 
     @property
     def config(self) -> CoordinatorConfig:

@@ -31,14 +31,18 @@ def find_unready_cause(
     except ClusterUnavailableError as error:
         return str(error)
     reports = {info.name: info for info in status.coordinators if info.is_reachable}
-    revoked_names = {item.name for item in deployment.authority.list_certificates() if item.is_revoked}
+    revoked_names = {
+        (item.role, item.name) for item in deployment.authority.list_certificates() if item.is_revoked
+    }
     expected_names = [
         worker.name
         for worker in workers
-        if worker.should_serve and worker.name not in revoked_names and states.get(worker.name) != "excluded"
+        if worker.should_serve
+        and ("worker", worker.name) not in revoked_names
+        and states.get(worker.name) != "excluded"
     ]
     for coordinator in coordinators:
-        if not coordinator.should_serve:
+        if not coordinator.should_serve or ("coordinator", coordinator.name) in revoked_names:
             continue
         if coordinator.name not in reports:
             return f"{coordinator.name} is not registered"

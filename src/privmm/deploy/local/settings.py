@@ -15,6 +15,7 @@ from privmm.errors import InvalidInputError
 from privmm.private_files import is_locked
 
 _DEFAULT_WORKER_COUNT = 6
+_MAX_LIFETIME_DAYS = 3650
 
 
 def _check_integer(name: str, value: int | None, minimum: int) -> int | None:
@@ -38,6 +39,7 @@ class LocalOptions(msgspec.Struct, kw_only=True):
     entropy_device: str | os.PathLike[str] | None = None
     sharing_lifetime_s: float | None = None
     max_holder_ratio: float | None = None
+    worker_certificate_lifetime_days: float | None = None
 
     def __post_init__(self) -> None:
         minimums = {
@@ -51,11 +53,13 @@ class LocalOptions(msgspec.Struct, kw_only=True):
         }
         for name, minimum in minimums.items():
             setattr(self, name, _check_integer(name, getattr(self, name), minimum))
-        lifetime_s = self.sharing_lifetime_s
-        if lifetime_s is not None:
-            if not isinstance(lifetime_s, numbers.Real) or not 0 < float(lifetime_s) < float("inf"):
-                raise InvalidInputError(f"sharing_lifetime_s must be positive and finite, not {lifetime_s!r}")
-            self.sharing_lifetime_s = float(lifetime_s)
+        for name in ("sharing_lifetime_s", "worker_certificate_lifetime_days"):
+            if (lifetime := getattr(self, name)) is not None:
+                if not isinstance(lifetime, numbers.Real) or not 0 < float(lifetime) < float("inf"):
+                    raise InvalidInputError(f"{name} must be positive and finite, not {lifetime!r}")
+                setattr(self, name, float(lifetime))
+        if (self.worker_certificate_lifetime_days or 0) > _MAX_LIFETIME_DAYS:
+            raise InvalidInputError(f"worker_certificate_lifetime_days must be at most {_MAX_LIFETIME_DAYS}")
         if (ratio := self.max_holder_ratio) is not None:
             if not isinstance(ratio, numbers.Real) or not 1 <= float(ratio) <= MAX_HOLDER_RATIO:
                 raise InvalidInputError(
@@ -85,6 +89,7 @@ class LocalOptions(msgspec.Struct, kw_only=True):
             "worker_memory_bytes": self.worker_memory_bytes,
             "worker_disk_bytes": self.worker_disk_bytes,
             "sharing_lifetime_s": self.sharing_lifetime_s,
+            "worker_certificate_lifetime_days": self.worker_certificate_lifetime_days,
             **({} if exists else self.get_policy_changes()),
         }
         return msgspec.structs.replace(

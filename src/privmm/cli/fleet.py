@@ -1,0 +1,131 @@
+"""The `privmm worker ...` commands that admit, renew and remove the machines of a fleet."""
+
+import json
+import re
+from pathlib import Path
+from typing import BinaryIO
+
+import click
+
+from privmm.cli.connection import Target, pass_target
+from privmm.cli.options import POSITIVE_INTEGER, directory_option, json_option
+from privmm.cli.output import print_json, print_line
+from privmm.errors import InvalidInputError
+
+_DAY_S = 24 * 3600
+_renewal_option = click.option(
+    "--lifetime-days",
+    type=click.FloatRange(0, 30, min_open=True),
+    default=1.0,
+    help="Validity of the renewed certificates, from now.",
+)
+
+
+@click.command("token")
+@click.argument("names", nargs=-1)
+@click.option("--count", type=POSITIVE_INTEGER, help="Create this many, with generated names.")
+@click.option(
+    "--lifetime-s",
+    type=click.FloatRange(0, _DAY_S, min_open=True),
+    default=3600.0,
+    help="How long a token can be used.",
+)
+@directory_option
+@json_option
+def create_tokens(
+    names: tuple[str, ...], count: int | None, lifetime_s: float, directory: Path, as_json: bool
+) -> None:
+    """Print a single-use join token for each new worker, one a line. Give each to one machine only."""
+    from privmm.deploy.deployment import Deployment
+
+    if names and count:
+        raise click.UsageError("one name is one identity: omit NAMES to use --count")
+    deployment = Deployment.load(directory)
+    tokens = deployment.create_tokens(
+        deployment.register_identities("worker", names or [None] * (count or 1)), lifetime_s
+    )
+    if as_json:
+        print_json(
+            [
+                {"name": t.identity.name, "expires_at": t.identity.expires_at, "token": t.encode()}
+                for t in tokens
+            ]
+        )
+    else:
+        for token in tokens:
+            print_line(token.encode())
+
+
+@click.command("renew")
+@click.argument("names", nargs=-1, required=True)
+@_renewal_option
+@pass_target
+def renew_workers(target: Target, names: tuple[str, ...], lifetime_days: float) -> None:
+    """Extend workers' certificates. Each running worker fetches its new one before the old one expires."""
+    from privmm.deploy import fleet
+
+    with target.connect() as client:
+        fleet.renew_workers(target.load_deployment(client), client, names, lifetime_days * _DAY_S)
+    print_line(f"Renewed {', '.join(names)}.")
+
+
+def _read_names(file: BinaryIO) -> set[str]:
+    """Accept names that white space or commas separate, or a JSON array of them."""
+    from privmm.deploy.credentials.authority import validate_name
+
+    content = file.read()
+    try:
+        text = content.decode(json.detect_encoding(content)).strip()
+        names = json.loads(text) if text.startswith("[") else re.findall(r"[^\s,]+", text)
+    except ValueError as error:
+        raise InvalidInputError(f"cannot read the list of workers: {error}") from error
+    for name in names:
+        if not isinstance(name, str):
+            raise InvalidInputError(
+                f"a JSON list of workers must hold only names, not a {type(name).__name__}"
+            )
+        validate_name(name)
+    return set(names)
+
+
+@click.command("reconcile")
+@click.argument("file", type=click.File("rb"))
+@_renewal_option
+@click.option("--allow-empty", is_flag=True, help="Accept an empty list, which revokes every worker.")
+@click.option("--dry-run", is_flag=True, help="Only print what would change.")
+@json_option
+@pass_target
+def reconcile_workers(
+    target: Target, file: BinaryIO, lifetime_days: float, allow_empty: bool, dry_run: bool, as_json: bool
+) -> None:
+    """Renew the workers that FILE lists, and revoke all others for good.
+
+    FILE, or - for standard input, holds the names of the machines that the provider still runs for you.
+    """
+    from privmm.deploy import fleet
+
+    names = _read_names(file)
+    if not names and not allow_empty:
+        raise InvalidInputError(
+            "the list is empty, which revokes every worker: confirm that with --allow-empty"
+        )
+    with target.connect() as client:
+        deployment = target.load_deployment(client)
+        plan = fleet.plan_reconciliation(deployment, client, names)
+        if not dry_run:
+            fleet.revoke_identities(deployment, client, "worker", plan.revoked)
+            fleet.renew_workers(deployment, client, plan.renewed, lifetime_days * _DAY_S)
+    if as_json:
+        print_json(plan)
+        return
+    print_line(f"{'Would renew' if dry_run else 'Renewed'}: {len(plan.renewed)} workers")
+    for label, group in (
+        ("Would revoke" if dry_run else "Revoked", plan.revoked),
+        ("Not listed, but kept while their tokens are valid", plan.pending),
+        ("Listed, but without a valid credential", plan.unusable),
+    ):
+        if group:
+            print_line(f"{label}: {', '.join(group)}")
+
+
+commands = [create_tokens, renew_workers, reconcile_workers]

@@ -1,0 +1,93 @@
+"""Revocation and renewal of certificates."""
+
+import asyncio
+import contextlib
+import re
+import time
+from collections.abc import Iterable, Iterator
+from functools import partial
+
+from privmm.coordinator.api.routing import ApiState, Call, RouteTable
+from privmm.coordinator.control.exclusions import append_audit_record
+from privmm.coordinator.control.revocations import store_revocations
+from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.metadata.access_records import JoinRecord, RenewalRecord, RevokedIdentityRecord
+from privmm.metadata.catalog import Catalog, RecordKey
+from privmm.metadata.records import RevocationRecord
+from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
+from privmm.metadata.transactions import Transaction, run_transaction
+from privmm.protocol.certificates import DAY_S
+from privmm.protocol.operations_api import RenewalRequest, Revocation, RevocationRequest
+
+SWEEP_INTERVAL_S = 3600.0
+_RENEWAL_BATCH_SIZE = MAX_TRANSACTION_OPERATIONS - 2
+
+routes = RouteTable()
+
+
+async def _revoke_durably(call: Call, revocations: Iterable[Revocation]) -> None:
+    await call.api.catalog.synchronize()
+    await store_revocations(call.api.catalog, revocations, call.actor)
+    await call.api.access_state.save_state()
+
+
+@routes.add("POST", "/v1/certificates/{serial}/revoke")
+async def revoke_certificate(call: Call, serial: str) -> None:
+    """Revoke a certificate permanently, given its serial number in hexadecimal."""
+    if not re.fullmatch(r"[0-9a-fA-F]{1,40}", serial) or not int(serial, 16):
+        raise InvalidInputError(f"serial must be 1 to 40 hexadecimal digits and not 0, not {serial!r}")
+    await _revoke_durably(call, [Revocation(f"{int(serial, 16):x}")])
+
+
+@routes.add("POST", "/v1/revocations")
+async def revoke_certificates(call: Call, body: RevocationRequest) -> None:
+    """Revoke many certificates, and record whose they are."""
+    await _revoke_durably(call, body.revocations)
+
+
+@routes.add("POST", "/v1/renewals")
+async def renew_workers(call: Call, body: RenewalRequest) -> None:
+    """Let workers fetch a certificate that lasts until lifetime_s from now."""
+    expires_at, names = float(int(time.time() + body.lifetime_s)), list(dict.fromkeys(body.names))
+
+    def build(batch: list[str], transaction: Transaction) -> None:
+        for name in batch:
+            old = transaction.get(RenewalRecord, name) or RenewalRecord(expires_at=0)
+            if old.expires_at < expires_at:
+                transaction.put(
+                    name, RenewalRecord(expires_at=expires_at, certified_until=old.certified_until)
+                )
+        if transaction.writes:
+            detail = f"for {body.lifetime_s:g} s: {', '.join(batch)}"
+            append_audit_record(transaction, "renew", f"{len(batch)} workers", call.actor, detail)
+
+    for start in range(0, len(names), _RENEWAL_BATCH_SIZE):
+        await run_transaction(call.api.catalog, partial(build, names[start : start + _RENEWAL_BATCH_SIZE]))
+
+
+async def run_credential_sweeps(api: ApiState) -> None:
+    while True:
+        await asyncio.sleep(SWEEP_INTERVAL_S)
+        if api.context.membership.is_leader:
+            with contextlib.suppress(ClusterUnavailableError):
+                await delete_lapsed_records(api.catalog, time.time())
+
+
+async def delete_lapsed_records(catalog: Catalog, now: float) -> None:
+    """Delete the records about certificates that expired over a day ago, which allows for clock errors."""
+    revisions = [(key, catalog.get_revision(*key)) for key in _find_lapsed_records(catalog, now - DAY_S)]
+    for start in range(0, len(revisions), MAX_TRANSACTION_OPERATIONS):
+        expected = dict(revisions[start : start + MAX_TRANSACTION_OPERATIONS])
+        await catalog.transact(expected, dict.fromkeys(expected))
+
+
+def _find_lapsed_records(catalog: Catalog, cutoff: float) -> Iterator[RecordKey]:
+    for serial, record in catalog.get_all(RevokedIdentityRecord).items():
+        if record.revocation.has_lapsed(cutoff):
+            yield from ((RevocationRecord, serial), (RevokedIdentityRecord, serial))
+    for name, join in catalog.get_all(JoinRecord).items():
+        if join.expires_at < cutoff:
+            yield JoinRecord, name
+    for name, renewal in catalog.get_all(RenewalRecord).items():
+        if renewal.expires_at < cutoff:
+            yield RenewalRecord, name

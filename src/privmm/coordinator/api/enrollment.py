@@ -1,0 +1,98 @@
+"""Certifies the keys of workers. These routes are no part of the client API.
+
+The name, point and serial always come from the caller's own certificate, so no request creates an identity,
+and a revocation of that serial covers every certificate that is signed here.
+"""
+
+import time
+
+import msgspec
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from privmm.coordinator.api.routing import Call, RouteTable
+from privmm.coordinator.control.exclusions import append_audit_record
+from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.metadata.access_records import JoinRecord, RenewalRecord
+from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
+from privmm.protocol.authorization import IDENTITY_KEY
+from privmm.protocol.certificates import PEM, Signer
+from privmm.protocol.enrollment_api import (
+    JOIN_PATH,
+    RENEWAL_PATH,
+    WORKER_LIFETIME_S,
+    CertificateReply,
+    CertificateRequest,
+)
+from privmm.protocol.identity import ISSUER_FILE_NAME, ISSUER_KEY_FILE_NAME, create_subject
+
+routes = RouteTable()
+
+
+class _Signing:
+    """Checks the key and the issuer first, so that a request which cannot succeed uses up no token."""
+
+    def __init__(self, call: Call, body: CertificateRequest) -> None:
+        self._identity, config = call.request[IDENTITY_KEY], call.api.context.config
+        try:
+            key = serialization.load_der_public_key(body.public_key)
+        except (ValueError, UnsupportedAlgorithm):
+            key = None
+        if not isinstance(key, ec.EllipticCurvePublicKey) or not isinstance(key.curve, ec.SECP256R1):
+            raise InvalidInputError("public_key must be a P-256 key, as a DER SubjectPublicKeyInfo")
+        self._key, directory = key, config.credential_directory
+        if not (directory / ISSUER_KEY_FILE_NAME).exists():
+            raise ClusterUnavailableError(
+                f"{config.name} has no worker issuer: renew its credential with `privmm credential renew`, "
+                "and copy the credential directory to it"
+            )
+        self._issuer = Signer.load(directory / ISSUER_FILE_NAME, directory / ISSUER_KEY_FILE_NAME)
+
+    def create_reply(self, expires_at: float) -> CertificateReply:
+        subject = create_subject("worker", self._identity.name, self._identity.point)
+        certificate = self._issuer.sign_certificate(
+            subject, self._key, expires_at, serial=self._identity.serial
+        )
+        return CertificateReply(certificate.public_bytes(PEM).decode())
+
+
+@routes.add("POST", JOIN_PATH, role="token")
+async def join_worker(call: Call, body: CertificateRequest) -> CertificateReply:
+    """Exchange a token for a worker's certificate. Only the first key succeeds, and it may retry."""
+    token, signing = call.request[IDENTITY_KEY], _Signing(call, body)
+
+    def build(transaction: Transaction) -> JoinRecord:
+        record = transaction.get(JoinRecord, token.serial)
+        if record is None:
+            record = JoinRecord(
+                public_key=body.public_key, joined_at=time.time(), expires_at=token.expires_at
+            )
+            transaction.put(token.serial, record)
+            append_audit_record(transaction, "join", token.name, token.name, f"from {call.request.remote}")
+        elif record.public_key != body.public_key:
+            raise ConflictError(
+                f"the join token of {token.name} is already used: each machine needs a token of its own, "
+                "from `privmm worker token`"
+            )
+        return record
+
+    return signing.create_reply(
+        (await run_transaction(call.api.catalog, build)).joined_at + WORKER_LIFETIME_S
+    )
+
+
+@routes.add("POST", RENEWAL_PATH, role="worker")
+async def fetch_renewal(call: Call, body: CertificateRequest) -> CertificateReply:
+    """Return a later certificate, if an operator has renewed the calling worker."""
+    worker = call.request[IDENTITY_KEY]
+
+    def build(transaction: Transaction) -> CertificateReply:
+        record = transaction.get(RenewalRecord, worker.name)
+        if record is None or record.expires_at <= worker.expires_at:
+            return CertificateReply(None)
+        if record.certified_until != record.expires_at:
+            transaction.put(worker.name, msgspec.structs.replace(record, certified_until=record.expires_at))
+        return _Signing(call, body).create_reply(record.expires_at)
+
+    return await run_transaction(call.api.catalog, build)

@@ -1,0 +1,61 @@
+"""Runs a worker on a machine of its own, with the enrollment that it needs."""
+
+import concurrent.futures
+import os
+import signal
+import threading
+from collections.abc import Sequence
+from pathlib import Path
+
+from privmm.config import Endpoint, WorkerConfig
+from privmm.deploy.credentials.tokens import decode_token
+from privmm.deploy.enrollment import fetch_renewals, join_cluster
+from privmm.deploy.machine import raise_file_limit
+from privmm.errors import InvalidInputError
+from privmm.private_files import lock_directory
+from privmm.protocol.identity import create_client_context
+from privmm.runtime import configure_logging
+
+
+def join_worker(
+    token_text: str, directory: Path | None, state_directory: Path, addresses: Sequence[Endpoint]
+) -> Path:
+    """Join unless that is done, and return the node directory, which stays locked while this process runs.
+
+    Without a `directory`, it is workers/<name> in `state_directory`.
+    """
+    configure_logging()
+    token = decode_token(token_text)
+    directory = directory or state_directory / "workers" / token.identity.name
+    if directory.name == "worker.toml":
+        directory = directory.parent
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    try:
+        lock_directory(directory)
+    except InvalidInputError:
+        raise InvalidInputError(
+            f"{directory} is already used by a running worker: a machine runs one worker, on one join token"
+        ) from None
+    join_cluster(token, directory, addresses)
+    return directory
+
+
+def run_worker(config: WorkerConfig) -> None:
+    """Serve until SIGTERM. Raise InvalidInputError once the certificate has expired."""
+    from privmm.worker import node  # A refused join does not wait for the import of Numba.
+
+    create_client_context(config.credential_directory)  # Reports an expired or unreadable credential.
+    expiry: concurrent.futures.Future[InvalidInputError] = concurrent.futures.Future()
+
+    def stop_at_expiry() -> None:
+        expiry.set_result(fetch_renewals(config))
+        os.kill(os.getpid(), signal.SIGTERM)
+
+    configure_logging()
+    raise_file_limit()
+    threading.Thread(target=stop_at_expiry, name="privmm-renewal", daemon=True).start()
+    try:
+        node.run_worker(config)
+    finally:
+        if expiry.done():
+            raise expiry.result()

@@ -1,0 +1,55 @@
+"""Revocations and the policy, in files beside a coordinator's certificate.
+
+A data directory can be emptied or replaced by an old copy, and the metadata store with it. These files
+outlast that, and a coordinator writes them back to the store before it serves.
+"""
+
+import time
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from privmm.config import Policy
+from privmm.errors import InvalidInputError
+from privmm.metadata.access_records import PolicyRecord
+from privmm.private_files import write_private_file
+from privmm.protocol.operations_api import Revocation
+
+COORDINATOR_FILE_NAME = "access-state.json"
+"""Written by the coordinator, from its mirror."""
+AUTHORITY_FILE_NAME = "revocations.json"
+"""Written by the operator's commands, from the registry."""
+
+
+class AccessState(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    revocations: list[Revocation] = []
+    policy_record: PolicyRecord | None = None
+    admitted_policy: Policy | None = None
+
+
+def load_access_state(path: Path) -> AccessState:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=AccessState)
+    except FileNotFoundError:
+        return AccessState()
+    except (OSError, msgspec.DecodeError) as error:
+        raise InvalidInputError(
+            f"cannot read the revocations in {path}: {error}. Delete the file, start the coordinator, "
+            "and run `privmm credential sync`"
+        ) from error
+
+
+def save_access_state(path: Path, state: AccessState) -> None:
+    write_private_file(path, msgspec.json.encode(state))
+
+
+def load_revocations(credential_directory: Path) -> list[Revocation]:
+    """Return the revocations of both files that are still in force."""
+    revocations = {
+        revocation.serial: revocation
+        for file_name in (COORDINATOR_FILE_NAME, AUTHORITY_FILE_NAME)
+        for revocation in load_access_state(credential_directory / file_name).revocations
+    }
+    return [item for item in revocations.values() if not item.has_lapsed(time.time())]

@@ -1,0 +1,141 @@
+"""Worker certificates are short-lived, and only an operator or a local cluster extends them."""
+
+import json
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+import privmm
+from privmm.protocol.identity import load_identity
+from tests.deploy.helpers import check_product, enroll_node, get_worker_states, send_request, wait_until
+
+DAY_S = 24 * 3600
+SHORT_LIFETIME_DAYS = 20 / DAY_S
+
+
+@pytest.fixture
+def cluster(monkeypatch):
+    with privmm.LocalCluster(0, 1, shards_per_coordinator=1) as started:
+        monkeypatch.setenv("PRIVMM_DIRECTORY", str(started.data_directory))
+        yield started
+
+
+def get_expiry(directory):
+    return load_identity(directory / "credential").expires_at
+
+
+def test_default_lifetimes(cluster, run_cli):
+    worker, client = (enroll_node(run_cli, cluster, role) for role in ("worker", "client"))
+    for _ in range(2):
+        for directory, day_count in ((worker, 1), (cluster.add_worker().directory, 1), (client, 365)):
+            assert get_expiry(directory) == pytest.approx(time.time() + day_count * DAY_S, abs=600)
+        run_cli("credential", "renew", worker, client)
+
+
+def test_expiry_closes_an_open_connection(cluster, run_cli):
+    client, worker = cluster.connect(), cluster.add_worker()
+    worker.kill()
+    run_cli("credential", "renew", worker.directory, "--lifetime-days", 5 / DAY_S)
+    worker.start()
+    cluster.wait_until_ready()
+    # The worker keeps its certificate in memory, and no renewal replaces it.
+    (worker.directory / "credential").rename(worker.directory / "moved")
+    wait_until(lambda: get_worker_states(client) == {worker.name: "offline"})
+    assert time.time() >= load_identity(worker.directory / "moved").expires_at
+
+
+def test_a_local_cluster_renews_its_workers_but_undoes_no_revocation(tmp_path):
+    options = {"data_directory": tmp_path / "cluster", "worker_certificate_lifetime_days": 6 / DAY_S}
+    with privmm.LocalCluster(4, 1, shards_per_coordinator=1, **options) as cluster:
+        client, revoked = cluster.connect(), cluster.workers[3]
+        client.revoke_certificate(load_identity(revoked.directory / "credential").serial)
+        end_at = max(get_expiry(worker.directory) for worker in cluster.workers) + 1
+        while time.time() < end_at:
+            check_product(client)
+        check_product(client)
+        assert get_worker_states(client)[revoked.name] == "offline"
+    wait_until(lambda: time.time() > get_expiry(cluster.workers[0].directory))
+    with privmm.LocalCluster(3, data_directory=tmp_path / "cluster") as cluster:
+        check_product(cluster.connect())
+
+
+def test_renewal_by_name_keeps_one_worker_and_the_other_stops(cluster, run_cli, start_cli):
+    client, port = cluster.connect(), cluster.coordinators[0].config.endpoint.port
+    kept, dropped = (
+        enroll_node(run_cli, cluster, "worker", name, "--lifetime-days", SHORT_LIFETIME_DAYS)
+        for name in ("kept", "dropped")
+    )
+    before = load_identity(kept / "credential")
+    processes = [start_cli("worker", "run", "-c", path, stderr=subprocess.PIPE) for path in (kept, dropped)]
+    run_cli("worker", "renew", "kept", "--lifetime-days", 2)
+    assert processes[1].wait(120) == 1
+    assert "certificate expired" in processes[1].stderr.read()
+    wait_until(lambda: get_worker_states(client).get("kept") == "active")
+    after = load_identity(kept / "credential")
+    assert (after.name, after.point, after.serial) == (before.name, before.point, before.serial)
+    assert after.expires_at == pytest.approx(time.time() + 2 * DAY_S, abs=600)
+
+    def read_expiries():
+        text = send_request(client.config.credential_directory, port, "GET", "/metrics")[1].decode()
+        [family] = [f for f in text_string_to_metric_families(text) if "certificate_expiry" in f.name]
+        return {sample.labels["role"]: sample.value for sample in family.samples}
+
+    wait_until(lambda: read_expiries().get("worker") == after.expires_at)
+    assert read_expiries()["coordinator"] == get_expiry(cluster.coordinators[0].directory)
+    assert read_expiries()["client"] == get_expiry(cluster.profile_path.parent)
+    for name, message in (("dropped", "has expired"), ("other", "no worker is named")):
+        assert message in run_cli("worker", "renew", name, exit_code=1).stderr
+    run_cli("credential", "revoke", "worker", "kept")
+    wait_until(lambda: get_worker_states(client)["kept"] == "offline")
+
+
+def test_reconcile_revokes_the_workers_that_the_provider_does_not_list(cluster, run_cli):
+    client = cluster.connect()
+    for _ in range(3):
+        cluster.add_worker()
+    enroll_node(run_cli, cluster, "worker", "never-seen")
+    run_cli("worker", "token", "starting")
+
+    def reconcile(content, *options, exit_code=0):
+        Path("list").write_bytes(content)
+        return run_cli("worker", "reconcile", "list", *options, exit_code=exit_code)
+
+    for content, message in (
+        (b" \n", "--allow-empty"),
+        (b"i-123\n", "none of the 1 listed names"),
+        (b'[{"name": "worker-0"}]', "only names"),
+        (b'["worker-0", "wor', "cannot read"),
+        (b"worker-0\nError: no access", "is invalid"),
+    ):
+        assert message in reconcile(content, exit_code=1).stderr
+    expected = {
+        "renewed": ["worker-0", "worker-2"],
+        "revoked": ["never-seen", "worker-1"],
+        "pending": ["starting"],
+        "unusable": ["i-9"],
+    }
+    text = "worker-0\tworker-2\r\ni-9\r\n"
+    for content in (text.encode("utf-8-sig"), text.encode("utf-16"), json.dumps(text.split()).encode()):
+        assert json.loads(reconcile(content, "--dry-run", "--json").stdout) == expected
+    assert client.list_audit_events() == []
+    assert "Revoked: never-seen, worker-1" in reconcile(text.encode()).stdout
+    wait_until(lambda: list(get_worker_states(client).values()) == ["active", "offline", "active"])
+    assert [worker.is_revoked for worker in client.list_workers()] == [False, True, False]
+    assert json.loads(reconcile(text.encode(), "--json").stdout)["revoked"] == []
+
+
+def test_forget_removes_dead_workers_but_no_exclusion_in_force(cluster, run_cli):
+    client, workers = cluster.connect(), [cluster.add_worker() for _ in range(4)]
+    for worker in workers[2:]:
+        client.exclude_worker(worker.name)
+    for worker in workers[1:]:
+        worker.kill()
+    run_cli("credential", "revoke", "worker", "worker-3")
+    wait_until(lambda: client.get_cluster_status().coordinators[0].connected_worker_count == 1)
+    for name, message in (("worker-0", "stop it"), ("worker-2", "revoke it"), ("other", "has no other")):
+        assert message in run_cli("worker", "forget", name, "worker-1", exit_code=1).stderr
+    assert "Forgot 2" in run_cli("worker", "forget", "--offline").stdout
+    assert get_worker_states(client) == {"worker-0": "active", "worker-2": "excluded"}

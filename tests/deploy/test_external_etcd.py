@@ -1,0 +1,46 @@
+"""A coordinator refuses an external etcd that anyone can read."""
+
+import contextlib
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from privmm.deploy.credentials.authority import CertificateAuthority
+from privmm.deploy.etcd.process import find_etcd
+from privmm.deploy.ports import PortReserver
+from privmm.runtime import die_with_parent
+
+
+@pytest.mark.parametrize("open_scheme", ["https", "http"])
+def test_an_etcd_with_anonymous_reads_is_refused(run_cli, start_cli, open_scheme):
+    authority = CertificateAuthority.create(Path("etcd-ca"))
+    authority.issue(Path("server"), "etcd", "server", ["127.0.0.1"])
+    authority.issue(Path("client"), "etcd", "privmm")
+    with contextlib.closing(PortReserver()) as ports:
+        url, peer_url, plain_url = (
+            f"{scheme}://127.0.0.1:{ports.reserve_ports(1)}" for scheme in ("https", "http", "http")
+        )
+        urls = url if open_scheme == "https" else f"{url},{plain_url}"
+        options = (
+            f"""
+            --name=external --data-dir=etcd-data --listen-client-urls={urls} --advertise-client-urls={urls}
+            --listen-peer-urls={peer_url} --initial-advertise-peer-urls={peer_url}
+            --initial-cluster=external={peer_url} --cert-file=server/certificate.pem --key-file=server/key.pem
+        """.split()
+            + ["--client-cert-auth", "--trusted-ca-file=server/ca.pem"] * (open_scheme == "http")
+        )
+        address = f"--address=127.0.0.1:{ports.reserve_ports(16)}"
+        run_cli(
+            "cluster", "init", "-d", "c", "-T", 1, address, "--etcd-url", url, "--etcd-credential", "client"
+        )
+        with subprocess.Popen([find_etcd(), *options], preexec_fn=die_with_parent) as etcd:
+            try:
+                coordinator = start_cli(
+                    "coordinator", "run", "-c", "c/coordinators/coordinator-0", stderr=subprocess.PIPE
+                )
+                errors = coordinator.communicate(timeout=120)[1]
+            finally:
+                etcd.kill()
+    assert coordinator.returncode == 1
+    assert f"the etcd at {urls.split(',')[-1]} answers reads without a client certificate" in errors
