@@ -28,6 +28,10 @@ from privmm.client.formats import open_source, write_matrix
 
 FRACTIONAL_BITS = 14
 BLOCK_SIZE_BYTES = 16 << 20
+TABLE_HEADER = (
+    "| case | library s, median (worst) | library MiB | privmm s, median (worst) | privmm MiB | ratio |\n"
+    "|---|---|---|---|---|---|"
+)
 # File name: (kind of values, bytes per value that count toward the size).
 READ_CASES = {
     "int16.npy": ("int16", 2),
@@ -116,7 +120,7 @@ def iterate_input(source, kind):
 
 
 def load_source(path):
-    return pd.DataFrame(np.load(path), copy=False) if path.suffix == ".frame" else path
+    return pd.DataFrame(np.load(path), copy=False) if str(path).endswith(".frame") else path
 
 
 def check_values(path, kind, shape):
@@ -181,7 +185,11 @@ def run_case(path, kind, shape, repeat_count):
         for uses_library, results in runs.items():
             results.append(run_in_process(measure_run, path, kind, shape, uses_library))
     run_in_process(check_values, path, kind, shape)
-    cells, medians = [f"{'write' if kind == 'product' else 'read'} {path.name}"], []
+    print_row(f"{'write' if kind == 'product' else 'read'} {path.name}", runs)
+
+
+def print_row(name, runs):
+    cells, medians = [name], []
     for results in runs.values():
         times_s, memory_bytes = zip(*results, strict=True)
         medians.append(statistics.median(times_s))
@@ -200,10 +208,7 @@ def main():
     arguments = parser.parse_args()
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: arguments.core_count])
     os.environ["OMP_NUM_THREADS"] = str(arguments.core_count)  # Sizes Arrow's thread pool.
-    print(
-        "| case | library s, median (worst) | library MiB | privmm s, median (worst) | privmm MiB | ratio |"
-    )
-    print("|---|---|---|---|---|---|")
+    print(TABLE_HEADER)
     for name in arguments.cases:
         kind, value_size_bytes = cases[name]
         row_count = int(arguments.size_gb * 1e9 / value_size_bytes / arguments.column_count)

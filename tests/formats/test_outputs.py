@@ -1,7 +1,9 @@
 import csv
+import json
 
 import numpy as np
 import pandas as pd
+import pyarrow.parquet as pq
 import pytest
 
 from privmm.client.formats import OUTPUT_SUFFIXES, check_output_path, table_writers, write_matrix
@@ -85,3 +87,34 @@ def test_failure_leaves_the_previous_file(tmp_path, suffix):
 def test_output_path_is_checked(tmp_path, name, message):
     with pytest.raises(InvalidInputError, match=message):
         check_output_path(tmp_path / name)
+
+
+@pytest.mark.parametrize(("as_float", "bits", "scale"), [(False, "2", "0.25"), (True, "0", "1.0")])
+def test_parquet_explains_itself(tmp_path, as_float, bits, scale):
+    origin = {"cohort_name": "north", "model_name": "risk", "error_bound": 1e-5}
+    write_matrix(tmp_path / "c.pq", (1, 1), [np.array([[6]])], fractional_bits=2, as_float=as_float, **origin)
+    assert {
+        key.decode(): value.decode() for key, value in pq.read_schema(tmp_path / "c.pq").metadata.items()
+    } == {
+        "privmm.version": "1",
+        "privmm.fractional_bits": bits,
+        "privmm.scale": scale,
+        "privmm.cohort": "north",
+        "privmm.model": "risk",
+        "privmm.error_bound": "1e-05",
+        "privmm.id_column": "",
+    }
+
+
+def test_fixed_point_csv_says_that_it_is_scaled(tmp_path):
+    path = tmp_path / "c.csv"
+    write_matrix(path, (1, 1), [np.array([[8]])], fractional_bits=2, model_name="risk")
+    metadata = json.loads((tmp_path / "c.csv-metadata.json").read_text())
+    assert path.read_text() == "8\n"
+    assert "divide each by 2^2" in metadata["dc:description"]
+    assert metadata["notes"][0]["privmm.model"] == "risk"
+    with pytest.raises(InvalidInputError, match=r"2\^-2.*raw_values"):
+        read_matrix(path)
+    assert read_matrix(path, raw_values=True)[0] == [[8]]
+    write_matrix(path, (1, 1), [np.array([[8]])], fractional_bits=2, as_float=True)
+    assert (list(tmp_path.iterdir()), read_matrix(path)[0]) == ([path], [[2]])

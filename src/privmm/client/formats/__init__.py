@@ -2,6 +2,7 @@
 
 from privmm.client.formats.alignment import align_rows, get_row_order
 from privmm.client.formats.inputs import open_source
+from privmm.client.formats.locations import FileStatus, Location, PathOrUrl, parse_location
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.outputs import check_output_path, write_matrix
 from privmm.client.formats.source import MatrixSource
@@ -10,12 +11,16 @@ from privmm.client.formats.suffixes import INPUT_SUFFIXES, OUTPUT_SUFFIXES, get_
 __all__ = [
     "INPUT_SUFFIXES",
     "OUTPUT_SUFFIXES",
+    "FileStatus",
+    "Location",
     "MatrixSource",
+    "PathOrUrl",
     "ReadOptions",
     "align_rows",
     "check_output_path",
     "get_row_order",
     "get_stem",
     "open_source",
+    "parse_location",
     "write_matrix",
 ]

@@ -95,7 +95,7 @@ class NpyStream:
         read_header = (
             np.lib.format.read_array_header_1_0 if is_version_1 else np.lib.format.read_array_header_2_0
         )
-        self.shape, self._is_column_major, self.dtype = read_header(file)
+        self.shape, self.is_column_major, self.dtype = read_header(file)
         if self.dtype.hasobject:
             raise ValueError("it holds pickled objects. Save the array with a numeric dtype.")
         self._data_offset = file.tell()
@@ -106,12 +106,12 @@ class NpyStream:
         return elements
 
     def open_matrix(self, description: str) -> MatrixReader:
-        chunk_row_count = 1 if self._is_column_major else None
+        chunk_row_count = 1 if self.is_column_major else None
         return create_slice_reader(description, self.shape, self.dtype, self._read_rows, chunk_row_count)
 
     def _read_rows(self, start: int, stop: int) -> NDArray[Any]:
         row_count, column_count = self.shape
-        if not self._is_column_major:
+        if not self.is_column_major:
             return self.read_elements((stop - start) * column_count).reshape(stop - start, column_count)
         columns = np.empty((column_count, stop - start), self.dtype)
         for index, column in enumerate(columns):

@@ -5,8 +5,7 @@ import zipfile
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from io import BufferedIOBase
-from pathlib import Path
-from typing import Any, cast
+from typing import Any, BinaryIO, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +14,7 @@ from privmm.client.formats.alignment import format_names
 from privmm.client.formats.arrays import NpyStream, create_slice_reader
 from privmm.client.formats.datasets import open_dataset
 from privmm.client.formats.extras import import_extra
+from privmm.client.formats.locations import Location
 from privmm.client.formats.names import check_label_count, format_row_ids
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.source import MatrixReader
@@ -24,24 +24,29 @@ _DIMENSION_ATTRIBUTES = ("_ARRAY_DIMENSIONS", "DIMENSION_LABELS", "DIMENSION_LIS
 _NETCDF_PLACEHOLDER = "This is a netCDF dimension but not a netCDF variable"
 
 
-def open_hdf5(path: Path, options: ReadOptions, resources: ExitStack) -> MatrixReader:
+def open_hdf5(
+    description: str, source: str | BinaryIO, options: ReadOptions, resources: ExitStack
+) -> MatrixReader:
     h5py = import_extra("h5py", "hdf5")
-    file = resources.enter_context(h5py.File(path, "r"))
+    file = resources.enter_context(h5py.File(source, "r"))
     names: list[str] = []
     file.visit(names.append)
     members = {name: file[name] for name in names}
     if any("pandas_type" in member.attrs for member in members.values()):
-        raise InvalidInputError(f"{path} is a pandas HDFStore. Pass pandas.read_hdf(path), or use Parquet.")
-    return open_member(str(path), members[_select_dataset(path, members, options)], members, options)
+        raise InvalidInputError(
+            f"{description} is a pandas HDFStore. Pass pandas.read_hdf(path), or use Parquet."
+        )
+    return open_member(description, members[_select_dataset(description, members, options)], members, options)
 
 
-def open_zarr(path: Path, options: ReadOptions) -> MatrixReader:
+def open_zarr(location: Location, options: ReadOptions) -> MatrixReader:
     zarr = import_extra("zarr", "zarr")
-    node = zarr.open(path, mode="r")
+    description = str(location)
+    node = zarr.open(description, mode="r")
     if not isinstance(node, zarr.Group):
-        return open_member(str(path), node, {}, options)
+        return open_member(description, node, {}, options)
     members = dict(sorted(node.members(max_depth=None)))
-    return open_member(str(path), members[_select_dataset(path, members, options)], members, options)
+    return open_member(description, members[_select_dataset(description, members, options)], members, options)
 
 
 def open_member(
@@ -111,8 +116,8 @@ def _is_same_vector(first: Any, second: Any) -> bool:
     return first is second or getattr(first, "name", 0) == getattr(second, "name", 1)
 
 
-def open_npz(path: Path, options: ReadOptions, resources: ExitStack) -> MatrixReader:
-    archive = resources.enter_context(zipfile.ZipFile(path))
+def open_npz(description: str, file: BinaryIO, options: ReadOptions, resources: ExitStack) -> MatrixReader:
+    archive = resources.enter_context(zipfile.ZipFile(file))
     names = [name.removesuffix(".npy") for name in archive.namelist() if name.endswith(".npy")]
 
     members = {
@@ -120,9 +125,9 @@ def open_npz(path: Path, options: ReadOptions, resources: ExitStack) -> MatrixRe
         for name in names
     }
     if {"format", "shape", "data"} <= members.keys():
-        reader = _open_sparse_members(path, members)
+        reader = _open_sparse_members(description, file, members)
     else:
-        reader = members[_select_dataset(path, members, options)].open_matrix(str(path))
+        reader = members[_select_dataset(description, members, options)].open_matrix(description)
     vectors = {
         name: member.read_elements(member.shape[0])
         for name, member in members.items()
@@ -134,16 +139,19 @@ def open_npz(path: Path, options: ReadOptions, resources: ExitStack) -> MatrixRe
     return reader
 
 
-def _open_sparse_members(path: Path, members: Mapping[str, NpyStream]) -> MatrixReader:
+def _open_sparse_members(description: str, file: BinaryIO, members: Mapping[str, NpyStream]) -> MatrixReader:
     sparse = import_extra("scipy.sparse", "sparse")
     if members["format"].read_elements(1).astype(str)[0] != "csr":
-        return open_sparse(sparse.load_npz(path), str(path))
+        file.seek(0)
+        return open_sparse(sparse.load_npz(file), description)
     shape_stream = members["shape"]
     shape = tuple(shape_stream.read_elements(shape_stream.shape[0]).tolist())
     data, indices, offsets = members["data"], members["indices"], members["indptr"]
     row_offsets = offsets.read_elements(offsets.shape[0])
     if row_offsets[0] != 0 or row_offsets[-1] > data.shape[0] or (np.diff(row_offsets) < 0).any():
-        raise InvalidInputError(f"{path} is corrupt: indptr does not match data. Save the matrix again.")
+        raise InvalidInputError(
+            f"{description} is corrupt: indptr does not match data. Save the matrix again."
+        )
 
     def read_rows(start: int, stop: int) -> NDArray[Any]:
         block_offsets = row_offsets[start : stop + 1] - row_offsets[start]
@@ -151,7 +159,7 @@ def _open_sparse_members(path: Path, members: Mapping[str, NpyStream]) -> Matrix
         components = (data.read_elements(count), indices.read_elements(count), block_offsets)
         return _densify(sparse.csr_array(components, shape=(stop - start, shape[1])))
 
-    return create_slice_reader(str(path), shape, data.dtype, read_rows)
+    return create_slice_reader(description, shape, data.dtype, read_rows)
 
 
 def open_sparse(matrix: Any, description: str = "The sparse matrix") -> MatrixReader:
@@ -169,16 +177,18 @@ def _densify(rows: Any) -> NDArray[Any]:
     return np.asarray(rows.toarray())
 
 
-def _select_dataset(path: Path, members: Mapping[str, Any], options: ReadOptions) -> str:
+def _select_dataset(description: str, members: Mapping[str, Any], options: ReadOptions) -> str:
     dataset = options.get("dataset")
     matrix_names = [
         name for name, member in members.items() if len(getattr(member, "shape", None) or ()) == 2
     ]
     if not matrix_names:
-        raise InvalidInputError(f"{path} holds no 2-dimensional array.")
+        raise InvalidInputError(f"{description} holds no 2-dimensional array.")
     if dataset is None and len(matrix_names) == 1:
         return matrix_names[0]
     if dataset is not None and dataset.strip("/") in matrix_names:
         return dataset.strip("/")
     problem = "several 2-dimensional arrays" if dataset is None else f"no 2-dimensional array {dataset!r}"
-    raise InvalidInputError(f"{path} holds {problem}. Set dataset to one of {format_names(matrix_names)}.")
+    raise InvalidInputError(
+        f"{description} holds {problem}. Set dataset to one of {format_names(matrix_names)}."
+    )

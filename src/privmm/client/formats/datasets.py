@@ -66,6 +66,10 @@ def _get_missing_values(array: Any) -> list[Any]:
 def _check_virtual_sources(dataset: Any, description: str) -> None:
     """HDF5 returns the fill value, with no error, for a cell whose source is absent."""
     h5py = import_extra("h5py", "hdf5")
+    if dataset.file.driver == "fileobj":
+        raise InvalidInputError(
+            f"{description} is a virtual dataset, whose sources must be local. Copy them."
+        )
     sources = dataset.virtual_sources()
     if sum(source.vspace.get_select_npoints() for source in sources) < dataset.size:
         raise InvalidInputError(

@@ -4,17 +4,19 @@ import math
 import os
 import sys
 from contextlib import ExitStack
+from io import BufferedIOBase
 from numbers import Integral
-from pathlib import Path
-from typing import Any, Unpack
+from typing import Any, BinaryIO, Unpack, cast
 
 import numpy as np
 
 from privmm.client.formats.arrays import NpyStream, open_array, open_sequence
 from privmm.client.formats.containers import open_hdf5, open_member, open_npz, open_sparse, open_zarr
+from privmm.client.formats.locations import FileStatus, Location, RemoteLocation, parse_location
 from privmm.client.formats.missing import parse_fill_value
 from privmm.client.formats.names import DefaultNames, check_label_count, format_row_ids
 from privmm.client.formats.options import ReadOptions
+from privmm.client.formats.partitions import open_partitions
 from privmm.client.formats.source import MatrixReader, MatrixSource, translate_read_errors
 from privmm.client.formats.suffixes import (
     HDF5_SUFFIXES,
@@ -36,7 +38,7 @@ def open_source(
     fractional_bits: int | None = None,
     **options: Unpack[ReadOptions],
 ) -> MatrixSource:
-    """Open an array-like, a SciPy sparse matrix, a pandas, Polars or Arrow table, or a path for one pass.
+    """Open an array-like, a SciPy sparse matrix, a frame, an Arrow table, a path or a URL for one pass.
 
     Args:
         value_bits: Enforced bound on the fixed-point integers, sign included. The default is the
@@ -55,9 +57,10 @@ def open_source(
             raise InvalidInputError(f"{name} must be True or False, not {options.get(name)!r}.")
     fill_value = parse_fill_value(options.get("fill_missing"))
     with ExitStack() as resources:
-        if isinstance(source, str | os.PathLike):
-            with translate_read_errors(str(source)):
-                reader = _open_path(Path(source).expanduser(), options, resources)
+        if isinstance(source, str | os.PathLike | Location):
+            location = parse_location(source)
+            with translate_read_errors(str(location)):
+                reader = _open_location(location, options, resources)
         else:
             with translate_read_errors(f"the {type(source).__name__}"):
                 reader = _open_object(source, options)
@@ -87,7 +90,7 @@ def _apply_label_options(reader: MatrixReader, options: ReadOptions) -> None:
             continue
         with translate_read_errors(f"{name}, which must be a sequence, a vector's name or a file"):
             if isinstance(value, str | os.PathLike):
-                value = Path(value).expanduser().read_text("utf-8-sig").strip().splitlines()
+                value = parse_location(value).read_bytes().decode("utf-8-sig").strip().splitlines()
             elif isinstance(value, set | frozenset):
                 raise TypeError("a set has no order.")
             labels = format_row_ids(name, value)
@@ -129,28 +132,45 @@ def _open_object(source: Any, options: ReadOptions) -> MatrixReader:
     return open_sequence(source)
 
 
-def _open_path(path: Path, options: ReadOptions, resources: ExitStack) -> MatrixReader:
-    if not path.exists():
-        raise InvalidInputError(f"{path} does not exist.")
-    suffix = get_suffix(path)
+def _open_location(location: Location, options: ReadOptions, resources: ExitStack) -> MatrixReader:
+    status, suffix, description = location.get_status(), get_suffix(location), str(location)
+    if suffix == ".zarr" and (isinstance(location, RemoteLocation) or status or location.is_directory()):
+        return open_zarr(location, options)
+    if status is None and location.is_directory():
+        return open_partitions(location, options, _open_table)
+    if status is None:
+        raise InvalidInputError(f"{location} does not exist.")
     if suffix == ".npy":
-        return NpyStream(resources.enter_context(path.open("rb"))).open_matrix(str(path))
+        stream = NpyStream(cast(BufferedIOBase, resources.enter_context(location.open_input(status))))
+        if stream.is_column_major and isinstance(location, RemoteLocation):
+            resources.close()
+            stream = NpyStream(cast(BufferedIOBase, resources.enter_context(_open_seekable(status))))
+        return stream.open_matrix(description)
     if suffix == ".npz":
-        return open_npz(path, options, resources)
+        return open_npz(description, resources.enter_context(_open_seekable(status)), options, resources)
     if suffix in HDF5_SUFFIXES:
-        return open_hdf5(path, options, resources)
-    if suffix == ".zarr":
-        return open_zarr(path, options)
-    # These modules import pyarrow, which the other formats do not need.
-    if suffix in PARQUET_SUFFIXES:
-        from privmm.client.formats.parquet import open_parquet
-
-        return open_parquet(path, options, resources)
-    if suffix in TEXT_SUFFIXES:
-        from privmm.client.formats.text import open_text
-
-        return open_text(path, options, resources)
+        is_remote = isinstance(location, RemoteLocation)
+        file = resources.enter_context(_open_seekable(status)) if is_remote else description
+        return open_hdf5(description, file, options, resources)
+    if suffix in (*PARQUET_SUFFIXES, *TEXT_SUFFIXES):
+        return _open_table(status, options, resources)
     raise InvalidInputError(
-        f"{path} has an unsupported suffix. Use one of {', '.join(INPUT_SUFFIXES)}. "
+        f"{location} has an unsupported suffix. Use one of {', '.join(INPUT_SUFFIXES)}. "
         "Save a spreadsheet as CSV."
     )
+
+
+def _open_seekable(status: FileStatus) -> BinaryIO:
+    """A format that needs many small reads in any order is downloaded first."""
+    if isinstance(status.location, RemoteLocation):
+        return status.location.open_file(status).download_range(0, status.size_bytes)
+    return status.location.open_input()
+
+
+def _open_table(status: FileStatus, options: ReadOptions, resources: ExitStack) -> MatrixReader:
+    # These modules import pyarrow, which the other formats do not need.
+    from privmm.client.formats.parquet import open_parquet
+    from privmm.client.formats.text import open_text
+
+    is_text = get_suffix(status.location) in TEXT_SUFFIXES  # Hive's Parquet files have no suffix.
+    return (open_text if is_text else open_parquet)(status, options, resources)

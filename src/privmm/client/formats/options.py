@@ -21,6 +21,7 @@ class ReadOptions(TypedDict, total=False):
         column_names: Names for a source without any: a sequence, the name of a vector in the container,
             or a text file with one name a line. False reads none from a container.
         row_ids: The same for the rows (arrays and containers).
+        partition_columns: The keys of key=value directories that are read as columns of values.
         fill_missing: The number that replaces each missing value.
         raw_values: Whether to read the stored numbers, whatever scale or missing value the file declares.
     """
@@ -37,5 +38,6 @@ class ReadOptions(TypedDict, total=False):
     dataset: str | None
     column_names: Iterable[object] | str | Literal[False] | None
     row_ids: Iterable[object] | str | Literal[False] | None
+    partition_columns: Sequence[str] | None
     fill_missing: float | str | None
     raw_values: bool | None

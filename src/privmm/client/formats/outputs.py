@@ -1,34 +1,33 @@
 """Atomic, streaming output of a product."""
 
-import os
-import secrets
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
-from pathlib import Path
-from typing import Any, BinaryIO
+from contextlib import suppress
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.client.formats.locations import PathOrUrl, parse_location
+from privmm.client.formats.provenance import Provenance, get_metadata_location, write_metadata_file
 from privmm.client.formats.suffixes import OUTPUT_SUFFIXES, PARQUET_SUFFIXES, get_suffix
 from privmm.errors import InvalidInputError
 
 
-def check_output_path(path: str | os.PathLike[str]) -> None:
-    """Raise InvalidInputError unless write_matrix can create path."""
-    path = Path(path).expanduser()
-    if get_suffix(path) not in OUTPUT_SUFFIXES:
-        raise InvalidInputError(f"{path} has an unsupported suffix. Use one of {', '.join(OUTPUT_SUFFIXES)}.")
-    if not path.parent.is_dir():
-        raise InvalidInputError(f"The output directory {path.parent} does not exist. Create it first.")
-    if path.is_dir():
-        raise InvalidInputError(f"The output path {path} is a directory. Give a file name.")
-    if not os.access(path.parent, os.W_OK | os.X_OK):
-        raise InvalidInputError(f"The output directory {path.parent} is not writable. Choose another.")
+def check_output_path(path: PathOrUrl) -> None:
+    """Raise InvalidInputError unless write_matrix can create path, which may be a URL."""
+    location = parse_location(path)
+    if get_suffix(location) not in OUTPUT_SUFFIXES:
+        raise InvalidInputError(
+            f"{location} has an unsupported suffix. Use one of {', '.join(OUTPUT_SUFFIXES)}."
+        )
+    location.parent.check_writable()
+    with suppress(PermissionError):
+        if location.is_directory():
+            raise InvalidInputError(f"The output path {location} is a directory. Give a file name.")
 
 
 def write_matrix(
-    path: str | os.PathLike[str],
+    path: PathOrUrl,
     shape: tuple[int, int],
     blocks: Iterable[NDArray[Any]],
     *,
@@ -37,13 +36,18 @@ def write_matrix(
     column_names: Sequence[str] | None = None,
     fractional_bits: int = 0,
     as_float: bool = False,
+    cohort_name: str | None = None,
+    model_name: str | None = None,
+    error_bound: float | None = None,
 ) -> None:
     """Write int64 row blocks in the format of path's suffix. On any error, path is unchanged.
 
     With as_float, values are divided by 2**fractional_bits and written as float64. A .npy file
     holds no labels. A block is consumed before the next is requested, so its buffer may be reused.
+    cohort_name, model_name and error_bound (in the units of a score) go into the output's metadata.
     """
-    check_output_path(path)
+    location = parse_location(path)
+    check_output_path(location)
     shape = (int(shape[0]), int(shape[1]))
     for name, labels, count in (("row_ids", row_ids, shape[0]), ("column_names", column_names, shape[1])):
         if labels is not None and len(labels) != count:
@@ -52,8 +56,9 @@ def write_matrix(
     value_blocks = _check_blocks(blocks, shape)
     if as_float:
         value_blocks = (block * 2.0**-fractional_bits for block in value_blocks)
-    suffix = get_suffix(path)
-    with _open_atomically(Path(path).expanduser()) as file:
+    suffix = get_suffix(location)
+    provenance = Provenance(0 if as_float else fractional_bits, cohort_name, model_name, error_bound)
+    with location.open_output() as file:
         if suffix == ".npy":
             header = {"descr": dtype.str, "fortran_order": False, "shape": shape}
             np.lib.format.write_array_header_1_0(file, header)
@@ -64,10 +69,15 @@ def write_matrix(
 
         labels_of_table = table_writers.TableLabels(shape[1], column_names, row_ids, row_id_name)
         if suffix in PARQUET_SUFFIXES:
-            stored_bits = 0 if as_float else fractional_bits
-            table_writers.write_parquet(file, value_blocks, labels_of_table, dtype, stored_bits)
-        else:
-            table_writers.write_text(file, value_blocks, labels_of_table, suffix)
+            table_writers.write_parquet(file, value_blocks, labels_of_table, dtype, provenance)
+            return
+        table_writers.write_text(file, value_blocks, labels_of_table, suffix)
+        # In this order, a crash never leaves fixed-point integers without their metadata file.
+        if provenance.fractional_bits:
+            write_metadata_file(location, provenance, labels_of_table.is_labelled)
+    if not provenance.fractional_bits:
+        with suppress(PermissionError):
+            get_metadata_location(location).delete_file()
 
 
 def _check_blocks(blocks: Iterable[NDArray[Any]], shape: tuple[int, int]) -> Iterator[NDArray[Any]]:
@@ -83,23 +93,3 @@ def _check_blocks(blocks: Iterable[NDArray[Any]], shape: tuple[int, int]) -> Ite
         raise InvalidInputError(f"The blocks hold {row_count} rows, but shape is {shape}.")
     if row_count != shape[0]:
         yield np.empty((shape[0] - row_count, 0), np.int64)
-
-
-@contextmanager
-def _open_atomically(path: Path) -> Iterator[BinaryIO]:
-    temporary_path = path.with_name(f".privmm-{secrets.token_hex(8)}.tmp")
-    try:
-        with temporary_path.open("xb") as file:
-            if path.exists():
-                os.fchmod(file.fileno(), path.stat().st_mode & 0o777)
-            yield file
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
-    directory_descriptor = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(directory_descriptor)
-    finally:
-        os.close(directory_descriptor)

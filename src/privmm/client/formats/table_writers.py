@@ -13,10 +13,9 @@ from numpy.typing import NDArray
 
 from privmm.client.formats.alignment import check_unique_names
 from privmm.client.formats.parallel import map_in_threads
+from privmm.client.formats.provenance import Provenance
 
-FORMAT_VERSION = "1"
 ID_COLUMN_KEY = b"privmm.id_column"
-FRACTIONAL_BITS_KEY = b"privmm.fractional_bits"
 _ROW_GROUP_SIZE_BYTES = 128 << 20
 _WRITE_BUFFER_BYTES = 1 << 20
 _TEXT_BATCH_CELL_COUNT = 1 << 18
@@ -52,11 +51,11 @@ def write_parquet(
     blocks: Iterable[NDArray[Any]],
     labels: TableLabels,
     dtype: np.dtype[Any],
-    fractional_bits: int,
+    provenance: Provenance,
 ) -> None:
     check_unique_names(labels.names, "column name in a Parquet output")
     types = [pa.from_numpy_dtype(dtype)] * labels.column_count
-    metadata = {b"privmm.version": FORMAT_VERSION, FRACTIONAL_BITS_KEY: str(fractional_bits)}
+    metadata = {key.encode(): value for key, value in provenance.get_fields().items()}
     if labels.row_ids is not None:
         types.insert(0, pa.string())
     metadata[ID_COLUMN_KEY] = "" if labels.row_ids is None else labels.names[0]

@@ -14,8 +14,9 @@ from privmm.client.formats.bands import get_column_index
 from privmm.client.formats.columns import ColumnSelection, select_columns
 from privmm.client.formats.names import format_row_ids
 from privmm.client.formats.options import ReadOptions
+from privmm.client.formats.provenance import FRACTIONAL_BITS_KEY
 from privmm.client.formats.source import READ_SIZE_BYTES, BlockReader, MatrixReader, check_unscaled
-from privmm.client.formats.table_writers import FRACTIONAL_BITS_KEY, ID_COLUMN_KEY
+from privmm.client.formats.table_writers import ID_COLUMN_KEY
 from privmm.client.formats.values import IntegerBlock, ValueConverter, get_dtype_bits
 from privmm.errors import InvalidInputError
 
@@ -86,7 +87,7 @@ class ArrowLayout(TableLayout):
 
     def __init__(self, description: str, schema: Any, row_count: int, options: ReadOptions) -> None:
         names, types, metadata = schema.names, schema.types, schema.metadata or {}
-        check_unscaled(description, int(metadata.get(FRACTIONAL_BITS_KEY, 0)), options)
+        check_unscaled(description, int(metadata.get(FRACTIONAL_BITS_KEY.encode(), 0)), options)
         pandas_index = (schema.pandas_metadata or {}).get("index_columns", [])
         index_columns = [names.index(name) for name in pandas_index if name in names]
         # pandas stores evenly spaced integer IDs in the metadata alone.

@@ -9,16 +9,17 @@ import io
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import ExitStack
 from functools import partial
-from pathlib import Path
 from typing import Any, TextIO
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from privmm.client.formats.locations import FileStatus, RemoteLocation
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.parallel import map_in_threads
-from privmm.client.formats.source import MatrixReader
+from privmm.client.formats.provenance import read_fractional_bits
+from privmm.client.formats.source import MatrixReader, check_unscaled
 from privmm.client.formats.suffixes import get_suffix
 from privmm.client.formats.text_layout import (
     ZERO_PADDED_PATTERN,
@@ -37,12 +38,15 @@ _MIN_SAMPLE_LINE_COUNT = 12
 _MAX_SAMPLE_LINE_COUNT = 200
 
 
-def open_text(path: Path, options: ReadOptions, resources: ExitStack) -> MatrixReader:
-    description, suffix = str(path), get_suffix(path)
+def open_text(status: FileStatus, options: ReadOptions, resources: ExitStack) -> MatrixReader:
+    description, suffix = str(status.location), get_suffix(status.location)
+    check_unscaled(description, read_fractional_bits(status.location), options)
     options = _check_options(options)
     if ".tsv" in suffix and not options.get("delimiter"):
         options = {**options, "delimiter": "\t"}
-    stream = resources.enter_context(pa.input_stream(path, "gzip" if suffix.endswith(".gz") else None))
+    is_remote = isinstance(status.location, RemoteLocation)
+    source = resources.enter_context(status.location.open_input(status)) if is_remote else description
+    stream = resources.enter_context(pa.input_stream(source, "gzip" if suffix.endswith(".gz") else None))
     file = io.TextIOWrapper(
         io.BufferedReader(stream, _SEGMENT_LENGTH), options.get("encoding") or "utf-8-sig"
     )

@@ -1,0 +1,155 @@
+"""Time partitioned Parquet and S3 beside the libraries alone, against a local S3 server.
+
+Every run is a new process on the same cores, and the two sides alternate. The library is Arrow or NumPy. It
+reads the whole input into memory, or writes data that is already there. For S3 it uses s3fs, as privmm does,
+or with --native-s3 Arrow's own client. Outside the timed runs, every value is checked.
+"""
+
+import argparse
+import os
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import pyarrow.csv
+import pyarrow.fs
+import pyarrow.parquet as pq
+import s3fs
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
+from benchmarks.formats import (
+    BLOCK_SIZE_BYTES,
+    TABLE_HEADER,
+    check_values,
+    create_table,
+    create_values,
+    get_memory_bytes,
+    iterate_input,
+    print_row,
+    run_in_process,
+)
+from privmm.client.formats import parse_location, write_matrix
+from tests.formats.s3_server import run_s3_server
+
+PART_COUNT = 16
+# Name: (kind of values, bytes per value that count toward the size).
+CASES = {
+    "local/partitioned": ("int16", 2),
+    "s3/partitioned": ("int16", 2),
+    "s3/int16.parquet": ("int16", 2),
+    "s3/int16.npy": ("int16", 2),
+    "s3/integer.csv": ("int16", 6.16),
+    "s3/product.parquet": ("product", 8),
+    "s3/product.npy": ("product", 8),
+    "s3/product.csv": ("product", 13.5),
+}
+
+
+def write_with_library(file, name, source):
+    if name.endswith(".npy"):
+        np.save(file, source)
+    elif name.endswith(".csv"):
+        pyarrow.csv.write_csv(source, file)
+    else:
+        pq.write_table(source, file, use_dictionary=False)
+
+
+def create_input(url, kind, shape):
+    values, parts = create_values(kind, shape), {}
+    if url.endswith("partitioned"):
+        for index, rows in enumerate(np.array_split(values, PART_COUNT)):
+            parts[f"{url}/site={index // 4}/part-{index}.parquet"] = rows
+    for name, rows in (parts or {url: values}).items():
+        parse_location(name).parent.create_directory()
+        with parse_location(name).open_output() as file:
+            write_with_library(file, name, rows if name.endswith(".npy") else create_table(rows))
+
+
+def get_file_system(url, is_native):
+    if not url.startswith("s3://"):
+        return pyarrow.fs.LocalFileSystem()
+    if not is_native:
+        return pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(s3fs.S3FileSystem()))
+    return pyarrow.fs.S3FileSystem(
+        endpoint_override=os.environ["AWS_ENDPOINT_URL"],
+        region=os.environ["AWS_DEFAULT_REGION"],
+        access_key=os.environ["AWS_ACCESS_KEY_ID"],
+        secret_key=os.environ["AWS_SECRET_ACCESS_KEY"],
+    )
+
+
+def read_with_library(file_system, path):
+    if not path.endswith((".npy", ".csv")):
+        return pq.read_table(path, filesystem=file_system)
+    with file_system.open_input_file(path) as file:
+        if path.endswith(".npy"):
+            return np.lib.format.read_array(pyarrow.BufferReader(file.read_buffer()))
+        return pyarrow.csv.read_csv(file, pyarrow.csv.ReadOptions(block_size=16 << 20))
+
+
+def measure_run(url, kind, shape, uses_library, is_native):
+    """Return the seconds of one run, and the growth of peak resident memory in bytes."""
+    source = create_values(kind, shape) if kind == "product" else None
+    if source is not None and uses_library and not url.endswith(".npy"):
+        source = create_table(source)
+    file_system, path = get_file_system(url, is_native), url.removeprefix("s3://")
+    # Neither side is timed while it loads its client and connects.
+    file_system.get_file_info(path) if uses_library else parse_location(url).get_status()
+    Path("/proc/self/clear_refs").write_text("5")  # Resets VmHWM.
+    initial_bytes, start_s = get_memory_bytes("VmRSS"), time.perf_counter()
+    if source is None and uses_library:
+        read_with_library(file_system, path)
+    elif source is None:
+        for _ in iterate_input(url, kind):
+            pass
+    elif uses_library:
+        with file_system.open_output_stream(path) as file:
+            write_with_library(file, path, source)
+    else:
+        step = BLOCK_SIZE_BYTES // source[0].nbytes
+        write_matrix(url, shape, (source[start : start + step] for start in range(0, shape[0], step)))
+    return time.perf_counter() - start_s, get_memory_bytes("VmHWM") - initial_bytes
+
+
+def run_case(name, url, kind, shape, arguments):
+    if kind != "product":
+        run_in_process(create_input, url, kind, shape)
+    runs = {True: [], False: []}
+    for _ in range(arguments.repeat_count):
+        for uses_library, results in runs.items():
+            results.append(run_in_process(measure_run, url, kind, shape, uses_library, arguments.native_s3))
+    run_in_process(check_values, url, kind, shape)
+    print_row(f"{'write' if kind == 'product' else 'read'} {name}", runs)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--size-gb", type=float, default=0.5, help="uncompressed size of each matrix")
+    parser.add_argument("--column-count", type=int, default=1500)
+    parser.add_argument("--core-count", type=int, default=4)
+    parser.add_argument("--repeat-count", type=int, default=3)
+    parser.add_argument("--native-s3", action="store_true")
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    arguments = parser.parse_args()
+    cores = sorted(os.sched_getaffinity(0))
+    os.environ["OMP_NUM_THREADS"] = str(arguments.core_count)  # Sizes Arrow's thread pool.
+    print(TABLE_HEADER)
+    for name in arguments.cases:
+        kind, value_size_bytes = CASES[name]
+        row_count = int(arguments.size_gb * 1e9 / value_size_bytes / arguments.column_count)
+        os.sched_setaffinity(0, cores)
+        with run_s3_server(), tempfile.TemporaryDirectory() as directory:
+            os.sched_setaffinity(0, cores[-arguments.core_count :])
+            s3fs.S3FileSystem().mkdir("benchmark")
+            url = (
+                name.replace("local", directory, 1) if name.startswith("local") else f"s3://benchmark/{name}"
+            )
+            run_case(name, url, kind, (row_count, arguments.column_count), arguments)
+    print(f"Load average: {os.getloadavg()[1]:.0f}")
+
+
+if __name__ == "__main__":
+    main()

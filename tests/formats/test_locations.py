@@ -1,0 +1,172 @@
+import functools
+import http.server
+import threading
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from privmm.client.formats import (
+    OUTPUT_SUFFIXES,
+    check_output_path,
+    open_source,
+    parquet_sources,
+    parse_location,
+    remote_files,
+    write_matrix,
+)
+from privmm.errors import InvalidInputError
+from tests.formats.reading import read_matrix
+from tests.formats.s3_server import run_s3_server
+from tests.formats.test_binary_inputs import VALUES, WRITERS
+
+FRAME = pd.DataFrame(VALUES, [f"p{index}" for index in range(len(VALUES))]).add_prefix("f")
+TABLE_WRITERS = {
+    "a b[1]*.csv": lambda path, _: FRAME.to_csv(path),
+    "a.csv.gz": lambda path, _: FRAME.to_csv(path),
+    "a.parquet": lambda path, _: FRAME.to_parquet(path, row_group_size=10),
+}
+
+
+@pytest.fixture(params=["local", "s3", "memory"])
+def directory(request, tmp_path):
+    if request.param == "s3":
+        return parse_location(f"{request.getfixturevalue('bucket_url')}/prefix/")
+    location = parse_location(tmp_path if request.param == "local" else f"memory://{tmp_path.name}")
+    location.create_directory()
+    return location
+
+
+@pytest.mark.parametrize("name", WRITERS | TABLE_WRITERS)
+def test_each_format_is_read_from_s3(s3, bucket_url, tmp_path, monkeypatch, name):
+    monkeypatch.setattr(remote_files, "RANGE_SIZE_BYTES", 700)
+    (WRITERS | TABLE_WRITERS)[name](tmp_path / name, VALUES)
+    for path in tmp_path.rglob("*"):
+        if path.is_file():
+            s3.pipe_file(f"{bucket_url}/{path.relative_to(tmp_path)}", path.read_bytes())
+    rows, matrix = read_matrix(f"{bucket_url}/{name}")
+    assert (rows, matrix.row_ids) == (VALUES.tolist(), list(FRAME.index) if name in TABLE_WRITERS else None)
+
+
+@pytest.mark.parametrize("max_memory_bytes", [0, 1 << 30], ids=["temporary_file", "memory"])
+@pytest.mark.parametrize("column_count", [5, 300])
+def test_remote_parquet_is_fetched_by_row_groups(bucket_url, monkeypatch, max_memory_bytes, column_count):
+    monkeypatch.setattr(parquet_sources, "MAX_MEMORY_BYTES", max_memory_bytes)
+    monkeypatch.setattr(remote_files, "RANGE_SIZE_BYTES", 300 * column_count)
+    values = np.random.default_rng(0).integers(-(2**40), 2**40, (200, column_count))
+    frame = pd.DataFrame(values, [f"p{index}" for index in range(200)]).add_prefix("f")
+    parse_location(f"{bucket_url}/a.parquet").write_bytes(frame.to_parquet(row_group_size=30))
+    rows, matrix = read_matrix(f"{bucket_url}/a.parquet")
+    assert (rows, matrix.row_ids) == (values.tolist(), list(frame.index))
+
+
+def test_object_replaced_during_a_read_is_refused(bucket_url, monkeypatch):
+    monkeypatch.setattr(remote_files, "RANGE_SIZE_BYTES", 1 << 14)
+    url, shape = f"{bucket_url}/a.npy", (4000, 8)
+    write_matrix(url, shape, [np.zeros(shape, int)])
+    with open_source(url) as source:
+        write_matrix(url, shape, [np.ones(shape, int)])
+        with pytest.raises(InvalidInputError, match="changed while it was read"):
+            list(source.iterate_blocks(100))
+
+
+@pytest.mark.parametrize("suffix", OUTPUT_SUFFIXES)
+def test_output_appears_whole_or_not_at_all(directory, monkeypatch, suffix):
+    def iterate_blocks(error=None):
+        yield VALUES[:10]
+        assert location.read_bytes() == b"previous"
+        if error:
+            raise error
+        yield VALUES[10:]
+
+    monkeypatch.setattr(remote_files, "RANGE_SIZE_BYTES", 20)
+    location = directory / f"c{suffix}"
+    location.write_bytes(b"previous")
+    with pytest.raises(KeyboardInterrupt):
+        write_matrix(str(location), VALUES.shape, iterate_blocks(KeyboardInterrupt))
+    assert (directory.list_children(), location.read_bytes()) == ([location], b"previous")
+    write_matrix(str(location), VALUES.shape, iterate_blocks())
+    assert (directory.list_children(), read_matrix(location)[0]) == ([location], VALUES.tolist())
+
+
+def test_multipart_upload_is_committed_or_aborted(s3, bucket_url):
+    location, data = parse_location(f"{bucket_url}/large"), np.random.default_rng(0).bytes(70 << 20)
+    with pytest.raises(KeyboardInterrupt), location.open_output() as file:
+        file.write(data)
+        raise KeyboardInterrupt
+    assert (location.get_status(), s3.list_multipart_uploads(location.parent.path)) == (None, [])
+    location.write_bytes(data)
+    assert location.read_bytes() == data
+
+
+def test_listing_and_versions(directory):
+    (directory / "site=b").create_directory()
+    first, second = directory / "a.csv", directory / "site=b" / "part-0.csv"
+    first.write_bytes(b"1")
+    second.write_bytes(b"")
+    assert directory.list_children() == [first, second.parent]
+    assert (second.parent.is_directory(), first.is_directory(), second.parent.get_status()) == (
+        True,
+        False,
+        None,
+    )
+    assert set(directory.list_files()) == {first.get_status(), second.get_status()}
+    [status] = first.list_files()
+    first.write_bytes(b"2")
+    assert first.get_status().size_bytes == status.size_bytes == 1
+    assert first.get_status().version != status.version
+    first.delete_file()
+    first.delete_file()
+    assert (first.get_status(), second.read_bytes()) == (None, b"")
+
+
+def test_writes_of_another_client_are_seen(s3, bucket_url):
+    directory = parse_location(bucket_url)
+    assert directory.list_children() == []
+    s3.pipe_file(f"{bucket_url}/a.csv", b"1")
+    assert directory.list_children() == [directory / "a.csv"]
+
+
+def test_unusable_urls_are_refused(bucket_url, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for url, message in [
+        (f"{bucket_url}-absent/scores/c.npy", "-absent does not exist"),
+        (Path(f"{bucket_url}/c.npy"), "one slash"),
+        ("nosuch://bucket/c.npy", "nosuch://"),
+    ]:
+        with pytest.raises(InvalidInputError, match=message):
+            write_matrix(url, (1, 1), [np.ones((1, 1), int)])
+    with pytest.raises(InvalidInputError, match=f"{bucket_url}/a.csv does not exist"):
+        read_matrix(f"{bucket_url}/a.csv")
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_loss_of_the_server_is_an_error():
+    with run_s3_server() as server:
+        location = parse_location("s3://bucket/c.npy")
+        location.file_system.mkdir("bucket")
+        location.file_system.retries = 1
+        with pytest.raises(OSError, match=r"s3://bucket/c\.npy"), location.open_output() as file:
+            file.write(b"data")
+            server.kill()
+            server.wait()
+
+
+def test_http_and_file_urls(tmp_path, monkeypatch):
+    FRAME.to_csv(tmp_path / "a.csv")
+    assert read_matrix(f"file://{tmp_path}/a.csv")[0] == VALUES.tolist()
+    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=tmp_path)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://user:secret@127.0.0.1:{server.server_port}/a.csv?signature=secret"
+        try:
+            assert read_matrix(url)[0] == VALUES.tolist()
+            with pytest.raises(InvalidInputError, match="can only be read"):
+                check_output_path(url)
+            monkeypatch.setattr(remote_files, "RANGE_SIZE_BYTES", 700)
+            with pytest.raises(InvalidInputError, match="ignores range requests") as error:
+                read_matrix(url)
+            assert "secret" not in str(error.value)
+        finally:
+            server.shutdown()
