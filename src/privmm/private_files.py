@@ -17,7 +17,7 @@ def create_private_directory(path: Path) -> None:
     path.chmod(0o700)
 
 
-def write_private_file(path: Path, content: bytes, *, synchronize: bool = True) -> None:
+def write_private_file(path: Path, content: bytes | memoryview, *, synchronize: bool = True) -> None:
     """Replace `path` atomically with a file of mode 0600. `synchronize` makes it durable."""
     with tempfile.NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.", delete=False) as file:
         file.write(content)

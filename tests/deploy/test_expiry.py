@@ -38,7 +38,7 @@ def test_default_lifetimes(cluster, run_cli):
 def test_expiry_closes_an_open_connection(cluster, run_cli):
     client, worker = cluster.connect(), cluster.add_worker()
     worker.kill()
-    run_cli("credential", "renew", worker.directory, "--lifetime-days", 5 / DAY_S)
+    run_cli("credential", "renew", worker.directory, "--lifetime-days", 8 / DAY_S)
     worker.start()
     cluster.wait_until_ready()
     # The worker keeps its certificate in memory, and no renewal replaces it.

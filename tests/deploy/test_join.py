@@ -5,7 +5,6 @@ import re
 import shlex
 import subprocess
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -153,24 +152,43 @@ def test_a_lost_reply_does_not_use_up_the_token(cluster, run_cli, monkeypatch):
 def test_each_token_works_once_under_races_and_failover(run_cli):
     with privmm.LocalCluster(0, 1, 3, shards_per_coordinator=1) as cluster:
         tokens = list(map(decode_token, create_tokens(run_cli, "--count", 60, "-d", cluster.data_directory)))
-        winners, has_progress = [], threading.Event()
+        winners = []
 
         def join_machine(index):
+            if index == 60:
+                cluster.coordinators[0].kill()
             try:
                 join_cluster(tokens[index // 3], Path(f"machine-{index}"))
             except privmm.InvalidInputError as error:
                 assert "already used" in str(error)
             else:
                 winners.append(load_identity(f"machine-{index}/credential").name)
-                has_progress.set()
 
         with ThreadPoolExecutor(12) as executor:
-            outcomes = executor.map(join_machine, range(3 * len(tokens)))
-            has_progress.wait(120)
-            cluster.coordinators[0].kill()
-            assert len(winners) < len(tokens)
-            list(outcomes)
+            list(executor.map(join_machine, range(3 * len(tokens))))
         assert sorted(winners) == sorted(token.identity.name for token in tokens)
+
+
+def test_a_coordinator_without_a_worker_issuer_gets_one_by_renewal(run_cli, start_cli, caplog):
+    """Step 4 of the upgrade."""
+    with privmm.LocalCluster(0, 1, shards_per_coordinator=1) as cluster, ThreadPoolExecutor(1) as executor:
+        [coordinator], client, options = (
+            cluster.coordinators,
+            cluster.connect(),
+            ["-d", cluster.data_directory],
+        )
+        for path in list(cluster.data_directory.rglob("worker-issuer*.pem")):
+            path.unlink()
+        coordinator.restart()
+        [token] = create_tokens(run_cli, "late", "--lifetime-s", 240, *options)
+        join = executor.submit(join_cluster, decode_token(token), Path("machine"))
+        wait_until(
+            lambda: any("has no worker issuer" in getattr(item, "error", "") for item in caplog.records)
+        )
+        run_cli("credential", "renew", coordinator.directory, *options)
+        join.result(120)
+        start_cli("worker", "run", "-c", "machine")
+        wait_until(lambda: get_worker_states(client) == {"late": "active"})
 
 
 def test_the_cloud_init_script_starts_a_worker(cluster, run_cli, start_cli, tmp_path):

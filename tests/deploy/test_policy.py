@@ -15,7 +15,13 @@ from privmm.metadata.access_records import POLICY_KEY, AdmissionRecord, get_poli
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import InventoryRecord, SharingSetRecord
 from privmm.metadata.sqlite import SqliteStore
-from tests.cluster.support import check_result, draw_inputs, start_cluster
+from tests.cluster.support import (
+    SMALL_SHARD_MEMORY_BYTES,
+    check_result,
+    draw_inputs,
+    start_cluster,
+    start_slow_job,
+)
 
 
 @pytest.fixture
@@ -74,9 +80,12 @@ def test_a_coordinator_with_an_edited_file_refuses_to_serve(line, setting):
         [coordinator] = cluster.coordinators
         text = coordinator.config_path.read_text()
         coordinator.config_path.write_text(text.replace("collusion_threshold = 2", line))
-        coordinator.restart()
-        with pytest.raises(privmm.ClusterUnavailableError, match=f"(?s)exited.*disagrees.*change {setting}"):
-            cluster.wait_until_ready()
+        for wipe in (False, True):
+            coordinator.restart(wipe)
+            with pytest.raises(
+                privmm.ClusterUnavailableError, match=f"(?s)exited.*disagrees.*change {setting}"
+            ):
+                cluster.wait_until_ready()
         coordinator.config_path.write_text(text)
         coordinator.restart()
         cluster.wait_until_ready()
@@ -117,6 +126,7 @@ def test_a_store_without_a_policy_adopts_the_threshold_of_its_sharings():
         check_result(client.submit(client.upload([[2]]), client.upload([[3]])), np.array([[6]]))
         coordinator.kill()
         edit_store(cluster, delete_policy)
+        (coordinator.config.credential_directory / "access-state.json").unlink()
         text = coordinator.config_path.read_text()
         coordinator.config_path.write_text(text.replace("collusion_threshold = 2", "collusion_threshold = 1"))
         coordinator.start()
@@ -162,3 +172,14 @@ async def test_a_new_coordinator_must_agree(catalog):
             await admit_coordinator(config, catalog)
     await admit_coordinator(create_config("added", 2), catalog)
     assert get_policy(catalog).collusion_threshold == 2
+
+
+def test_a_job_that_runs_during_set_policy_continues_at_the_new_threshold():
+    with start_cluster(9, 1, shard_memory_bytes=SMALL_SHARD_MEMORY_BYTES) as cluster:
+        client = cluster.connect()
+        job, expected = start_slow_job(client, cluster.workers, 0)
+        client.set_policy(collusion_threshold=3)
+        assert not job.done()
+        check_result(job, expected)
+        cluster.coordinators[0].kill()
+        assert set(edit_store(cluster, list_mask_counts)) == {3}

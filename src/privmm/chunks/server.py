@@ -39,6 +39,7 @@ _ROLES_BY_ROUTE_NAME: dict[str | None, RequiredRole] = {
     "upload": "analyst",
     "download": "analyst",
     "ping": "analyst",
+    "restore": "operator",
 }
 
 Index = Annotated[NonNegative, msgspec.Meta(le=1 << 60)]
@@ -178,6 +179,14 @@ class DataServer:
             )
         return web.Response(status=HTTPStatus.NO_CONTENT)
 
+    async def restore_chunk(self, request: web.Request) -> web.Response:
+        """Store a chunk of a backup under its own ID, and return its holders."""
+        chunk_id = request.match_info["chunk_id"]
+        self._replicator.store.get_path(chunk_id)  # Validates chunk_id before the body is read.
+        async with self._upload_limiter.reserve(_get_body_size(request), _get_source(request)):
+            frame = await _receive_verified_frame(request, chunk_id)
+            return _create_response(await self._replicator.write_frame(chunk_id, frame))
+
     async def repair_chunk(self, request: web.Request) -> web.Response:
         repair = msgspec.json.decode(await request.read(), type=RepairRequest)
         async with self._repair_limiter.reserve(get_frame_size(repair.chunk)):
@@ -201,6 +210,7 @@ def create_data_application(
     application.router.add_get("/ping", server.answer_probe, name="ping")
     application.router.add_put("/uploads/{owner_id}", server.upload_chunk, name="upload")
     application.router.add_get("/chunks/{chunk_id}", server.download_chunk, name="download", allow_head=False)
+    application.router.add_put("/restores/{chunk_id}", server.restore_chunk, name="restore")
     application.router.add_put("/replicas/{chunk_id}", server.store_replica)
     application.router.add_post("/repairs", server.repair_chunk)
     return application

@@ -10,6 +10,7 @@ import click
 from privmm.cli.connection import Target, check_fleet_size, pass_client, pass_target
 from privmm.cli.options import (
     ADDRESS,
+    DIRECTORY,
     EXISTING_DIRECTORY,
     POSITIVE_INTEGER,
     POSITIVE_NUMBER,
@@ -24,6 +25,7 @@ from privmm.cli.output import format_size, format_time, print_json, print_line, 
 
 if TYPE_CHECKING:
     from privmm.client import Client
+    from privmm.client.backup import BackupSummary
     from privmm.config import Endpoint
     from privmm.deploy.local.settings import LocalOptions
 
@@ -226,6 +228,35 @@ def set_policy(target: Target, allow_weaker: bool, **fields: Any) -> None:
             deployment.save_policy(policy)
     print_record(policy, as_json=False)
     print_line("The policy is in force. Copy these values to each coordinator.toml on another machine.")
+
+
+def _describe_backup(summary: "BackupSummary") -> str:
+    return (
+        f"{summary.matrix_count} matrices and {summary.job_count} jobs ({format_size(summary.size_bytes)}) "
+        f"as of {format_time(summary.created_at)}"
+    )
+
+
+@group.command("backup")
+@click.argument("output_directory", type=DIRECTORY)
+@pass_client
+def create_backup(client: "Client", output_directory: Path) -> None:
+    """Copy the running cluster's matrices, jobs and records to a new directory, in plaintext."""
+    print_line(f"Saved {_describe_backup(client.create_backup(output_directory))} in {output_directory}.")
+
+
+@group.command("restore")
+@click.argument("backup_directory", type=EXISTING_DIRECTORY)
+@pass_target
+def restore_backup(target: Target, backup_directory: Path) -> None:
+    """Load a backup into a running, empty cluster. Revocations since the backup stay in force."""
+    with target.connect() as client:
+        if deployment := target.find_deployment(client):
+            client.revoke_certificates(deployment.list_revocations())
+        summary = client.restore_backup(backup_directory)
+        if deployment:
+            deployment.save_policy(client.get_policy())
+    print_line(f"Restored {_describe_backup(summary)}.")
 
 
 @group.command("uploads")

@@ -1,10 +1,13 @@
 """The calls of a Client that inspect and change the cluster itself."""
 
+import os
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from privmm.client import backup
 from privmm.client.connection import Connection
 from privmm.client.transport import create_path
 from privmm.config import Policy
@@ -42,6 +45,14 @@ class ClusterOperations:
         except msgspec.ValidationError as error:
             raise InvalidInputError(f"invalid policy: {error}") from error
         return self._connection.request("PATCH", create_path("policy"), Policy, body)
+
+    def create_backup(self, directory: str | os.PathLike[str]) -> backup.BackupSummary:
+        """Copy the matrices, jobs and records of one instant to a new directory, while jobs run."""
+        return self._connection.run(backup.create_backup(self._connection.transport, Path(directory)))
+
+    def restore_backup(self, directory: str | os.PathLike[str]) -> backup.BackupSummary:
+        """Load a backup into a cluster that holds no matrix and no job. Repeat an interrupted call."""
+        return self._connection.run(backup.restore_backup(self._connection.transport, Path(directory)))
 
     def list_workers(self) -> list[WorkerInfo]:
         return self._connection.request("GET", create_path("workers"), list[WorkerInfo])

@@ -8,6 +8,9 @@ from privmm.config import CollusionThreshold, Endpoint, HolderRatio
 from privmm.protocol.api import JobState, JobStatus, Reply, Request
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
 
+HOLD_LIFETIME_S = 300.0
+MAX_RESTORE_ENTRY_COUNT = 120
+
 WorkerState = Literal["active", "offline", "excluded"]
 ErasureState = Literal["requested", "started", "finished", "failed"]
 WorkerName = Annotated[str, msgspec.Meta(max_length=63)]
@@ -41,6 +44,23 @@ class RenewalRequest(Request, frozen=True):
 class ForgetRequest(Request, frozen=True):
     names: list[WorkerName] | None = None
     """None selects every worker that can be forgotten."""
+
+
+class BackupEntry(msgspec.Struct, frozen=True, array_like=True):
+    """A record of the metadata store."""
+
+    prefix: str
+    name: str
+    value: bytes
+
+
+class RestoreRequest(Request, frozen=True):
+    hold_id: str | None = None
+    """The hold under which the chunks were stored. None only checks that a restore could begin."""
+
+
+class RestoreEntries(Request, frozen=True):
+    entries: Annotated[list[BackupEntry], msgspec.Meta(max_length=MAX_RESTORE_ENTRY_COUNT)]
 
 
 class PolicyChange(Request, frozen=True):

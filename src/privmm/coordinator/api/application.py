@@ -9,6 +9,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from privmm.coordinator.api import (
+    backups,
     credentials,
     enrollment,
     jobs,
@@ -50,6 +51,7 @@ ROUTES = RouteTable(
         operations,
         policy,
         credentials,
+        backups,
         retirements,
         reports,
         monitoring,

@@ -12,6 +12,7 @@ from privmm.coordinator.control.exclusions import append_audit_record
 from privmm.coordinator.control.revocations import store_revocations
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.access_records import JoinRecord, RenewalRecord, RevokedIdentityRecord
+from privmm.metadata.backup_records import HoldRecord
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.records import RevocationRecord
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
@@ -74,7 +75,7 @@ async def run_credential_sweeps(api: ApiState) -> None:
 
 
 async def delete_lapsed_records(catalog: Catalog, now: float) -> None:
-    """Delete the records about certificates that expired over a day ago, which allows for clock errors."""
+    """Delete the records of certificates and holds that expired over a day ago, as clocks may differ."""
     revisions = [(key, catalog.get_revision(*key)) for key in _find_lapsed_records(catalog, now - DAY_S)]
     for start in range(0, len(revisions), MAX_TRANSACTION_OPERATIONS):
         expected = dict(revisions[start : start + MAX_TRANSACTION_OPERATIONS])
@@ -88,6 +89,9 @@ def _find_lapsed_records(catalog: Catalog, cutoff: float) -> Iterator[RecordKey]
     for name, join in catalog.get_all(JoinRecord).items():
         if join.expires_at < cutoff:
             yield JoinRecord, name
+    for name, hold in catalog.get_all(HoldRecord).items():
+        if hold.expires_at < cutoff:
+            yield HoldRecord, name
     for name, renewal in catalog.get_all(RenewalRecord).items():
         if renewal.expires_at < cutoff:
             yield RenewalRecord, name

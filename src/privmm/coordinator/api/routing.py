@@ -14,7 +14,8 @@ from aiohttp import web
 from privmm.coordinator.api.job_lookup import JobLookup
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.revocations import AccessStateWriter
-from privmm.errors import InvalidInputError
+from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.metadata.backup_records import is_restoring
 from privmm.metadata.transactions import Attempt, ResultT, Transaction, run_transaction
 from privmm.protocol.api import REQUEST_ID_HEADER, RETRY_HEADER, check_name
 from privmm.protocol.authorization import IDENTITY_KEY, RequiredRole
@@ -89,6 +90,10 @@ class Route:
         return re.findall(r"\{(\w+)\}", self.path)
 
     async def handle_request(self, api: ApiState, request: web.Request) -> web.StreamResponse:
+        if is_restoring(api.catalog) and _DATA_PATH_PATTERN.match(self.path):
+            raise ClusterUnavailableError(
+                "a backup is being restored: if `privmm cluster restore` has ended, repeat it"
+            )
         arguments: dict[str, Any] = {key: check_name(key, value) for key, value in request.match_info.items()}
         try:
             if "query" in self.types:

@@ -11,6 +11,7 @@ from privmm.chunks.index import get_chunk_index
 from privmm.chunks.repair import Repairer
 from privmm.coordinator.context import Context
 from privmm.errors import PrivmmError
+from privmm.metadata.backup_records import is_collection_suspended
 from privmm.metadata.records import CoordinatorRecord, InventoryRecord
 from privmm.runtime import wait_for_event
 
@@ -67,6 +68,11 @@ def get_replication_status(context: Context) -> ReplicationStatus:
 async def run_maintenance(context: Context) -> None:
     """Run until cancelled. Each step has its own task, so a long repair does not delay collection."""
     repairer, collector = Repairer(context), Collector(context)
+
+    async def delete_files() -> None:
+        if not is_collection_suspended(context.catalog):
+            await collector.delete_files()
+
     async with asyncio.TaskGroup() as tasks:
         # Shards report a corrupt copy through the file system, so check_disk has no event to wait for.
         for step in (repairer.inventory.check_disk, repairer.inventory.scrub_disk):
@@ -74,7 +80,7 @@ async def run_maintenance(context: Context) -> None:
         for step in (
             repairer.repair_chunks,
             repairer.repair_uploads,
-            collector.delete_files,
+            delete_files,
             collector.delete_records,
         ):
             tasks.create_task(_repeat_step(step, _create_change_event(context)))

@@ -8,6 +8,7 @@ from collections.abc import Mapping
 
 from privmm.config import CoordinatorConfig, Endpoint
 from privmm.errors import ClusterUnavailableError
+from privmm.metadata.backup_records import is_restoring
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 
@@ -45,6 +46,8 @@ class Membership:
     @property
     def is_leader(self) -> bool:
         """Whether this is the oldest registration that takes stripes. Writes still need the fence."""
+        if is_restoring(self._catalog):  # A leader would delete the records that seem to lack their owners.
+            return False
         revisions = [
             self._catalog.get_revision(CoordinatorRecord, name)
             for name, record in self._catalog.get_all(CoordinatorRecord).items()
@@ -88,7 +91,7 @@ class Membership:
                     await self._register_record()
                 await self._catalog.wait_until(self._is_record_outdated, RENEWAL_INTERVAL_S)
             except ClusterUnavailableError as error:
-                logger.warning("cannot renew the registration", extra={"error": str(error)})
+                logger.warning("registration_delayed", extra={"error": str(error)})
                 await asyncio.sleep(RETRY_DELAY_S)
 
     async def _refresh_lease(self) -> None:
@@ -107,7 +110,7 @@ class Membership:
         )
         if revision is not None:
             self._revision = revision
-            logger.info("coordinator registered", extra={"revision": revision})
+            logger.info("coordinator_registered", extra={"revision": revision})
 
     def _get_peer_registrations(self) -> set[tuple[str, int, Endpoint]]:
         return {
@@ -134,7 +137,7 @@ class Membership:
         key = (CoordinatorRecord, name)
         while True:
             await _wait_for_refusal(endpoint)
-            logger.warning("evicting a coordinator that refuses connections", extra={"coordinator": name})
+            logger.warning("coordinator_evicted", extra={"coordinator": name})
             with contextlib.suppress(ClusterUnavailableError):
                 await self._catalog.transact({key: revision}, {key: None})
 

@@ -7,8 +7,11 @@ from collections import defaultdict
 from collections.abc import Iterable
 from functools import partial
 
+from msgspec.structs import replace
+
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.control.exclusions import append_audit_record
+from privmm.coordinator.control.policy import combine_policies
 from privmm.metadata.access_records import (
     POLICY_NAME,
     AdmissionRecord,
@@ -69,14 +72,17 @@ async def store_revocations(catalog: Catalog, revocations: Iterable[Revocation],
 
 
 async def restore_access_state(config: CoordinatorConfig, catalog: Catalog) -> None:
-    """Store the revocations and the policy change that this coordinator has seen, if the store lacks them."""
+    """Store the revocations and the policy that this coordinator has seen, if the store lacks them."""
     await store_revocations(catalog, load_revocations(config.credential_directory), config.name)
     state = load_access_state(config.credential_directory / COORDINATOR_FILE_NAME)
 
     def build(transaction: Transaction) -> None:
         stored, seen = transaction.get(PolicyRecord, POLICY_NAME), state.policy_record
-        if seen and state.admitted_policy and seen.changed_at > (stored.changed_at if stored else 0):
+        if seen and stored and seen.changed_at == stored.changed_at:  # Only founders can have changed either.
+            seen = replace(stored, policy=combine_policies(stored.policy, seen.policy))
+        if seen and seen != stored and (stored is None or seen.changed_at >= stored.changed_at):
             transaction.put(POLICY_NAME, seen)
+        if state.admitted_policy and transaction.get(AdmissionRecord, config.name) is None:
             transaction.put(config.name, AdmissionRecord(policy=state.admitted_policy))
 
     await run_transaction(catalog, build)

@@ -1,0 +1,219 @@
+"""A backup of a running cluster, and its restore into an empty one.
+
+records.msgpack.gz   The records of one revision. It is written last, so it marks a complete backup.
+chunk-files/<ID>     One copy of each chunk that they list, as a coordinator stores it.
+"""
+
+import asyncio
+import contextlib
+import gzip
+import secrets
+import time
+import zlib
+from collections.abc import Callable, Coroutine, Iterable, Iterator
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+
+from privmm.chunks.concurrency import map_concurrently
+from privmm.chunks.format import (
+    CorruptChunkError,
+    Frame,
+    allocate_frame,
+    get_frame_size,
+    is_chunk_id,
+    verify_frame,
+)
+from privmm.chunks.http import send_request
+from privmm.chunks.index import CHUNK_FIELDS, replace_holders
+from privmm.chunks.routing import Attempt
+from privmm.client.transport import Transport, create_path
+from privmm.errors import InvalidInputError, PrivmmError
+from privmm.metadata.backup_records import decode_entry, get_backup_types
+from privmm.metadata.records import Chunk, JobRecord, MatrixRecord, Record
+from privmm.private_files import create_private_directory, write_private_file
+from privmm.protocol.operations_api import (
+    HOLD_LIFETIME_S,
+    MAX_RESTORE_ENTRY_COUNT,
+    BackupEntry,
+    RestoreEntries,
+    RestoreRequest,
+)
+from privmm.runtime import run_until_stopped
+
+RECORDS_FILE_NAME = "records.msgpack.gz"
+CHUNK_DIRECTORY_NAME = "chunk-files"
+_CONCURRENT_CHUNK_COUNT = 8
+_SNAPSHOT_WAIT_S = 60.0
+_MAX_BATCH_BYTES = 1 << 20
+_HOLD_RELEASE_TIMEOUT_S = 3.0
+
+
+class BackupSummary(msgspec.Struct, frozen=True):
+    created_at: float
+    matrix_count: int
+    job_count: int
+    size_bytes: int
+
+
+class _Backup(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    id: str
+    created_at: float
+    entries: list[BackupEntry]
+
+
+class _Contents:
+    def __init__(self, backup: _Backup) -> None:
+        types = get_backup_types()
+        self.backup = backup
+        self.records = [decode_entry(entry, types) for entry in backup.entries]
+        self.chunks: dict[str, Chunk] = {
+            chunk.id: chunk
+            for record in self.records
+            for field in CHUNK_FIELDS
+            for chunk in getattr(record, field, None) or ()
+        }
+        if not all(map(is_chunk_id, self.chunks)):
+            raise InvalidInputError("the backup lists an invalid chunk ID")
+
+    def summarize(self) -> BackupSummary:
+        matrices = [record for record in self.records if isinstance(record, MatrixRecord)]
+        return BackupSummary(
+            self.backup.created_at,
+            sum(not matrix.is_deleted and matrix.source_id is None for matrix in matrices),
+            sum(isinstance(record, JobRecord) for record in self.records),
+            sum(map(get_frame_size, self.chunks.values())),
+        )
+
+
+async def create_backup(transport: Transport, directory: Path) -> BackupSummary:
+    """`directory` must be new, empty, or that of an interrupted backup, whose chunks are then reused."""
+    if {path.name for path in directory.glob("[!.]*")} - {CHUNK_DIRECTORY_NAME, "lost+found"}:
+        raise InvalidInputError(f"{directory} is not empty: choose a new directory for each backup")
+    chunk_directory = directory / CHUNK_DIRECTORY_NAME
+    create_private_directory(directory)
+    create_private_directory(chunk_directory)
+    contents: _Contents
+
+    async def save_chunk(chunk: Chunk) -> None:
+        if not (chunk_directory / chunk.id).exists():
+            frame = await transport.retry_transfer(lambda: transport.chunks.read_frame(chunk))
+            await asyncio.to_thread(write_private_file, chunk_directory / chunk.id, frame.data)
+
+    async def copy_cluster(_: str) -> None:
+        nonlocal contents
+        entries: list[BackupEntry] = await transport.request(
+            "POST", create_path("snapshot"), list[BackupEntry], wait_s=_SNAPSHOT_WAIT_S
+        )
+        backup = _Backup(id=secrets.token_hex(8), created_at=time.time(), entries=entries)
+        contents = await asyncio.to_thread(_Contents, backup)
+        await map_concurrently(save_chunk, list(contents.chunks.values()), _CONCURRENT_CHUNK_COUNT)
+
+    def finish_backup() -> None:
+        for path in chunk_directory.iterdir():
+            if path.name not in contents.chunks:
+                path.unlink()
+        write_private_file(
+            directory / RECORDS_FILE_NAME, gzip.compress(msgspec.msgpack.encode(contents.backup))
+        )
+
+    await _run_with_hold(transport, copy_cluster)
+    await asyncio.to_thread(finish_backup)
+    return contents.summarize()
+
+
+async def restore_backup(transport: Transport, directory: Path) -> BackupSummary:
+    """The chunks go first, so a damaged backup leaves the cluster as it was."""
+    contents = await asyncio.to_thread(_load_contents, directory)
+    path = create_path("restores", contents.backup.id)
+    await transport.request("PUT", path, None, RestoreRequest())
+    holders: dict[str, tuple[str, ...]] = {}
+
+    async def restore_chunk(chunk: Chunk) -> None:
+        frame = await asyncio.to_thread(_read_chunk_file, directory / CHUNK_DIRECTORY_NAME / chunk.id, chunk)
+        holders[chunk.id] = await transport.retry_transfer(lambda: _upload_frame(transport, chunk.id, frame))
+
+    def encode_entry(entry: BackupEntry, record: Record) -> BackupEntry:
+        updated = replace_holders(record, lambda chunk: holders[chunk.id])
+        return BackupEntry(entry.prefix, entry.name, msgspec.msgpack.encode(updated))
+
+    async def fill_cluster(hold_id: str) -> None:
+        await map_concurrently(restore_chunk, list(contents.chunks.values()), _CONCURRENT_CHUNK_COUNT)
+        await transport.request("PUT", path, None, RestoreRequest(hold_id))
+        for batch in _split_entries(map(encode_entry, contents.backup.entries, contents.records)):
+            await transport.request("POST", f"{path}/records", None, RestoreEntries(batch))
+        await transport.request("POST", f"{path}/finish", None)
+
+    await _run_with_hold(transport, fill_cluster)
+    return contents.summarize()
+
+
+async def _run_with_hold(transport: Transport, step: Callable[[str], Coroutine[Any, Any, None]]) -> None:
+    """Call `step` with the ID of a hold, while no coordinator deletes a chunk file."""
+    hold_id = secrets.token_hex(16)
+    path = create_path("holds", hold_id)
+
+    async def renew_hold() -> None:
+        while True:
+            await asyncio.sleep(HOLD_LIFETIME_S / 5)
+            await transport.request("POST", f"{path}/renew", None)
+
+    await transport.request("PUT", path, None)
+    try:
+        await transport.refresh_coordinators()
+        await run_until_stopped(asyncio.Event(), step(hold_id), renew_hold())
+    finally:
+        with contextlib.suppress(PrivmmError):  # The hold also expires.
+            await transport.request("DELETE", path, None, timeout_s=_HOLD_RELEASE_TIMEOUT_S)
+
+
+def _load_contents(directory: Path) -> _Contents:
+    path = directory / RECORDS_FILE_NAME
+    if not path.exists():
+        raise InvalidInputError(f"{directory} holds no complete backup: it has no {RECORDS_FILE_NAME}")
+    try:
+        return _Contents(msgspec.msgpack.decode(gzip.decompress(path.read_bytes()), type=_Backup))
+    except (OSError, EOFError, zlib.error, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"{path} is damaged, or from a newer privmm: {error}") from error
+
+
+def _read_chunk_file(path: Path, chunk: Chunk) -> Frame:
+    frame = allocate_frame(get_frame_size(chunk))
+    try:
+        with path.open("rb") as file:
+            verify_frame(frame[: file.readinto(frame.data)], chunk.id)
+    except (OSError, CorruptChunkError) as error:
+        raise InvalidInputError(f"the backup's file {path} is missing or damaged: {error}") from error
+    return frame
+
+
+async def _upload_frame(transport: Transport, chunk_id: str, frame: Frame) -> tuple[str, ...]:
+    """Store a chunk under its own ID, and return its holders."""
+
+    async def upload(attempt: Attempt) -> tuple[str, ...]:
+        async with send_request(
+            transport.session, attempt, "PUT", f"/restores/{chunk_id}", frame.size, frame=frame
+        ) as reply:
+            return msgspec.json.decode(await reply.read(), type=tuple[str, ...])
+
+    router = transport.chunks.router
+    return (
+        await router.run_hedged("restore a chunk", router.order_peers(list(router.peers)), upload)
+    ).popitem()[1]
+
+
+def _split_entries(entries: Iterable[BackupEntry]) -> Iterator[list[BackupEntry]]:
+    """Yield batches that each fit one transaction."""
+    batch, size_bytes = list[BackupEntry](), 0
+    for entry in entries:
+        if batch and (
+            len(batch) == MAX_RESTORE_ENTRY_COUNT or size_bytes + len(entry.value) > _MAX_BATCH_BYTES
+        ):
+            yield batch
+            batch, size_bytes = [], 0
+        batch.append(entry)
+        size_bytes += len(entry.value)
+    if batch:
+        yield batch

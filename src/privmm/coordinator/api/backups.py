@@ -1,0 +1,140 @@
+"""The coordinator's side of a backup and a restore. The client moves the chunks, under a hold."""
+
+import asyncio
+import time
+
+import msgspec
+
+from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
+from privmm.coordinator.control.exclusions import append_audit_record
+from privmm.coordinator.control.policy import combine_policies, describe_changes
+from privmm.errors import InvalidInputError
+from privmm.metadata.access_records import POLICY_NAME, PolicyRecord
+from privmm.metadata.backup_records import (
+    RESTORE_NAME,
+    HoldRecord,
+    RestoreRecord,
+    decode_entry,
+    get_backup_types,
+)
+from privmm.metadata.records import JobRecord, MatrixRecord
+from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
+from privmm.protocol.operations_api import HOLD_LIFETIME_S, BackupEntry, RestoreEntries, RestoreRequest
+
+routes = RouteTable()
+
+
+def _require_hold(transaction: Transaction, hold_id: str) -> None:
+    hold = transaction.get(HoldRecord, hold_id)
+    if hold is None or hold.expires_at < time.time():
+        raise NotFoundError(f"hold {hold_id} has expired, so chunks may be gone: repeat the command")
+
+
+@routes.add("PUT", "/v1/holds/{hold_id}")
+async def create_hold(call: Call, hold_id: str) -> None:
+    """Stop the deletion of chunk files for 5 minutes."""
+
+    def build(transaction: Transaction) -> None:
+        if transaction.get(HoldRecord, hold_id) is None:
+            transaction.put(hold_id, HoldRecord(expires_at=time.time() + HOLD_LIFETIME_S))
+
+    await call.commit(build)
+
+
+@routes.add("POST", "/v1/holds/{hold_id}/renew")
+async def renew_hold(call: Call, hold_id: str) -> None:
+    """Extend a hold that has not expired."""
+
+    def build(transaction: Transaction) -> None:
+        _require_hold(transaction, hold_id)
+        transaction.put(hold_id, HoldRecord(expires_at=time.time() + HOLD_LIFETIME_S))
+
+    await run_transaction(call.api.catalog, build)
+
+
+@routes.add("DELETE", "/v1/holds/{hold_id}")
+async def delete_hold(call: Call, hold_id: str) -> None:
+    """End a hold."""
+    await call.api.catalog.transact({}, {(HoldRecord, hold_id): None})
+
+
+@routes.add("POST", "/v1/snapshot")
+async def create_snapshot(call: Call) -> list[BackupEntry]:
+    """Return the records of a backup, all as of one revision. They hold no mask key."""
+    catalog = call.api.catalog
+    await run_transaction(
+        catalog, lambda writes: append_audit_record(writes, "backup", "cluster", call.actor)
+    )
+    if restore := catalog.get(RestoreRecord, RESTORE_NAME):
+        raise ConflictError(f"the restore of backup {restore.backup_id} is unfinished")
+    tables = {prefix: dict(catalog.get_all(item)) for prefix, item in get_backup_types().items()}
+    return await asyncio.to_thread(
+        lambda: [
+            BackupEntry(prefix, name, msgspec.msgpack.encode(record))
+            for prefix, table in tables.items()
+            for name, record in table.items()
+        ]
+    )
+
+
+@routes.add("PUT", "/v1/restores/{backup_id}")
+async def begin_restore(call: Call, backup_id: str, body: RestoreRequest) -> None:
+    """Suspend an empty cluster for a restore, or continue the restore of the same backup."""
+    catalog = call.api.catalog
+    await catalog.synchronize()
+
+    def build(transaction: Transaction) -> None:
+        restore = transaction.get(RestoreRecord, RESTORE_NAME)
+        if restore is not None and restore.backup_id != backup_id:
+            raise ConflictError(f"the restore of backup {restore.backup_id} is unfinished: repeat that one")
+        if restore is None and len(catalog.get_all(MatrixRecord)) + len(catalog.get_all(JobRecord)):
+            raise ConflictError("the cluster holds matrices or jobs: restore into an empty cluster")
+        if restore is None and body.hold_id is not None:
+            _require_hold(transaction, body.hold_id)
+            transaction.put(RESTORE_NAME, RestoreRecord(backup_id=backup_id))
+
+    await call.commit(build)
+
+
+@routes.add("POST", "/v1/restores/{backup_id}/records")
+async def restore_records(call: Call, backup_id: str, body: RestoreEntries) -> None:
+    """Store records of a backup. Of its policy and the cluster's, each stricter value applies."""
+    types = get_backup_types()
+    records = {(entry.prefix, entry.name): decode_entry(entry, types) for entry in body.entries}
+
+    def build(transaction: Transaction) -> None:
+        if transaction.get(RestoreRecord, RESTORE_NAME) != RestoreRecord(backup_id=backup_id):
+            raise ConflictError(f"no restore of backup {backup_id} is in progress")
+        for (_, name), record in records.items():
+            if isinstance(record, PolicyRecord):
+                _merge_policy(transaction, record, call.actor)
+            elif transaction.get(type(record), name) != record:
+                transaction.put(name, record)
+
+    await run_transaction(call.api.catalog, build)
+
+
+def _merge_policy(transaction: Transaction, restored: PolicyRecord, actor: str) -> None:
+    stored = transaction.get(PolicyRecord, POLICY_NAME)
+    if stored is None:
+        raise InvalidInputError("the metadata store holds no policy: restart this coordinator")
+    if (policy := combine_policies(stored.policy, restored.policy)) != stored.policy:
+        transaction.put(
+            POLICY_NAME, PolicyRecord(policy=policy, changed_at=max(time.time(), stored.changed_at + 1))
+        )
+        append_audit_record(
+            transaction, "set_policy", POLICY_NAME, actor, describe_changes(stored.policy, policy)
+        )
+
+
+@routes.add("POST", "/v1/restores/{backup_id}/finish")
+async def finish_restore(call: Call, backup_id: str) -> None:
+    """Resume service."""
+
+    def build(transaction: Transaction) -> None:
+        if transaction.get(RestoreRecord, RESTORE_NAME) == RestoreRecord(backup_id=backup_id):
+            transaction.delete(RestoreRecord, RESTORE_NAME)
+            append_audit_record(transaction, "restore", backup_id, call.actor)
+
+    await call.commit(build)
+    await call.api.access_state.save_state()
