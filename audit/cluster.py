@@ -6,8 +6,8 @@ from pathlib import Path
 from typing import Self
 
 from audit.network import Network, run_command
+from privmm import machine
 from privmm.config import Endpoint
-from privmm.deploy import machine
 from privmm.deploy.deployment import DEFAULT_CLIENT_NAME, ClusterSettings, Deployment, get_profile_path
 from privmm.deploy.local.nodes import LOG_DIRECTORY, CoordinatorNode, Node, WorkerNode
 from privmm.deploy.local.supervisor import Supervisor

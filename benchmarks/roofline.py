@@ -14,9 +14,9 @@ import numpy as np
 from benchmarks.kernel import PRIME_COUNT, draw_residues
 from privmm.coding.masks import Purpose, draw_keys, fill_from_key
 from privmm.coding.parameters import Code, divide_up
-from privmm.deploy.machine import count_cores
 from privmm.field import crt, gemm, packing
 from privmm.field.compilation import compile_kernels
+from privmm.machine import count_cores
 
 ROW_COUNT, INNER_COUNT, COLUMN_COUNT = 20_000, 2_000, 400
 COHORT_COUNT, MODEL_COUNT, WORKER_COUNT, STRIPE_COUNT = 10, 40, 300, 2

@@ -3,7 +3,7 @@ import os
 import psutil
 import pytest
 
-from privmm.deploy.machine import raise_file_limit
+from privmm.machine import raise_file_limit
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -10,9 +10,9 @@ import itertools
 from typing import NamedTuple
 
 import numpy as np
+from benchmarks.simulator.scenarios import build_profile
 
 from benchmarks.alternatives.master import Shares, get_tile_size
-from benchmarks.simulator.scenarios import build_profile
 from privmm.coding.decoding import decode_stripe
 from privmm.coding.masks import draw_keys
 from privmm.coding.parameters import Code, Partition, divide_up

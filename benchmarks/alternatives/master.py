@@ -9,8 +9,8 @@ import itertools
 from typing import NamedTuple
 
 import numpy as np
-
 from privmm.coordinator.shard.sessions import WorkerSession
+
 from privmm.field.packing import unpack_residues
 from privmm.protocol import messages
 from privmm.protocol.identity import create_server_context

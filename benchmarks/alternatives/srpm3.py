@@ -14,9 +14,9 @@ import itertools
 from typing import NamedTuple
 
 import numpy as np
+from benchmarks.simulator.scenarios import build_profile
 
 from benchmarks.alternatives.master import Shares, get_tile_size
-from benchmarks.simulator.scenarios import build_profile
 from privmm.coding.masks import Purpose, draw_keys, fill_from_key
 from privmm.coding.parameters import divide_up
 from privmm.field.crt import combine_residues, reduce_integers

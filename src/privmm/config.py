@@ -51,9 +51,12 @@ class Endpoint(msgspec.Struct, frozen=True):
     def get_data_port(self, shard_index: int) -> int:
         return self.port + 4 + 2 * shard_index
 
+    def get_scheduler_port(self, shard_count: int) -> int:
+        return self.port + 3 + 2 * shard_count
+
 
 def count_ports(shard_count: int) -> int:
-    return 3 + 2 * shard_count
+    return 4 + 2 * shard_count
 
 
 class EtcdConfig(msgspec.Struct, kw_only=True, frozen=True, forbid_unknown_fields=True):
@@ -112,10 +115,12 @@ class WorkerConfig(Config, kw_only=True, frozen=True):
     coordinators: list[Endpoint]
     """Initial addresses. The worker learns all other shards from any that it reaches."""
     cache_directory: Path
-    memory_bytes: Positive = 5 * GIB // 2
-    """Budget for shares in memory."""
-    disk_bytes: NonNegative = 16 * GIB
-    """Budget for shares in `cache_directory`."""
+    memory_bytes: Positive | None = None
+    """Budget for shares in memory. None is 80% of the machine's, less 512 MiB."""
+    disk_bytes: NonNegative | None = None
+    """Budget for shares in `cache_directory`. None is 80% of its free space."""
+    thread_count: Positive | None = None
+    """The cores that one task uses. None is all that the process's affinity and cgroup allow."""
 
 
 class ClientConfig(Config, kw_only=True, frozen=True):

@@ -10,6 +10,13 @@ from typing import Any
 import msgspec
 import uvloop
 
+HEAP_ENVIRONMENT = {
+    # glibc keeps freed buffers of every size, which the kernel would otherwise zero and map each time.
+    "MALLOC_MMAP_MAX_": "0",
+    "MALLOC_TRIM_THRESHOLD_": str(1 << 30),
+    "MALLOC_ARENA_MAX": "1",
+    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",  # The heap uses transparent huge pages.
+}
 _PR_SET_PDEATHSIG = 1
 _STANDARD_FIELDS = {*vars(logging.makeLogRecord({})), "message", "asctime"}
 

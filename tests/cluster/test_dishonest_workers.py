@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import privmm
-from privmm.deploy.machine import count_cores
+from privmm.machine import count_cores
 from tests.cluster.forger import run_forger
 from tests.cluster.support import (
     TIMEOUT_S,

@@ -11,8 +11,8 @@ import urllib.parse
 
 import psutil
 import pytest
-
 from privmm.coordinator.shard.sessions import MAX_CONNECTIONS_PER_WORKER
+
 from privmm.protocol import messages
 from privmm.protocol.connection import encode_frame
 from privmm.protocol.identity import create_client_context

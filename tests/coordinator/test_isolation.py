@@ -4,10 +4,10 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
+from privmm.coordinator.shard.control import list_active_shards
 
 from privmm.config import Endpoint, Policy
 from privmm.coordinator.control import isolation
-from privmm.coordinator.shard.control import list_active_shards
 from privmm.metadata.records import CoordinatorRecord
 
 

@@ -3,15 +3,15 @@
 from unittest.mock import Mock
 
 import numpy as np
+from privmm.coordinator.shard.stripe import OpenStripe
+from privmm.scheduling.stripe_scheduler import TICK_S, StripeScheduler
 
 from privmm.coding.parameters import Code
 from privmm.coordinator.shard.segments import get_share_spec
-from privmm.coordinator.shard.stripe import OpenStripe
 from privmm.field.packing import pack_residues
 from privmm.metadata.records import Counters
 from privmm.protocol.identity import Identity
 from privmm.scheduling.specs import StripeSpec
-from privmm.scheduling.stripe_scheduler import TICK_S, StripeScheduler
 from tests.coding.pipeline import Stripe, create_layout
 
 

@@ -3,9 +3,9 @@
 from argparse import Namespace
 
 import pytest
+from benchmarks.simulator.scenarios import Case
 
 from benchmarks.hostile_fleet.swings import SCHEMES, run_night
-from benchmarks.simulator.scenarios import Case
 
 
 @pytest.mark.parametrize("scheme", SCHEMES)

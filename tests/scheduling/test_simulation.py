@@ -3,7 +3,6 @@
 import functools
 
 import pytest
-
 from benchmarks.simulator.cluster import Job, Settings, SimulatedCluster
 from benchmarks.simulator.scenarios import (
     CASES,

@@ -1,7 +1,7 @@
 import pytest
+from privmm.scheduling.stripe_scheduler import TICK_S, StripeScheduler, get_median_rate
 
 from privmm.scheduling.specs import ShareSpec, StripeSpec
-from privmm.scheduling.stripe_scheduler import TICK_S, StripeScheduler, get_median_rate
 
 RECOVERY_THRESHOLD = 8
 NAMES = [f"w{index}" for index in range(20)]

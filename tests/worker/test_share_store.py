@@ -2,12 +2,12 @@
 
 import numpy as np
 import pytest
+from privmm.worker.disk_cache import DiskCache
 
 from privmm.field.gemm import multiply
 from privmm.field.packing import pack_residues
 from privmm.protocol.connection import PeerError
 from privmm.scheduling.specs import ShareSpec
-from privmm.worker.disk_cache import DiskCache
 from privmm.worker.share_store import ShareStore
 
 VALUES = np.random.default_rng(0).integers(-2025, 2026, (2, 5, 70), np.int16)

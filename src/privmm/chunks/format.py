@@ -87,15 +87,20 @@ def get_chunk_shape(column_count: int, item_size: int, row_count: int | None = N
     return item_count // width, width
 
 
+def allocate_heap_frame(size_bytes: int) -> Frame:
+    """Return uninitialized bytes at an address that direct I/O accepts. A shard's heap reuses them."""
+    buffer = np.empty(size_bytes + FRAME_ALIGNMENT, np.uint8)
+    offset = -buffer.ctypes.data % FRAME_ALIGNMENT
+    return buffer[offset : offset + size_bytes]
+
+
 def allocate_frame(size_bytes: int) -> Frame:
     """Return uninitialized bytes at an address that direct I/O accepts.
 
     A large buffer is reused once its last view is gone, because the kernel must zero every new page.
     """
     if size_bytes < _MIN_POOLED_BYTES:
-        buffer = np.empty(size_bytes + FRAME_ALIGNMENT, np.uint8)
-        offset = -buffer.ctypes.data % FRAME_ALIGNMENT
-        return buffer[offset : offset + size_bytes]
+        return allocate_heap_frame(size_bytes)
     try:
         mapping = _free_mappings.pop()
     except IndexError:

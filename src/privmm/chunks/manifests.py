@@ -134,7 +134,7 @@ def choose_chunk_shape(
     return height, width
 
 
-def split_rows(manifest: Manifest, max_block_bytes: int) -> Iterator[tuple[int, int]]:
+def split_rows(manifest: Manifest, max_block_bytes: int, start: int = 0) -> Iterator[tuple[int, int]]:
     """Yield row ranges of at most `max_block_bytes` as int64, or of one row.
 
     A range ends between chunks where it can, so that no chunk is read twice.
@@ -142,12 +142,11 @@ def split_rows(manifest: Manifest, max_block_bytes: int) -> Iterator[tuple[int, 
     row_count, column_count = manifest.shape
     max_height = max(1, max_block_bytes // (8 * column_count)) if column_count else row_count
     boundaries, covered_stop = [], 0
-    for start, stop in sorted({chunk.rows for chunk in manifest.chunks}):
-        if start >= covered_stop:
-            boundaries.append(start)
+    for first, stop in sorted({chunk.rows for chunk in manifest.chunks}):
+        if first >= covered_stop:
+            boundaries.append(first)
         covered_stop = max(covered_stop, stop)
     boundaries.append(row_count)
-    start = 0
     while start < row_count:
         preferred_stop = min(row_count, start + max(1, max_height // 4))
         stop = min(boundaries[bisect.bisect_left(boundaries, preferred_stop)], start + max_height)

@@ -38,6 +38,7 @@ BODY_IDLE_TIMEOUT_S = 15.0
 _ROLES_BY_ROUTE_NAME: dict[str | None, RequiredRole] = {
     "upload": "analyst",
     "download": "analyst",
+    "held": "analyst",
     "ping": "analyst",
     "restore": "operator",
 }
@@ -96,6 +97,16 @@ async def _receive_verified_frame(request: web.Request, label: str) -> Frame:
         frame = await receive_frame(request.content, _get_body_size(request), record_progress)
     verify_frame(frame, label)
     return frame
+
+
+async def respond_with_frame(request: web.Request, frame: Frame) -> web.StreamResponse:
+    response = web.StreamResponse()
+    response.content_length = frame.size
+    with contextlib.suppress(OSError):  # The reader disconnected, or stopped reading.
+        async with _abort_when_idle(request) as record_progress:
+            await response.prepare(request)
+            await send_frame(response.write, frame, record_progress)
+    return response
 
 
 class DataServer:
@@ -162,13 +173,7 @@ class DataServer:
             frame = await store.read(chunk_id, use_page_cache=request[IDENTITY_KEY].role == "coordinator")
             if frame is None:
                 raise ChunkNotFoundError("no intact copy")
-            response = web.StreamResponse()
-            response.content_length = frame.size
-            with contextlib.suppress(OSError):  # The reader disconnected, or stopped reading.
-                async with _abort_when_idle(request) as record_progress:
-                    await response.prepare(request)
-                    await send_frame(response.write, frame, record_progress)
-        return response
+            return await respond_with_frame(request, frame)
 
     async def store_replica(self, request: web.Request) -> web.Response:
         chunk_id = request.match_info["chunk_id"]

@@ -48,7 +48,7 @@ def run_coordinator(config: Path, **overrides: Any) -> None:
     """Run one coordinator until SIGTERM."""
     from privmm.config import CoordinatorConfig
     from privmm.deploy import coordinator as node
-    from privmm.deploy.machine import raise_file_limit
+    from privmm.machine import raise_file_limit
 
     raise_file_limit()
     node.run_coordinator(load_node_config(config, "coordinator", CoordinatorConfig, **overrides))

@@ -83,7 +83,7 @@ def run_demo(
     import numpy as np
 
     from privmm.deploy.local.cluster import LocalCluster
-    from privmm.deploy.machine import count_cores
+    from privmm.machine import count_cores
 
     if workers is None:
         workers = 10 * collusion_threshold if collusion_threshold else min(60, max(20, 2 * count_cores()))

@@ -12,6 +12,7 @@ from privmm.cli.options import (
     ADDRESS,
     DIRECTORY,
     PATH,
+    POSITIVE_INTEGER,
     SIZE,
     add_option,
     get_default_directory,
@@ -42,6 +43,7 @@ group = click.Group(
     help="Replaces cache_directory.",
 )
 @add_option("--memory", "memory_bytes", type=SIZE, help="Replaces memory_bytes.")
+@add_option("--threads", "thread_count", type=POSITIVE_INTEGER, help="Replaces thread_count.")
 @add_option("--disk", "disk_bytes", type=SIZE, help="Replaces disk_bytes.")
 @add_option(
     "--address", "addresses", type=ADDRESS, multiple=True, help="Replaces the coordinators' addresses."

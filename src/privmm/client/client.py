@@ -41,6 +41,7 @@ from privmm.protocol.api import (
     MAX_JOB_COUNT,
     MAX_REQUEST_JOB_COUNT,
     MAX_SAMPLE_ENTRY_COUNT,
+    Consumer,
     JobInfo,
     SubmitRequest,
     check_name,
@@ -219,6 +220,7 @@ class Client(ClusterOperations):
         tolerance: float | None = None,
         result_bits: int | None = None,
         batch_id: str | None = None,
+        consumer: Consumer | None = None,
     ) -> list[Job]:
         """Submit the given pairs together, such as the part of a grid that is still missing."""
         deadline_s = check_duration("deadline_s", deadline_s)
@@ -249,6 +251,7 @@ class Client(ClusterOperations):
             check_tolerance(tolerance),
             check_result_bits(result_bits),
             batch_id,
+            consumer,
         )
         wait_s = _estimate_submit_time(pairs)
         infos = self._connection.request("POST", create_path("jobs"), list[JobInfo], request, wait_s=wait_s)

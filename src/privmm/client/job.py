@@ -135,8 +135,8 @@ class Job:
             raise NotFoundError(f"job {self.id!r} was deleted or has expired")
         return self._connection.run(self._fetch_manifest())
 
-    async def _fetch_manifest(self, timeout_s: float | None = None) -> Manifest:
-        transport, path = self._connection.transport, create_path("jobs", self.id, "manifest")
+    async def _fetch_manifest(self, timeout_s: float | None = None, route: str = "manifest") -> Manifest:
+        transport, path = self._connection.transport, create_path("jobs", self.id, route)
         manifest: Manifest = await transport.request(
             "GET", path, Manifest, query=self._query, timeout_s=timeout_s
         )
@@ -153,10 +153,12 @@ class Job:
             lambda: read_rows(transport.chunks, manifest, rows), refresh_manifest
         )
 
-    def _iterate_blocks(self, manifest: Manifest) -> Generator[NDArray[np.int64], None, None]:
+    def _iterate_blocks(
+        self, manifest: Manifest, first_row: int = 0
+    ) -> Generator[NDArray[np.int64], None, None]:
         pending: deque[Future[NDArray[np.int64]]] = deque()
         try:
-            for rows in split_rows(manifest, MAX_BLOCK_BYTES):
+            for rows in split_rows(manifest, MAX_BLOCK_BYTES, first_row):
                 pending.append(self._connection.start(self._read_rows(manifest, rows)))
                 if len(pending) > PREFETCH_BLOCK_COUNT:
                     yield self._connection.wait(pending.popleft())

@@ -8,21 +8,21 @@ computes the same bytes for a point, at any time.
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from privmm.coding.geometry import SharingGeometry
 from privmm.coding.masks import KEY_SIZE_BYTES, Purpose, fill_from_key
-from privmm.coding.parameters import Code, Partition, Side, divide_up
+from privmm.coding.parameters import Code, Side
 from privmm.field.crt import reduce_integers
 from privmm.field.gemm import multiply_and_pack
 from privmm.field.polynomial import build_vandermonde
 from privmm.field.primes import MAX_POINT, Bytes, Residues, get_packed_size
 
 Integers = NDArray[np.signedinteger[Any]]
-_TILE_ALIGNMENT = 32
 
 
 class Source(NamedTuple):
@@ -36,68 +36,12 @@ class Source(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Sharing:
-    set_id: str
-    partition: Partition
-    index: int
-    """The width range's index times the part count, plus the part's index."""
+class Sharing(SharingGeometry):
     set_keys: bytes = field(repr=False)
-
-    @cached_property
-    def id(self) -> str:
-        return f"{self.set_id}-{self.index}"
 
     @property
     def key(self) -> bytes:
         return self.set_keys[KEY_SIZE_BYTES * self.index : KEY_SIZE_BYTES * (self.index + 1)]
-
-    @property
-    def code(self) -> Code:
-        return self.partition.code
-
-    @cached_property
-    def width_range(self) -> tuple[int, int]:
-        return self.partition.get_range(self.index // self.partition.part_count)
-
-    @cached_property
-    def inner_range(self) -> tuple[int, int]:
-        part = self.index % self.partition.part_count
-        return self.partition.inner_bounds[part], self.partition.inner_bounds[part + 1]
-
-    @property
-    def width(self) -> int:
-        return self.width_range[1] - self.width_range[0]
-
-    @property
-    def coefficient_count(self) -> int:
-        side = self.partition.side
-        return self.code.get_width_splits(side) * self.code.inner_splits + self.code.get_mask_count(side)
-
-    @cached_property
-    def block_width(self) -> int:
-        return divide_up(self.width, self.code.get_width_splits(self.partition.side))
-
-    @cached_property
-    def block_inner(self) -> int:
-        return divide_up(self.inner_range[1] - self.inner_range[0], self.code.inner_splits)
-
-    @cached_property
-    def tile_inner(self) -> int:
-        tile_count = divide_up(self.block_width * self.block_inner, self.partition.tile_size)
-        return _TILE_ALIGNMENT * divide_up(self.block_inner, tile_count * _TILE_ALIGNMENT)
-
-    @property
-    def tile_count(self) -> int:
-        return divide_up(self.block_inner, self.tile_inner)
-
-    def get_block_range(self, tiles: range) -> tuple[int, int]:
-        """Return the inner range of a share that `tiles` cover."""
-        return tiles.start * self.tile_inner, min(tiles.stop * self.tile_inner, self.block_inner)
-
-    def get_plaintext_range(self, tiles: range) -> tuple[int, int]:
-        """Return the inner range of the matrix that `tiles` are computed from."""
-        start, stop = (self.inner_range[0] + self.code.inner_splits * n for n in self.get_block_range(tiles))
-        return start, min(stop, self.inner_range[1])
 
     @property
     def coefficients_size_bytes(self) -> int:

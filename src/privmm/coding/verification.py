@@ -86,6 +86,10 @@ class Projector:
         self._missing_tiles = set(tiles)
         self.projection: Projection | None = None
 
+    @property
+    def has_all_tiles(self) -> bool:
+        return not self._missing_tiles
+
     def add_tile(self, tile_index: int, coefficients: Residues) -> None:
         """Project one tile. Threads that race on a tile write equal values."""
         if tile_index in self._missing_tiles:

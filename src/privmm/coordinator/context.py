@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from privmm.chunks.replication import ChunkReplicator
+from privmm.chunks.streams import StreamDirectory
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.control.membership import Membership
 from privmm.coordinator.telemetry import Telemetry
@@ -17,4 +18,5 @@ class Context:
     membership: Membership
     chunks: ChunkReplicator
     get_telemetry: Callable[[], Telemetry]
-    """Merges the latest reports of this coordinator's shards."""
+    get_streams: Callable[[], StreamDirectory | None] = lambda: None
+    """Returns None unless this coordinator leads."""

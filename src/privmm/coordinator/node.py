@@ -9,15 +9,12 @@ from privmm.chunks.replication import ChunkReplicator
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.api import create_api_application
 from privmm.coordinator.context import Context
-from privmm.coordinator.control.assigner import Assigner
-from privmm.coordinator.control.dispatcher import Dispatcher
 from privmm.coordinator.control.erasure import erase_coordinator, wait_for_erasure_request
-from privmm.coordinator.control.isolation import monitor_isolation
 from privmm.coordinator.control.maintenance import run_maintenance
 from privmm.coordinator.control.membership import Membership
 from privmm.coordinator.control.policy import admit_coordinator
 from privmm.coordinator.control.revocations import restore_access_state
-from privmm.coordinator.control.shard_pool import ShardPool
+from privmm.coordinator.control.supervisor import Supervisor
 from privmm.coordinator.serving import serve_application
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import ErasureRecord
@@ -34,19 +31,25 @@ _logger = logging.getLogger(__name__)
 
 async def serve_coordinator(config: CoordinatorConfig, store: MetadataStore) -> None:
     """Serve until cancelled."""
-    pool = ShardPool(config)
     catalog, chunks = Catalog(store), ChunkReplicator(config)
     try:
         await _retry_while_unavailable(catalog.start)
         await _check_external_etcd(config, store)
         await _retry_while_unavailable(lambda: restore_access_state(config, catalog))
         await _retry_while_unavailable(lambda: admit_coordinator(config, catalog))
-        context = Context(config, catalog, Membership(config, catalog), chunks, pool.get_telemetry)
-        assigner = Assigner(context, pool)
+        context = Context(
+            config,
+            catalog,
+            Membership(config, catalog),
+            chunks,
+            lambda: supervisor.get_telemetry(),
+            lambda: supervisor.get_streams(),
+        )
+        supervisor: Supervisor = Supervisor(context)
         await run_until_stopped(
             asyncio.Event(),
-            pool.run(),
-            _serve_cluster(context, pool, assigner),
+            supervisor.run(),
+            _serve_cluster(context, supervisor),
             _monitor_external_etcd(config, store),
             wait_for_erasure_request(config, catalog),
         )
@@ -82,17 +85,14 @@ async def _monitor_external_etcd(config: CoordinatorConfig, store: MetadataStore
         await _check_external_etcd(config, store)
 
 
-async def _serve_cluster(context: Context, pool: ShardPool, assigner: Assigner) -> None:
-    await pool.wait_until_ready()
+async def _serve_cluster(context: Context, supervisor: Supervisor) -> None:
+    await supervisor.wait_until_ready()
     async with serve_application(
         create_api_application(context), context.config, context.config.endpoint.port
     ):
         _logger.info("coordinator_ready", extra={"coordinator": context.config.name})
         services = (
             context.membership.run(),
-            assigner.run(),
-            Dispatcher(context).run(),
             run_maintenance(context),
-            monitor_isolation(context),
         )
         await run_until_stopped(asyncio.Event(), *services)

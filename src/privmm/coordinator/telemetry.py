@@ -1,12 +1,12 @@
-"""Volatile measurements that a coordinator's shards report to its main process."""
+"""Volatile measurements of a coordinator. Only the leader's have workers and jobs."""
 
 import msgspec
 
-from privmm.metadata.records import Counters
+from privmm.scheduling.counters import Counters
 
 
 class WorkerReport(msgspec.Struct):
-    """A connected worker. Speeds are 0 until measured."""
+    """A connected worker. Speeds are as it reports them, and 0 until measured."""
 
     name: str
     point: int
@@ -16,15 +16,22 @@ class WorkerReport(msgspec.Struct):
     """Multiply-adds a second, summed over primes."""
     link_bytes_per_second: float = 0.0
     accepted_piece_count: int = 0
+    thread_count: int = 1
+    is_usable: bool = True
+    """Whether it reaches every live shard, and takes tasks."""
     certificate_expires_at: float = 0.0
 
 
 class Telemetry(msgspec.Struct):
     workers: dict[str, WorkerReport] = {}
     totals: Counters = msgspec.field(default_factory=Counters)
-    """Since the process started."""
+    """Of this coordinator's shards, since they started."""
     uncommitted: dict[str, Counters] = {}
     """By run ID: traffic that no ResultRecord includes yet."""
     open_stripe_count: int = 0
     min_shard_worker_count: int = 0
-    """The workers of the shard that has the fewest. Only merged telemetry has it."""
+    """The workers of this coordinator's shard that has the fewest."""
+    delivered_rows: dict[str, int] = {}
+    """By run ID: the rows that a streamed job's consumer has read."""
+    delay_causes: dict[str, str] = {}
+    """By run ID: why a job makes no progress."""

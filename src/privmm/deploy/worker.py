@@ -10,8 +10,8 @@ from pathlib import Path
 from privmm.config import Endpoint, WorkerConfig
 from privmm.deploy.credentials.tokens import decode_token
 from privmm.deploy.enrollment import fetch_renewals, join_cluster
-from privmm.deploy.machine import raise_file_limit
 from privmm.errors import InvalidInputError
+from privmm.machine import raise_file_limit
 from privmm.private_files import lock_directory
 from privmm.protocol.identity import create_client_context
 from privmm.runtime import configure_logging

@@ -6,6 +6,8 @@ import msgspec
 
 from privmm.coding.parameters import Layout, Partition
 from privmm.config import Endpoint
+from privmm.planning.cost_model import Limit
+from privmm.scheduling.counters import Counters as Counters
 
 JobState = Literal["queued", "running", "succeeded", "failed", "cancelled"]
 
@@ -98,6 +100,10 @@ class SharingSetRecord(Record, frozen=True, kw_only=True):
     """32 bytes a sharing."""
     chunks: tuple[Chunk, ...] = ()
     """Stored masks, when they come from an entropy device."""
+    holder_ids: bytes = b""
+    """8 bytes for each identity that may have been sent a share. It is recorded before its first tile."""
+    holder_limit: int = 0
+    """0 in a set of version 0.1.0, whose holders are unknown. Such a set is deleted, and never sent."""
 
     def __repr__(self) -> str:
         return f"SharingSetRecord(id={self.id!r})"
@@ -108,25 +114,15 @@ class Plan(msgspec.Struct, frozen=True):
     layout: Layout
     a_sharing_set_id: str
     b_sharing_set_id: str
-    shards: tuple[str, ...]
-    """Shard names, "<coordinator>/<index>", over which the stripes are spread."""
-    priority: float
-    """Lower values run first."""
-    is_express: bool
-    prefetch_a: bool
-    prefetch_b: bool
     reason: str
-
-
-class Counters(msgspec.Struct):
-    sent_bytes: int = 0
-    received_bytes: int = 0
-    accepted_piece_count: int = 0
-    rejected_piece_count: int = 0
-
-    def add(self, other: "Counters") -> None:
-        for name in self.__struct_fields__:
-            setattr(self, name, getattr(self, name) + getattr(other, name))
+    planned_at: float = 0.0
+    worker_count: int = 0
+    """The usable workers at that time."""
+    limit: Limit = "compute"
+    interleave_count: int = 1
+    is_a_reused: bool = False
+    is_b_reused: bool = False
+    """Whether other jobs are expected to use that side's sharings."""
 
 
 class JobRecord(Record, frozen=True, kw_only=True):
@@ -151,8 +147,16 @@ class JobRecord(Record, frozen=True, kw_only=True):
     check_failure_count: int = 0
     worker_limit: int | None = None
     """How many workers answered, when a plan stalled for lack of more."""
+    retry_cause: str | None = None
+    """Why a shard last gave up the job's plan."""
     counters: Counters | None = None
-    """Those of failed plans; for a failed job, whose ResultRecords are collected, the final counters."""
+    """What no ResultRecord holds. For a failed or cancelled job, whose results are collected, that is all."""
+    consumer_id: str | None = None
+    """While this consumer holds its lease, it pulls the product from the shards, and nothing is stored."""
+    result_limit_bytes: int | None = None
+    """The most that the consumer's stored products may occupy."""
+    is_delivered: bool = False
+    """Whether the product is durable at the consumer, and not in the cluster."""
     finished_at: float | None = None
     a_name: str = ""
     b_name: str = ""
@@ -198,8 +202,6 @@ class CoordinatorRecord(Record, frozen=True, kw_only=True):
     """Whether shard 0 takes only express jobs. There is then at least one other shard."""
     is_retiring: bool = False
     """A retiring coordinator serves its chunks, and takes no new chunks or stripes."""
-    is_isolated: bool = False
-    """Too few workers reach it, though enough reach another. It takes no stripes, and does not lead."""
 
 
 class ExclusionRecord(Record, frozen=True, kw_only=True):

@@ -1,69 +1,75 @@
-"""Estimates of a plan's time on a healthy fleet, and on one that is as degraded as promised.
+"""Estimates of a job's time on a healthy fleet, and on one that is as degraded as promised.
 
-The degraded fleet has a tenth of its workers excluded and half of them slowed 3x. A worker gives a stripe
-at most one piece, so what its fast workers cannot supply falls to the slow ones.
+The degraded fleet has a tenth of its workers excluded and half of them slowed 3x. A worker gives a cell at
+most one piece, so what the fast workers cannot supply falls to the slow ones.
 """
 
 import math
-from typing import NamedTuple
+from collections.abc import Sequence
+from typing import Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from privmm.coding.parameters import Code
 
-_TRUSTED_S_PER_SHARE_BYTE = 1.5e-9
-_TRUSTED_S_PER_PIECE_BYTE = 3.5e-9  # Pieces arrive packet by packet, and each is unpacked and checked.
-_TRUSTED_S_PER_COEFFICIENT = 0.5e-9
-_TRUSTED_S_PER_MAC = 1e-11
-_TRUSTED_S_PER_TASK = 2e-4
-_TRUSTED_CORE_PRICE = 20  # In worker cores.
-_JOB_LATENCY_S = 0.1  # Outside the stripes, and the same on any fleet.
-_BYTES_EXPONENT = 0.05  # Twice the bytes must save 3.5% of the time, however fast the links seem.
+Limit = Literal["compute", "link", "trusted"]
+"""The resource that bounds a job: the workers' processors, their links, or the shards."""
 
-_FAST_FRACTION = 0.4
-_SLOW_FRACTION = 0.5
+HOLDER_MARGIN = 1.1
+"""Holders of a share, over R, where the shards are the limit."""
 _SLOWDOWN = 3.0
-_PLACEMENT_LOSS = 1.15  # On a slow link, a worker often lacks the share of the stripe that needs it.
+_HEALTHY_CLASSES = ((1.0, 1.0),)
+_DEGRADED_CLASSES = ((0.4, 1.0), (0.5, _SLOWDOWN))
+"""The fraction of the fleet, and its slowdown."""
+_MAX_DEGRADED_RATIO = 1.9
 _TAIL_TASK_COUNT = 7.0  # At the end, the wait for a silent worker and then a slow worker's task.
-MAX_DEGRADED_RATIO = 1.9
-_DEGRADED_PENALTY = 8.0
-_MAX_REDRAW_COUNT = 2.5
+_JOB_LATENCY_S = 0.1  # Outside the cells, and the same on any fleet.
+
+# Trusted CPU-seconds. journal/batch-scheduler.md has their measurements.
+S_PER_SHARE_BYTE = 1e-9
+S_PER_PIECE_BYTE = 2e-9
+S_PER_COEFFICIENT = 0.5e-9
+_S_PER_MAC = 1e-11
+S_PER_MESSAGE = 1e-4
+_TRUSTED_CORE_PRICE = 20  # In workers.
+
+_CELL_FRACTIONS = np.linspace(0, 1, 41)
 
 
-class Fleet(NamedTuple):
+class FleetSummary(NamedTuple):
     usable_count: int
     """Distinct points among the connected workers that are not excluded."""
     excluded_count: int
     macs_per_second: float
-    """Of one worker, summed over primes."""
+    """Of one thread at full speed, summed over primes."""
     link_bytes_per_second: float
     worker_memory_bytes: int
     shard_count: int
     shard_memory_bytes: int
+    thread_counts: tuple[int, ...] = (1,)
+    """Evenly spaced quantiles."""
+
+    @property
+    def planned_count(self) -> float:
+        """Excluded workers are the tenth that the degraded fleet lacks, so their loss changes no plan."""
+        return min(self.usable_count + self.excluded_count, self.usable_count / 0.9)
 
 
 class Traffic(NamedTuple):
-    """One side's shares in one job, divided by the reuse. 0 if they are cached."""
+    """One side's shares in one job."""
 
     residue_count: float
-    """For one worker that fetches them all."""
+    """For a worker that holds them all, divided by the jobs that use them. 0 if they are cached."""
     coefficient_count: int
-    prefetch: bool
-    reuse_count: int = 1
-
-    def get_fetched_fraction(self, stripe_fraction: float) -> float:
-        """Return the fraction of the shares that a worker fetches to serve `stripe_fraction` of each job."""
-        # On demand, later jobs give a worker other stripes, until it holds enough of them.
-        return (
-            1.0
-            if self.prefetch
-            else 1 - math.pow(1 - stripe_fraction, min(self.reuse_count, _MAX_REDRAW_COUNT))
-        )
+    cell_count: int
+    """The cells of the batch that use each share."""
 
 
 class Workload(NamedTuple):
     code: Code
-    stripe_count: int
-    """Of one job, over all column groups and inner parts."""
-    in_flight_count: int
+    cell_count: int
+    """Of one job."""
     job_count: int
     """Jobs in the batch, which share its start and its tail."""
     task_macs: int
@@ -73,108 +79,103 @@ class Workload(NamedTuple):
 
 
 class Estimate(NamedTuple):
-    times_s: tuple[float, float, float]
-    """Of one job on the healthy fleet, if the limit is worker CPU, worker links or trusted CPU."""
+    """Of one job of the batch."""
+
+    limit: Limit
     healthy_s: float
     degraded_s: float
-    """Like `healthy_s`, for the workers alone."""
-    trusted_s: float
-    worker_bytes: float
-
-    def get_cost(self, fleet: Fleet, best_s: float, job_count: int) -> float:
-        """Return the figure to minimize. `best_s` is the least healthy time of any plan.
-
-        The allowance for the degraded fleet does not depend on this plan's trusted time, so that no plan
-        can meet it by wasting trusted CPU.
-        """
-        allowed_s = MAX_DEGRADED_RATIO * max(self.healthy_s, best_s) + _JOB_LATENCY_S / job_count
-        excess_s = max(0.0, self.degraded_s - allowed_s)
-        price_s = self.trusted_s * _TRUSTED_CORE_PRICE / fleet.usable_count
-        cost_s = self.total_s + 0.1 * sum(self.times_s) + price_s + _DEGRADED_PENALTY * excess_s
-        return cost_s * math.pow(self.worker_bytes, _BYTES_EXPONENT)
-
-    @property
-    def total_s(self) -> float:
-        return max(self.healthy_s, self.times_s[2])
+    trusted_cpu_s: float
+    share_bytes: float
+    piece_bytes: float
 
 
-class _WorkerTimes(NamedTuple):
-    """Seconds that one full-speed worker needs to serve every stripe of a job."""
-
-    compute_s: float
-    upload_s: float
-    startup_s: float
-    """The download that precedes its first task."""
-    s_per_residue: float
-    a: Traffic
-    b: Traffic
-
-    def get_link_time(self, stripe_fraction: float) -> float:
-        a, b = self.a, self.b
-        residue_count = a.residue_count * a.get_fetched_fraction(stripe_fraction)
-        residue_count += b.residue_count * b.get_fetched_fraction(stripe_fraction)
-        return max(stripe_fraction * self.upload_s, residue_count * self.s_per_residue)
-
-    def get_time(self, stripe_fraction: float) -> float:
-        busy_s = self.startup_s + stripe_fraction * max(self.compute_s, self.upload_s)
-        return max(busy_s, self.get_link_time(stripe_fraction)) if stripe_fraction else 0.0
-
-
-def estimate_workload(workload: Workload, fleet: Fleet) -> Estimate:
-    code, recovery = workload.code, workload.code.recovery_threshold
-    share_bytes = trusted_s = 0.0
-    for side in workload.a, workload.b:
-        residue_count, coefficient_count = side.residue_count, side.coefficient_count
-        holder_count = fleet.usable_count * side.get_fetched_fraction(min(1.0, recovery / fleet.usable_count))
-        share_bytes += 1.5 * residue_count * holder_count
-        trusted_s += residue_count * coefficient_count * _TRUSTED_S_PER_COEFFICIENT
-        trusted_s += residue_count * coefficient_count * holder_count * _TRUSTED_S_PER_MAC
-    task_count = recovery * workload.stripe_count
-    piece_residue_count = task_count * workload.piece_residue_count
-    worker_bytes = share_bytes + 1.5 * piece_residue_count
-    trusted_s += share_bytes * _TRUSTED_S_PER_SHARE_BYTE + task_count * _TRUSTED_S_PER_TASK
-    trusted_s += (worker_bytes - share_bytes) * _TRUSTED_S_PER_PIECE_BYTE
-    trusted_s += piece_residue_count * code.row_splits * code.column_splits * _TRUSTED_S_PER_MAC
-
+def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> list[Estimate]:
+    cell_counts = np.array([item.cell_count for item in workloads])
+    job_counts = np.array([item.job_count for item in workloads])
     s_per_residue = 1.5 / fleet.link_bytes_per_second
-    worker = _WorkerTimes(
-        workload.stripe_count * workload.task_macs / fleet.macs_per_second,
-        workload.stripe_count * workload.piece_residue_count * s_per_residue,
-        workload.b.residue_count * s_per_residue / workload.job_count,
-        s_per_residue,
-        workload.a,
-        workload.b,
-    )
-    # Excluded workers are the tenth that the degraded fleet lacks, so their loss changes no plan.
-    fleet_size = min(fleet.usable_count + fleet.excluded_count, fleet.usable_count / 0.9)
-    batch_stripe_count = workload.stripe_count * workload.job_count
-    stripe_fraction = min(1.0, math.ceil(recovery * batch_stripe_count / fleet_size) / batch_stripe_count)
-    download_s = 0.0 if workload.a.prefetch else workload.a.residue_count * s_per_residue
-    task_s = max(worker.compute_s, worker.upload_s, download_s) / workload.stripe_count
-    return Estimate(
-        (
-            stripe_fraction * worker.compute_s,
-            worker.get_link_time(stripe_fraction),
-            trusted_s / min(fleet.shard_count, workload.in_flight_count),
-        ),
-        worker.get_time(stripe_fraction),
-        _estimate_degraded_time(worker, recovery / fleet_size)
-        + _TAIL_TASK_COUNT * task_s / workload.job_count,
-        trusted_s,
-        worker_bytes,
+    compute_s = cell_counts * [item.task_macs / fleet.macs_per_second for item in workloads]
+    upload_s = cell_counts * [item.piece_residue_count * s_per_residue for item in workloads]
+    download_s = s_per_residue * np.array([_count_downloaded_residues(item) for item in workloads])
+    startup_s = download_s[:, 0] / job_counts
+    link_s = np.maximum(startup_s[:, None] + np.outer(upload_s, _CELL_FRACTIONS), download_s)
+    # By workload, thread count and fraction: a full-speed worker's time for that fraction of the cells.
+    busy_s = np.multiply.outer(np.outer(compute_s, 1 / np.array(fleet.thread_counts)), _CELL_FRACTIONS)
+    worker_s = np.maximum(startup_s[:, None, None] + busy_s, link_s[:, None])
+    # In a batch of few cells, the busiest worker has a whole number of tasks.
+    task_counts = cell_counts * job_counts * [item.code.recovery_threshold for item in workloads]
+    fractions = task_counts / (cell_counts * job_counts * fleet.planned_count)
+    rounded = np.ceil(task_counts / fleet.planned_count) / (cell_counts * job_counts)
+    healthy_s = _find_finish_times(worker_s, _HEALTHY_CLASSES, rounded)
+    task_s = (worker_s[:, 0, -1] - worker_s[:, 0, 0]) / cell_counts
+    degraded_s = _find_finish_times(worker_s, _DEGRADED_CLASSES, fractions)
+    degraded_s += _TAIL_TASK_COUNT * task_s / job_counts
+    estimates = []
+    for index, workload in enumerate(workloads):
+        holder_count = min(fleet.usable_count, HOLDER_MARGIN * workload.code.recovery_threshold)
+        usage = _estimate_trusted_usage(workload, holder_count)
+        shard_count = min(fleet.shard_count, workload.cell_count * workload.job_count)
+        # With few holders, a slow one must serve every cell.
+        slowest_s = _SLOWDOWN * worker_s[index, 0, -1]
+        if slowest_s <= usage[0] / shard_count:
+            estimates.append(Estimate("trusted", usage[0] / shard_count, usage[0] / shard_count, *usage))
+            continue
+        usage = _estimate_trusted_usage(workload, fleet.usable_count)
+        limit: Limit = "link" if link_s[index, -1] > busy_s[index, 0, -1] else "compute"
+        times_s = (max(time_s[index], usage[0] / shard_count) for time_s in (healthy_s, degraded_s))
+        estimates.append(Estimate(limit, next(times_s), next(times_s), *usage))
+    return estimates
+
+
+def compute_cost(estimate: Estimate, fleet: FleetSummary, job_count: int) -> float:
+    """Return the figure to minimize: time, with prices on trusted CPU, bytes and a broken promise."""
+    allowed_s = _MAX_DEGRADED_RATIO * estimate.healthy_s + _JOB_LATENCY_S / job_count
+    price_s = estimate.trusted_cpu_s * _TRUSTED_CORE_PRICE / fleet.usable_count
+    cost_s = estimate.healthy_s + price_s + 8 * max(0.0, estimate.degraded_s - allowed_s)
+    # Twice the bytes must save 7% of the time, however fast the links seem.
+    return cost_s * math.pow(estimate.share_bytes + estimate.piece_bytes, 0.1)
+
+
+def _count_downloaded_residues(workload: Workload) -> NDArray[np.float64]:
+    """Return what a worker downloads for one job, in order to serve each fraction of the batch's cells."""
+    a, b = workload.a, workload.b
+    total = np.zeros_like(_CELL_FRACTIONS)
+    for side, other in ((a, b), (b, a)):
+        share_count = workload.cell_count * workload.job_count / side.cell_count
+        # If both sides are reused, a fraction x of the cells needs about sqrt(x) of each.
+        exponent = 1.0 if side.cell_count == 1 or other.cell_count == 1 else 0.5
+        total += side.residue_count * np.maximum(_CELL_FRACTIONS**exponent, min(1.0, 1 / share_count))
+    return total
+
+
+def _find_finish_times(
+    worker_s: NDArray[np.float64], classes: Sequence[tuple[float, float]], fractions: NDArray[np.float64]
+) -> NDArray[np.float64]:
+    """Return the times at which the workers have, on average, served `fractions` of the cells."""
+    steps = worker_s[:, :, 1:].reshape(len(worker_s), -1)
+    times_s = np.hstack([slowdown * steps for _, slowdown in classes])
+    weights = np.repeat([fraction / steps.shape[1] for fraction, _ in classes], steps.shape[1])
+    return np.array(
+        [
+            np.interp(fraction, weights[order].cumsum(), row[order])
+            for fraction, row, order in zip(fractions, times_s, times_s.argsort(), strict=True)
+        ]
     )
 
 
-def _estimate_degraded_time(worker: _WorkerTimes, recovery_fraction: float) -> float:
-    """Try splits from one in proportion to speed to one that leaves the most to the fast workers."""
-    most = min(1.0, recovery_fraction / _FAST_FRACTION)
-    balanced = min(1.0, recovery_fraction / (_FAST_FRACTION + _SLOW_FRACTION / _SLOWDOWN))
-    needs_placement = worker.a.reuse_count > 1 and worker.get_link_time(1) > worker.compute_s
-    slowdown = _SLOWDOWN * (_PLACEMENT_LOSS if needs_placement else 1)
-    times_s = []
-    for fast_fraction in {balanced, (balanced + most) / 2, most}:
-        slow_fraction = round(
-            min(1.0, (recovery_fraction - _FAST_FRACTION * fast_fraction) / _SLOW_FRACTION), 6
-        )
-        times_s.append(max(worker.get_time(fast_fraction), slowdown * worker.get_time(slow_fraction)))
-    return min(times_s)
+def _estimate_trusted_usage(workload: Workload, holder_count: float) -> tuple[float, float, float]:
+    """Return the CPU-seconds, share bytes and piece bytes of one job."""
+    code, share_bytes, cpu_s = workload.code, 0.0, 0.0
+    for side in workload.a, workload.b:
+        side_holder_count = code.recovery_threshold if side.cell_count == 1 else holder_count
+        share_bytes += 1.5 * side.residue_count * side_holder_count
+        coefficient_s = S_PER_COEFFICIENT + side_holder_count * _S_PER_MAC
+        cpu_s += side.residue_count * side.coefficient_count * coefficient_s
+        if side.residue_count:
+            cpu_s += side_holder_count * workload.cell_count / side.cell_count * S_PER_MESSAGE
+    task_count = code.recovery_threshold * workload.cell_count
+    residue_count = task_count * workload.piece_residue_count
+    cpu_s += share_bytes * S_PER_SHARE_BYTE + 1.5 * residue_count * S_PER_PIECE_BYTE
+    cpu_s += (
+        task_count * 2 * S_PER_MESSAGE + residue_count * code.row_splits * code.column_splits * _S_PER_MAC
+    )
+    return cpu_s, share_bytes, 1.5 * residue_count

@@ -99,6 +99,14 @@ class JobSpecification(Request, frozen=True):
     match_by_position: bool = False
 
 
+class Consumer(Request, frozen=True):
+    """While it polls /v1/consumers/<id>, it pulls the products from the shards, and they are not stored."""
+
+    id: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{1,80}$")]
+    result_limit_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
+    """The most that its products may occupy when they are stored. One product may exceed it alone."""
+
+
 class SubmitRequest(Request, frozen=True):
     jobs: Annotated[list[JobSpecification], msgspec.Meta(max_length=MAX_REQUEST_JOB_COUNT)]
     deadline_s: Duration = DEFAULT_DEADLINE_S
@@ -110,6 +118,7 @@ class SubmitRequest(Request, frozen=True):
     result_bits: ValueBits | None = None
     """A public bound on the product's integers, sign included. A job whose product passes it fails."""
     batch_id: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{1,64}$")] | None = None
+    consumer: Consumer | None = None
 
 
 class RunQuery(Request, frozen=True):
@@ -164,6 +173,10 @@ class JobStatus(JobInfo, frozen=True, kw_only=True):
     accepted_piece_count: int
     rejected_piece_count: int
     plan: PlanInfo | None
+    collusion_threshold: int | None = None
+    """The T of its plan: 0 if both inputs are public."""
+    delay_cause: str | None = None
+    """Why an unfinished job makes no progress, if the cluster knows a cause."""
 
 
 class WaitReply(Reply, frozen=True):

@@ -84,14 +84,13 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
             # Keeps small messages from queueing behind megabytes of shares in the kernel.
             connected.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, 1 << 19)
             connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 60_000)
+            connected.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 20)
+            connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_open = False
         self._payload = self._tcp_socket = None
-
-    def get_unsent_bytes(self) -> int:
-        """Return the bytes in the transport's and the kernel's buffers that await their first sending."""
-        return self.transport.get_write_buffer_size() + self._read_queue_size(_SIOCOUTQNSD)
 
     def get_bytes_in_transit(self) -> int:
         """Return the bytes that the peer has not acknowledged, or 0 if none of them is in the network."""

@@ -1,134 +1,118 @@
-"""The worker protocol. A frame holds one message and, for a Tile or a Piece, packed residues."""
+"""The worker protocol. A frame holds one message and, for a Tile or a Piece, packed residues.
+
+A worker has one control connection, to the scheduler, and one data connection to each shard.
+"""
 
 from typing import Annotated
 
 import msgspec
 
-from privmm.scheduling.specs import SegmentSpec, StripeSpec
-from privmm.scheduling.task_selector import MAX_REQUEST_STRIPES
+from privmm.scheduling.commands import Message, WorkerCommand
+from privmm.scheduling.share_cache import MAX_SHARE_COUNT
+from privmm.scheduling.specs import Rate, ShareSpec, WorkerStatus
 
-PROTOCOL_VERSION = 1
-HEARTBEAT_INTERVAL_S = 3.0
-PROBE_ID = "probe"
-PROBE_BYTES = 1 << 15
+PROTOCOL_VERSION = 2
+STATUS_INTERVAL_S = 3.0
+LINK_PROBE_BYTES = 1 << 15
 
-_Rate = Annotated[float, msgspec.Meta(ge=0, le=1e15)]
-_Size = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
-
-
-class Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    pass
-
-
-class Speeds(msgspec.Struct, frozen=True, array_like=True):
-    """As a worker measures them, or 0. They are untrusted, and only their medians are used."""
-
-    macs_per_second: _Rate
-    link_bytes_per_second: _Rate
+Address = tuple[str, int]
+SharingId = Annotated[str, msgspec.Meta(max_length=48)]
 
 
 class Hello(Message, frozen=True):
+    """The first message of every connection. It names no point."""
+
     protocol_version: int
-    memory_bytes: _Size
-    disk_bytes: _Size
-    speeds: Speeds
-    needs_probe: bool = False
-    """Asks for PROBE_BYTES in a Tile of PROBE_ID, so that the first job is planned from a measured link."""
-
-
-class SpeedReport(Message, frozen=True):
-    speeds: Speeds
-
-
-class Request(Message, frozen=True):
-    """Asks for a task on the first of these stripes that can use one."""
-
-    stripe_ids: Annotated[list[int], msgspec.Meta(max_length=MAX_REQUEST_STRIPES)]
-    is_spare: bool
-    has_shares: bool
-
-
-class Release(Message, frozen=True):
-    stripe_id: int
-
-
-class Ready(Message, frozen=True):
-    """The piece of a spare task is computed, and awaits a Collect."""
-
-    stripe_id: int
-
-
-class Piece(Message, frozen=True):
-    stripe_id: int
-    speeds: Speeds
-
-
-class Fetch(Message, frozen=True):
-    """Replaces the set of tiles that the worker awaits from a segment. It names no point."""
-
-    segment: SegmentSpec
-    tiles: list[int]
-
-
-class Peers(Message, frozen=True):
-    """The host and port of every shard, by coordinator."""
-
-    coordinators: list[list[tuple[str, int]]]
+    instance_id: int
+    """Random for each process, so that two machines with one credential are told apart."""
 
 
 class Heartbeat(Message, frozen=True):
     pass
 
 
-class Open(Message, frozen=True):
-    stripe: StripeSpec
+class Refusal(Message, frozen=True):
+    """The peer serves this worker no more. It closes the connection when that changes."""
+
+    reason: str
+    is_final: bool = False
+    """Whether the worker should exit."""
 
 
-class Reopen(Message, frozen=True):
-    stripe_id: int
-    is_spare: bool
+# On the control connection.
 
 
-class Close(Message, frozen=True):
-    stripe_id: int
+class Register(Message, frozen=True):
+    status: WorkerStatus
+    sharing_ids: Annotated[list[SharingId], msgspec.Meta(max_length=2 * MAX_SHARE_COUNT)]
+    """The shares in its memory or on its disk."""
 
 
-class Grant(Message, frozen=True):
-    """The reply to a Request."""
+class StatusReport(Message, frozen=True):
+    """Sent after a change, and at least every STATUS_INTERVAL_S."""
 
-    stripe_id: int | None
-
-
-class Collect(Message, frozen=True):
-    stripe_id: int
+    status: WorkerStatus
 
 
-class Offer(Message, frozen=True):
-    segment: SegmentSpec
+class ShareHeld(Message, frozen=True):
+    sharing_id: SharingId
 
 
-class Withdraw(Message, frozen=True):
-    segment: SegmentSpec
+class ShareLost(Message, frozen=True):
+    """The worker has evicted the share, or the part of it that had arrived."""
+
+    sharing_id: SharingId
+
+
+class Release(Message, frozen=True):
+    """The worker cannot reach the task's shard."""
+
+    cell_id: int
+
+
+class Probe(Message, frozen=True):
+    """Asks for a Heartbeat on this connection, and on that to `shard`."""
+
+    shard: str | None = None
+
+
+# On a data connection.
+
+
+class Peers(Message, frozen=True):
+    """A worker obeys only the scheduler of the highest epoch that a connected shard names."""
+
+    name: str
+    """Of the sender."""
+    epoch: int
+    scheduler: Address | None
+    shards: list[Address]
+
+
+class LinkProbe(Message, frozen=True):
+    """The shard replies with LINK_PROBE_BYTES, so that the first job is planned from a measured link."""
 
 
 class Tile(Message, frozen=True):
-    sharing_id: str
+    share: ShareSpec
     tile_index: int
 
 
-class Forget(Message, frozen=True):
-    """The sharings whose IDs start with `id_prefix` will not be used again."""
+class Offer(Message, frozen=True):
+    """A large piece is computed, and awaits a Grant."""
 
-    id_prefix: str
-
-
-class Refusal(Message, frozen=True):
-    """The shard serves this worker no more. It closes the connection when that changes."""
-
-    reason: str
+    cell_id: int
+    link_bytes_per_second: Rate
 
 
-WorkerMessage = Hello | SpeedReport | Request | Release | Ready | Piece | Fetch
-ShardMessage = (
-    Peers | Heartbeat | Open | Reopen | Close | Grant | Collect | Offer | Withdraw | Tile | Forget | Refusal
-)
+class Grant(Message, frozen=True):
+    cell_id: int
+
+
+class Piece(Message, frozen=True):
+    cell_id: int
+
+
+ControlReport = Hello | Heartbeat | Register | StatusReport | ShareHeld | ShareLost | Release
+DataReport = Hello | Heartbeat | LinkProbe | Offer | Piece
+CoordinatorMessage = WorkerCommand | Refusal | Probe | Peers | LinkProbe | Tile | Grant

@@ -79,6 +79,10 @@ class TlsTransport(asyncio.Transport):
         self.resume_reading()
         self._run_guarded(protocol.connection_made, self)
 
+    def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
+        """Both protocols must be buffered, or neither."""
+        self._protocol = protocol
+
     def is_closing(self) -> bool:
         return self._is_closing
 

@@ -1,1 +1,1 @@
-"""Stripe and worker state machines. No I/O; the clock is passed in."""
+"""Every decision about tasks, shares and buffers. No I/O; the clock is passed in."""

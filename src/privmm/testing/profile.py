@@ -8,7 +8,9 @@ from typing import Literal
 import msgspec
 
 from privmm.errors import InvalidInputError
+from privmm.scheduling.specs import WorkerStatus
 
+STALL_FACTOR = 10
 Behavior = Literal[
     "honest",
     "random",
@@ -46,6 +48,12 @@ class WorkerProfile:
             rate = getattr(self, name)
             if rate is not None and not rate > 0:
                 raise InvalidInputError(f"{name} must be positive or None, not {rate}")
+
+
+def falsify_status(status: WorkerStatus, point: int) -> WorkerStatus:
+    """Return what a worker with the behavior `misreport` says of itself."""
+    speeds = (1e15, 1.0) if point % 2 else (1.0, 1e15)
+    return WorkerStatus(status.memory_bytes, status.disk_bytes, 1 + 999 * (point % 3), *speeds)
 
 
 def save_profile(path: Path, profile: WorkerProfile) -> None:

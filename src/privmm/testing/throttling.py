@@ -7,7 +7,7 @@ import msgspec
 
 from privmm.protocol import messages
 from privmm.protocol.connection import encode_frame
-from privmm.worker.connector import ShardConnection, ShardListener
+from privmm.worker.connector import ConnectionListener, CoordinatorConnection
 
 _SLICE_S = 0.02
 
@@ -28,18 +28,20 @@ class ThrottledLink:
         return self._free_at - now
 
 
-class ThrottledConnection(ShardConnection):
+class ThrottledConnection(CoordinatorConnection):
     """Holds each payload for its time on the link. Messages keep their order, and others cost no time."""
 
-    def __init__(self, listener: ShardListener, downlink: ThrottledLink, uplink: ThrottledLink) -> None:
-        super().__init__(listener)
+    def __init__(
+        self, listener: ConnectionListener, is_control: bool, downlink: ThrottledLink, uplink: ThrottledLink
+    ) -> None:
+        super().__init__(listener, is_control)
         self._downlink, self._uplink = downlink, uplink
-        self._inbound: collections.deque[tuple[messages.ShardMessage, memoryview | None]] = (
+        self._inbound: collections.deque[tuple[messages.CoordinatorMessage, memoryview | None]] = (
             collections.deque()
         )
         self._outbound: collections.deque[tuple[memoryview, bool]] = collections.deque()
 
-    def receive_message(self, message: messages.ShardMessage, payload: memoryview | None) -> None:
+    def receive_message(self, message: messages.CoordinatorMessage, payload: memoryview | None) -> None:
         if not self._inbound and (payload is None or self._downlink.bytes_per_second is None):
             super().receive_message(message, payload)
             return
@@ -63,10 +65,6 @@ class ThrottledConnection(ShardConnection):
             self._queue_slice(memoryview(frame), is_payload=False)
         else:
             super().send_frame(frame, is_urgent)
-
-    def get_unsent_bytes(self) -> int:
-        queued_bytes = sum(data.nbytes for data, _ in self._outbound) if self.is_open else 0
-        return queued_bytes + super().get_unsent_bytes()
 
     def _schedule_delivery(self) -> None:
         payload = self._inbound[0][1]

@@ -1,9 +1,9 @@
-"""Keeps one outbound connection to every shard."""
+"""Keeps one outbound connection to every shard, and one to the scheduler of the highest epoch."""
 
 import asyncio
-import itertools
 import logging
 import random
+import secrets
 import time
 from collections.abc import Callable
 from typing import Protocol
@@ -15,56 +15,61 @@ from privmm.config import WorkerConfig
 from privmm.protocol import messages
 from privmm.protocol.connection import Connection
 from privmm.protocol.identity import create_transport_context
+from privmm.protocol.messages import Address
 from privmm.protocol.tls_sockets import open_tls_connection
 from privmm.worker.meters import LinkMeter
 
-Address = tuple[str, int]
 _CONNECT_TIMEOUT_S = 20.0
-_SILENCE_TIMEOUT_S = 10 * messages.HEARTBEAT_INTERVAL_S
+_MIN_RETRY_DELAY_S = 0.05
 _MAX_RETRY_DELAY_S = 2.0
-_decoder = msgspec.msgpack.Decoder(messages.ShardMessage)
-_connection_numbers = itertools.count()
+_decoder = msgspec.msgpack.Decoder(messages.CoordinatorMessage)
 _logger = logging.getLogger(__name__)
 
 
-class ShardListener(Protocol):
+class ConnectionListener(Protocol):
     link: LinkMeter
 
-    def add_shard(self, connection: "ShardConnection") -> None: ...
+    def add_connection(self, connection: "CoordinatorConnection") -> None: ...
 
-    def remove_shard(self, connection: "ShardConnection") -> None: ...
+    def remove_connection(self, connection: "CoordinatorConnection") -> None: ...
 
     def receive_message(
-        self, connection: "ShardConnection", message: messages.ShardMessage, payload: memoryview | None
+        self,
+        connection: "CoordinatorConnection",
+        message: messages.CoordinatorMessage,
+        payload: memoryview | None,
     ) -> None: ...
 
 
-class ShardConnection(Connection[messages.ShardMessage]):
-    def __init__(self, listener: ShardListener) -> None:
+class CoordinatorConnection(Connection[messages.CoordinatorMessage]):
+    max_message_bytes = 1 << 22
+
+    def __init__(self, listener: ConnectionListener, is_control: bool) -> None:
         super().__init__(_decoder)
-        self.name = str(next(_connection_numbers))
-        """Stripe IDs are valid for one connection only, so a new connection has a new name."""
+        self.is_control = is_control
+        self.address: Address | None = None
         self.closed = asyncio.Event()
-        self.peers: list[list[Address]] = []
+        self.peers: messages.Peers | None = None
+        """What a shard last announced."""
         self._listener = listener
         self._is_receiving = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        self._listener.add_shard(self)
+        self._listener.add_connection(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
         self._end_transfer(0)
-        self._listener.remove_shard(self)
+        self._listener.remove_connection(self)
         self.closed.set()
 
-    def begin_payload(self, message: messages.ShardMessage, size_bytes: int) -> memoryview | None:
+    def begin_payload(self, message: messages.CoordinatorMessage, size_bytes: int) -> memoryview | None:
         self._is_receiving = True
         self._listener.link.begin_transfer(time.monotonic())
         return np.empty(size_bytes, np.uint8).data
 
-    def receive_message(self, message: messages.ShardMessage, payload: memoryview | None) -> None:
+    def receive_message(self, message: messages.CoordinatorMessage, payload: memoryview | None) -> None:
         if payload:
             self._end_transfer(payload.nbytes)
         self._listener.receive_message(self, message, payload)
@@ -76,70 +81,101 @@ class ShardConnection(Connection[messages.ShardMessage]):
 
 
 class Connector:
-    """Connects to the configured coordinators, and to every shard that a connected shard names."""
+    """Connects to the configured coordinators' first shards, and to whatever the shards name."""
 
-    def __init__(self, config: WorkerConfig, create_connection: Callable[[], ShardConnection]) -> None:
+    def __init__(
+        self, config: WorkerConfig, create_connection: Callable[[bool], CoordinatorConnection]
+    ) -> None:
         self._context = create_transport_context(config.credential_directory)
         self._create_connection = create_connection
         self._seeds = {(endpoint.host, endpoint.get_worker_port(0)) for endpoint in config.coordinators}
         self._tasks: dict[Address, asyncio.Task[None]] = {}
-        self._connections: dict[Address, ShardConnection] = {}
+        self._control_task: asyncio.Task[None] | None = None
+        self._connections: set[CoordinatorConnection] = set()
+        self._peers = messages.Peers("", 0, None, [])
+        self._is_closing = False
+        self._hello = messages.Hello(messages.PROTOCOL_VERSION, secrets.randbits(32))
+        self.control: CoordinatorConnection | None = None
+        self.shards: dict[str, CoordinatorConnection] = {}
+        """By name."""
 
     def start(self) -> None:
-        self.add_addresses(self._seeds)
+        self._connect_to_shards()
 
-    def add_addresses(self, addresses: set[Address]) -> None:
-        for address in addresses - self._tasks.keys():
-            self._tasks[address] = asyncio.create_task(self._maintain_connection(address))
+    def add_connection(self, connection: CoordinatorConnection) -> None:
+        self._connections.add(connection)
+        connection.send_message(self._hello)
+        if connection.is_control:
+            self.control = connection
 
-    def update_peers(self, source: ShardConnection, coordinators: list[list[Address]]) -> None:
-        """Drop the shards that have left: if one is silent, its fetches would wait for the timeout."""
-        addresses = set(itertools.chain(*coordinators))
-        for address in (set(itertools.chain(*source.peers)) - addresses) & self._connections.keys():
-            if self._connections[address] is not source:
-                self._connections[address].abort()
-        source.peers = coordinators
-        self.add_addresses(addresses)
+    def remove_connection(self, connection: CoordinatorConnection) -> None:
+        self._connections.discard(connection)
+        if self.control is connection:
+            self.control = None
+        if connection.peers and self.shards.get(connection.peers.name) is connection:
+            del self.shards[connection.peers.name]
+
+    def update_peers(self, source: CoordinatorConnection, peers: messages.Peers) -> None:
+        source.peers, self.shards[peers.name] = peers, source
+        if any(item.peers and item.peers.epoch > peers.epoch for item in self.shards.values()):
+            return
+        previous, self._peers = self._peers, peers
+        if (previous.epoch, previous.scheduler) != (peers.epoch, peers.scheduler):
+            if self._control_task:
+                self._control_task.cancel()
+            if peers.scheduler:
+                self._control_task = asyncio.create_task(
+                    self._maintain_connection(peers.scheduler, is_control=True)
+                )
+        for address in set(peers.shards) - set(previous.shards) if previous.shards else ():
+            # A coordinator that has restarted resets the old connection, and needs no further backoff.
+            for connection in self._connections:
+                if connection.address == address:
+                    connection.send_message(messages.Heartbeat())
+            if address in self._tasks and not any(item.address == address for item in self._connections):
+                self._tasks.pop(address).cancel()
+        self._connect_to_shards()
 
     async def close(self) -> None:
-        connections = list(self._connections.values())
-        for task in self._tasks.values():
-            task.cancel()
+        connections, self._is_closing = list(self._connections), True
         for connection in connections:
             connection.close()
         if connections:
             await asyncio.wait([asyncio.create_task(c.closed.wait()) for c in connections], timeout=5)
+        for task in filter(None, (*self._tasks.values(), self._control_task)):
+            task.cancel()
 
-    def _is_obsolete(self, address: Address) -> bool:
-        peer_lists = [connection.peers for connection in self._connections.values() if connection.peers]
-        is_listed = any(address in shards for peers in peer_lists for shards in peers)
-        return bool(peer_lists) and not is_listed and address not in self._seeds
+    def _connect_to_shards(self) -> None:
+        for address in self._seeds.union(self._peers.shards):
+            if address not in self._tasks or self._tasks[address].done():
+                self._tasks[address] = asyncio.create_task(
+                    self._maintain_connection(address, is_control=False)
+                )
 
-    async def _maintain_connection(self, address: Address) -> None:
-        delay_s, last_error = 0.05, ""
-        while not self._is_obsolete(address):
+    async def _maintain_connection(self, address: Address, is_control: bool) -> None:
+        def create_connection() -> CoordinatorConnection:
+            connection = self._create_connection(is_control)
+            connection.address = address
+            return connection
+
+        delay_s, last_error = _MIN_RETRY_DELAY_S, ""
+        while not self._is_closing and (
+            is_control or address in self._seeds or address in self._peers.shards
+        ):
             started_at = time.monotonic()
             try:
-                await self._run_connection(address)
+                async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+                    connection = await open_tls_connection(create_connection, *address, self._context)
+                try:
+                    await connection.closed.wait()
+                finally:
+                    connection.abort()
             except OSError as error:
                 if str(error) != last_error:
-                    _logger.warning("shard_unreachable", extra={"address": address, "error": repr(error)})
+                    _logger.warning(
+                        "coordinator_unreachable", extra={"address": address, "error": repr(error)}
+                    )
                 last_error = str(error)
             is_stable = time.monotonic() - started_at > _MAX_RETRY_DELAY_S
-            delay_s = 0.05 if is_stable else min(2 * delay_s, _MAX_RETRY_DELAY_S)
+            delay_s = _MIN_RETRY_DELAY_S if is_stable else min(2 * delay_s, _MAX_RETRY_DELAY_S)
             await asyncio.sleep(delay_s * random.uniform(0.5, 1))
-        del self._tasks[address]
-
-    async def _run_connection(self, address: Address) -> None:
-        async with asyncio.timeout(_CONNECT_TIMEOUT_S):
-            connection = await open_tls_connection(self._create_connection, *address, self._context)
-        self._connections[address] = connection
-        try:
-            while not connection.closed.is_set():
-                try:
-                    await asyncio.wait_for(connection.closed.wait(), _SILENCE_TIMEOUT_S / 2)
-                except TimeoutError:
-                    if time.monotonic() > connection.received_at + _SILENCE_TIMEOUT_S:
-                        connection.abort()
-        finally:
-            del self._connections[address]

@@ -1,263 +1,267 @@
-"""The worker process: carries out its TaskSelector's decisions."""
+"""The worker process: it runs the scheduler's commands, and decides only the order of its own tasks."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import threading
 import time
 import timeit
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from typing import cast
 
 import numpy as np
 
 from privmm.config import WorkerConfig
+from privmm.errors import PrivmmError
 from privmm.field.compilation import compile_kernels
 from privmm.field.gemm import PackedMatrix, multiply, pack_right
-from privmm.field.packing import pack_residues
-from privmm.field.primes import Bytes, Residues
+from privmm.field.primes import Bytes, Residues, get_packed_size
+from privmm.field.tasks import multiply_shares
 from privmm.protocol import messages
+from privmm.protocol.identity import load_identity
 from privmm.runtime import configure_logging, run_service, run_until_stopped, wait_for_event
-from privmm.scheduling.share_index import ShareState
-from privmm.scheduling.specs import SegmentSpec, ShareSpec
-from privmm.scheduling.task_selector import Load, Task, TaskSelector
-from privmm.worker.connector import Connector, ShardConnection
-from privmm.worker.disk_cache import DiskCache
-from privmm.worker.meters import LinkMeter, RateMeter, UploadMeter
+from privmm.scheduling import commands
+from privmm.scheduling.grants import MIN_GRANTED_BYTES
+from privmm.scheduling.specs import ShareSpec, WorkerStatus, count_task_macs
+from privmm.worker.budgets import choose_budgets
+from privmm.worker.connector import Connector, CoordinatorConnection
+from privmm.worker.meters import LinkMeter, RateMeter
+from privmm.worker.share_files import ShareFiles
 from privmm.worker.share_store import ShareStore
 
-_TICK_S = 0.05
-_UPLOAD_POLL_S = 0.005
 _DRAIN_TIMEOUT_S = 20.0
-_MAX_SPARE_PIECES = 16
 _PROBE_WEIGHT_S = 1e-5
+_SPEED_CHANGE_FACTOR = 2.0
+"""A speed that has changed by this factor is reported at once."""
 _logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class _Task:
+    command: commands.Task
+    cancelled: threading.Event = field(default_factory=threading.Event)
+    is_started: bool = False
+    piece: Bytes | None = None
+    """Set while it awaits a Grant."""
 
 
 class Worker:
     def __init__(self, config: WorkerConfig) -> None:
-        self._config = config
         self._loop = asyncio.get_running_loop()
+        self._budgets = choose_budgets(config)
+        self.point = load_identity(config.credential_directory).point
+        self.connector = Connector(config, self.create_connection)
         self._store = ShareStore(
-            DiskCache(config.cache_directory, config.disk_bytes, config.memory_bytes // 8)
+            ShareFiles(config.cache_directory, self.point),
+            self._budgets.memory_bytes,
+            self._budgets.disk_bytes,
+            self.send_report,
+            self._start_tasks,
         )
-        self._selector = TaskSelector(self, config.memory_bytes)
-        self._connector = Connector(config, self.create_connection)
-        self._connections: dict[str, ShardConnection] = {}
         self._executor = ThreadPoolExecutor(2)
-        self._cancellations: dict[Task, threading.Event] = {}
-        self._spare_pieces: dict[tuple[str, int], Bytes] = {}
-        self._background_tasks: set[asyncio.Task[bool]] = set()
-        self._is_advance_scheduled = False
-        self._has_work = asyncio.Event()
+        self._tasks: dict[int, _Task] = {}
+        """By cell ID."""
+        self._busy_lanes: set[bool] = set()
+        """An express task (True) runs beside one other (False)."""
         self._compute_rate = RateMeter()
-        self._uploads = UploadMeter()
-        self._upload_poll: asyncio.TimerHandle | None = None
-        self.link = LinkMeter(time.monotonic())
+        self.link = LinkMeter()
+        self._reported_status = WorkerStatus(0, 0)
+        self._is_draining = self._has_probed_link = False
+        self._task_ended, self._is_refused = asyncio.Event(), asyncio.Event()
+        self._refusal = ""
 
     async def run(self, stop: asyncio.Event) -> None:
         self._compute_rate.add_sample(self.measure_speed() * _PROBE_WEIGHT_S, _PROBE_WEIGHT_S)
-        self._connector.start()
-        await run_until_stopped(stop, self._run_clock())
+        self.connector.start()
+        await run_until_stopped(stop, self._send_statuses(), self._is_refused.wait())
         _logger.info("draining")
-        self._selector.drain()
-        deadline = time.monotonic() + _DRAIN_TIMEOUT_S
-        while not self._selector.is_idle and time.monotonic() < deadline:
-            await asyncio.sleep(_TICK_S)
-        for cancelled in self._cancellations.values():
-            cancelled.set()
-        await self._connector.close()
+        self._is_draining = True
+        self._report_status()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_DRAIN_TIMEOUT_S):
+                while self._tasks:
+                    await wait_for_event(self._task_ended, None)
+        self._cancel_tasks()
+        await self.connector.close()
+        if self._is_refused.is_set():
+            raise PrivmmError(self._refusal)
 
-    def create_connection(self) -> ShardConnection:
-        return ShardConnection(self)
+    # Methods that a test worker overrides.
+
+    def create_connection(self, is_control: bool) -> CoordinatorConnection:
+        return CoordinatorConnection(self, is_control)
 
     def measure_speed(self) -> float:
         """Return the multiply-adds per second of a small product, from which the first job is planned."""
         a, b = np.zeros((4, 96, 512), np.int16), pack_right(np.zeros((4, 512, 256), np.int16))
-        return a.size * b.shape[2] / min(timeit.repeat(lambda: multiply(a, b), number=1, repeat=3))
+        duration_s = min(timeit.repeat(lambda: multiply(a, b), number=1, repeat=3))
+        return self._budgets.thread_count * a.size * b.shape[2] / duration_s
 
-    def compute_piece(self, a: Residues, b: PackedMatrix, cancelled: threading.Event) -> Residues:
-        """Multiply two shares, off the event loop. The result is discarded once `cancelled` is set."""
-        return multiply(a, b)
-
-    def pack_piece(self, piece: Residues) -> Bytes | None:
-        return pack_residues(piece.reshape(len(piece), -1))
-
-    def store_tile(self, spec: ShareSpec, tile_index: int, payload: memoryview) -> Residues:
-        return self._store.add_tile(spec, tile_index, payload)
-
-    # Events from shards.
-
-    def add_shard(self, connection: ShardConnection) -> None:
-        self._connections[connection.name] = connection
-        memory_bytes, disk_bytes = self._config.memory_bytes, self._config.disk_bytes
-        needs_probe = len(self._connections) == 1 and not self.link.rate.get_rate()
-        connection.send_message(
-            messages.Hello(
-                messages.PROTOCOL_VERSION, memory_bytes, disk_bytes, self.get_speeds(), needs_probe
-            )
+    def get_status(self) -> WorkerStatus:
+        speeds = self._compute_rate.get_rate(), self.link.get_rate()
+        budgets = self._budgets
+        return WorkerStatus(
+            budgets.memory_bytes,
+            self._store.cache.disk_bytes,
+            budgets.thread_count,
+            *speeds,
+            self._is_draining,
         )
 
-    def remove_shard(self, connection: ShardConnection) -> None:
-        self._selector.remove_shard(connection.name)
-        self._connections.pop(connection.name, None)
-        self._spare_pieces = {
-            key: piece for key, piece in self._spare_pieces.items() if key[0] != connection.name
-        }
-        self._schedule_advance()
+    def store_tile(self, spec: ShareSpec, tile_index: int, payload: memoryview) -> None:
+        self._store.add_tile(spec, tile_index, payload)
+
+    def compute_piece(self, a: Residues, b: PackedMatrix, cancelled: threading.Event) -> Bytes:
+        """Multiply two shares, off the event loop. The result is discarded once `cancelled` is set."""
+        piece = np.empty(len(a) * get_packed_size(a.shape[1] * b.shape[2]), np.uint8)
+        multiply_shares([a], b, [piece], self._budgets.thread_count)
+        return piece
+
+    def send_piece(self, connection: CoordinatorConnection, task: commands.Task, piece: Bytes) -> None:
+        connection.send_payload(messages.Piece(task.cell_id), piece.data)
+
+    def send_report(self, message: commands.Message) -> None:
+        if self.connector.control:
+            self.connector.control.send_message(message)
+
+    # Events from connections.
+
+    def add_connection(self, connection: CoordinatorConnection) -> None:
+        self.connector.add_connection(connection)
+        if connection.is_control:
+            self._cancel_tasks()
+            self._reported_status = self.get_status()
+            connection.send_message(messages.Register(self._reported_status, self._store.cache.list_shares()))
+        elif not self._has_probed_link:
+            self._has_probed_link = True
+            connection.send_message(messages.LinkProbe())
+
+    def remove_connection(self, connection: CoordinatorConnection) -> None:
+        if connection is self.connector.control:
+            self._cancel_tasks()
+        self.connector.remove_connection(connection)
+        for task in list(self._tasks.values()):
+            if task.piece is not None and task.command.shard not in self.connector.shards:
+                self._deliver_piece(task, is_granted=False)
 
     def receive_message(
-        self, connection: ShardConnection, message: messages.ShardMessage, payload: memoryview | None
+        self,
+        connection: CoordinatorConnection,
+        message: messages.CoordinatorMessage,
+        payload: memoryview | None,
     ) -> None:
-        shard, selector = connection.name, self._selector
         match message:
-            case messages.Tile(messages.PROBE_ID):
-                self.link.sample_utilization(time.monotonic())
-                for peer in self._connections.values():
-                    peer.send_message(messages.SpeedReport(self.get_speeds()))
-            case messages.Tile(sharing_id, tile_index) if payload:
-                if not self._receive_tile(sharing_id, tile_index, payload):
-                    return
-            case messages.Grant(stripe_id):
-                selector.receive_grant(shard, stripe_id, time.monotonic())
-            case messages.Open(stripe):
-                selector.open_stripe(shard, stripe)
-                self._has_work.set()
-            case messages.Close(stripe_id):
-                selector.close_stripe(shard, stripe_id)
-                self._spare_pieces.pop((shard, stripe_id), None)
-            case messages.Reopen(stripe_id, is_spare):
-                selector.reopen_stripe(shard, stripe_id, is_spare)
-            case messages.Collect(stripe_id) if (shard, stripe_id) in self._spare_pieces:
-                self.send_piece(connection, stripe_id, self._spare_pieces.pop((shard, stripe_id)))
-            case messages.Offer(segment):
-                selector.fetches.add_offer(shard, segment)
-            case messages.Withdraw(segment):
-                selector.fetches.remove_offer(shard, segment)
-            case messages.Forget(id_prefix):
-                selector.shares.forget_shares(id_prefix)
-                self._store.disk.delete_shares(id_prefix)
-            case messages.Peers(coordinators):
-                selector.fetches.set_cluster_size(len(coordinators), sum(map(len, coordinators)))
-                self._connector.update_peers(connection, coordinators)
-            case messages.Refusal(reason):
-                _logger.warning("refused", extra={"reason": reason})
-                self.remove_shard(connection)
-            case _:
-                return
-        self._schedule_advance()
+            case messages.Tile(spec, tile_index) if payload:
+                self.store_tile(spec, tile_index, payload)
+            case messages.Grant(cell_id) if cell_id in self._tasks:
+                self._deliver_piece(self._tasks[cell_id], is_granted=True)
+            case messages.Peers():
+                self.connector.update_peers(connection, message)
+            case messages.Probe(shard):
+                for peer in filter(None, (connection, self.connector.shards.get(shard or ""))):
+                    peer.send_message(messages.Heartbeat())
+            case messages.LinkProbe():
+                self._report_status()
+            case messages.Refusal(reason, is_final):
+                if reason != self._refusal:
+                    _logger.warning("refused", extra={"reason": reason})
+                self._refusal = reason
+                self._cancel_tasks()
+                if is_final:
+                    self._is_refused.set()
+            case _ if connection is self.connector.control and isinstance(message, commands.WorkerCommand):
+                self._run_command(message)
 
-    # Actions of the TaskSelector.
+    def _run_command(self, command: commands.WorkerCommand) -> None:
+        match command:
+            case commands.Task(cell_id) if cell_id not in self._tasks:
+                self._tasks[cell_id] = _Task(command)
+                self._pin_shares(command, 1)
+                self._start_tasks()
+            case commands.Cancel(cell_id) if cell_id in self._tasks:
+                self._end_task(self._tasks[cell_id])
+            case commands.Preload(spec):
+                self._store.load_share(spec)
+            case commands.Forget(set_ids):
+                self._store.forget_sets(set(set_ids))
 
-    def request_task(self, shard: str, stripe_ids: list[int], is_spare: bool, has_shares: bool) -> None:
-        self._connections[shard].send_message(messages.Request(stripe_ids, is_spare, has_shares))
+    def _pin_shares(self, command: commands.Task, count: int) -> None:
+        for spec in command.a, command.b:
+            self._store.cache.pin_share(spec.sharing_id, count)
 
-    def release_task(self, task: Task) -> None:
-        self._connections[task.shard].send_message(messages.Release(task.spec.id))
+    def _start_tasks(self) -> None:
+        """Read the shares of all queued tasks, and run the most urgent task that has its own."""
+        queued = (task for task in self._tasks.values() if not task.is_started)
+        for task in sorted(queued, key=lambda task: (task.command.size_class, task.command.cell_id)):
+            a, b = self._store.load_share(task.command.a), self._store.load_share(task.command.b)
+            lane = task.command.size_class == 0
+            if a is not None and b is not None and lane not in self._busy_lanes:
+                task.is_started = True
+                self._busy_lanes.add(lane)
+                future = self._loop.run_in_executor(
+                    self._executor, self._run_task, cast(Residues, a), cast(PackedMatrix, b), task.cancelled
+                )
+                future.add_done_callback(functools.partial(self._finish_task, task))
 
-    def fetch_tiles(self, shard: str, segment: SegmentSpec, tiles: list[int]) -> None:
-        self._connections[shard].send_message(messages.Fetch(segment, tiles))
-
-    def start_task(self, task: Task) -> None:
-        cancelled = self._cancellations[task] = threading.Event()
-        operands = self._store.get_operands(task.spec.a, task.spec.b)
-        future = self._loop.run_in_executor(self._executor, self._run_task, *operands, cancelled)
-        future.add_done_callback(functools.partial(self._finish_task, task))
-
-    def cancel_task(self, task: Task) -> None:
-        self._cancellations[task].set()
-
-    def is_share_on_disk(self, sharing_id: str) -> bool:
-        return sharing_id in self._store.disk
-
-    def load_share(self, spec: ShareSpec) -> None:
-        def finish_share(task: asyncio.Task[bool]) -> None:
-            self._background_tasks.discard(task)
-            if not task.cancelled():
-                self._selector.shares.finish_share(spec.sharing_id, task.result())
-                self._schedule_advance()
-
-        task = asyncio.create_task(self._store.load_share(spec))
-        self._background_tasks.add(task)
-        task.add_done_callback(finish_share)
-
-    def evict_share(self, spec: ShareSpec, should_keep: bool) -> None:
-        self._store.evict_share(spec, should_keep)
-
-    def get_speeds(self) -> messages.Speeds:
-        return messages.Speeds(self._compute_rate.get_rate(), self.link.rate.get_rate())
-
-    def _receive_tile(self, sharing_id: str, tile_index: int, payload: memoryview) -> bool:
-        """Store a tile if it is still missing, and return whether that ended a fetch."""
-        has_ended = self._selector.fetches.receive_tile(sharing_id, tile_index)
-        share = self._selector.shares.get_share(sharing_id)
-        if share and share.state is ShareState.PARTIAL and tile_index in share.missing_tiles:
-            self.store_tile(share.spec, tile_index, payload)
-            if self._selector.shares.add_tile(share, tile_index):
-                self._selector.shares.finish_share(sharing_id, is_valid=True)
-                return True
-        return has_ended
-
-    def _run_task(
-        self, a: Residues, b: PackedMatrix, cancelled: threading.Event
-    ) -> tuple[Bytes | None, float]:
+    def _run_task(self, a: Residues, b: PackedMatrix, cancelled: threading.Event) -> tuple[Bytes, float]:
         started_at = time.monotonic()
-        piece = self.compute_piece(a, b, cancelled)
-        duration_s = time.monotonic() - started_at
-        return None if cancelled.is_set() else self.pack_piece(piece), duration_s
+        return self.compute_piece(a, b, cancelled), time.monotonic() - started_at
 
-    def _finish_task(self, task: Task, future: asyncio.Future[tuple[Bytes | None, float]]) -> None:
-        piece, duration_s = future.result()
-        if not self._cancellations.pop(task).is_set() and piece is not None:
-            self._compute_rate.add_sample(task.spec.mac_count * task.spec.a.prime_count, duration_s)
-            connection = self._connections[task.shard]
-            if task.is_spare and len(self._spare_pieces) < _MAX_SPARE_PIECES:
-                self._spare_pieces[task.shard, task.spec.id] = piece
-                connection.send_message(messages.Ready(task.spec.id))
-            else:
-                self.send_piece(connection, task.spec.id, piece)
-        self._selector.finish_task(task)
-        self._advance()
+    def _finish_task(self, task: _Task, future: asyncio.Future[tuple[Bytes, float]]) -> None:
+        self._busy_lanes.remove(task.command.size_class == 0)
+        self._pin_shares(task.command, -1)
+        self._start_tasks()
+        if not task.cancelled.is_set():
+            task.piece, duration_s = future.result()
+            self._deliver_piece(task, is_granted=task.piece.nbytes < MIN_GRANTED_BYTES)
+            if task.command.size_class:
+                self._compute_rate.add_sample(count_task_macs(task.command.a, task.command.b), duration_s)
+            rates = zip(
+                (self._compute_rate.get_rate(), self.link.get_rate()),
+                (self._reported_status.macs_per_second, self._reported_status.link_bytes_per_second),
+                strict=True,
+            )
+            if any(max(pair) > _SPEED_CHANGE_FACTOR * min(pair) for pair in rates):
+                self._report_status()
 
-    def send_piece(self, connection: ShardConnection, stripe_id: int, piece: Bytes) -> None:
-        connection.send_payload(messages.Piece(stripe_id, self.get_speeds()), piece.data)
-        self._uploads.add_piece(connection, piece.nbytes, time.monotonic())
+    def _deliver_piece(self, task: _Task, is_granted: bool) -> None:
+        connection, piece = self.connector.shards.get(task.command.shard), task.piece
+        if connection is None:
+            self.send_report(messages.Release(task.command.cell_id))
+            self._end_task(task)
+        elif piece is not None and is_granted:
+            self.send_piece(connection, task.command, piece)
+            self._end_task(task)
+        elif piece is not None:
+            connection.send_message(
+                messages.Offer(task.command.cell_id, self.get_status().link_bytes_per_second)
+            )
 
-    def _schedule_advance(self) -> None:
-        if not self._is_advance_scheduled:
-            self._is_advance_scheduled = True
-            self._loop.call_soon(self._advance)
+    def _end_task(self, task: _Task) -> None:
+        del self._tasks[task.command.cell_id]
+        task.cancelled.set()
+        self._task_ended.set()
+        if not task.is_started:  # The kernel reads a started task's shares until it returns.
+            self._pin_shares(task.command, -1)
 
-    def _advance(self) -> None:
-        self._is_advance_scheduled = False
-        now = time.monotonic()
-        unsent_count = self._uploads.count_unsent_pieces(now)
-        self._selector.advance(
-            now, Load(self._compute_rate.get_rate(), self.link.rate.get_rate(), unsent_count)
-        )
-        if unsent_count and not self._upload_poll:
-            self._upload_poll = self._loop.call_later(_UPLOAD_POLL_S, self._poll_uploads, unsent_count)
+    def _cancel_tasks(self) -> None:
+        for task in list(self._tasks.values()):
+            self._end_task(task)
 
-    def _poll_uploads(self, unsent_count: int) -> None:
-        """No event tells when the kernel has sent a piece."""
-        if self._uploads.count_unsent_pieces(time.monotonic()) == unsent_count:
-            self._upload_poll = self._loop.call_later(_UPLOAD_POLL_S, self._poll_uploads, unsent_count)
-        else:
-            self._upload_poll = None
-            self._advance()
+    def _report_status(self) -> None:
+        self._reported_status = self.get_status()
+        self.send_report(messages.StatusReport(self._reported_status))
 
-    async def _run_clock(self) -> None:
+    async def _send_statuses(self) -> None:
         while True:
-            if self._selector.is_idle:
-                await wait_for_event(self._has_work, None)
-                self.link.sample_utilization(time.monotonic())
-            await asyncio.sleep(_TICK_S)
-            self._selector.fetches.adjust_window(self.link.sample_utilization(time.monotonic()))
-            if self._selector.needs_clock:
-                self._advance()
+            await asyncio.sleep(messages.STATUS_INTERVAL_S)
+            self._report_status()
 
 
 def run_worker(config: WorkerConfig) -> None:
-    """Serve until SIGTERM, then finish the running task and return."""
+    """Serve until SIGTERM, then finish the assigned tasks and return."""
     configure_logging()
     compile_kernels()
     run_service(lambda stop: Worker(config).run(stop))

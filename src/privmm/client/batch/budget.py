@@ -2,7 +2,7 @@
 
 import contextlib
 import threading
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator
 
 from privmm.protocol.api import MAX_UNFINISHED_JOB_COUNT
 from privmm.protocol.operations_api import ClusterStatus
@@ -26,45 +26,30 @@ def choose_result_limit(status: ClusterStatus, input_bytes: int) -> int:
     return max(0, int(_FREE_DISK_FRACTION * (free_bytes / copy_count - input_bytes)))
 
 
-class ResultBudget:
-    """Thread-safe. A product above `limit_bytes` is admitted alone."""
+class JobBudget:
+    """Thread-safe. It bounds the count of jobs; the cluster bounds the space of those that it stores."""
 
-    def __init__(self, limit_bytes: int) -> None:
-        self._limit_bytes = limit_bytes
-        self._held_bytes = self._held_count = 0
+    def __init__(self) -> None:
+        self._held_count = 0
         self._error: BaseException | None = None
         self._condition = threading.Condition()
 
-    def reserve(self, sweeps: Iterable[Sequence[int]]) -> int:
-        """Wait for room, reserve as many products as fit in order, and return their count.
-
-        A sweep holds the sizes of one left factor's products. It is reserved whole if two of them fit, so
-        that one can run while the other is delivered. A larger one is reserved product by product.
-        """
-        count = 0
+    def reserve(self, count: int) -> int:
+        """Wait for room for `count` jobs or for half of the limit, and return how many are reserved."""
+        count = min(count, MAX_HELD_JOB_COUNT // 2)
         with self._condition:
-            for sweep in sweeps:
-                is_whole = 2 * sum(sweep) <= self._limit_bytes and 2 * len(sweep) <= MAX_HELD_JOB_COUNT
-                for sizes_bytes in [sweep] if is_whole else ([size_bytes] for size_bytes in sweep):
-                    while not (count or self._error or self._has_room(sizes_bytes)):
-                        self._condition.wait()
-                    self.raise_if_aborted()
-                    if not self._has_room(sizes_bytes):
-                        return count
-                    self._held_bytes += sum(sizes_bytes)
-                    self._held_count += len(sizes_bytes)
-                    count += len(sizes_bytes)
+            self._condition.wait_for(lambda: self._error or self._held_count + count <= MAX_HELD_JOB_COUNT)
+            self.raise_if_aborted()
+            self._held_count += count
         return count
 
-    def add_existing(self, size_bytes: int) -> None:
-        """Count a product whether or not it fits."""
+    def add_existing(self) -> None:
+        """Count a job whether or not it fits."""
         with self._condition:
-            self._held_bytes += size_bytes
             self._held_count += 1
 
-    def release(self, size_bytes: int) -> None:
+    def release(self) -> None:
         with self._condition:
-            self._held_bytes -= size_bytes
             self._held_count -= 1
             self._condition.notify_all()
 
@@ -85,7 +70,3 @@ class ResultBudget:
         except BaseException as error:
             self.abort(error)
             raise
-
-    def _has_room(self, sizes_bytes: Sequence[int]) -> bool:
-        fits = self._held_bytes + sum(sizes_bytes) <= self._limit_bytes
-        return (fits and self._held_count + len(sizes_bytes) <= MAX_HELD_JOB_COUNT) or self._held_count == 0

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.options import BatchProduct
 from privmm.client.batch.plan import BatchPlan, Product
+from privmm.client.batch.streamed_job import StreamedJob
 from privmm.client.job import Job
 from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, JobFailedError
@@ -24,7 +25,7 @@ class Delivery(NamedTuple):
 def deliver_product(
     client: "Client", plan: BatchPlan, ledger: Ledger, product: Product, job: Job
 ) -> Delivery:
-    """Deliver a job that has ended. After an exception the job remains, for a rerun to deliver."""
+    """Deliver a job that streams or has ended. After an exception the job remains, for a rerun."""
     try:
         if plan.output_directory is not None:
             job.save(plan.output_directory / product.output_name, as_float=plan.scoring.as_float)
@@ -37,6 +38,6 @@ def deliver_product(
         ledger.record_output(product, job.info.error_bound, job.fractional_bits)
         delivery = Delivery(None, None)
         with suppress(NotFoundError):
-            delivery = Delivery(job.get_status(), None)
+            delivery = Delivery(job.acknowledge() if isinstance(job, StreamedJob) else job.get_status(), None)
     client.delete(job)
     return delivery

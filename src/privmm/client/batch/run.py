@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from typing import TYPE_CHECKING
 
-from privmm.client.batch.budget import ResultBudget, choose_result_limit, get_result_size
+from privmm.client.batch.budget import choose_result_limit, get_result_size
 from privmm.client.batch.delivery import Delivery
 from privmm.client.batch.ledger import Ledger, open_ledger
 from privmm.client.batch.matrices import BatchMatrices
@@ -97,8 +97,7 @@ class _Run:
                 if plan.part_count > 1
                 else BatchMatrices(own_client, plan, ledger)
             )
-            budget = ResultBudget(limit)
-            BatchRunner(own_client, plan, ledger, matrices, budget, report_delivery).run(self.missing)
+            BatchRunner(own_client, plan, ledger, matrices, limit, report_delivery).run(self.missing)
         summary.uploaded_bytes, summary.trusted_cpu_s = sum(matrices.uploaded_sizes), meter.cpu_s
         summary.local_cpu_s = self._mac_count / blas_speed.result()
 

@@ -1,22 +1,25 @@
 """Uploads, submits and delivers the missing products of a batch, with the three stages overlapped."""
 
-import itertools
 import threading
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import FIRST_EXCEPTION, CancelledError, Future, ThreadPoolExecutor, wait
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from privmm.chunks.manifests import Matrix
-from privmm.client.batch.budget import ResultBudget, get_result_size
+from privmm.client.batch.budget import JobBudget
 from privmm.client.batch.delivery import Delivery, deliver_product
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.matrices import LIFETIME_S, BatchMatrices, create_name
 from privmm.client.batch.plan import BatchPlan, Product
-from privmm.client.job import Job, as_completed
+from privmm.client.batch.stream import BlockStream
+from privmm.client.batch.streamed_job import StreamedJob
+from privmm.client.job import Job
 from privmm.client.transport import NotFoundError
-from privmm.errors import InvalidInputError
+from privmm.errors import InvalidInputError, PrivmmError
+from privmm.protocol.api import Consumer
 
 if TYPE_CHECKING:
     from privmm.client.client import Client
@@ -24,6 +27,8 @@ if TYPE_CHECKING:
 _UPLOAD_THREAD_COUNT = 2
 _COLLECTION_THREAD_COUNT = 32
 _MAX_UPLOAD_ATTEMPT_COUNT = 3
+_MAX_STREAM_COUNT = 256
+"""Every job with a block gets a thread, because an unread block can keep another from being computed."""
 
 
 def _wait_for_all(futures: Iterable[Future[None]]) -> None:
@@ -53,14 +58,17 @@ class BatchRunner:
         plan: BatchPlan,
         ledger: Ledger,
         matrices: BatchMatrices,
-        budget: ResultBudget,
+        result_limit_bytes: int,
         report_delivery: Callable[[Product, Delivery], None],
     ) -> None:
         self._client = client
         self._plan = plan
         self._ledger = ledger
         self._matrices = matrices
-        self._budget = budget
+        self._budget = JobBudget()
+        self._consumer = Consumer(f"{ledger.batch_id}-{plan.part_index}", result_limit_bytes)
+        self._stream = BlockStream(client._connection, client.config, self._consumer.id)
+        self._streams = ThreadPoolExecutor(_MAX_STREAM_COUNT)
         self._report_delivery = report_delivery
         self._use_counts: Counter[Input] = Counter()
         """The products of each input that are not yet submitted, with those of the other parts."""
@@ -80,6 +88,7 @@ class BatchRunner:
             products_by_features.setdefault(product.features, []).append(product)
         groups, previous_turn, futures = ThreadPoolExecutor(self._plan.options.window), _Turn(), []
         previous_turn.end()
+        lease = self._client._connection.start(self._stream.run())
         try:
             for index, group in enumerate(self._plan.groups):
                 members = [
@@ -100,7 +109,8 @@ class BatchRunner:
             self._client.close()  # Acknowledged jobs continue.
             raise
         finally:
-            for executor in (groups, self._collections, self._downloads):
+            lease.cancel()
+            for executor in (groups, self._collections, self._downloads, self._streams):
                 executor.shutdown(cancel_futures=True)
         self._matrices.release_all()
         self._ledger.record_cluster_data(False)
@@ -125,7 +135,7 @@ class BatchRunner:
             )
             if product and is_checked and job.info.state not in ("failed", "cancelled"):
                 jobs[product] = job
-                self._budget.add_existing(get_result_size(job.shape))
+                self._budget.add_existing()
             elif job.id.startswith(self._ledger.name_prefix):
                 self._client.delete(job)
         return jobs
@@ -144,7 +154,7 @@ class BatchRunner:
                 pending = self._store_inputs(unsubmitted, turn.has_uploaded.set)
                 previous.has_submitted.wait()
                 while pending:
-                    count = self._budget.reserve(self._list_result_sizes(pending))
+                    count = self._budget.reserve(len(pending))
                     collections.append(self._start_collection(self._submit_products(pending[:count])))
                     pending = pending[count:]
             finally:
@@ -181,14 +191,6 @@ class BatchRunner:
     def _get_pair(self, product: Product) -> tuple[Matrix, Matrix]:
         return self._matrices.get_matrix(product.features), self._matrices.get_matrix(product.weights)
 
-    def _get_result_size(self, product: Product) -> int:
-        a, b = self._get_pair(product)
-        return get_result_size((a.shape[0], b.shape[1]))
-
-    def _list_result_sizes(self, products: Sequence[Product]) -> Iterable[list[int]]:
-        for _, members in itertools.groupby(products, lambda product: product.features):
-            yield list(map(self._get_result_size, members))
-
     def _submit_products(self, products: Sequence[Product], attempt_count: int = 1) -> dict[Job, Product]:
         """One invalid pair fails a whole submission, so a refused submission is bisected."""
         inputs = list(dict.fromkeys(item for product in products for item in product.inputs))
@@ -206,6 +208,7 @@ class BatchRunner:
                 tolerance=self._plan.scoring.tolerance,
                 result_bits=self._plan.scoring.result_bits,
                 batch_id=self._ledger.batch_id,
+                consumer=self._consumer,
             )
         except InvalidInputError as error:
             is_retriable = isinstance(error, NotFoundError) and attempt_count < _MAX_UPLOAD_ATTEMPT_COUNT
@@ -217,22 +220,43 @@ class BatchRunner:
                     halves[1], attempt_count
                 )
             self._report_delivery(products[0], Delivery(None, str(error)))
-            self._budget.release(self._get_result_size(products[0]))
+            self._budget.release()
             return {}
         self._use_counts.subtract(item for product in products for item in product.inputs)
         return dict(zip(jobs, products, strict=True))
 
     def _start_collection(self, products_by_job: Mapping[Job, Product]) -> Future[None]:
+        connection, stream = self._client._connection, self._stream
+        waiting = {job.info.run_id: job for job in products_by_job}
+
         def deliver_products() -> None:
+            deliveries = []
             with self._budget.abort_on_error():
-                _wait_for_all(
-                    [
-                        self._downloads.submit(self._deliver_product, products_by_job[job], job)
-                        for job in as_completed(products_by_job)
-                    ]
-                )
+                connection.schedule(stream.watch_jobs, list(waiting))
+                while waiting:
+                    for run_id in connection.run(stream.wait_for_jobs(waiting)):
+                        job = waiting.pop(run_id)
+                        if run_id in stream.outcomes:
+                            job._record_end(stream.outcomes[run_id])
+                            deliveries.append(
+                                self._downloads.submit(self._deliver_product, products_by_job[job], job)
+                            )
+                        else:
+                            deliveries.append(
+                                self._streams.submit(
+                                    self._deliver_product, products_by_job[job], StreamedJob(job, stream)
+                                )
+                            )
+                        deliveries[-1].add_done_callback(self._stop_after_error)
+                _wait_for_all(deliveries)
 
         return self._collections.submit(deliver_products)
+
+    def _stop_after_error(self, delivery: Future[None]) -> None:
+        """The blocks of a product that nobody reads would keep the later jobs from starting."""
+        if not delivery.cancelled() and (error := delivery.exception()):
+            with suppress(PrivmmError):
+                self._client._connection.schedule(self._stream.abort, error)
 
     def _deliver_product(self, product: Product, job: Job) -> None:
         with self._budget.abort_on_error():
@@ -240,4 +264,5 @@ class BatchRunner:
             self._report_delivery(
                 product, deliver_product(self._client, self._plan, self._ledger, product, job)
             )
-        self._budget.release(get_result_size(job.shape))
+        self._budget.release()
+        self._client._connection.schedule(self._stream.forget_job, job.info.run_id)

@@ -1,22 +1,22 @@
 """Status, results, cancellation and deletion of jobs."""
 
-import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
 from privmm.chunks.manifests import Manifest
-from privmm.coordinator.api import batches
+from privmm.coordinator.api import batches, streams
 from privmm.coordinator.api.matrices import get_coordinators
 from privmm.coordinator.api.reports import NodeReport, gather_reports
 from privmm.coordinator.api.rounding import compute_norm_bound
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
+from privmm.coordinator.control import job_records
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import Chunk, Counters, JobRecord, MatrixRecord, Plan, ResultRecord
 from privmm.metadata.transactions import ConflictError, Transaction
-from privmm.protocol.api import JobInfo, JobStatus, PlanInfo, RunQuery, WaitReply, WaitRequest
+from privmm.protocol.api import JobInfo, JobState, JobStatus, PlanInfo, RunQuery, WaitReply, WaitRequest
 
-routes = RouteTable(batches.routes)
+routes = RouteTable([*batches.routes, *streams.routes])
 
 
 def _find_job(transaction: Transaction, job_id: str, query: RunQuery) -> JobRecord | None:
@@ -30,23 +30,14 @@ def require_job(transaction: Transaction, job_id: str, query: RunQuery) -> JobRe
     raise NotFoundError(f"job {job_id!r} does not exist: it was never submitted, was deleted or has expired")
 
 
-def _cancel_unfinished_job(transaction: Transaction, job: JobRecord) -> JobRecord:
+def _end_unfinished_job(
+    transaction: Transaction, job: JobRecord, state: JobState, uncommitted: Sequence[Counters | None]
+) -> JobRecord:
     if not job.is_terminal:
-        counters = _sum_counters(_get_committed_counters(transaction.catalog, job))
-        job = msgspec.structs.replace(job, state="cancelled", finished_at=time.time(), counters=counters)
+        job = job_records.build_ended_job(transaction.catalog, job, state, uncommitted)
+        job = msgspec.structs.replace(job, is_delivered=state == "succeeded")
         transaction.put(job.id, job)
     return job
-
-
-def _get_committed_counters(catalog: Catalog, job: JobRecord) -> list[Counters]:
-    return [result.counters for result in catalog.get_group(ResultRecord, job.run_id).values()]
-
-
-def _sum_counters(counters: Sequence[Counters]) -> Counters:
-    total = Counters()
-    for addend in counters:
-        total.add(addend)
-    return total
 
 
 def _describe_plan(plan: Plan) -> PlanInfo:
@@ -62,18 +53,18 @@ def _describe_plan(plan: Plan) -> PlanInfo:
 
 
 def describe_job(catalog: Catalog, job: JobRecord, reports: Sequence[NodeReport]) -> JobStatus:
-    if job.state in ("failed", "cancelled"):
-        counters, progress = job.counters or Counters(), 0.0
-    else:
-        uncommitted = [report.telemetry.uncommitted.get(job.run_id, Counters()) for report in reports]
-        counters = _sum_counters(
-            [*_get_committed_counters(catalog, job), *uncommitted, job.counters or Counters()]
-        )
-        entry_count = sum(
-            (result.rows[1] - result.rows[0]) * (result.columns[1] - result.columns[0])
-            for result in catalog.get_group(ResultRecord, job.run_id).values()
-        )
-        progress = 1.0 if job.state == "succeeded" else entry_count / max(1, job.shape[0] * job.shape[2])
+    telemetries = [report.telemetry for report in reports]
+    counters = job_records.sum_job_counters(
+        catalog, job, [item.uncommitted.get(job.run_id) for item in telemetries]
+    )
+    entry_count = job.shape[2] * sum(item.delivered_rows.get(job.run_id, 0) for item in telemetries)
+    entry_count = max(entry_count, job_records.count_entries(job_records.list_results(catalog, job)))
+    progress = (
+        float(job.state == "succeeded")
+        if job.is_terminal
+        else entry_count / max(1, job.shape[0] * job.shape[2])
+    )
+    causes = (item.delay_causes.get(job.run_id) for item in telemetries if not job.is_terminal)
     a, b = catalog.get(MatrixRecord, job.a_id), catalog.get(MatrixRecord, job.b_id)
     if job.error_bound is None and a and b:
         job = msgspec.structs.replace(job, error_bound=compute_norm_bound(a, b))
@@ -81,6 +72,10 @@ def describe_job(catalog: Catalog, job: JobRecord, reports: Sequence[NodeReport]
         **msgspec.structs.asdict(project_record(job, JobInfo)),
         **msgspec.structs.asdict(counters),
         progress=progress,
+        delay_cause=next(filter(None, causes), None),
+        collusion_threshold=max(job.plan.layout.code.a_mask_count, job.plan.layout.code.b_mask_count)
+        if job.plan
+        else None,
         plan=_describe_plan(job.plan) if job.plan else None,
     )
 
@@ -89,12 +84,16 @@ def create_result_manifest(catalog: Catalog, job: JobRecord) -> Manifest:
     if job.state != "succeeded":
         cause = f": {job.error}" if job.error else ""
         raise ConflictError(f"job {job.id!r} has no product, because its state is {job.state}{cause}")
+    if job.is_delivered:
+        raise ConflictError(f"the product of job {job.id!r} went to its batch's output, and is not stored")
+    return _create_manifest(catalog, job, job_records.list_results(catalog, job))
 
+
+def _create_manifest(catalog: Catalog, job: JobRecord, results: Iterable[ResultRecord]) -> Manifest:
     def get_label_chunks(matrix_id: str, axis: str) -> tuple[Chunk, ...]:
         matrix = catalog.get(MatrixRecord, matrix_id)
         return matrix.label_chunks if matrix and getattr(matrix, axis) else ()
 
-    results = catalog.get_group(ResultRecord, job.run_id).values()
     return Manifest(
         shape=(job.shape[0], job.shape[2]),
         chunks=tuple(chunk for result in results for chunk in result.chunks),
@@ -155,10 +154,40 @@ async def get_result_manifest(call: Call, job_id: str, query: RunQuery) -> Manif
 async def cancel_job(call: Call, job_id: str, query: RunQuery) -> JobInfo:
     """Cancel a job unless it has ended, and return its terminal state."""
 
+    reports = await gather_reports(call.api.context)
+
     def build(transaction: Transaction) -> JobRecord:
-        return _cancel_unfinished_job(transaction, require_job(transaction, job_id, query))
+        job = require_job(transaction, job_id, query)
+        return _end_unfinished_job(
+            transaction, job, "cancelled", [item.telemetry.uncommitted.get(job.run_id) for item in reports]
+        )
 
     return project_record(await call.commit(build), JobInfo)
+
+
+@routes.add("GET", "/v1/jobs/{job_id}/labels")
+async def get_label_manifest(call: Call, job_id: str, query: RunQuery) -> Manifest:
+    """List the chunks of a job's labels alone, which a consumer needs before the job has ended."""
+    catalog = call.api.catalog
+    if not _find_job(Transaction(catalog), job_id, query):
+        await catalog.synchronize()
+    return _create_manifest(catalog, require_job(Transaction(catalog), job_id, query), ())
+
+
+@routes.add("POST", "/v1/jobs/{job_id}/acknowledge")
+async def acknowledge_job(call: Call, job_id: str, query: RunQuery) -> JobStatus:
+    """Record that a streamed product is durable at its consumer, unless the job has ended."""
+    uncommitted = await streams.fetch_uncommitted_counters(call, query.run_id) if query.run_id else None
+
+    def build(transaction: Transaction) -> JobRecord:
+        job = require_job(transaction, job_id, query)
+        if job.consumer_id is None:
+            raise ConflictError(
+                f"job {job.id!r} has no consumer: its product is stored, and needs no acknowledgement"
+            )
+        return _end_unfinished_job(transaction, job, "succeeded", [uncommitted])
+
+    return describe_job(call.api.catalog, await call.commit(build), [])
 
 
 @routes.add("DELETE", "/v1/jobs/{job_id}")

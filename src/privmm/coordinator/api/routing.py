@@ -56,6 +56,10 @@ class Call:
     def actor(self) -> str:
         return self.request[IDENTITY_KEY].name
 
+    @property
+    def is_from_coordinator(self) -> bool:
+        return self.request[IDENTITY_KEY].role == "coordinator"
+
     def get_attempt(self, step: int = 0) -> Attempt | None:
         """Identify transaction number `step` of this request, if the client gave the request an ID."""
         request_id = self.request.headers.get(REQUEST_ID_HEADER)

@@ -138,6 +138,7 @@ class _Submission:
         a, b = require_matrix(transaction, specification.a), require_matrix(transaction, specification.b)
         _check_pair(a, b, specification.match_by_position)
         b_source = transaction.catalog.get(MatrixRecord, b.source_id or b.id) or b
+        consumer = self._body.consumer
         job = JobRecord(
             id=job_id,
             run_id=secrets.token_hex(16),
@@ -149,6 +150,8 @@ class _Submission:
             magnitude_bits=min(get_magnitude_bits(a, b), self._body.result_bits or 64),
             result_bits=self._body.result_bits,
             batch_id=self._body.batch_id,
+            consumer_id=consumer.id if consumer else None,
+            result_limit_bytes=consumer.result_limit_bytes if consumer else None,
             fractional_bits=a.fractional_bits + b.fractional_bits,
             error_bound=self._get_error_bound(a, b),
             submitted_at=self._submitted_at,

@@ -2,26 +2,35 @@
 
 import bisect
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
+from privmm.chunks.format import get_item_size
+from privmm.coordinator.messages import PlanFailed
 from privmm.metadata.catalog import Catalog
-from privmm.metadata.records import Counters, JobRecord, ResultRecord
+from privmm.metadata.records import JobRecord, JobState, ResultRecord, SharingSetRecord
+from privmm.metadata.transactions import Transaction, run_transaction
+from privmm.scheduling.counters import Counters, sum_counters
+
+_MAX_PLAN_FAILURE_COUNT = 8
+
+
+def get_product_size(job: JobRecord) -> int:
+    """Return the bytes of one stored copy."""
+    return job.shape[0] * job.shape[2] * get_item_size(job.magnitude_bits)
 
 
 def get_result_name(result: ResultRecord) -> str:
     return f"{result.run_id}/{result.rows[0]}-{result.columns[0]}"
 
 
-def list_results(catalog: Catalog, job: JobRecord) -> list[ResultRecord]:
-    return list(catalog.get_group(ResultRecord, job.run_id).values())
+def list_results(catalog: Catalog, job: JobRecord) -> Collection[ResultRecord]:
+    return catalog.get_group(ResultRecord, job.run_id).values()
 
 
-def covers_product(job: JobRecord, results: Iterable[ResultRecord]) -> bool:
-    """Whether `results`, which are disjoint, are the whole product."""
-    entry_count = sum((r.rows[1] - r.rows[0]) * (r.columns[1] - r.columns[0]) for r in results)
-    return 0 in job.shape or entry_count == job.shape[0] * job.shape[2]
+def count_entries(results: Iterable[ResultRecord]) -> int:
+    return sum((r.rows[1] - r.rows[0]) * (r.columns[1] - r.columns[0]) for r in results)
 
 
 def list_unfinished_blocks(catalog: Catalog, job: JobRecord) -> list[int]:
@@ -37,14 +46,49 @@ def list_unfinished_blocks(catalog: Catalog, job: JobRecord) -> list[int]:
     return [index for index in range(job.plan.layout.block_count) if index not in finished]
 
 
-def build_succeeded_job(job: JobRecord) -> JobRecord:
-    return replace(job, state="succeeded", finished_at=time.time())
+def sum_job_counters(catalog: Catalog, job: JobRecord, uncommitted: Iterable[Counters | None]) -> Counters:
+    """Return all of a job's traffic. `uncommitted` is what the leader has yet to store."""
+    if job.state in ("failed", "cancelled"):  # Its results are being deleted.
+        return job.counters or Counters()
+    results = (result.counters for result in list_results(catalog, job))
+    return sum_counters([job.counters, *results, *(() if job.is_terminal else uncommitted)])
 
 
-def build_failed_job(
-    catalog: Catalog, job: JobRecord, error: str, uncommitted: Counters | None = None
+def build_ended_job(
+    catalog: Catalog,
+    job: JobRecord,
+    state: JobState,
+    uncommitted: Iterable[Counters | None] = (),
+    error: str | None = None,
 ) -> JobRecord:
-    counters = replace(job.counters or Counters())
-    for part in [result.counters for result in list_results(catalog, job)] + [uncommitted or Counters()]:
-        counters.add(part)
-    return replace(job, state="failed", error=error, finished_at=time.time(), counters=counters)
+    counters = (
+        sum_counters([job.counters, *uncommitted])
+        if state == "succeeded"
+        else sum_job_counters(catalog, job, uncommitted)
+    )
+    return replace(job, state=state, error=error, finished_at=time.time(), counters=counters)
+
+
+async def record_plan_failure(catalog: Catalog, report: PlanFailed) -> None:
+    """Queue the job again or fail it. Retire the plan's sharings if required, even if the job has ended."""
+    run = report.run
+
+    def build(transaction: Transaction) -> None:
+        for set_id in (run.a_set_id, run.b_set_id):
+            if report.outcome != "retry" and transaction.get(SharingSetRecord, set_id):
+                transaction.delete(SharingSetRecord, set_id)
+        job = transaction.get(JobRecord, run.job_id)
+        if not (job and job.state == "running" and job.plan and job.plan.id == run.plan_id):
+            return
+        failure_count = job.check_failure_count + (report.outcome != "retry")
+        if report.outcome == "refuse":
+            job = build_ended_job(catalog, job, "failed", error=report.cause)
+        elif failure_count >= _MAX_PLAN_FAILURE_COUNT:
+            job = build_ended_job(
+                catalog, job, "failed", error=f"{failure_count} plans failed; the last: {report.cause}"
+            )
+        else:
+            job = replace(job, state="queued", check_failure_count=failure_count, retry_cause=report.cause)
+        transaction.put(job.id, job)
+
+    await run_transaction(catalog, build)

@@ -22,6 +22,17 @@ UNREGISTERED_REVISION = -1
 logger = logging.getLogger(__name__)
 
 
+def find_leader(catalog: Catalog) -> tuple[CoordinatorRecord | None, int]:
+    """Return the oldest registration that is not retiring, and its revision, which is the epoch."""
+    if is_restoring(catalog):  # A leader would delete the records that seem to lack their owners.
+        return None, 0
+    records = (record for record in catalog.get_all(CoordinatorRecord).values() if not record.is_retiring)
+    leader = min(
+        records, key=lambda record: catalog.get_revision(CoordinatorRecord, record.name), default=None
+    )
+    return leader, catalog.get_revision(CoordinatorRecord, leader.name) if leader else 0
+
+
 class Membership:
     """Keeps this coordinator's CoordinatorRecord under a lease. `config.endpoint.port` must listen."""
 
@@ -32,7 +43,6 @@ class Membership:
         self._revision = UNREGISTERED_REVISION
         self._lease_id = 0
         self._lease_expires_at = 0.0
-        self.is_isolated = False
 
     @property
     def fence(self) -> Mapping[RecordKey, int]:
@@ -45,15 +55,18 @@ class Membership:
 
     @property
     def is_leader(self) -> bool:
-        """Whether this is the oldest registration that takes stripes. Writes still need the fence."""
-        if is_restoring(self._catalog):  # A leader would delete the records that seem to lack their owners.
-            return False
-        revisions = [
-            self._catalog.get_revision(CoordinatorRecord, name)
-            for name, record in self._catalog.get_all(CoordinatorRecord).items()
-            if not (record.is_retiring or record.is_isolated)
-        ]
-        return self._revision == min(revisions, default=0) and time.monotonic() < self._lease_expires_at
+        """Writes still need the fence."""
+        return self._revision == find_leader(self._catalog)[1] and time.monotonic() < self._lease_expires_at
+
+    async def end_epoch(self, epoch: int) -> None:
+        """Make the next oldest registration lead. The present leader registers again, as the youngest."""
+        leader, revision = find_leader(self._catalog)
+        if leader and revision == epoch == self._revision:
+            await self._register_record()
+        elif leader and revision == epoch:
+            await self._catalog.transact(
+                {(CoordinatorRecord, leader.name): epoch}, {(CoordinatorRecord, leader.name): None}
+            )
 
     async def run(self) -> None:
         """Stay registered until cancelled, and then revoke the registration."""
@@ -76,7 +89,6 @@ class Membership:
             shard_count=self._config.shard_count,
             has_express_shard=self._config.has_express_shard and self._config.shard_count > 1,
             is_retiring=self._catalog.get(RetirementRecord, self._config.name) is not None,
-            is_isolated=self.is_isolated,
         )
 
     def _is_record_outdated(self) -> bool:

@@ -1,1 +1,1 @@
-"""A shard process: it encodes, schedules, verifies and decodes the stripes that it is assigned."""
+"""A shard process: it encodes shares, verifies pieces and decodes blocks, as the scheduler commands."""

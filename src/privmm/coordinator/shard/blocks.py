@@ -1,190 +1,148 @@
-"""The life of one result block: open its stripes, decode and check them, and store the sum."""
+"""The life of one result block: collect its cells, decode and check them, and store or hold the sum."""
 
 import asyncio
-import itertools
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
+from dataclasses import dataclass, field
 
-import numpy as np
-from numpy.typing import NDArray
+from aiohttp import web
+from msgspec.structs import replace
 
 from privmm.chunks.concurrency import map_concurrently, run_computation
-from privmm.chunks.replication import ChunkReplicator
-from privmm.coding.decoding import decode_stripe
-from privmm.coding.masks import draw_keys
-from privmm.coding.sharing import Sharing
-from privmm.coding.verification import (
-    FULL_REPETITION_COUNT,
-    CheckedSide,
-    CheckSecret,
-    Projection,
-    Projector,
-    StripeVerifier,
-)
-from privmm.coordinator.shard.control import Assignment
-from privmm.coordinator.shard.distributor import Demand
-from privmm.coordinator.shard.fleet import Fleet
-from privmm.coordinator.shard.memory import MemoryBudget
-from privmm.coordinator.shard.segments import (
-    Segment,
-    SegmentStore,
-    get_share_spec,
-    get_sharing,
-    retry_while_unavailable,
-    split_sharing,
-)
-from privmm.coordinator.shard.stripe import OpenStripe
+from privmm.chunks.format import Frame
+from privmm.chunks.replication import FRAME_COUNT, ChunkReplicator
+from privmm.chunks.routing import ChunkNotFoundError
+from privmm.chunks.server import respond_with_frame
+from privmm.coding.verification import StripeVerifier
+from privmm.coordinator import messages
+from privmm.coordinator.shard.cell import CellPieces
+from privmm.coordinator.shard.collector import Collector
+from privmm.coordinator.shard.failures import retry_while_unavailable
+from privmm.coordinator.shard.operands import SharingRetiredError
+from privmm.coordinator.shard.products import BlockProduct, build_range_error
+from privmm.coordinator.shard.segments import Segment, SegmentStore
 from privmm.errors import PrivmmError
-from privmm.metadata.records import Chunk, Counters
-from privmm.planning.planner import get_source_row_bytes, get_stripe_memory
-from privmm.scheduling.specs import StripeSpec
+from privmm.metadata.records import Chunk
+from privmm.scheduling.commands import Message, OpenCell
+from privmm.scheduling.specs import Run, ShareSpec, get_piece_size
 
-_MAX_OPEN_STRIPES = 48
-_MAX_OPEN_EXPRESS_STRIPES = 16
-
-
-class EndToEndCheckError(PrivmmError):
-    """A decoded stripe is not the product of its inputs."""
-
-    def __init__(self, rejected_piece_count: int) -> None:
-        super().__init__("a decoded stripe failed the end-to-end check")
-        self.rejected_piece_count = rejected_piece_count
+HELD_CHUNK_ROUTE = "/held/{chunk_id}"
 
 
-async def _sum_parts(
-    run_part: Callable[[int], Awaitable[NDArray[np.int64]]], part_count: int, open_part_count: int
-) -> NDArray[np.int64]:
-    """Return the sum of the inner parts' products, with `open_part_count` of them in flight."""
-    total: NDArray[np.int64] | None = None
-
-    async def add_part(part_index: int) -> None:
-        nonlocal total
-        product = await run_part(part_index)
-        total = product if total is None else np.add(total, product, out=total)
-
-    await map_concurrently(add_part, range(part_count), open_part_count)
-    assert total is not None
-    return total
+@dataclass
+class _Block:
+    product: BlockProduct
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    tasks: set[asyncio.Task[None]] = field(default_factory=set)
 
 
 class BlockRunner:
     def __init__(
-        self, fleet: Fleet, segments: SegmentStore, chunks: ChunkReplicator, memory_bytes: int
+        self,
+        collector: Collector,
+        segments: SegmentStore,
+        chunks: ChunkReplicator,
+        data_address: str,
+        send_event: Callable[[Message], None],
+        report_failure: Callable[[Run, Exception], None],
     ) -> None:
-        self._fleet = fleet
-        self._segments = segments
-        self._chunks = chunks
-        self._budgets = {False: MemoryBudget(memory_bytes * 3 // 7), True: MemoryBudget(memory_bytes // 16)}
-        self._stripe_ids = itertools.count()
-        self.stripe_assignments: dict[int, Assignment] = {}
-        """By the ID of each open stripe."""
+        self._collector, self._segments, self._chunks = collector, segments, chunks
+        self._send_event, self._report_failure = send_event, report_failure
+        self._data_address = data_address
+        self._blocks: dict[int, _Block] = {}
+        self._inquiries: set[asyncio.Task[None]] = set()
+        self._held_frames: dict[str, Frame] = {}
+        """By chunk ID: the only copies of the blocks that await their consumers."""
 
-    async def run_block(
-        self, get_assignment: Callable[[], Assignment], index: int, counters: Counters
-    ) -> list[Chunk]:
-        """Return the durable chunks of a verified result block."""
-        assignment = get_assignment()
-        plan, layout = assignment.plan, assignment.plan.layout
-        stripe_index, group_index = divmod(index, layout.b.range_count)
-        a, b = get_sharing(assignment.a, stripe_index, 0), get_sharing(assignment.b, group_index, 0)
-        item_size, stores_masks = assignment.a.chunks[0].item_size, bool(assignment.a.sharing_set.chunks)
-        source_row_bytes = get_source_row_bytes(layout.code, a.inner_range[1], item_size, stores_masks)
-        budget = self._budgets[plan.is_express]
-        min_bytes = budget.capacity_bytes // (
-            _MAX_OPEN_EXPRESS_STRIPES if plan.is_express else _MAX_OPEN_STRIPES
-        )
-        stripe_bytes = max(get_stripe_memory(layout.code, a.width, b.width, source_row_bytes), min_bytes)
-        open_part_count = min(layout.a.part_count, max(1, budget.capacity_bytes // 2 // stripe_bytes))
-        held_bytes = open_part_count * stripe_bytes
-        await budget.acquire(held_bytes, (plan.priority, index))
+    def open_cell(self, command: OpenCell) -> None:
+        block = self._blocks.setdefault(command.block_id, _Block(BlockProduct(command.run)))
+        block.tasks.add(task := asyncio.create_task(self._run_cell(command, block)))
+        task.add_done_callback(block.tasks.discard)
+
+    def close_block(self, block_id: int) -> None:
+        if block := self._blocks.pop(block_id, None):
+            for task in block.tasks:
+                task.cancel()
+            for chunk, _ in block.product.frames:
+                self._held_frames.pop(chunk.id, None)
+
+    def close_blocks(self) -> None:
+        for block_id in list(self._blocks):
+            self.close_block(block_id)
+
+    async def send_held_chunk(self, request: web.Request) -> web.StreamResponse:
+        if (frame := self._held_frames.get(request.match_info["chunk_id"])) is None:
+            raise ChunkNotFoundError("the shard no longer holds this block")
+        return await respond_with_frame(request, frame)
+
+    async def _run_cell(self, command: OpenCell, block: _Block) -> None:
         try:
-            product = await _sum_parts(
-                lambda part_index: self._run_stripe(get_assignment, index, part_index, counters),
-                layout.a.part_count,
-                open_part_count,
-            )
-            freed_bytes = max(0, held_bytes - 2 * product.nbytes)
-            budget.release(freed_bytes)
-            held_bytes -= freed_bytes
-            rows, columns = layout.get_block_region(index)
-            values = product.T if layout.a.transposed else product
-            return await retry_while_unavailable(
-                lambda: self._chunks.write_matrix(
-                    assignment.run_id, values, rows[0], columns[0], assignment.item_size
+            is_last = await self._add_part(command, block)
+            self._send_event(messages.CellClosed(command.cell_id))
+            if is_last:
+                self._send_event(
+                    messages.BlockFinished(command.block_id, await self._keep_product(command.run, block))
                 )
-            )
-        finally:
-            budget.release(held_bytes)
+        except SharingRetiredError:
+            pass  # The leader plans the job again once it has deleted the set.
+        except Exception as error:
+            self._report_failure(command.run, error)
 
-    async def _run_stripe(
-        self, get_assignment: Callable[[], Assignment], block_index: int, part_index: int, counters: Counters
-    ) -> NDArray[np.int64]:
-        assignment = get_assignment()
-        plan, code = assignment.plan, assignment.plan.layout.code
-        stripe_index, group_index = divmod(block_index, plan.layout.b.range_count)
-        a, b = (
-            get_sharing(assignment.a, stripe_index, part_index),
-            get_sharing(assignment.b, group_index, part_index),
+    async def _add_part(self, command: OpenCell, block: _Block) -> bool:
+        """Return whether the cell completed its block."""
+        specs = command.a_segments, command.b_segments
+        a, b = await asyncio.gather(*(self._segments.get_segment(side[0]) for side in specs))
+        piece_size_bytes = get_piece_size(*(ShareSpec.from_geometry(side.sharing) for side in (a, b)))
+        cell = CellPieces(
+            command.run, command.size_class, a.sharing.code.recovery_threshold, piece_size_bytes
         )
-        a_segment = Segment(assignment.a, a, range(a.tile_count))
-        priority = (plan.priority, part_index * plan.layout.block_count + block_index)
-        spec = StripeSpec(
-            next(self._stripe_ids),
-            priority,
-            plan.is_express,
-            get_share_spec(a),
-            get_share_spec(b),
-            plan.prefetch_a,
-            plan.prefetch_b,
-        )
-        holder_count = len(self._fleet.sessions) if plan.prefetch_a else code.recovery_threshold
-        stripe = OpenStripe(assignment.job_id, a, b, counters)
-        self.stripe_assignments[spec.id] = assignment
-        try:
-            with (
-                self._fleet.offer_segment(
-                    a_segment, Demand(priority, plan.is_express, holder_count, counters)
-                ),
-                self._fleet.open_stripe(spec, stripe),
+        with self._collector.collect_pieces(command.cell_id, cell):
+            await cell.has_piece.wait()  # By now, encoding has done the projections.
+            sides = await asyncio.gather(*map(self._segments.project_sharing, specs))
+            verifier = await run_computation(sides[0].projection.coefficients.nbytes, StripeVerifier, *sides)
+            cell.set_verifier(verifier)
+            await cell.is_complete.wait()
+        pieces = [piece.data for piece in cell.accepted.values()]
+        async with block.lock:
+            if await run_computation(
+                len(pieces) * piece_size_bytes, block.product.add_part, verifier, list(cell.accepted), pieces
             ):
-                await stripe.has_piece.wait()  # By now, encoding has done most of the projection.
-                b_segments = split_sharing(assignment.b, b, get_assignment().segment_owners)
-                projections = await asyncio.gather(
-                    self._segments.project_segment(a_segment), self._segments.gather_projection(b_segments)
+                return bool(block.product.frames)
+        segments = [
+            [Segment(spec, side.operand, side.sharing) for spec in side_specs]
+            for side, side_specs in zip((a, b), specs, strict=True)
+        ]
+        # No command may cancel this: the check vectors must be retired, whatever becomes of the job.
+        self._inquiries.add(inquiry := asyncio.create_task(self._report_failed_check(cell, segments)))
+        inquiry.add_done_callback(self._inquiries.discard)
+        raise SharingRetiredError
+
+    async def _report_failed_check(self, cell: CellPieces, sides: list[list[Segment]]) -> None:
+        """Check every piece again, at full strength and with new vectors, in order to name the forgers."""
+        error = PrivmmError("a decoded stripe failed the end-to-end check")
+        for side in sides:
+            side[0].operand.is_retired = True
+        try:
+            verifier = StripeVerifier(*[await self._segments.project_with_new_secret(side) for side in sides])
+            forged = [
+                item
+                for point, item in cell.accepted.items()
+                if not verifier.check_packed_piece(point, item.data)
+            ]
+            for piece in forged:
+                self._collector.reject_piece(
+                    cell.run, piece.sender.name, 0, "fails the full-strength Freivalds' test"
                 )
-                sides = [
-                    CheckedSide(s, CheckSecret.from_sharing(s), p)
-                    for s, p in zip((a, b), projections, strict=True)
-                ]
-                verifier = await run_computation(projections[0].coefficients.nbytes, StripeVerifier, *sides)
-                stripe.set_verifier(verifier)
-                await stripe.is_complete.wait()
+            if cell.run.is_bound_declared and not forged:
+                error = build_range_error(cell.run)
         finally:
-            del self.stripe_assignments[spec.id]
+            self._report_failure(cell.run, error)
 
-        def decode_product() -> NDArray[np.int64] | None:
-            product = decode_stripe(a, b, stripe.get_points(), stripe.pieces)
-            return product if verifier.check_product(product) else None
+    async def _keep_product(self, run: Run, block: _Block) -> list[Chunk]:
+        async def store_frame(item: tuple[Chunk, Frame]) -> Chunk:
+            holders = await retry_while_unavailable(lambda: self._chunks.write_frame(item[0].id, item[1]))
+            return replace(item[0], holders=holders)
 
-        product = await run_computation(stripe.pieces.nbytes, decode_product)
-        if product is None:
-            sides_segments = [a_segment], [segment for _, segment in b_segments]
-            raise EndToEndCheckError(await self._exclude_forgers(stripe, *sides_segments))
-        return product
-
-    async def _exclude_forgers(self, stripe: OpenStripe, *sides: list[Segment]) -> int:
-        """Check every piece again, at full strength and with new vectors. Return how many fail."""
-        verifier = StripeVerifier(*[await self._project_with_new_secret(segments) for segments in sides])
-        forgers = [
-            sender for index, sender in stripe.senders.items() if not stripe.check_piece(verifier, index)
-        ]
-        for sender in forgers:
-            self._fleet.exclude_worker(sender.name, stripe.job_id, "fails the full-strength Freivalds' test")
-        return len(forgers)
-
-    async def _project_with_new_secret(self, segments: list[Segment]) -> CheckedSide:
-        sharing: Sharing = segments[0].sharing
-        secret = CheckSecret(draw_keys(1), FULL_REPETITION_COUNT)
-        parts = [
-            await self._segments.project_segment(s, Projector(sharing, s.tiles, secret)) for s in segments
-        ]
-        return CheckedSide(sharing, secret, Projection.concatenate(parts))
+        if run.consumer_id is None:
+            return await map_concurrently(store_frame, block.product.frames, FRAME_COUNT)
+        self._held_frames |= {chunk.id: frame for chunk, frame in block.product.frames}
+        return [replace(chunk, holders=(self._data_address,)) for chunk, _ in block.product.frames]

@@ -1,268 +1,223 @@
-"""Encodes and sends the shares that workers fetch.
+"""Encodes and sends the shares that the scheduler orders. No other code gives a worker a tile.
 
-Building a tile's coefficients costs as much as evaluating and sending it to about ten workers. So the
-distributor cycles through a segment's tiles, and evaluates each for every worker that awaits it and
-has room on its link. A slow or late worker gets the tiles that it missed in the next cycle. Small
-batches draw on a WasteBudget, so the workers that trail gather into larger ones.
+Building a tile's coefficients costs as much as evaluating and sending it to about ten workers. So a transfer
+cycles through its segment's tiles, and evaluates each for every recipient that has room on its link. A slow
+or late recipient gets the tiles that it missed in the next cycle.
 """
 
 import asyncio
-import collections
 import contextlib
+import itertools
 import time
-from collections.abc import Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
-from privmm.chunks.concurrency import run_computation
+from privmm.chunks.concurrency import SMALL_FRAME_BYTES, run_computation
 from privmm.coding.parameters import divide_up
 from privmm.coding.sharing import Source
-from privmm.coordinator.shard.segments import Segment, SegmentState, SegmentStore, retry_while_unavailable
+from privmm.coding.verification import Projector
+from privmm.coordinator.messages import TransferAborted
+from privmm.coordinator.sessions import SessionTable, WorkerSession
+from privmm.coordinator.shard.memory import MemoryBudget
+from privmm.coordinator.shard.operands import OperandStore, SharingRetiredError
+from privmm.coordinator.shard.segments import Segment, SegmentStore
 from privmm.coordinator.shard.send_window import SendWindow
-from privmm.coordinator.shard.sessions import WorkerSession
 from privmm.field.primes import Residues
-from privmm.metadata.records import Counters
-from privmm.protocol import messages
-from privmm.protocol.connection import PeerError
+from privmm.planning.cost_model import S_PER_COEFFICIENT
+from privmm.protocol.messages import Tile
 from privmm.runtime import wait_for_event
-from privmm.scheduling.specs import SegmentSpec
-from privmm.scheduling.waste_budget import WasteBudget
+from privmm.scheduling.commands import CancelSegment, Message, SendSegment
+from privmm.scheduling.counters import Counters
+from privmm.scheduling.specs import Run, SegmentSpec, ShareSpec
 
-_S_PER_COEFFICIENT = 0.5e-9
-_MAX_BATCH_DELAY_S = 0.25
-_MIN_REPEAT_DELAY_S = 0.25
-_MAX_REPEAT_DELAY_S = 30.0
-_FULL_BATCH_FRACTION = 0.85
-_EFFICIENT_BATCH_FRACTION = 0.4
-_FREE_LOAD_COUNT = 4
-_MIN_POLL_S = 0.004
-_MAX_POLL_S = 0.04
-_MAX_ENCODED_BYTES = 40 << 20
-
-
-def get_repeat_delay(copy_count: int, pass_s: float) -> float:
-    """A worker that asks for a segment again and again gets a bounded part of the shard's time."""
-    return min(max(0, copy_count - 1) * max(10 * pass_s, _MIN_REPEAT_DELAY_S), _MAX_REPEAT_DELAY_S)
-
-
-@dataclass(frozen=True, eq=False)
-class Demand:
-    """A job's use of a segment."""
-
-    priority: tuple[float, int]
-    is_express: bool
-    holder_count: int
-    """How many workers are expected to fetch the segment."""
-    counters: Counters
+_SENDER_COUNT = 2  # One encodes while the other sends.
+_FULL_WAVE_FRACTION = 0.9
+_MAX_WAIT_FACTOR = 10
+"""A tile waits for a full wave for this many times the cost of its coefficients."""
+_MAX_IDLE_SOURCE_S = 0.5
+"""A transfer that has waited this long for links gives its plaintext's memory to another."""
+_MAX_ENCODED_BYTES = 24 << 20
 
 
 @dataclass(eq=False)
-class _Offer:
-    segment: Segment
-    demands: list[Demand] = field(default_factory=list)
+class _Transfer:
+    command: SendSegment
+    sequence: int
     awaited_tiles: dict[WorkerSession, int] = field(default_factory=dict)
-    """Bit n is set if the worker awaits the segment's tile n."""
-    delayed_until: dict[WorkerSession, float] = field(default_factory=dict)
-    source: asyncio.Task[Source] | None = None
-    load_counts: collections.Counter[str] = field(default_factory=collections.Counter)
-    """By worker: the fetches that started `source`."""
+    """Bit n is set if the recipient awaits the segment's tile n."""
     cursor: int = 0
-    wait_until: float = 0.0
-    """Until then, a batch waits for most of the holders."""
+    wakeup: asyncio.Event = field(default_factory=asyncio.Event)
+    task: asyncio.Task[None] | None = None
 
-    @property
-    def demand(self) -> Demand:
-        return min(self.demands, key=lambda demand: demand.priority)
+    def list_ready_sessions(self) -> list[WorkerSession]:
+        return [session for session in self.awaited_tiles if session.is_writable]
 
-    @property
-    def pass_s(self) -> float:
-        return self.segment.coefficient_residue_count * _S_PER_COEFFICIENT
-
-    @property
-    def tile_pass_s(self) -> float:
-        return self.pass_s / len(self.segment.tiles)
-
-    def find_batch(self, now: float) -> "_Batch | None":
-        """Return the next tile of the cycle with its recipients, unless more are worth a wait."""
-        awaited_mask, ready = 0, []
-        for session, mask in self.awaited_tiles.items():
-            if session.is_writable and self.delayed_until.get(session, 0.0) <= now:
-                ready.append(session)
-                awaited_mask |= mask
-        mask = awaited_mask >> self.cursor << self.cursor or awaited_mask
+    def take_tile(self, sessions: list[WorkerSession]) -> tuple[int, list[WorkerSession]]:
+        """Return the cycle's next tile that one of `sessions` awaits, and those that await it."""
+        mask = 0
+        for session in sessions:
+            mask |= self.awaited_tiles[session]
+        mask = mask >> self.cursor << self.cursor or mask
         bit = mask & -mask
-        sessions = [session for session in ready if self.awaited_tiles[session] & bit]
-        fraction = len(sessions) / max(1, self.demand.holder_count)
-        if not sessions or (fraction < _FULL_BATCH_FRACTION and now < self.wait_until):
-            return None
-        waste_s = self.tile_pass_s * max(0.0, 1 - fraction / _EFFICIENT_BATCH_FRACTION)
-        return _Batch(self, self.segment.tiles[bit.bit_length() - 1], sessions, waste_s)
-
-
-class _Batch(NamedTuple):
-    offer: _Offer
-    tile_index: int
-    sessions: list[WorkerSession]
-    waste_s: float
-    """The part of the tile's fixed cost that too few workers share."""
+        recipients = [session for session in sessions if self.awaited_tiles[session] & bit]
+        for session in recipients:
+            self.awaited_tiles[session] ^= bit
+            if not self.awaited_tiles[session]:
+                del self.awaited_tiles[session]
+        self.cursor = bit.bit_length()
+        return self.command.segment.first_tile + self.cursor - 1, recipients
 
 
 class Distributor:
-    def __init__(self, segments: SegmentStore, totals: Counters) -> None:
-        self._segments = segments
-        self._totals = totals
-        self._offers: dict[SegmentSpec, _Offer] = {}
-        self._awaited: set[_Offer] = set()
-        self._wakeups = {False: asyncio.Event(), True: asyncio.Event()}
-        self._waste = WasteBudget()
+    def __init__(
+        self,
+        sessions: SessionTable,
+        operands: OperandStore,
+        segments: SegmentStore,
+        totals: Counters,
+        send_event: Callable[[Message], None],
+        report_failure: Callable[[Run, Exception], None],
+    ) -> None:
+        self._sessions, self._operands, self._segments, self._totals = sessions, operands, segments, totals
+        self._send_event, self._report_failure = send_event, report_failure
+        self._transfers: dict[SegmentSpec, _Transfer] = {}
+        self._sequence = itertools.count()
+        self._senders = MemoryBudget(_SENDER_COUNT)
         self._window = SendWindow()
-        self.sent_at = 0.0
 
-    @property
-    def offered_specs(self) -> list[SegmentSpec]:
-        return list(self._offers)
-
-    def list_encoding_ids(self) -> set[str]:
-        """Return the sharings for which some worker waits on this shard, rather than on its own link."""
-        return {
-            offer.segment.sharing.id
-            for offer in self._awaited
-            if any(s.is_writable and s not in offer.delayed_until for s in offer.awaited_tiles)
-        }
-
-    def get_segment(self, spec: SegmentSpec) -> Segment | None:
-        return self._offers[spec].segment if spec in self._offers else None
-
-    @contextlib.contextmanager
-    def serve_segment(self, segment: Segment, demand: Demand) -> Iterator[None]:
-        offer = self._offers.setdefault(segment.spec, _Offer(segment))
-        offer.demands.append(demand)
-        try:
-            yield
-        finally:
-            offer.demands.remove(demand)
-            if not offer.demands:
-                del self._offers[segment.spec]
-                offer.awaited_tiles.clear()
-                self._release_offer(offer)
-
-    def request_tiles(self, session: WorkerSession, message: messages.Fetch) -> None:
-        offer = self._offers.get(message.segment)
-        if offer is None:
-            return
-        tiles, now = offer.segment.tiles, time.monotonic()
-        if not all(tile in tiles for tile in set(message.tiles)):
-            raise PeerError(f"a fetched tile is outside {tiles}")
-        if not message.tiles:
-            self._drop_session(offer, session)
-            return
-        offer.awaited_tiles[session] = sum(1 << tile - tiles.start for tile in set(message.tiles))
-        copy_count = self._segments.get_state(offer.segment).sent_tile_counts[session.identity.name] // len(
-            tiles
+    def send_segment(self, command: SendSegment) -> None:
+        spec = command.segment
+        if spec not in self._transfers:
+            transfer = self._transfers[spec] = _Transfer(command, next(self._sequence))
+            transfer.task = asyncio.create_task(self._run_transfer(transfer))
+        sessions = filter(None, map(self._sessions.active.get, command.worker_keys))
+        self._transfers[spec].awaited_tiles |= dict.fromkeys(
+            sessions, (1 << spec.stop_tile - spec.first_tile) - 1
         )
-        if delay_s := get_repeat_delay(copy_count, offer.pass_s):
-            offer.delayed_until[session] = now + delay_s
-        if offer not in self._awaited:
-            self._awaited.add(offer)
-            offer.load_counts[session.identity.name] += 1
-            if offer.load_counts[session.identity.name] > _FREE_LOAD_COUNT:
-                session.add_cost(offer.tile_pass_s)  # A cancelled fetch sends no tile, so it has no delay.
-            offer.wait_until = now + min(offer.pass_s, _MAX_BATCH_DELAY_S)
-            offer.source = asyncio.create_task(
-                retry_while_unavailable(lambda: self._segments.load_source(offer.segment))
-            )
-            offer.source.add_done_callback(lambda _: self._wake_senders())
+        self._transfers[spec].wakeup.set()
+
+    def cancel_segment(self, command: CancelSegment) -> None:
+        if transfer := self._transfers.get(command.segment):
+            for session in filter(None, map(self._sessions.active.get, command.worker_keys)):
+                transfer.awaited_tiles.pop(session, None)
+            transfer.wakeup.set()
+
+    def cancel_transfers(self) -> None:
+        for transfer in self._transfers.values():
+            transfer.awaited_tiles.clear()
+        self.wake_transfers()
 
     def remove_session(self, session: WorkerSession) -> None:
-        for offer in list(self._awaited):
-            self._drop_session(offer, session)
+        for transfer in self._transfers.values():
+            transfer.awaited_tiles.pop(session, None)
+        self.wake_transfers()
 
-    async def run(self) -> None:
-        """Two senders overlap encoding with sending. A third keeps express jobs from waiting for them."""
-        await asyncio.gather(self._run_sender(False), self._run_sender(False), self._run_sender(True))
+    def wake_transfers(self) -> None:
+        for transfer in self._transfers.values():
+            transfer.wakeup.set()
 
-    def _wake_senders(self) -> None:
-        for wakeup in self._wakeups.values():
-            wakeup.set()
+    async def _run_transfer(self, transfer: _Transfer) -> None:
+        command = transfer.command
+        try:
+            segment = await self._segments.get_segment(command.segment)
+            while await self._wait_for_link(transfer, None):
+                async with self._segments.open_source(segment, command.size_class) as source:
+                    await self._send_tiles(transfer, segment, source)
+        except SharingRetiredError:
+            pass  # The scheduler forgets the set once the leader has deleted it.
+        except Exception as error:
+            self._report_failure(command.run, error)
+            self._abort_sessions(transfer, list(transfer.awaited_tiles), is_refused=False)
+        finally:
+            del self._transfers[command.segment]
 
-    def _drop_session(self, offer: _Offer, session: WorkerSession) -> None:
-        offer.awaited_tiles.pop(session, None)
-        offer.delayed_until.pop(session, None)
-        self._release_offer(offer)
+    async def _send_tiles(self, transfer: _Transfer, segment: Segment, source: Source) -> None:
+        projector, idle_s = self._segments.get_projector(segment), 0.0
+        work = segment.coefficient_residue_count // len(segment.tiles)
+        # A small segment waits for no large one.
+        is_small = segment.coefficient_residue_count <= SMALL_FRAME_BYTES or transfer.command.size_class == 0
+        priority = transfer.command.size_class << 40 | transfer.sequence
+        while transfer.awaited_tiles and not (
+            idle_s > _MAX_IDLE_SOURCE_S and self._segments.source_budget.has_waiters
+        ):
+            started_at = time.monotonic()
+            await self._wait_for_link(transfer, _MAX_IDLE_SOURCE_S)
+            await self._wait_for_wave(transfer, work * S_PER_COEFFICIENT)
+            idle_s += time.monotonic() - started_at
+            await self._record_holders(transfer, segment)
+            async with contextlib.nullcontext() if is_small else self._senders.reserve(1, priority):
+                holder_ids = segment.operand.holder_ids
+                if sessions := [s for s in transfer.list_ready_sessions() if s.holder_id in holder_ids]:
+                    tile_index, sessions = transfer.take_tile(sessions)
+                    coefficients = await run_computation(
+                        work, _build_tile, segment, projector, source, tile_index
+                    )
+                    await self._send_tile(segment, tile_index, coefficients, sessions, is_small)
 
-    def _release_offer(self, offer: _Offer) -> None:
-        if not offer.awaited_tiles and offer.source:
-            offer.source.cancel()
-            offer.source = None
-            self._awaited.discard(offer)
+    async def _wait_for_link(self, transfer: _Transfer, timeout_s: float | None) -> bool:
+        """Return whether a recipient has room for a tile."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while transfer.awaited_tiles:
+                    if any(session.is_writable for session in transfer.awaited_tiles):
+                        return True
+                    await wait_for_event(transfer.wakeup, None)
+        return False
 
-    async def _run_sender(self, is_express: bool) -> None:
-        while True:
-            if batch := self._choose_batch(is_express, time.monotonic()):
-                assert batch.offer.source
-                source = batch.offer.source.result()
-                self._take_batch(batch)
-                await self._send_tile(batch.offer, source, batch.tile_index, batch.sessions)
-                await asyncio.sleep(0)
-            else:
-                # Links drain and budgets refill without an event, so a sender with offers looks again.
-                passes_s = [o.tile_pass_s for o in self._awaited if o.demand.is_express == is_express]
-                delay_s = min(max(3 * min(passes_s), _MIN_POLL_S), _MAX_POLL_S) if passes_s else None
-                await wait_for_event(self._wakeups[is_express], delay_s)
+    async def _wait_for_wave(self, transfer: _Transfer, build_s: float) -> None:
+        deadline = time.monotonic() + _MAX_WAIT_FACTOR * build_s
+        while (
+            len(transfer.list_ready_sessions()) < _FULL_WAVE_FRACTION * len(transfer.awaited_tiles)
+            and time.monotonic() < deadline
+        ):
+            await asyncio.sleep(max(build_s, 0.001))
 
-    def _choose_batch(self, is_express: bool, now: float) -> _Batch | None:
-        """Return the most urgent batch without waste, or if the budget allows, the best of the others."""
-        offers = [offer for offer in self._awaited if offer.demand.is_express == is_express]
-        batches = []
-        for offer in sorted(offers, key=lambda offer: offer.demand.priority):
-            if offer.source and offer.source.done() and (batch := offer.find_batch(now)):
-                if is_express or not batch.waste_s:
-                    return batch
-                batches.append(batch)
-        if not self._waste.has_credit(now):
-            return None
-        return max(batches, key=lambda b: len(b.sessions) * (now - b.offer.wait_until + 0.1), default=None)
+    async def _record_holders(self, transfer: _Transfer, segment: Segment) -> None:
+        """Record each recipient before its first tile, and drop those beyond the holder limit."""
+        operand = segment.operand
+        if new_ids := {session.holder_id for session in transfer.awaited_tiles} - operand.holder_ids:
+            await self._operands.add_holders(operand, new_ids)
+            refused_ids = new_ids - operand.holder_ids
+            self._abort_sessions(
+                transfer, [s for s in transfer.awaited_tiles if s.holder_id in refused_ids], is_refused=True
+            )
 
-    def _take_batch(self, batch: _Batch) -> None:
-        offer, now = batch.offer, time.monotonic()
-        if not offer.demand.is_express:
-            self._waste.record_batch(offer.tile_pass_s, batch.waste_s, now)
-        offer.cursor = batch.tile_index - offer.segment.tiles.start + 1
-        offer.wait_until = now + min(3 * offer.tile_pass_s, _MAX_BATCH_DELAY_S)
-        for session in batch.sessions:
-            offer.awaited_tiles[session] &= ~(1 << offer.cursor - 1)
-            if not offer.awaited_tiles[session]:
-                self._drop_session(offer, session)
+    def _abort_sessions(self, transfer: _Transfer, sessions: list[WorkerSession], is_refused: bool) -> None:
+        for session in sessions:
+            del transfer.awaited_tiles[session]
+        if sessions:
+            self._send_event(
+                TransferAborted(transfer.command.segment.sharing_id, [s.key for s in sessions], is_refused)
+            )
 
     async def _send_tile(
-        self, offer: _Offer, source: Source, tile_index: int, sessions: list[WorkerSession]
+        self,
+        segment: Segment,
+        tile_index: int,
+        coefficients: Residues,
+        sessions: list[WorkerSession],
+        is_small: bool,
     ) -> None:
-        segment, sharing, counters = offer.segment, offer.segment.sharing, offer.demand.counters
-        is_express = offer.demand.is_express
-        state, work = (
-            self._segments.get_state(segment),
-            segment.coefficient_residue_count // len(segment.tiles),
-        )
-        coefficients = await run_computation(work, _build_tile, segment, state, source, tile_index)
-        message = messages.Tile(sharing.id, tile_index)
+        sharing = segment.sharing
+        message = Tile(ShareSpec.from_geometry(sharing), tile_index)
         # Each call reads all the coefficients from memory, so it serves as many points as fit.
-        call_count = divide_up(len(sessions) * coefficients[:, 0].size * 3 // 2, _MAX_ENCODED_BYTES)
-        for group in (sessions[index::call_count] for index in range(call_count)):
+        call_count = divide_up(len(sessions) * sharing.packed_tile_size_bytes, _MAX_ENCODED_BYTES)
+        for group in filter(None, (sessions[index::call_count] for index in range(call_count))):
             points = [session.identity.point for session in group]
-            tiles = await run_computation(work, sharing.encode_tile, coefficients, points)
+            tiles = await run_computation(coefficients.size, sharing.encode_tile, coefficients, points)
             for session, tile in zip(group, tiles, strict=True):
-                if not is_express:
+                if not is_small:
                     await self._window.wait_for_room()
                     self._window.add_transfer(session, tile.nbytes)
+                segment.operand.check_is_live()
                 if session.is_active:
                     session.send_payload(message, tile.data)
-                    state.sent_tile_counts[session.identity.name] += 1
-                    counters.sent_bytes += tile.nbytes
                     self._totals.sent_bytes += tile.nbytes
-        self.sent_at = time.monotonic()
 
 
-def _build_tile(segment: Segment, state: SegmentState, source: Source, tile_index: int) -> Residues:
+def _build_tile(segment: Segment, projector: Projector, source: Source, tile_index: int) -> Residues:
     coefficients = segment.sharing.build_coefficients(source, tile_index)
-    state.projector.add_tile(tile_index, coefficients)
+    projector.add_tile(tile_index, coefficients)
+    if projector.has_all_tiles:  # Before the last tile leaves, so that no piece waits for the projection.
+        projector.finish(source)
     return coefficients

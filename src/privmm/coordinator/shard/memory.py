@@ -1,10 +1,11 @@
-"""The bounds on a shard's memory: a budget for open stripes, and caches."""
+"""The bounds on a shard's memory: a budget, and caches."""
 
 import asyncio
+import contextlib
 import heapq
 import itertools
 from collections import OrderedDict
-from collections.abc import Callable, Coroutine, Hashable
+from collections.abc import AsyncIterator, Callable, Coroutine, Hashable
 from typing import Any, Generic, TypeVar
 
 ValueT = TypeVar("ValueT")
@@ -14,27 +15,32 @@ class MemoryBudget:
     """A semaphore over bytes that serves the lowest priority value first. One holder may exceed it."""
 
     def __init__(self, capacity_bytes: int) -> None:
-        self.capacity_bytes = capacity_bytes
+        self._capacity_bytes = capacity_bytes
         self._used_bytes = 0
-        self._waiters: list[tuple[tuple[float, int], int, int, asyncio.Future[None]]] = []
+        self._waiters: list[tuple[int, int, int, asyncio.Future[None]]] = []
         self._sequence = itertools.count()
 
-    async def acquire(self, size_bytes: int, priority: tuple[float, int]) -> None:
+    @property
+    def has_waiters(self) -> bool:
+        return bool(self._waiters)
+
+    @contextlib.asynccontextmanager
+    async def reserve(self, size_bytes: int, priority: int) -> AsyncIterator[None]:
         future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         heapq.heappush(self._waiters, (priority, next(self._sequence), size_bytes, future))
-        self.release(0)
+        self._release(0)
         try:
             await future
-        except asyncio.CancelledError:
-            self.release(0 if future.cancelled() else size_bytes)
-            raise
+            yield
+        finally:
+            self._release(0 if future.cancelled() else size_bytes)
 
-    def release(self, size_bytes: int) -> None:
+    def _release(self, size_bytes: int) -> None:
         self._used_bytes -= size_bytes
         while self._waiters:
             _, _, needed_bytes, future = self._waiters[0]
             if not future.cancelled():
-                if self._used_bytes and self._used_bytes + needed_bytes > self.capacity_bytes:
+                if self._used_bytes and self._used_bytes + needed_bytes > self._capacity_bytes:
                     return
                 self._used_bytes += needed_bytes
                 future.set_result(None)
@@ -67,8 +73,8 @@ class LruCache(Generic[ValueT]):
         if key in self._entries:
             self._size_bytes -= self._entries.pop(key)[1]
 
-    def discard_set(self, set_id: str) -> None:
-        for key in [key for key in self._entries if key[0] == set_id]:
+    def discard_sets(self, set_ids: set[str]) -> None:
+        for key in [key for key in self._entries if key[0] in set_ids]:
             self.discard(key)
 
 

@@ -1,57 +1,58 @@
 """Segments: ranges of a sharing's tiles, with their plaintext and their projections.
 
-A sharing of side a is one segment, on the shard that runs its stripe. A sharing of side b serves every
-stripe, so its segments are spread over the job's shards, which exchange the projections.
+The shard that encodes a segment projects it in the same pass. A shard that collects a cell gathers the
+projections of both sharings from the owners of their segments.
 """
 
 import asyncio
-import collections
-import itertools
+import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Collection
 from dataclasses import dataclass, field
-from typing import TypeVar
 
 import aiohttp
 import numpy as np
+from aiohttp import web
+from yarl import URL
 
 from privmm.chunks.concurrency import map_concurrently, run_computation
 from privmm.chunks.replication import ChunkReplicator
+from privmm.coding.geometry import get_set_id
+from privmm.coding.masks import draw_keys
 from privmm.coding.sharing import Sharing, Source
 from privmm.coding.verification import (
+    FULL_REPETITION_COUNT,
     REPETITION_COUNT,
+    CheckedSide,
     CheckSecret,
     Projection,
     Projector,
     get_projection_size,
 )
-from privmm.coordinator.shard.control import Operand
-from privmm.coordinator.shard.memory import LruCache, TaskCache
+from privmm.coordinator.shard.failures import retry_while_unavailable
+from privmm.coordinator.shard.memory import LruCache, MemoryBudget, TaskCache
+from privmm.coordinator.shard.operands import LiveOperand, OperandStore
 from privmm.coordinator.stored_masks import get_mask_rows
-from privmm.errors import ClusterUnavailableError
 from privmm.field.integer_check import CHECK_DTYPE, CHECK_WIDTH
-from privmm.scheduling.specs import SegmentSpec, ShareSpec
+from privmm.planning.memory import PROJECTION_MEMORY_FRACTION, SOURCE_MEMORY_FRACTION
+from privmm.scheduling.specs import SegmentSpec
 
-ResultT = TypeVar("ResultT")
-_RETRY_DELAY_S = 0.5
-_PEER_TIMEOUT_S = 4.0
+PROJECTION_ROUTE = r"/internal/projections/{sharing_id}/{first:\d+}/{stop:\d+}"
+_PEER_TIMEOUT_S = 2.5
 _PEER_REQUEST_COUNT = 16
+_SMALL_SOURCE_BYTES = 1 << 20
 _logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
 class Segment:
-    operand: Operand = field(repr=False)
+    spec: SegmentSpec
+    operand: LiveOperand = field(repr=False)
     sharing: Sharing
-    tiles: range
 
     @property
-    def spec(self) -> SegmentSpec:
-        return SegmentSpec(self.sharing.id, self.tiles.start, self.tiles.stop)
-
-    @property
-    def cache_key(self) -> tuple[str, SegmentSpec]:
-        return self.sharing.set_id, self.spec
+    def tiles(self) -> range:
+        return range(self.spec.first_tile, self.spec.stop_tile)
 
     @property
     def coefficient_residue_count(self) -> int:
@@ -59,106 +60,88 @@ class Segment:
         sharing, (start, stop) = self.sharing, self.sharing.get_block_range(self.tiles)
         return sharing.code.prime_count * sharing.coefficient_count * sharing.block_width * (stop - start)
 
-
-@dataclass
-class SegmentState:
-    projector: Projector
-    sent_tile_counts: collections.Counter[str] = field(default_factory=collections.Counter)
-    """By worker."""
-
-
-def get_sharing(operand: Operand, range_index: int, part_index: int) -> Sharing:
-    record = operand.sharing_set
-    return Sharing(
-        record.id, record.partition, range_index * record.partition.part_count + part_index, record.keys
-    )
-
-
-def get_share_spec(sharing: Sharing) -> ShareSpec:
-    code, side = sharing.code, sharing.partition.side
-    return ShareSpec(
-        sharing.id,
-        side,
-        code.splits,
-        code.prime_count,
-        sharing.block_width,
-        sharing.block_inner,
-        sharing.tile_inner,
-    )
-
-
-def split_sharing(operand: Operand, sharing: Sharing, owners: list[str]) -> list[tuple[str, Segment]]:
-    """Cut a sharing into at most one segment an owner."""
-    count = min(len(owners), sharing.tile_count)
-    bounds = [sharing.tile_count * index // count for index in range(count + 1)]
-    return [
-        (owners[(sharing.index * count + index) % len(owners)], Segment(operand, sharing, range(start, stop)))
-        for index, (start, stop) in enumerate(itertools.pairwise(bounds))
-    ]
-
-
-async def retry_while_unavailable(attempt: Callable[[], Awaitable[ResultT]]) -> ResultT:
-    """Repeat `attempt` until the chunk store can serve it. The job's deadline ends the wait."""
-    for count in itertools.count():
-        try:
-            return await attempt()
-        except ClusterUnavailableError as error:
-            if count % 20 == 0:
-                _logger.warning("chunks_unavailable", extra={"error": str(error)})
-            await asyncio.sleep(_RETRY_DELAY_S)
-    raise AssertionError("unreachable")
+    @property
+    def source_bytes(self) -> int:
+        start, stop = self.sharing.get_plaintext_range(self.tiles)
+        mask_bytes = 2 * self.coefficient_residue_count if self.operand.sharing_set.chunks else 0
+        return self.sharing.width * (stop - start) * self.operand.chunks[0].item_size + mask_bytes
 
 
 class SegmentStore:
-    def __init__(self, chunks: ChunkReplicator, shard_name: str, memory_bytes: int) -> None:
-        self._chunks = chunks
-        self._shard_name = shard_name
-        self._sources = TaskCache[Source](memory_bytes // 16)
-        self._states = LruCache[SegmentState](memory_bytes // 16)
-        self._projections = TaskCache[Projection](memory_bytes // 8)
-        self.shard_urls: dict[str, str] = {}
+    def __init__(
+        self, chunks: ChunkReplicator, operands: OperandStore, shard_name: str, memory_bytes: int
+    ) -> None:
+        self._chunks, self._operands, self._shard_name = chunks, operands, shard_name
+        self.source_budget = MemoryBudget(int(SOURCE_MEMORY_FRACTION * memory_bytes))
+        self._projectors = LruCache[Projector](int(PROJECTION_MEMORY_FRACTION * memory_bytes / 2))
+        self._projections = TaskCache[Projection](int(PROJECTION_MEMORY_FRACTION * memory_bytes / 2))
+        self.shard_urls: dict[str, URL] = {}
 
-    def forget_set(self, set_id: str) -> None:
-        for cache in (self._sources, self._states, self._projections):
-            cache.discard_set(set_id)
+    def forget_sets(self, set_ids: Collection[str]) -> None:
+        self._operands.forget_sets(set_ids)
+        for cache in (self._projectors, self._projections):
+            cache.discard_sets(set(set_ids))
 
-    def get_state(self, segment: Segment) -> SegmentState:
+    async def get_segment(self, spec: SegmentSpec) -> Segment:
+        operand = await self._operands.get_operand(get_set_id(spec.sharing_id))
+        return Segment(spec, operand, operand.get_sharing(spec.sharing_id))
+
+    def get_projector(self, segment: Segment) -> Projector:
         sharing, tiles = segment.sharing, segment.tiles
-        return self._states.get_or_create(
-            segment.cache_key,
+        return self._projectors.get_or_create(
+            (sharing.set_id, (sharing.index, tiles)),
             get_projection_size(sharing, tiles),
-            lambda: SegmentState(Projector(sharing, tiles, CheckSecret.from_sharing(sharing))),
+            lambda: Projector(sharing, tiles, CheckSecret.from_sharing(sharing)),
         )
 
-    async def load_source(self, segment: Segment) -> Source:
-        start, stop = segment.sharing.get_plaintext_range(segment.tiles)
-        size_bytes = segment.sharing.width * (stop - start) * segment.operand.chunks[0].item_size
-        if segment.operand.sharing_set.chunks:
-            size_bytes += 2 * segment.coefficient_residue_count
-        return await self._sources.get_or_compute(
-            segment.cache_key, size_bytes, lambda: self._read_source(segment)
-        )
+    @contextlib.asynccontextmanager
+    async def open_source(self, segment: Segment, size_class: int) -> AsyncIterator[Source]:
+        is_small = segment.source_bytes <= _SMALL_SOURCE_BYTES
+        async with (
+            contextlib.nullcontext()
+            if is_small
+            else self.source_budget.reserve(segment.source_bytes, size_class)
+        ):
+            yield await retry_while_unavailable(lambda: self._read_source(segment))
 
-    async def project_segment(self, segment: Segment, projector: Projector | None = None) -> Projection:
-        projector = projector or self.get_state(segment).projector
-        if projector.projection is not None:
-            return projector.projection
-        source = await retry_while_unavailable(lambda: self.load_source(segment))
-        return await run_computation(segment.coefficient_residue_count, projector.finish, source)
-
-    async def gather_projection(self, segments: list[tuple[str, Segment]]) -> Projection:
+    async def project_sharing(self, specs: list[SegmentSpec]) -> CheckedSide:
         """Return the projection of a whole sharing, from the owners of its segments."""
+        segments = [await self.get_segment(spec) for spec in specs]
+        sharing = segments[0].sharing
 
         async def gather_parts() -> Projection:
             return Projection.concatenate(
                 await map_concurrently(self._fetch_projection, segments, _PEER_REQUEST_COUNT)
             )
 
-        sharing = segments[0][1].sharing
-        size_bytes = get_projection_size(sharing, range(sharing.tile_count))
-        return await self._projections.get_or_compute(
-            (sharing.set_id, sharing.index), size_bytes, gather_parts
+        if len(specs) == 1 and specs[0].shard == self._shard_name:
+            projection = await self._project_segment(segments[0], self.get_projector(segments[0]))
+        else:
+            size_bytes = get_projection_size(sharing, range(sharing.tile_count))
+            projection = await self._projections.get_or_compute(
+                (sharing.set_id, sharing.index), size_bytes, gather_parts
+            )
+        return CheckedSide(sharing, CheckSecret.from_sharing(sharing), projection)
+
+    async def project_with_new_secret(self, segments: list[Segment]) -> CheckedSide:
+        """Return a projection at full strength, with vectors that no worker can have probed."""
+        sharing, secret = segments[0].sharing, CheckSecret(draw_keys(1), FULL_REPETITION_COUNT)
+        parts = [await self._project_segment(s, Projector(sharing, s.tiles, secret)) for s in segments]
+        return CheckedSide(sharing, secret, Projection.concatenate(parts))
+
+    async def send_projection(self, request: web.Request) -> web.Response:
+        path = request.match_info
+        segment = await self.get_segment(
+            SegmentSpec(self._shard_name, path["sharing_id"], int(path["first"]), int(path["stop"]))
         )
+        projection = await self._project_segment(segment, self.get_projector(segment))
+        return web.Response(body=b"".join(np.ascontiguousarray(array).data for array in projection))
+
+    async def _project_segment(self, segment: Segment, projector: Projector) -> Projection:
+        if projector.projection is not None:
+            return projector.projection
+        async with self.open_source(segment, 0) as source:
+            return await run_computation(segment.coefficient_residue_count, projector.finish, source)
 
     async def _read_source(self, segment: Segment) -> Source:
         operand, sharing = segment.operand, segment.sharing
@@ -173,23 +156,21 @@ class SegmentStore:
         masks = await self._chunks.read_region(operand.sharing_set.chunks, rows, columns)
         return Source(segment.tiles.start, values, masks.astype(np.int16, copy=False))
 
-    async def _fetch_projection(self, owned_segment: tuple[str, Segment]) -> Projection:
-        owner, segment = owned_segment
-        if owner != self._shard_name and owner in self.shard_urls:
-            spec = segment.spec
-            path = f"/internal/projections/{spec.sharing_id}/{spec.first_tile}/{spec.stop_tile}"
-            url = self.shard_urls[owner] + path
+    async def _fetch_projection(self, segment: Segment) -> Projection:
+        spec = segment.spec
+        if spec.shard != self._shard_name and spec.shard in self.shard_urls:
+            url = self.shard_urls[spec.shard].with_path(
+                f"/internal/projections/{spec.sharing_id}/{spec.first_tile}/{spec.stop_tile}"
+            )
             try:
                 async with asyncio.timeout(_PEER_TIMEOUT_S), self._chunks.session.get(url) as response:
                     response.raise_for_status()
                     return _parse_projection(segment, await response.read())
             except (aiohttp.ClientError, OSError) as error:
-                _logger.info("projection_recomputed", extra={"owner": owner, "error": type(error).__name__})
-        return await self.project_segment(segment)
-
-
-def serialize_projection(projection: Projection) -> bytes:
-    return b"".join(np.ascontiguousarray(array).data for array in projection)
+                _logger.info(
+                    "projection_recomputed", extra={"owner": spec.shard, "error": type(error).__name__}
+                )
+        return await self._project_segment(segment, self.get_projector(segment))
 
 
 def _parse_projection(segment: Segment, data: bytes) -> Projection:

@@ -7,7 +7,7 @@ ahead of etcd's heartbeats, and its lease expires. See journal/full-size.md.
 import asyncio
 import time
 
-from privmm.coordinator.shard.sessions import WorkerSession
+from privmm.coordinator.sessions import WorkerSession
 
 _WINDOW_BYTES = 12 << 20
 _MIN_TRANSFER_BYTES = 1 << 13

@@ -13,8 +13,8 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
+from privmm import machine
 from privmm.client import Client
-from privmm.deploy import machine
 from privmm.deploy.deployment import DEFAULT_CLIENT_NAME, ClusterSettings, get_profile_path
 from privmm.deploy.etcd.member import find_etcd
 from privmm.deploy.local.nodes import LOG_DIRECTORY, CoordinatorNode, Node, WorkerNode, check_profile
@@ -44,8 +44,9 @@ class LocalCluster:
         data_directory: Keeps matrices and jobs, and can be reopened. Default: a temporary directory.
         worker_profiles: Slow or dishonest behavior, by worker index.
         shards_per_coordinator: Default: a third of the cores or half the workers, whichever is less,
-            divided among the coordinators. If that is more than one each, each also gets an express shard.
+            divided among the coordinators.
         shard_memory_bytes, worker_memory_bytes, worker_disk_bytes: Default: sized to the machine and fleet.
+        worker_thread_count: The cores that each worker uses, under its one identity.
         entropy_device, max_holder_ratio, sharing_lifetime_s: As in a coordinator's configuration.
         worker_certificate_lifetime_days: Default: 1. The cluster renews its own certificates.
     """
@@ -62,6 +63,7 @@ class LocalCluster:
         shard_memory_bytes: int | None = None,
         worker_memory_bytes: int | None = None,
         worker_disk_bytes: int | None = None,
+        worker_thread_count: int = 1,
         entropy_device: str | os.PathLike[str] | None = None,
         sharing_lifetime_s: float | None = None,
         max_holder_ratio: float | None = None,
@@ -80,6 +82,11 @@ class LocalCluster:
             max_holder_ratio=max_holder_ratio,
             worker_certificate_lifetime_days=worker_certificate_lifetime_days,
         )
+        if not isinstance(worker_thread_count, int) or worker_thread_count < 1:
+            raise InvalidInputError(
+                f"worker_thread_count must be a positive int, not {worker_thread_count!r}"
+            )
+        self._worker_thread_count = worker_thread_count
         self.workers: list[WorkerNode] = []
         self.coordinators: list[CoordinatorNode] = []
         self._clients: weakref.WeakSet[Client] = weakref.WeakSet()
@@ -229,6 +236,7 @@ class LocalCluster:
         )
         budgets = {
             "memory_bytes": machine.choose_worker_memory_bytes(worker_count),
+            "thread_count": self._worker_thread_count,
             "disk_bytes": machine.choose_worker_disk_bytes(self.data_directory, worker_count),
         }
         for worker, profile in zip(workers, profiles, strict=True):

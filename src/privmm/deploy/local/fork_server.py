@@ -24,9 +24,9 @@ import msgspec
 
 from privmm.config import CoordinatorConfig, WorkerConfig, load_config
 from privmm.deploy.local.supervisor import GetExitCodes, Request, SignalNode, StartNode
-from privmm.deploy.machine import raise_file_limit
 from privmm.errors import PrivmmError
 from privmm.field.compilation import compile_kernels
+from privmm.machine import raise_file_limit
 from privmm.runtime import die_with_parent
 from privmm.testing.worker import run_profiled_worker
 

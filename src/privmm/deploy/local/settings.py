@@ -7,8 +7,8 @@ from typing import Any
 
 import msgspec
 
+from privmm import machine
 from privmm.config import MAX_HOLDER_RATIO, Endpoint, count_ports
-from privmm.deploy import machine
 from privmm.deploy.deployment import SETTINGS_FILE_NAME, ClusterSettings, Deployment, choose_etcd_members
 from privmm.deploy.ports import LOOPBACK_HOST, PortReserver
 from privmm.errors import InvalidInputError
@@ -101,13 +101,11 @@ class LocalOptions(msgspec.Struct, kw_only=True):
         names = [f"coordinator-{index}" for index in range(self.coordinators or 1)]
         default_worker_count = _DEFAULT_WORKER_COUNT * collusion_threshold
         shard_count = machine.choose_shard_count(len(names), self.workers or default_worker_count)
-        has_express_shard = self.shards_per_coordinator is None and shard_count > 1
         return ClusterSettings(
             collusion_threshold=collusion_threshold,
             coordinators=dict.fromkeys(names, Endpoint(LOOPBACK_HOST, 0)),
             etcd_members=choose_etcd_members(names),
-            shard_count=shard_count + has_express_shard,
-            has_express_shard=has_express_shard,
+            shard_count=shard_count,
             local_worker_count=default_worker_count,
         )
 

@@ -1,0 +1,137 @@
+"""Fleets and workloads, shared by the simulator and by benchmarks/hostile.py."""
+
+import itertools
+import math
+import typing
+from typing import NamedTuple
+
+import numpy as np
+
+from privmm.testing.profile import Behavior
+from privmm.testing.simulator.cluster import PRIME_COUNT, SimulatedCluster, SimulatedJob
+from privmm.testing.simulator.worker import TIMED_BEHAVIORS, SimulatedProfile
+
+SLOWDOWN = 3
+PROCESS_BEHAVIORS = (*typing.get_args(Behavior)[1:], "mix")
+SIMULATED_BEHAVIORS = (*PROCESS_BEHAVIORS, *TIMED_BEHAVIORS)
+UNTHROTTLED_MACS_PER_SECOND = 2e10
+UNTHROTTLED_BYTES_PER_SECOND = 1e9
+
+
+class Case(NamedTuple):
+    """A grid of `a_count` x `b_count` jobs, on workers that one resource limits."""
+
+    shape: tuple[int, int, int]
+    a_count: int
+    b_count: int
+    macs_per_second: float | None = None
+    link_bytes_per_second: float | None = None
+    is_cached: bool = False
+
+    @property
+    def mac_count(self):
+        return math.prod(self.shape) * self.a_count * self.b_count
+
+    def scale_rates(self, factor):
+        return self._replace(
+            macs_per_second=self.macs_per_second and factor * self.macs_per_second,
+            link_bytes_per_second=self.link_bytes_per_second and factor * self.link_bytes_per_second,
+        )
+
+
+_COLD_CASES = {
+    "cpu/job": Case((10800, 330, 110), 1, 1, macs_per_second=1.3e6),
+    "cpu/batch": Case((3960, 330, 54), 2, 4, macs_per_second=1.3e6),
+    "link/job": Case((10800, 1000, 200), 1, 1, link_bytes_per_second=3e5),
+    "link/batch": Case((5400, 540, 108), 2, 4, link_bytes_per_second=3e5),
+    "link/grid": Case((2700, 540, 54), 8, 8, link_bytes_per_second=3e5),
+}
+NIGHTS = {
+    "cpu": Case((1620, 160, 32), 10, 40, macs_per_second=2e6),
+    "link": Case((1620, 160, 32), 10, 40, link_bytes_per_second=1e5),
+}
+CASES = {
+    f"{name}/{'cached' if is_cached else 'cold'}": case._replace(is_cached=is_cached)
+    for name, case in _COLD_CASES.items()
+    for is_cached in (False, True)
+} | {f"{name}/night/cold": case for name, case in NIGHTS.items()}
+SWING_PERIOD_S = 6.0
+
+
+class Swings:
+    """Each worker's slowdown, 1 or SLOWDOWN, is redrawn once a period, at that worker's own phase."""
+
+    def __init__(self, worker_count, seed, period_s=SWING_PERIOD_S):
+        generator = np.random.default_rng(seed)
+        self.period_s = period_s
+        self._phases_s = generator.uniform(0, period_s, worker_count)
+        self._slowdowns = generator.choice((1, SLOWDOWN), (worker_count, 4096))
+
+    def get_slowdowns(self, times_s, indexes=None):
+        indexes = np.arange(len(self._phases_s)) if indexes is None else indexes
+        epochs = ((times_s + self._phases_s[indexes]) // self.period_s).astype(int)
+        return self._slowdowns[indexes, epochs % self._slowdowns.shape[1]]
+
+    def integrate_speed(self, duration_s):
+        """Return the fleet's capacity, in seconds of a full-speed worker."""
+        speeds = [(1 / self.get_slowdowns(time_s)).sum() for time_s in np.linspace(0, duration_s, 1000)]
+        return float(np.mean(speeds)) * duration_s
+
+
+def list_fleet(worker_count, behavior):
+    """Return each worker's slowdown and behavior. A tenth misbehaves, all from the fast half."""
+    if behavior == "honest":
+        return [(1, "honest")] * worker_count
+    behaviors = itertools.cycle(PROCESS_BEHAVIORS[:-1] if behavior == "mix" else [behavior])
+    malicious = [(1, next(behaviors)) for _ in range(worker_count // 10)]
+    slow = [(SLOWDOWN, "honest")] * (worker_count // 2)
+    return malicious + [(1, "honest")] * (worker_count - len(malicious) - len(slow)) + slow
+
+
+def build_profile(case, slowdown, behavior="honest"):
+    return SimulatedProfile(
+        PRIME_COUNT * (case.macs_per_second or UNTHROTTLED_MACS_PER_SECOND) / slowdown,
+        (case.link_bytes_per_second or UNTHROTTLED_BYTES_PER_SECOND) / slowdown,
+        behavior,
+    )
+
+
+def build_jobs(case):
+    return [
+        SimulatedJob(f"a{a}", f"b{b}", case.shape) for a in range(case.a_count) for b in range(case.b_count)
+    ]
+
+
+def simulate_case(settings, worker_count, case, behavior, seed):
+    """Return the time and the cluster. In a cached case, misbehavior starts after the warm-up."""
+    cluster = SimulatedCluster(
+        settings, [build_profile(case, *item) for item in list_fleet(worker_count, behavior)], seed
+    )
+    if case.is_cached:
+        profiles = {worker: worker.profile for worker in cluster.workers.values()}
+        for worker, profile in profiles.items():
+            worker.set_profile(profile._replace(behavior="honest"))
+        cluster.run_jobs(build_jobs(case))
+        for worker, profile in profiles.items():
+            worker.set_profile(profile)
+        cluster.run_for(1.0)
+    return cluster.run_jobs(build_jobs(case)), cluster
+
+
+def simulate_swings(settings, case, swings, seed):
+    """Return the time, the fraction of the fleet's CPU capacity in pieces that were used, and the cluster."""
+    slowdowns = swings.get_slowdowns(0.0).tolist()
+    cluster = SimulatedCluster(settings, [build_profile(case, slowdown) for slowdown in slowdowns], seed)
+    started_at = cluster.clock.now
+
+    def redraw_speeds():
+        slowdowns = swings.get_slowdowns(cluster.clock.now - started_at).tolist()
+        for worker, slowdown in zip(cluster.workers.values(), slowdowns, strict=True):
+            if worker.profile != build_profile(case, slowdown):
+                worker.set_profile(build_profile(case, slowdown))
+        cluster.clock.call_at(cluster.clock.now + swings.period_s / 100, redraw_speeds)
+
+    redraw_speeds()
+    duration_s = cluster.run_jobs(build_jobs(case))
+    capacity = swings.integrate_speed(duration_s) * build_profile(case, 1).macs_per_second
+    return duration_s, cluster.used_mac_count / capacity, cluster

@@ -1,0 +1,56 @@
+"""Print the promised ratios in simulated time: the slowest hostile run over the fastest healthy one.
+
+Usage: python -m benchmarks.simulation --help
+"""
+
+import argparse
+import itertools
+import re
+from concurrent.futures import ProcessPoolExecutor
+
+from benchmarks.hostile_fleet.scenarios import CASES, SIMULATED_BEHAVIORS, simulate_case
+from privmm.testing.simulator.cluster import Settings
+
+
+def measure_run(options, key):
+    name, behavior, seed = key
+    settings = Settings(options.workers // 10, options.shards)
+    duration_s, cluster = simulate_case(settings, options.workers, CASES[name], behavior, seed)
+    layout = list(cluster.choices.values())[-1].layout
+    return (
+        duration_s,
+        cluster.totals.sent_bytes + cluster.totals.received_bytes,
+        f"{layout.code.splits} x {layout.block_count}",
+    )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cases", default="", help=f"a regular expression that selects from {list(CASES)}")
+    parser.add_argument("--behaviors", nargs="+", choices=SIMULATED_BEHAVIORS, default=SIMULATED_BEHAVIORS)
+    parser.add_argument("--repeats", type=int, default=10)
+    parser.add_argument("--workers", type=int, default=300, help="T is a tenth of this")
+    parser.add_argument("--shards", type=int, default=12)
+    parser.add_argument("--processes", type=int)
+    options = parser.parse_args()
+    names, seeds = [name for name in CASES if re.search(options.cases, name)], range(options.repeats)
+    keys = list(itertools.product(names, ("honest", *options.behaviors), seeds))
+    with ProcessPoolExecutor(options.processes) as pool:
+        runs = dict(zip(keys, pool.map(measure_run, itertools.repeat(options), keys), strict=True))
+    for name in names:
+        case, healthy_s = CASES[name], [runs[name, "honest", seed][0] for seed in seeds]
+        _, size_bytes, plan = runs[name, "honest", 0]
+        line = f"{name}: {plan}, {max(healthy_s):.2f} s, {size_bytes / 1e6:.0f} MB"
+        if case.macs_per_second:
+            line += f", useful {case.mac_count / max(healthy_s) / options.workers / case.macs_per_second:.3f}"
+        ratios = {
+            item: max(runs[name, item, seed][0] for seed in seeds) / min(healthy_s)
+            for item in options.behaviors
+        }
+        print(
+            f"{line}, worst {max(ratios.values()):.2f};", ", ".join(f"{k} {v:.2f}" for k, v in ratios.items())
+        )
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,74 @@
+"""A running job whose product a batch reads as it is computed."""
+
+import asyncio
+from collections.abc import Generator
+from contextlib import suppress
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from privmm.chunks.manifests import Manifest
+from privmm.client.batch.stream import BlockStream, Rows
+from privmm.client.job import Job
+from privmm.client.transport import create_path
+from privmm.errors import InvalidInputError, PrivmmError
+from privmm.protocol.api import JobStatus
+
+
+class StreamedJob(Job):
+    """Its product has no stored copy, so it can be read once."""
+
+    def __init__(self, job: Job, stream: BlockStream) -> None:
+        super().__init__(job._connection, job.info, job._owner)
+        self._stream, self._is_read = stream, False
+
+    def result(self, timeout: float | None = None, *, as_float: bool = False) -> NDArray[Any]:
+        return np.concatenate(list(self.iterate_blocks(timeout, as_float=as_float)))
+
+    def acknowledge(self) -> JobStatus:
+        """Record that the product is durable here. Only then has the job succeeded."""
+        return self._connection.request(
+            "POST", create_path("jobs", self.id, "acknowledge"), JobStatus, query=self._query
+        )
+
+    def _wait_for_manifest(self, timeout: float | None) -> Manifest:
+        return self._connection.run(self._fetch_manifest(route="labels"))
+
+    def _iterate_blocks(self, manifest: Manifest, first_row: int = 0) -> Generator[Rows, None, None]:
+        if self._is_read:
+            raise InvalidInputError(f"the product of job {self.id!r} is streamed, and can be read only once")
+        self._is_read, row = True, 0
+        connection, stream, arrays = self._connection, self._stream, asyncio.Queue[Rows | Exception | None]()
+
+        async def read_rows() -> None:
+            try:
+                async for rows in stream.iterate_rows(self.info.run_id, self.shape):
+                    arrays.put_nowait(rows)
+                arrays.put_nowait(None)
+            except Exception as error:
+                arrays.put_nowait(error)
+
+        async def take_rows() -> Rows | None:
+            if isinstance(item := await arrays.get(), Exception):
+                raise item
+            if item is not None:
+                stream.read_slots.release()
+            return item
+
+        def discard_rows() -> None:
+            while not arrays.empty():
+                if isinstance(arrays.get_nowait(), np.ndarray):
+                    stream.read_slots.release()
+
+        reader = connection.start(read_rows())
+        try:
+            while (rows := connection.run(take_rows())) is not None:
+                row += len(rows)
+                yield rows
+        finally:
+            reader.cancel()
+            with suppress(PrivmmError):
+                connection.schedule(discard_rows)
+        if row < self.shape[0]:  # The job has failed, or has gone on as a stored job.
+            yield from super()._iterate_blocks(super()._wait_for_manifest(None), row)

@@ -1,0 +1,72 @@
+"""The public dimensions of a sharing, its blocks and its tiles. This module imports no kernel."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+from privmm.coding.parameters import Code, Partition, divide_up
+
+TILE_ALIGNMENT = 32
+
+
+@dataclass(frozen=True)
+class SharingGeometry:
+    set_id: str
+    partition: Partition
+    index: int
+    """The width range's index times the part count, plus the part's index."""
+
+    @cached_property
+    def id(self) -> str:
+        return f"{self.set_id}-{self.index}"
+
+    @property
+    def code(self) -> Code:
+        return self.partition.code
+
+    @cached_property
+    def width_range(self) -> tuple[int, int]:
+        return self.partition.get_range(self.index // self.partition.part_count)
+
+    @cached_property
+    def inner_range(self) -> tuple[int, int]:
+        part = self.index % self.partition.part_count
+        return self.partition.inner_bounds[part], self.partition.inner_bounds[part + 1]
+
+    @property
+    def width(self) -> int:
+        return self.width_range[1] - self.width_range[0]
+
+    @property
+    def coefficient_count(self) -> int:
+        side = self.partition.side
+        return self.code.get_width_splits(side) * self.code.inner_splits + self.code.get_mask_count(side)
+
+    @cached_property
+    def block_width(self) -> int:
+        return divide_up(self.width, self.code.get_width_splits(self.partition.side))
+
+    @cached_property
+    def block_inner(self) -> int:
+        return divide_up(self.inner_range[1] - self.inner_range[0], self.code.inner_splits)
+
+    @cached_property
+    def tile_inner(self) -> int:
+        tile_count = divide_up(self.block_width * self.block_inner, self.partition.tile_size)
+        return TILE_ALIGNMENT * divide_up(self.block_inner, tile_count * TILE_ALIGNMENT)
+
+    @property
+    def tile_count(self) -> int:
+        return divide_up(self.block_inner, self.tile_inner)
+
+    def get_block_range(self, tiles: range) -> tuple[int, int]:
+        """Return the inner range of a share that `tiles` cover."""
+        return tiles.start * self.tile_inner, min(tiles.stop * self.tile_inner, self.block_inner)
+
+    def get_plaintext_range(self, tiles: range) -> tuple[int, int]:
+        """Return the inner range of the matrix that `tiles` are computed from."""
+        start, stop = (self.inner_range[0] + self.code.inner_splits * n for n in self.get_block_range(tiles))
+        return start, min(stop, self.inner_range[1])
+
+
+def get_set_id(sharing_id: str) -> str:
+    return sharing_id.rpartition("-")[0]

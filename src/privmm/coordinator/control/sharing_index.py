@@ -1,0 +1,64 @@
+"""The sharing sets of each matrix, and those that the leader should delete."""
+
+import heapq
+import math
+from collections import Counter
+
+from privmm.metadata.access_records import get_policy, is_below_policy
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import MatrixRecord, SharingSetRecord
+
+
+class SharingIndex:
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+        self._set_ids: dict[str, set[str]] = {}
+        """By matrix ID."""
+        self._matrix_ids: dict[str, str] = {}
+        self._expiries: list[tuple[float, str]] = []
+        self.use_counts = Counter[str]()
+        """Unfinished jobs by input."""
+        self.obsolete_ids: set[str] = set()
+
+    def list_sets(self, matrix_id: str) -> list[SharingSetRecord]:
+        records = self._catalog.get_all(SharingSetRecord)
+        return [
+            records[key]
+            for key in self._set_ids.get(matrix_id, ())
+            if key in records and key not in self.obsolete_ids
+        ]
+
+    def observe_set(self, set_id: str, record: SharingSetRecord | None) -> None:
+        if record and set_id not in self._matrix_ids:
+            self._matrix_ids[set_id] = record.matrix_id
+            self._set_ids.setdefault(record.matrix_id, set()).add(set_id)
+            heapq.heappush(self._expiries, (record.expires_at, set_id))
+            # A set of version 0.1.0 has no limit, because its holders were never recorded.
+            if not record.holder_limit or is_below_policy(record, get_policy(self._catalog)):
+                self.obsolete_ids.add(set_id)
+            self.observe_matrix(record.matrix_id)
+        elif not record and (matrix_id := self._matrix_ids.pop(set_id, None)):
+            self.obsolete_ids.discard(set_id)
+            self._set_ids[matrix_id].remove(set_id)
+            if not self._set_ids[matrix_id]:
+                del self._set_ids[matrix_id]
+
+    def observe_matrix(self, matrix_id: str) -> None:
+        matrix = self._catalog.get(MatrixRecord, matrix_id)
+        if (matrix is None or matrix.is_deleted) and not self.use_counts[matrix_id]:
+            self.obsolete_ids.update(self._set_ids.get(matrix_id, ()))
+
+    def count_use(self, matrix_id: str, count: int) -> None:
+        self.use_counts[matrix_id] += count
+        if not self.use_counts[matrix_id]:
+            del self.use_counts[matrix_id]
+            self.observe_matrix(matrix_id)
+
+    def expire_sets(self, now: float) -> float:
+        """Mark the expired sets as obsolete, and return the next expiry."""
+        while self._expiries and (
+            self._expiries[0][0] <= now or self._expiries[0][1] not in self._matrix_ids
+        ):
+            if (set_id := heapq.heappop(self._expiries)[1]) in self._matrix_ids:
+                self.obsolete_ids.add(set_id)
+        return self._expiries[0][0] if self._expiries else math.inf

@@ -1,0 +1,176 @@
+"""The leader's record of batch consumers, and of the blocks that await them in the shards' memory.
+
+A consumer holds its lease by polling. All of this is soft state: after a failover, each consumer says how
+far it has read, and the rest is computed again.
+"""
+
+import asyncio
+import contextlib
+import time
+from dataclasses import dataclass, field
+
+from privmm.chunks.streams import CONSUMER_LEASE_S, HeldBlock, StreamPoll, StreamReply
+from privmm.coordinator.control.job_planner import JobPlanner
+from privmm.coordinator.control.job_records import get_product_size
+from privmm.coordinator.control.job_table import ActiveJob, JobTable
+from privmm.coordinator.messages import BlockReport, ReleaseBlock
+from privmm.metadata.records import JobRecord
+from privmm.planning.memory import CELL_MEMORY_FRACTION, get_product_buffer_bytes
+from privmm.scheduling.counters import Counters
+from privmm.scheduling.window import CONSUMER_MEMORY_FRACTION
+
+_MAX_BAND_BYTES = 1 << 30
+
+
+@dataclass
+class _Consumer:
+    polled_at: float
+    session_id: str | None = None
+    """None before the first poll, and after the lease has lapsed."""
+    has_lapsed: bool = False
+    delivered_rows: dict[str, int] = field(default_factory=dict)
+    blocks: dict[str, dict[int, HeldBlock]] = field(default_factory=dict)
+    """By run ID and block ID."""
+    version: int = 0
+    changed: asyncio.Event = field(default_factory=asyncio.Event)
+    stored_sizes: dict[str, int] = field(default_factory=dict)
+    """By run ID: the products that are, or will be, on the coordinators' disks."""
+
+
+class Streams:
+    def __init__(self, table: JobTable) -> None:
+        self._table = table
+        self._consumers: dict[str, _Consumer] = {}
+        self._consumer_ids: dict[str, str] = {}
+        """By run ID, for the jobs that have blocks or stored products."""
+        table.on_stop = self._forget_blocks
+
+    def is_ready(self, job: ActiveJob) -> bool:
+        """Whether the job's consumer is known to be present, or absent."""
+        record = job.record
+        if record.consumer_id is None:
+            return True
+        consumer = self._get_consumer(record.consumer_id)
+        return consumer.has_lapsed or consumer.session_id is not None
+
+    def reserve_space(self, record: JobRecord, is_forced: bool = False) -> bool:
+        """Count a stored product toward its consumer's result space. One product may exceed that alone."""
+        if record.consumer_id:
+            sizes = self._get_consumer(record.consumer_id).stored_sizes
+            other_bytes = sum(sizes.values()) - sizes.get(record.run_id, 0)
+            if (
+                not is_forced
+                and other_bytes
+                and other_bytes + get_product_size(record) > (record.result_limit_bytes or 0)
+            ):
+                return False
+            self._consumer_ids[record.run_id], sizes[record.run_id] = (
+                record.consumer_id,
+                get_product_size(record),
+            )
+        return True
+
+    def choose_consumer(self, job: ActiveJob, planner: JobPlanner) -> str | None:
+        """Return the job's consumer if that is present, and can read the plan's blocks in row order."""
+        record = job.record
+        if not (record.consumer_id and record.plan and self._get_consumer(record.consumer_id).session_id):
+            return None
+        layout, fleet = record.plan.layout, planner.summarize_fleet()
+        capacity_bytes = CELL_MEMORY_FRACTION * fleet.shard_memory_bytes * fleet.shard_count
+        band_bytes = get_product_buffer_bytes(layout.a.bounds[1], record.shape[2])
+        is_streamable = not layout.a.transposed and band_bytes <= min(
+            _MAX_BAND_BYTES, CONSUMER_MEMORY_FRACTION * capacity_bytes
+        )
+        return record.consumer_id if is_streamable and not job.entry_count else None
+
+    def release_space(self, run_id: str) -> None:
+        if consumer_id := self._consumer_ids.pop(run_id, None):
+            self._consumers[consumer_id].stored_sizes.pop(run_id, None)
+            self._table.resume_jobs(consumer_id)
+
+    def get_delivered_rows(self, job: ActiveJob) -> int:
+        consumer = self._consumers.get(job.record.consumer_id or "")
+        return consumer.delivered_rows.get(job.record.run_id, 0) if consumer else 0
+
+    def get_counters(self, run_id: str) -> Counters:
+        return self._table.jobs[run_id].uncommitted if run_id in self._table.jobs else Counters()
+
+    def add_block(self, report: BlockReport) -> None:
+        job = self._table.started.get(report.run.run_id)
+        if job and job.run == report.run and report.run.consumer_id:
+            consumer = self._consumers[report.run.consumer_id]
+            block = HeldBlock(report.block_id, report.rows, report.columns, tuple(report.chunks))
+            consumer.blocks.setdefault(report.run.run_id, {})[block.id] = block
+            self._release_blocks(consumer, set())
+            _announce_change(consumer)
+
+    def remove_block(self, run_id: str, block_id: int) -> None:
+        for consumer in self._consumers.values():
+            if consumer.blocks.get(run_id, {}).pop(block_id, None):
+                _announce_change(consumer)
+
+    async def poll(self, consumer_id: str, poll: StreamPoll) -> StreamReply:
+        consumer = self._get_consumer(consumer_id)
+        if consumer.session_id != poll.session_id:  # A rerun has none of the earlier run's rows.
+            self._restart_jobs(consumer_id, poll.session_id)
+        consumer.polled_at = time.monotonic()
+        for run_id in poll.delivered_rows.keys() & self._table.jobs.keys():
+            consumer.delivered_rows[run_id] = max(
+                poll.delivered_rows[run_id], consumer.delivered_rows.get(run_id, 0)
+            )
+        self._release_blocks(consumer, set(poll.lost_block_ids))
+        if poll.wait_s and poll.version == consumer.version:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(consumer.changed.wait(), poll.wait_s)
+        return StreamReply(
+            consumer.version,
+            {run_id: list(blocks.values()) for run_id, blocks in consumer.blocks.items() if blocks},
+        )
+
+    def expire_leases(self) -> float:
+        """Let the jobs of absent consumers go on as stored jobs. Return the seconds until the next check."""
+        for consumer_id, consumer in list(self._consumers.items()):
+            consumer.delivered_rows = {
+                key: row for key, row in consumer.delivered_rows.items() if key in self._table.jobs
+            }
+            if not consumer.has_lapsed and time.monotonic() > consumer.polled_at + CONSUMER_LEASE_S:
+                self._restart_jobs(consumer_id, None)
+            elif consumer.has_lapsed and not consumer.stored_sizes and not self._table.jobs:
+                del self._consumers[consumer_id]
+        return (
+            1.0 if any(not consumer.has_lapsed for consumer in self._consumers.values()) else CONSUMER_LEASE_S
+        )
+
+    def _get_consumer(self, consumer_id: str) -> _Consumer:
+        if consumer_id not in self._consumers:
+            self._consumers[consumer_id] = _Consumer(time.monotonic(), version=self._table.epoch << 24)
+        return self._consumers[consumer_id]
+
+    def _restart_jobs(self, consumer_id: str, session_id: str | None) -> None:
+        consumer = self._consumers[consumer_id]
+        consumer.session_id, consumer.has_lapsed, consumer.delivered_rows = session_id, session_id is None, {}
+        for job in list(self._table.started.values()):
+            if job.run and job.run.consumer_id == consumer_id:
+                self._table.requeue_job(job)
+        self._table.resume_jobs(consumer_id)
+
+    def _forget_blocks(self, run_id: str) -> None:
+        for consumer in self._consumers.values():
+            if consumer.blocks.pop(run_id, None):
+                _announce_change(consumer)
+
+    def _release_blocks(self, consumer: _Consumer, lost_ids: set[int]) -> None:
+        for run_id, blocks in consumer.blocks.items():
+            for block in list(blocks.values()):
+                is_delivered = block.rows[1] <= consumer.delivered_rows.get(run_id, 0)
+                if is_delivered or block.id in lost_ids:
+                    del blocks[block.id]
+                    self._table.send_to_scheduler(ReleaseBlock(block.id, not is_delivered))
+                    if not is_delivered:
+                        _announce_change(consumer)
+
+
+def _announce_change(consumer: _Consumer) -> None:
+    consumer.version += 1
+    consumer.changed.set()
+    consumer.changed.clear()

@@ -1,0 +1,205 @@
+"""Keeps this coordinator's children in step with the metadata store, and records what they report."""
+
+import asyncio
+import functools
+import logging
+from collections.abc import Awaitable, Callable
+
+from privmm.coordinator import messages
+from privmm.coordinator.context import Context
+from privmm.coordinator.control import job_records
+from privmm.coordinator.control.children import Child
+from privmm.coordinator.control.dispatcher import Dispatcher
+from privmm.coordinator.control.exclusions import exclude_worker
+from privmm.coordinator.control.holders import add_holders
+from privmm.coordinator.control.membership import find_leader
+from privmm.coordinator.control.streams import Streams
+from privmm.coordinator.telemetry import Telemetry
+from privmm.errors import ClusterUnavailableError
+from privmm.metadata.backup_records import RestoreRecord
+from privmm.metadata.records import (
+    CoordinatorRecord,
+    ExclusionRecord,
+    MatrixRecord,
+    Record,
+    RevocationRecord,
+    SharingSetRecord,
+)
+from privmm.protocol.identity import create_transport_context
+from privmm.protocol.messages import Heartbeat
+from privmm.protocol.tls_sockets import open_tls_connection
+from privmm.runtime import run_until_stopped, wait_for_event
+from privmm.scheduling.commands import Message
+from privmm.scheduling.counters import sum_counters
+
+_RETRY_DELAY_S = 0.2
+_logger = logging.getLogger(__name__)
+
+
+class Supervisor:
+    def __init__(self, context: Context) -> None:
+        self._context, self._catalog, config = context, context.catalog, context.config
+        self._scheduler = Child(config, "scheduler")
+        self._shards = [Child(config, "shard", index) for index in range(config.shard_count)]
+        self._reports: dict[Child, messages.ShardReport] = {}
+        self._deleted_set_ids: list[str] = []
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._epoch = self._deposed_epoch = 0
+        """The epoch that this coordinator leads or 0, and the last that it has tried to end."""
+        self._is_probing = False
+        self._has_epoch_changed = asyncio.Event()
+        self.dispatcher: Dispatcher | None = None
+        """Exists while this coordinator leads."""
+        for child in (self._scheduler, *self._shards):
+            child.on_start = functools.partial(self._initialize_child, child)
+            child.on_exit = functools.partial(self._forget_child, child)
+            child.on_message = functools.partial(self._receive_message, child)
+        self._catalog.subscribe(self._observe_change)
+        self._send_view()
+
+    async def run(self) -> None:
+        await run_until_stopped(
+            asyncio.Event(), self._lead(), *(child.run() for child in (self._scheduler, *self._shards))
+        )
+
+    async def wait_until_ready(self) -> None:
+        for child in (self._scheduler, *self._shards):
+            await child.is_ready.wait()
+
+    def get_telemetry(self) -> Telemetry:
+        telemetry = self.dispatcher.get_telemetry() if self.dispatcher else Telemetry()
+        reports = self._reports.values()
+        telemetry.totals = sum_counters(report.totals for report in reports)
+        telemetry.open_stripe_count = sum(report.open_cell_count for report in reports)
+        if len(reports) == len(self._shards):
+            telemetry.min_shard_worker_count = min(report.worker_count for report in reports)
+        return telemetry
+
+    def get_streams(self) -> Streams | None:
+        return self.dispatcher.streams if self.dispatcher else None
+
+    async def _lead(self) -> None:
+        while True:
+            await wait_for_event(self._has_epoch_changed, None)
+            if self.dispatcher:
+                await run_until_stopped(self._has_epoch_changed, self.dispatcher.run())
+
+    def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
+        if self.dispatcher:
+            self.dispatcher.observe_change(record_type, name, record)
+        if record_type in (CoordinatorRecord, ExclusionRecord, RevocationRecord, RestoreRecord):
+            self._send_view()
+        elif record_type is SharingSetRecord and record is None:
+            if not self._deleted_set_ids:
+                asyncio.get_running_loop().call_soon(self._send_deletions)
+            self._deleted_set_ids.append(name)
+
+    def _send_deletions(self) -> None:
+        for child in (self._scheduler, *self._shards):
+            child.send_message(messages.SetsDeleted(self._deleted_set_ids))
+        self._deleted_set_ids = []
+
+    def _build_view(self) -> messages.ClusterView:
+        catalog = self._catalog
+        return messages.ClusterView(
+            sorted(catalog.get_all(CoordinatorRecord).values(), key=lambda record: record.name),
+            *find_leader(catalog),
+            set(catalog.get_all(ExclusionRecord)),
+            set(catalog.get_all(RevocationRecord)),
+        )
+
+    def _send_view(self) -> None:
+        view, context = self._build_view(), self._context
+        context.chunks.set_coordinators(view.coordinators)
+        for child in (self._scheduler, *self._shards):
+            child.send_message(view)
+        epoch = view.epoch if view.leader and view.leader.name == context.config.name else 0
+        if epoch != self._epoch:
+            _logger.info(
+                "leadership_started" if epoch else "leadership_ended", extra={"epoch": epoch or self._epoch}
+            )
+            self._epoch = epoch
+            self.dispatcher = Dispatcher(context, epoch, self._scheduler.send_message) if epoch else None
+            self._has_epoch_changed.set()
+
+    def _initialize_child(self, child: Child) -> None:
+        child.send_message(self._build_view())
+
+    def _forget_child(self, child: Child) -> None:
+        self._reports.pop(child, None)
+        if child is self._scheduler:  # Its successor has none of its jobs, and needs an epoch of its own.
+            self._depose_leader(self._epoch, "its scheduler exited")
+
+    def _receive_message(self, child: Child, message: messages.ChildMessage) -> None:
+        catalog = self._catalog
+        match message:
+            case messages.ShardReport():
+                self._reports[child] = message
+                if message.silent_epoch not in (0, self._epoch) and not self._is_probing:
+                    self._is_probing = True
+                    self._start_task(lambda: self._probe_leader(message.silent_epoch))
+            case messages.SchedulerIsolated(epoch):
+                self._depose_leader(epoch, "the workers do not reach its scheduler")
+            case messages.OperandRequest():
+                self._start_task(functools.partial(self._send_operand, child.get_reply_channel(), message))
+            case messages.InvalidPieceReported(exclusion):
+                self._start_task(lambda: exclude_worker(catalog, exclusion))
+            case messages.PlanFailed():
+                self._start_task(lambda: job_records.record_plan_failure(catalog, message))
+            case _ if (
+                isinstance(message, messages.SchedulerReport)
+                and self.dispatcher
+                and message.epoch == self._epoch
+            ):
+                self.dispatcher.receive_report(message)
+
+    async def _probe_leader(self, epoch: int) -> None:
+        """Depose a silent leader, unless it is this coordinator that was cut off or paused."""
+        await self._catalog.synchronize()
+        leader, current_epoch = find_leader(self._catalog)
+        try:
+            if leader and epoch == current_epoch:
+                address = leader.endpoint.host, leader.endpoint.get_scheduler_port(leader.shard_count)
+                context = create_transport_context(self._context.config.credential_directory)
+                async with asyncio.timeout(messages.HEARTBEAT_INTERVAL_S):
+                    probe = await open_tls_connection(
+                        lambda: messages.TrustedConnection(Heartbeat, lambda _: None), *address, context
+                    )
+                probe.abort()
+        except OSError:
+            self._depose_leader(epoch, "its scheduler is silent")
+        self._is_probing = False
+
+    def _depose_leader(self, epoch: int, cause: str) -> None:
+        """Failover waits for no lease. A wrong decision costs the open cells, and one registration."""
+        if epoch > self._deposed_epoch:
+            _logger.warning("leader_deposed", extra={"epoch": epoch, "cause": cause})
+            self._deposed_epoch = epoch
+            self._start_task(lambda: self._context.membership.end_epoch(epoch))
+
+    async def _send_operand(
+        self, send_reply: Callable[[Message], None], request: messages.OperandRequest
+    ) -> None:
+        catalog = self._catalog
+        if not await catalog.wait_until(lambda: catalog.get(SharingSetRecord, request.set_id), 0.05):
+            await catalog.synchronize()
+        if request.holder_ids:
+            await add_holders(catalog, request.set_id, request.holder_ids)
+        sharing_set = catalog.get(SharingSetRecord, request.set_id)
+        matrix = catalog.get(MatrixRecord, sharing_set.matrix_id) if sharing_set else None
+        operand = (
+            messages.Operand(matrix.chunks, sharing_set) if sharing_set and matrix and matrix.chunks else None
+        )
+        send_reply(messages.OperandReply(request.request_id, operand))
+
+    def _start_task(self, step: Callable[[], Awaitable[None]]) -> None:
+        async def retry_step() -> None:
+            while True:
+                try:
+                    return await step()
+                except ClusterUnavailableError as error:
+                    _logger.warning("metadata_write_delayed", extra={"error": str(error)})
+                    await asyncio.sleep(_RETRY_DELAY_S)
+
+        self._tasks.add(task := asyncio.create_task(retry_step()))
+        task.add_done_callback(self._tasks.discard)

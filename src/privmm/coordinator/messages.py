@@ -1,0 +1,263 @@
+"""Messages among a coordinator's trusted processes.
+
+A main process has a private socket pair to each of its children: its scheduler and its shards. A shard has a
+mutual TLS connection to the leader's scheduler. Keys travel only from a main process to its own shards.
+"""
+
+import asyncio
+import hashlib
+from collections.abc import Callable
+from typing import Any, Literal
+
+import msgspec
+
+from privmm.config import CoordinatorConfig
+from privmm.coordinator.telemetry import WorkerReport
+from privmm.metadata.records import Chunk, CoordinatorRecord, ExclusionRecord, SharingSetRecord
+from privmm.protocol.connection import Connection
+from privmm.protocol.messages import Heartbeat, Probe
+from privmm.scheduling.commands import Message, ShardCommand
+from privmm.scheduling.counters import Counters
+from privmm.scheduling.fleet import Pace
+from privmm.scheduling.specs import JobSpec, Run
+
+HEARTBEAT_INTERVAL_S = 0.4
+MAX_MISSED_HEARTBEAT_COUNT = 4
+"""Silence is counted in the listener's own intervals, so that its own pause is not another's silence."""
+HOLDER_ID_BYTES = 8
+
+# From a main process to its children.
+
+
+class ClusterView(Message, frozen=True):
+    coordinators: list[CoordinatorRecord]
+    leader: CoordinatorRecord | None
+    epoch: int
+    """The revision of the leader's registration. It only grows."""
+    excluded_workers: set[str]
+    revoked_serials: set[str]
+
+
+class SetsDeleted(Message, frozen=True):
+    set_ids: list[str]
+
+
+class Operand(msgspec.Struct, frozen=True):
+    chunks: tuple[Chunk, ...]
+    sharing_set: SharingSetRecord
+
+
+class OperandReply(Message, frozen=True):
+    request_id: int
+    operand: Operand | None
+    """None if the sharing set has been deleted."""
+
+
+class StartJob(Message, frozen=True):
+    spec: JobSpec
+
+
+class PromoteJob(Message, frozen=True):
+    run_id: str
+    size_class: int
+    group: tuple[int, ...]
+
+
+class StopJob(Message, frozen=True):
+    run_id: str
+
+
+class ReleaseBlock(Message, frozen=True):
+    block_id: int
+    is_lost: bool
+
+
+# From a shard to its main process.
+
+
+class OperandRequest(Message, frozen=True):
+    """The reply follows once `holder_ids` are recorded, as far as the set's holder limit allows."""
+
+    request_id: int
+    set_id: str
+    holder_ids: list[bytes]
+
+
+class InvalidPieceReported(Message, frozen=True):
+    exclusion: ExclusionRecord
+
+
+class PlanFailed(Message, frozen=True):
+    run: Run
+    cause: str
+    outcome: Literal["retry", "reshare", "refuse"]
+    """After "reshare" or "refuse", the plan's sharings and check vectors must not be used again."""
+
+
+class ShardReport(Message, frozen=True):
+    """Also a heartbeat, which the main process answers."""
+
+    totals: Counters
+    open_cell_count: int
+    worker_count: int
+    """0 until the shard has reached the scheduler."""
+    silent_epoch: int
+    """The epoch of a scheduler that has stopped answering, or 0."""
+
+
+# From a shard to the scheduler.
+
+
+class ShardHello(Message, frozen=True):
+    name: str
+    epoch: int
+    memory_bytes: int
+
+
+class ShardHeartbeat(Message, frozen=True):
+    worker_silence_s: float
+    """Since a byte last came from any worker."""
+
+
+class LinkChanged(Message, frozen=True):
+    worker_key: str
+    is_connected: bool
+
+
+class CellOpened(Message, frozen=True):
+    cell_id: int
+
+
+class PiecesChecked(Message, frozen=True):
+    cell_id: int
+    accepted_keys: list[str]
+    duplicate_keys: list[str]
+    is_backlogged: bool
+
+
+class PieceRejected(Message, frozen=True):
+    run_id: str
+    size_bytes: int
+
+
+class CellClosed(Message, frozen=True):
+    cell_id: int
+
+
+class BlockFinished(Message, frozen=True):
+    block_id: int
+    chunks: list[Chunk]
+    """Durable, or in the shard's memory if the run has a consumer."""
+
+
+class TransferAborted(Message, frozen=True):
+    sharing_id: str
+    worker_keys: list[str]
+    is_refused: bool
+
+
+# From the scheduler to its main process.
+
+
+class BlockReport(Message, frozen=True):
+    epoch: int
+    run: Run
+    block_id: int
+    rows: tuple[int, int]
+    columns: tuple[int, int]
+    chunks: list[Chunk]
+
+
+class BlockLost(Message, frozen=True):
+    """A block that awaited its consumer will be computed again."""
+
+    epoch: int
+    run_id: str
+    block_id: int
+
+
+class PlanStalled(Message, frozen=True):
+    epoch: int
+    run: Run
+    responsive_count: int
+
+
+class TrafficReport(Message, frozen=True):
+    epoch: int
+    traffic: dict[str, Counters]
+    """By run ID, since the last report."""
+
+
+class FleetReport(Message, frozen=True):
+    epoch: int
+    workers: list[WorkerReport]
+    pace: Pace
+    shard_count: int
+    shard_memory_bytes: int
+    is_settled: bool
+    """Whether the shards and workers have had the time to reach this scheduler."""
+
+
+class SchedulerIsolated(Message, frozen=True):
+    """Workers answer another coordinator's shards, but not this scheduler."""
+
+    epoch: int
+
+
+MainMessage = (
+    ClusterView | SetsDeleted | Heartbeat | OperandReply | StartJob | PromoteJob | StopJob | ReleaseBlock
+)
+SchedulerReport = BlockReport | BlockLost | PlanStalled | TrafficReport | FleetReport
+ChildMessage = (
+    OperandRequest
+    | InvalidPieceReported
+    | PlanFailed
+    | ShardReport
+    | Heartbeat
+    | SchedulerIsolated
+    | SchedulerReport
+)
+ShardEvent = (
+    ShardHello
+    | ShardHeartbeat
+    | LinkChanged
+    | CellOpened
+    | PiecesChecked
+    | PieceRejected
+    | CellClosed
+    | BlockFinished
+    | TransferAborted
+)
+SchedulerMessage = ShardCommand | Heartbeat | Probe
+
+
+class TrustedConnection(Connection[Any]):
+    max_message_bytes = 1 << 26
+
+    def __init__(self, message_type: Any, receive: Callable[[Any], None]) -> None:
+        super().__init__(msgspec.msgpack.Decoder(message_type))
+        self._receive = receive
+        self.closed = asyncio.Event()
+        self.missed_heartbeat_count = 0
+        """The owner adds one each HEARTBEAT_INTERVAL_S, and any message resets it."""
+
+    def receive_message(self, message: Any, payload: memoryview | None) -> None:
+        self.missed_heartbeat_count = 0
+        self._receive(message)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self.closed.set()
+
+
+def get_shard_name(config: CoordinatorConfig | CoordinatorRecord, shard_index: int) -> str:
+    return f"{config.name}/{shard_index}"
+
+
+def get_holder_id(name: str, point: int) -> bytes:
+    return hashlib.sha256(f"{point}/{name}".encode()).digest()[:HOLDER_ID_BYTES]
+
+
+def split_holder_ids(sharing_set: SharingSetRecord) -> set[bytes]:
+    data = sharing_set.holder_ids
+    return {data[start : start + HOLDER_ID_BYTES] for start in range(0, len(data), HOLDER_ID_BYTES)}

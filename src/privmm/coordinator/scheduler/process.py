@@ -1,0 +1,71 @@
+"""Stands by until this coordinator leads, and then runs one Term for each epoch."""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import Callable
+
+from privmm.config import CoordinatorConfig
+from privmm.coordinator import messages
+from privmm.coordinator.scheduler.term import Term
+from privmm.errors import PrivmmError
+from privmm.protocol.identity import Identity, create_transport_context, get_peer_identity
+from privmm.protocol.messages import Heartbeat
+from privmm.protocol.tls_sockets import serve_tls
+from privmm.runtime import run_until_stopped
+
+
+class _RoleSwitch(asyncio.BufferedProtocol):
+    """Hands a connection to the protocol for its certificate's role, or closes it if there is none."""
+
+    def __init__(self, create_protocol: Callable[[Identity], asyncio.BaseProtocol | None]) -> None:
+        self._create_protocol = create_protocol
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        with contextlib.suppress(PrivmmError):
+            if protocol := self._create_protocol(get_peer_identity(transport)):
+                transport.set_protocol(protocol)
+                protocol.connection_made(transport)
+                return
+        transport.close()
+
+
+class SchedulerProcess:
+    def __init__(self, config: CoordinatorConfig) -> None:
+        self._config = config
+        self._main = messages.TrustedConnection(messages.MainMessage, self._receive_message)
+        self._term: Term | None = None
+
+    async def run(self, main_socket: socket.socket) -> None:
+        """Serve until the main process closes `main_socket`."""
+        await asyncio.get_running_loop().create_unix_connection(lambda: self._main, sock=main_socket)
+        config = self._config
+        async with serve_tls(
+            lambda: _RoleSwitch(
+                lambda identity: self._term.create_protocol(identity) if self._term else None
+            ),
+            config.bind_host,
+            config.endpoint.get_scheduler_port(config.shard_count),
+            create_transport_context(config.credential_directory),
+        ):
+            await run_until_stopped(self._main.closed, self._send_heartbeats())
+
+    async def _send_heartbeats(self) -> None:
+        while True:
+            self._main.send_message(Heartbeat())
+            self._main.missed_heartbeat_count += 1
+            # Without its main process, the scheduler gets no jobs. Its silence ends its epoch.
+            if self._term and self._main.missed_heartbeat_count <= messages.MAX_MISSED_HEARTBEAT_COUNT:
+                self._term.check_peers()
+            await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)
+
+    def _receive_message(self, message: messages.MainMessage) -> None:
+        if isinstance(message, messages.ClusterView):
+            epoch = message.epoch if message.leader and message.leader.name == self._config.name else 0
+            if self._term and self._term.epoch != epoch:
+                self._term.close()
+                self._term = None
+            if epoch and not self._term:
+                self._term = Term(self._config.name, epoch, self._main.send_message)
+        if self._term:
+            self._term.receive_from_main(message)

@@ -1,0 +1,180 @@
+"""One epoch of scheduling: a Scheduler, its connections, and its reports to the main process."""
+
+import asyncio
+import math
+import secrets
+import time
+from collections.abc import Callable, Sequence
+
+from privmm.coordinator import messages
+from privmm.coordinator.scheduler.shards import ShardConnection, ShardLinks
+from privmm.coordinator.scheduler.workers import WorkerLinks
+from privmm.coordinator.sessions import WorkerSession
+from privmm.protocol.identity import Identity
+from privmm.scheduling.commands import CloseBlock, Message, ShardCommand, WorkerCommand
+from privmm.scheduling.scheduler import Scheduler
+from privmm.scheduling.specs import Run
+
+_ADVANCE_INTERVAL_S = 0.002
+"""Events are gathered for this long after an `advance`, so that a worker's commands share a write."""
+_SETTLE_TIMEOUT_S = 2.0
+_FLEET_REPORT_INTERVAL_S = 1.0
+_FLEET_REPORT_DELAY_S = 0.02
+
+
+class Term:
+    def __init__(self, coordinator: str, epoch: int, send_to_main: Callable[[Message], None]) -> None:
+        self._coordinator, self.epoch, self._send_to_main = coordinator, epoch, send_to_main
+        self._loop = asyncio.get_running_loop()
+        # Random, so that a piece for an earlier scheduler's cell matches none of this one's.
+        self._scheduler = Scheduler(self, secrets.randbits(30) << 32)
+        self._workers = WorkerLinks(self._scheduler, self._request_advance)
+        self._shards = ShardLinks(epoch, self._scheduler, self._workers, self._receive_from_shard)
+        self._held_runs: dict[int, str] = {}
+        """The run ID of each block that awaits its consumer."""
+        self._timer: asyncio.Handle | None = None
+        self._advance_at, self._advanced_at, self._started_at = math.inf, 0.0, time.monotonic()
+        self._expected_shard_count = 0
+        self._is_settled = self._is_closed = self._is_report_scheduled = False
+        self._reported_fleet: tuple[object, ...] = ()
+        self._reported_at = 0.0
+
+    def close(self) -> None:
+        self._is_closed = True
+        sessions = [
+            session for account in self._workers.table.accounts.values() for session in account.sessions
+        ]
+        for connection in (*self._shards.connections.values(), *sessions):
+            connection.abort()
+
+    def create_protocol(self, identity: Identity) -> asyncio.BaseProtocol | None:
+        if identity.role == "coordinator" and not self._workers.table.is_revoked(identity.serial):
+            return ShardConnection(identity, self._shards)
+        return WorkerSession(self._workers.table) if identity.role == "worker" else None
+
+    def check_peers(self) -> None:
+        self._shards.check_shards()
+        self._workers.drop_silent_workers()
+        if self._shards.is_isolated(self._coordinator):
+            self._send_to_main(messages.SchedulerIsolated(self.epoch))
+        self._report_traffic()
+        if not self._is_settled or self._reported_at + _FLEET_REPORT_INTERVAL_S < min(
+            time.monotonic(), self._advanced_at + _FLEET_REPORT_INTERVAL_S
+        ):
+            self._report_fleet()
+
+    def receive_from_main(self, message: messages.MainMessage) -> None:
+        scheduler = self._scheduler
+        match message:
+            case messages.ClusterView(coordinators):
+                self._workers.table.set_view(message)
+                self._expected_shard_count = sum(
+                    item.shard_count for item in coordinators if not item.is_retiring
+                )
+                for connection in list(self._shards.connections.values()):
+                    if connection.identity.serial in message.revoked_serials:
+                        self._shards.remove_connection(connection)
+            case messages.StartJob(spec):
+                scheduler.add_job(spec)
+            case messages.PromoteJob(run_id, size_class, group):
+                scheduler.promote_job(run_id, size_class, group)
+            case messages.StopJob(run_id):
+                scheduler.remove_job(run_id)
+            case messages.ReleaseBlock(block_id, is_lost):
+                self._held_runs.pop(block_id, None)
+                scheduler.release_block(block_id, is_lost)
+            case messages.SetsDeleted(set_ids):
+                scheduler.forget_sets(set_ids)
+            case _:
+                return
+        self._request_advance()
+
+    # The Scheduler's Outbox.
+
+    def send_to_workers(self, worker_keys: Sequence[str], command: WorkerCommand) -> None:
+        self._workers.send_message(worker_keys, command)
+
+    def send_to_shard(self, shard: str, command: ShardCommand) -> None:
+        self._shards.send_message(shard, command)
+        if isinstance(command, CloseBlock) and (run_id := self._held_runs.pop(command.block_id, None)):
+            self._send_to_main(messages.BlockLost(self.epoch, run_id, command.block_id))
+
+    def report_stall(self, run: Run, responsive_count: int) -> None:
+        if self._is_settled:
+            self._send_to_main(messages.PlanStalled(self.epoch, run, responsive_count))
+
+    def _receive_from_shard(self, event: messages.ShardEvent | None) -> None:
+        scheduler = self._scheduler
+        match event:
+            case messages.PiecesChecked(cell_id, accepted_keys, duplicate_keys, is_backlogged):
+                scheduler.record_pieces(
+                    cell_id, accepted_keys, duplicate_keys, is_backlogged, time.monotonic()
+                )
+                for session in filter(None, map(self._workers.table.active.get, accepted_keys)):
+                    session.record_accepted_piece()
+            case messages.CellOpened(cell_id):
+                scheduler.confirm_cell(cell_id, time.monotonic())
+            case messages.CellClosed(cell_id):
+                scheduler.close_cell(cell_id)
+            case messages.BlockFinished(block_id) if block_id in scheduler.window.blocks:
+                self._report_block(event)
+            case messages.PieceRejected(run_id, size_bytes):
+                scheduler.traffic[run_id].rejected_piece_count += 1
+                scheduler.traffic[run_id].received_bytes += size_bytes
+                self._report_traffic()
+            case messages.TransferAborted(sharing_id, keys, is_refused):
+                scheduler.abort_transfer(sharing_id, keys, is_refused)
+        self._request_advance()
+
+    def _report_block(self, event: messages.BlockFinished) -> None:
+        block = self._scheduler.window.blocks[event.block_id]
+        spec = block.job.spec
+        rows, columns = spec.layout.get_block_region(block.index)
+        self._report_traffic()
+        self._send_to_main(messages.BlockReport(self.epoch, spec.run, block.id, rows, columns, event.chunks))
+        if spec.run.consumer_id:
+            self._held_runs[block.id] = spec.run.run_id
+        else:
+            self._scheduler.release_block(block.id)
+
+    def _report_traffic(self) -> None:
+        if self._scheduler.traffic:
+            self._send_to_main(messages.TrafficReport(self.epoch, self._scheduler.traffic))
+            self._scheduler.traffic.clear()
+
+    def _report_fleet(self) -> None:
+        fleet, self._reported_at, self._is_report_scheduled = self._scheduler.fleet, time.monotonic(), False
+        linked_count = max((len(shard.worker_keys) for shard in fleet.shards.values()), default=0)
+        self._is_settled |= self._reported_at > self._started_at + _SETTLE_TIMEOUT_S or (
+            len(fleet.live_shards) >= self._expected_shard_count
+            and fleet.usable.bit_count() >= linked_count > 0
+        )
+        memory_bytes = min((shard.memory_bytes for shard in fleet.live_shards), default=0)
+        reports = self._workers.list_reports()
+        self._send_to_main(
+            messages.FleetReport(
+                self.epoch, reports, fleet.pace, len(fleet.live_shards), memory_bytes, self._is_settled
+            )
+        )
+
+    def _request_advance(self) -> None:
+        self._schedule_advance(self._advanced_at + _ADVANCE_INTERVAL_S)
+
+    def _schedule_advance(self, time_s: float) -> None:
+        if time_s < self._advance_at:
+            if self._timer:
+                self._timer.cancel()
+            self._advance_at = time_s
+            self._timer = self._loop.call_later(max(0.0, time_s - time.monotonic()), self._advance)
+
+    def _advance(self) -> None:
+        if self._is_closed:
+            return
+        self._advance_at, self._advanced_at = math.inf, time.monotonic()
+        wakeup_at = self._scheduler.advance(self._advanced_at)
+        self._schedule_advance(max(wakeup_at, self._advanced_at + _ADVANCE_INTERVAL_S))
+        fleet = self._scheduler.fleet
+        state = fleet.usable, len(fleet.workers), len(fleet.live_shards)
+        if state != self._reported_fleet and not self._is_report_scheduled:
+            self._reported_fleet, self._is_report_scheduled = state, True
+            self._loop.call_later(_FLEET_REPORT_DELAY_S, self._report_fleet)

@@ -1,0 +1,94 @@
+"""The scheduler's control connections to workers."""
+
+import logging
+import time
+from collections.abc import Callable, Sequence
+
+from privmm.coordinator.sessions import SessionTable, WorkerSession
+from privmm.coordinator.telemetry import WorkerReport
+from privmm.protocol import messages
+from privmm.protocol.connection import PeerError, encode_frame
+from privmm.scheduling.commands import Message
+from privmm.scheduling.scheduler import Scheduler
+
+SILENCE_TIMEOUT_S = 4 * messages.STATUS_INTERVAL_S
+_logger = logging.getLogger(__name__)
+
+
+class WorkerLinks:
+    def __init__(self, scheduler: Scheduler, on_event: Callable[[], None]) -> None:
+        self._scheduler, self._on_event = scheduler, on_event
+        self.table = SessionTable(self, messages.ControlReport)
+
+    def send_message(self, keys: Sequence[str], message: Message) -> None:
+        frame = encode_frame(message) if keys else b""
+        for session in filter(None, map(self.table.active.get, keys)):
+            session.send_frame(frame)
+
+    def drop_silent_workers(self) -> None:
+        since = time.monotonic() - SILENCE_TIMEOUT_S
+        for session in [session for session in self.table.active.values() if session.received_at < since]:
+            _logger.warning("worker_silent", extra={"worker": session.identity.name})
+            session.abort()
+
+    def list_reports(self) -> list[WorkerReport]:
+        fleet = self._scheduler.fleet
+        return [
+            WorkerReport(
+                session.identity.name,
+                session.identity.point,
+                worker.status.memory_bytes,
+                worker.status.disk_bytes,
+                worker.status.macs_per_second,
+                worker.status.link_bytes_per_second,
+                session.account.accepted_piece_count,
+                worker.status.thread_count,
+                bool(fleet.usable & worker.bit),
+                session.identity.expires_at,
+            )
+            for worker in fleet.workers.values()
+            for session in [self.table.active[worker.key]]
+        ]
+
+    # Events from sessions.
+
+    def add_session(self, session: WorkerSession) -> None:
+        """Of two machines with one credential, the first keeps working."""
+        if any(
+            other.is_active and other.is_open and other is not session for other in session.account.sessions
+        ):
+            peer = session.transport.get_extra_info("peername")
+            _logger.warning("duplicate_credential", extra={"worker": session.identity.name, "peer": peer})
+            session.refuse(
+                "another process is connected with this credential: give each machine its own", False
+            )
+
+    def remove_session(self, session: WorkerSession) -> None:
+        if session.key in self._scheduler.fleet.workers:
+            _logger.info("worker_disconnected", extra={"worker": session.identity.name})
+            self._scheduler.remove_worker(session.key)
+            self._on_event()
+
+    def begin_piece(self, session: WorkerSession, cell_id: int, size_bytes: int) -> memoryview | None:
+        raise PeerError("the scheduler takes no piece")
+
+    def receive_message(
+        self, session: WorkerSession, message: messages.ControlReport, payload: memoryview | None
+    ) -> None:
+        scheduler, key = self._scheduler, session.key
+        worker = scheduler.fleet.workers.get(key)
+        match message:
+            case messages.ShareHeld(sharing_id):
+                scheduler.add_share(key, sharing_id)
+            case messages.ShareLost(sharing_id):
+                scheduler.drop_share(key, sharing_id, time.monotonic())
+            case messages.Release(cell_id):
+                scheduler.release_task(key, cell_id)
+            case messages.StatusReport(status) if worker and status != worker.status:
+                scheduler.update_worker(key, status, time.monotonic())
+            case messages.Register(status, sharing_ids) if not worker:
+                _logger.info("worker_connected", extra={"worker": session.identity.name})
+                scheduler.add_worker(key, status, sharing_ids)
+            case _:
+                return
+        self._on_event()

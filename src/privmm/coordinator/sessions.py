@@ -1,0 +1,225 @@
+"""Connections from workers, to the scheduler or to a shard. Everything that arrives here is untrusted."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any, Protocol
+
+import msgspec
+
+from privmm.coordinator.messages import ClusterView, get_holder_id
+from privmm.errors import PrivmmError
+from privmm.protocol import messages
+from privmm.protocol.connection import Connection, PeerError
+from privmm.protocol.identity import Identity, get_peer_identity
+from privmm.scheduling.message_budget import MessageBudget
+
+MAX_CONNECTIONS_PER_WORKER = 4
+_HELLO_TIMEOUT_S = 60.0
+_PROBED_WORKER_COUNT = 16
+_CONNECTION_COST_S = 2e-3
+_MESSAGE_COST_S = 5e-5
+_PARSED_BYTE_COST_S = 1e-8
+_DISCARDED_BYTE_COST_S = 1e-10
+_PIECE_REFUND_S = (
+    6 * _MESSAGE_COST_S
+)  # More than one task's messages, so the budget never limits useful work.
+_EXCLUSION_NOTICE = messages.Refusal("this worker is excluded until an operator reinstates it")
+_logger = logging.getLogger(__name__)
+
+
+@dataclass
+class WorkerAccount:
+    """What a process keeps of one enrolled worker, across its connections."""
+
+    budget: MessageBudget = field(default_factory=MessageBudget)
+    sessions: list["WorkerSession"] = field(default_factory=list)
+    """Oldest first, with or without a Hello."""
+    accepted_piece_count: int = 0
+
+
+class SessionListener(Protocol):
+    def add_session(self, session: "WorkerSession") -> None: ...
+
+    def remove_session(self, session: "WorkerSession") -> None: ...
+
+    def begin_piece(self, session: "WorkerSession", cell_id: int, size_bytes: int) -> memoryview | None: ...
+
+    def receive_message(self, session: "WorkerSession", message: Any, payload: memoryview | None) -> None: ...
+
+
+class SessionTable:
+    """Admits the workers that are neither excluded nor revoked, whatever any other process says."""
+
+    def __init__(self, listener: SessionListener, message_type: Any) -> None:
+        self.listener = listener
+        self.decoder = msgspec.msgpack.Decoder(message_type)
+        self.accounts: dict[str, WorkerAccount] = {}
+        self.active: dict[str, WorkerSession] = {}
+        """By key."""
+        self.received_at = time.monotonic()
+        """When a byte last came from an active worker."""
+        self._view = ClusterView([], None, 0, set(), set())
+        self._unconfirmed_names: set[str] = set()
+        """Excluded here, and not yet in the metadata store."""
+
+    def is_excluded(self, name: str) -> bool:
+        return name in self._view.excluded_workers or name in self._unconfirmed_names
+
+    def is_revoked(self, serial: str) -> bool:
+        return serial in self._view.revoked_serials
+
+    def set_view(self, view: ClusterView) -> None:
+        self._view = view
+        self._unconfirmed_names -= view.excluded_workers
+        for session in [session for account in self.accounts.values() for session in account.sessions]:
+            if session.key:
+                self._review_session(session)
+
+    def probe_workers(self, shard: str | None) -> None:
+        """Ask some workers for a Heartbeat, here and on their connection to `shard`."""
+        for session in random.sample(list(self.active.values()), min(len(self.active), _PROBED_WORKER_COUNT)):
+            session.send_message(messages.Probe(shard))
+
+    def exclude_worker(self, name: str) -> None:
+        self._unconfirmed_names.add(name)
+        for session in list(self.accounts[name].sessions):
+            if session.key:
+                self._review_session(session)
+
+    def admit_session(self, session: "WorkerSession") -> None:
+        if previous := self.active.get(session.key):
+            self.deactivate_session(previous)
+            previous.abort()
+        if self.is_excluded(session.identity.name):
+            session.send_message(_EXCLUSION_NOTICE)
+        elif not self.is_revoked(session.identity.serial):
+            session.is_active, self.active[session.key] = True, session
+            self.listener.add_session(session)
+        self._review_session(session)
+
+    def deactivate_session(self, session: "WorkerSession") -> None:
+        if session.is_active:
+            session.is_active = False
+            del self.active[session.key]
+            self.listener.remove_session(session)
+
+    def _review_session(self, session: "WorkerSession") -> None:
+        """An excluded worker's connection stays open and idle, so it costs no further handshakes."""
+        is_excluded = self.is_excluded(session.identity.name)
+        if self.is_revoked(session.identity.serial):
+            session.refuse(
+                f"certificate {session.identity.serial} is revoked: enrol this worker again", is_final=True
+            )
+        elif session.is_active and is_excluded:
+            self.deactivate_session(session)
+            session.send_message(_EXCLUSION_NOTICE)
+        elif session.is_open and not session.is_active and not is_excluded:
+            session.abort()  # The worker connects again.
+
+
+class WorkerSession(Connection[Any]):
+    """`identity`, and so the worker's point, comes from its certificate alone."""
+
+    identity: Identity
+    holder_id: bytes
+    max_message_bytes = 1 << 19
+    max_write_buffer_bytes = 1 << 25
+
+    def __init__(self, table: SessionTable) -> None:
+        super().__init__(table.decoder)
+        self._table = table
+        self._hello_timer = self._loop.call_later(_HELLO_TIMEOUT_S, self.abort)
+        self._resume_timer: asyncio.TimerHandle | None = None
+        self.account = WorkerAccount()
+        self.key = ""
+        """Names the worker's process, from its Hello on."""
+        self.is_active = False
+        self.on_writable: Callable[[], None] = lambda: None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        try:
+            self.identity = get_peer_identity(transport)
+            if self.identity.role != "worker":
+                raise PrivmmError(f"a {self.identity.role} credential is not accepted on the worker port")
+        except PrivmmError as error:
+            _logger.warning("connection_refused", extra={"error": str(error)})
+            self.abort()
+            return
+        self.holder_id = get_holder_id(self.identity.name, self.identity.point)
+        self.account = self._table.accounts.setdefault(self.identity.name, self.account)
+        self.account.sessions.append(self)
+        if len(self.account.sessions) > MAX_CONNECTIONS_PER_WORKER:
+            self.account.sessions.pop(0).abort()
+        self.add_cost(_CONNECTION_COST_S)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        for timer in filter(None, (self._hello_timer, self._resume_timer)):
+            timer.cancel()
+        if self in self.account.sessions:
+            self.account.sessions.remove(self)
+        self._table.deactivate_session(self)
+
+    def resume_writing(self) -> None:
+        super().resume_writing()
+        self.on_writable()
+
+    def refuse(self, reason: str, is_final: bool) -> None:
+        self._table.deactivate_session(self)
+        self.send_message(messages.Refusal(reason, is_final))
+        self.close()
+
+    def add_cost(self, cost_s: float) -> None:
+        """Charge `cost_s` of this process's CPU time to the worker, and stop reading while it is in debt."""
+        self.account.budget.add_cost(cost_s)
+        pause_s = self.account.budget.update_credit(time.monotonic())
+        if pause_s and self.is_open and self._resume_timer is None:
+            self.transport.pause_reading()
+            self._resume_timer = self._loop.call_later(pause_s, self._resume_reading)
+
+    def record_accepted_piece(self) -> None:
+        self.account.accepted_piece_count += 1
+        self.account.budget.add_cost(-_PIECE_REFUND_S)
+
+    def buffer_updated(self, nbytes: int) -> None:
+        parsed_bytes = 0 if self._remaining_bytes else nbytes
+        super().buffer_updated(nbytes)
+        if self.is_active:
+            self._table.received_at = self.received_at
+        if parsed_bytes:
+            self.add_cost(parsed_bytes * _PARSED_BYTE_COST_S)
+
+    def begin_payload(self, message: Any, size_bytes: int) -> memoryview | None:
+        if not (self.key and isinstance(message, messages.Piece)):
+            return super().begin_payload(message, size_bytes)
+        payload = (
+            self._table.listener.begin_piece(self, message.cell_id, size_bytes) if self.is_active else None
+        )
+        if payload is None:
+            self.account.budget.add_cost(_MESSAGE_COST_S + size_bytes * _DISCARDED_BYTE_COST_S)
+        return payload
+
+    def receive_message(self, message: Any, payload: memoryview | None) -> None:
+        self.account.budget.add_cost(_MESSAGE_COST_S)
+        if isinstance(message, messages.Hello) == bool(self.key):
+            raise PeerError("the first message, and no other, must be a Hello")
+        if not isinstance(message, messages.Hello):
+            if self.is_active:
+                self._table.listener.receive_message(self, message, payload)
+        elif message.protocol_version == messages.PROTOCOL_VERSION:
+            self._hello_timer.cancel()
+            self.key = f"{self.identity.name}/{message.instance_id & 0xFFFFFFFF:x}"
+            self._table.admit_session(self)
+        else:
+            self.refuse(
+                f"the protocol version must be {messages.PROTOCOL_VERSION}: upgrade this worker", True
+            )
+
+    def _resume_reading(self) -> None:
+        self._resume_timer = None
+        self.transport.resume_reading()

@@ -1,0 +1,85 @@
+"""A shard's copies of sharing sets, which it gets from its own main process and never from the scheduler."""
+
+import asyncio
+import itertools
+import time
+from collections import OrderedDict
+from collections.abc import Callable, Collection
+from functools import cached_property
+
+from privmm.coding.sharing import Sharing
+from privmm.coordinator import messages
+from privmm.errors import PrivmmError
+from privmm.scheduling.commands import Message
+
+_MAX_CACHED_SET_COUNT = 512
+
+
+class SharingRetiredError(PrivmmError):
+    """The sharing has expired or been deleted. The leader plans its jobs again."""
+
+
+class LiveOperand:
+    def __init__(self, operand: messages.Operand) -> None:
+        self.chunks, self.sharing_set = operand.chunks, operand.sharing_set
+        self.is_retired = False
+
+    @cached_property
+    def holder_ids(self) -> set[bytes]:
+        """The identities that are recorded as holders. No other may be sent a tile."""
+        return messages.split_holder_ids(self.sharing_set)
+
+    def get_sharing(self, sharing_id: str) -> Sharing:
+        record = self.sharing_set
+        return Sharing(record.id, record.partition, int(sharing_id.rpartition("-")[2]), record.keys)
+
+    def check_is_live(self) -> None:
+        if self.is_retired or time.time() >= self.sharing_set.expires_at:
+            raise SharingRetiredError(f"sharing set {self.sharing_set.id} is retired")
+
+
+class OperandStore:
+    def __init__(self, send_to_main: Callable[[Message], None]) -> None:
+        self._send_to_main = send_to_main
+        self._request_ids = itertools.count()
+        self._requests: dict[int, asyncio.Future[messages.Operand | None]] = {}
+        self._loads = OrderedDict[str, asyncio.Task[LiveOperand]]()
+
+    def receive_reply(self, reply: messages.OperandReply) -> None:
+        if not (future := self._requests.pop(reply.request_id)).done():
+            future.set_result(reply.operand)
+
+    def forget_sets(self, set_ids: Collection[str]) -> None:
+        for load in filter(None, (self._loads.pop(set_id, None) for set_id in set_ids)):
+            load.add_done_callback(_retire_operand)
+
+    async def get_operand(self, set_id: str) -> LiveOperand:
+        async def load_operand() -> LiveOperand:
+            return LiveOperand(await self._request_operand(set_id, []))
+
+        if set_id not in self._loads:
+            self._loads[set_id] = asyncio.create_task(load_operand())
+            if len(self._loads) > _MAX_CACHED_SET_COUNT:
+                self._loads.popitem(last=False)
+        self._loads.move_to_end(set_id)
+        operand = await asyncio.shield(self._loads[set_id])
+        operand.check_is_live()
+        return operand
+
+    async def add_holders(self, operand: LiveOperand, holder_ids: Collection[bytes]) -> None:
+        """Record the identities in the metadata store, as far as the set's holder limit allows."""
+        reply = await self._request_operand(operand.sharing_set.id, list(holder_ids))
+        operand.holder_ids |= messages.split_holder_ids(reply.sharing_set)
+
+    async def _request_operand(self, set_id: str, holder_ids: list[bytes]) -> messages.Operand:
+        request_id = next(self._request_ids)
+        future = self._requests[request_id] = asyncio.Future[messages.Operand | None]()
+        self._send_to_main(messages.OperandRequest(request_id, set_id, holder_ids))
+        if (operand := await future) is None:
+            raise SharingRetiredError(f"sharing set {set_id} is deleted")
+        return operand
+
+
+def _retire_operand(load: asyncio.Task[LiveOperand]) -> None:
+    if not load.cancelled() and not load.exception():
+        load.result().is_retired = True

@@ -1,0 +1,23 @@
+"""How a shard's and a worker's memory is divided, and what a cell needs of it."""
+
+from privmm.coding.parameters import Code, divide_up
+
+CELL_MEMORY_FRACTION = 0.55
+"""Of a shard's memory: pieces, products, and blocks that await a consumer."""
+SOURCE_MEMORY_FRACTION = 0.15
+"""Of a shard's memory: the plaintext of the shares that it is encoding."""
+PROJECTION_MEMORY_FRACTION = 0.1
+FETCH_MEMORY_FRACTION = 0.25
+"""Of a worker's memory: shares in transit."""
+_CHECK_ROW_BYTES = 128
+
+
+def get_piece_buffer_bytes(code: Code, stripe_height: int, group_width: int) -> int:
+    """Return the size of the R packed pieces of one cell."""
+    entry_count = divide_up(stripe_height, code.row_splits) * divide_up(group_width, code.column_splits)
+    return code.recovery_threshold * code.prime_count * divide_up(3 * entry_count, 2)
+
+
+def get_product_buffer_bytes(stripe_height: int, group_width: int) -> int:
+    """Return the size of a decoded block and of its check vectors."""
+    return 8 * stripe_height * group_width + _CHECK_ROW_BYTES * (stripe_height + group_width)

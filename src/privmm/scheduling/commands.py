@@ -1,0 +1,83 @@
+"""What the scheduler tells workers and shards to do."""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+import msgspec
+
+from privmm.scheduling.specs import Run, SegmentSpec, ShareSpec
+
+
+class Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Task(Message, frozen=True):
+    """Multiply two shares, which are held or in transit, and send the piece to `shard`."""
+
+    cell_id: int
+    size_class: int
+    shard: str
+    a: ShareSpec
+    b: ShareSpec
+
+
+class Cancel(Message, frozen=True):
+    cell_id: int
+
+
+class Preload(Message, frozen=True):
+    """A task will soon need this share in memory."""
+
+    share: ShareSpec
+
+
+class Forget(Message, frozen=True):
+    """The sharings of these sets will not be used again."""
+
+    set_ids: list[str]
+
+
+class OpenCell(Message, frozen=True):
+    """Collect R pieces, and add their product to a block. The first cell of a block creates it."""
+
+    cell_id: int
+    block_id: int
+    size_class: int
+    run: Run
+    a_segments: list[SegmentSpec]
+    b_segments: list[SegmentSpec]
+
+
+class CloseBlock(Message, frozen=True):
+    """Stop the block's cells, and free its product."""
+
+    block_id: int
+
+
+class SendSegment(Message, frozen=True):
+    run: Run
+    """The job that fails if the plaintext cannot be read."""
+    segment: SegmentSpec
+    worker_keys: list[str]
+    size_class: int
+
+
+class CancelSegment(Message, frozen=True):
+    segment: SegmentSpec
+    worker_keys: list[str]
+
+
+WorkerCommand = Task | Cancel | Preload | Forget
+ShardCommand = OpenCell | CloseBlock | SendSegment | CancelSegment
+
+
+class Outbox(Protocol):
+    """No method may call the scheduler before it returns."""
+
+    def send_to_workers(self, worker_keys: Sequence[str], command: WorkerCommand) -> None: ...
+
+    def send_to_shard(self, shard: str, command: ShardCommand) -> None: ...
+
+    def report_stall(self, run: Run, responsive_count: int) -> None:
+        """The plan needs more workers than can serve it. `responsive_count` could serve another."""

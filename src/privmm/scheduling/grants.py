@@ -1,0 +1,70 @@
+"""Flow control of a shard's inbound pieces.
+
+TCP bounds each connection alone. Hundreds of them together queue seconds of data on a coordinator's link,
+ahead of etcd's heartbeats. So a worker offers a large piece, and sends it once the shard grants it.
+"""
+
+import heapq
+import math
+from collections import Counter
+from collections.abc import Iterator
+
+MIN_GRANTED_BYTES = 1 << 18
+"""A smaller piece is sent without an offer."""
+_WINDOW_BYTES = 24 << 20
+_ROUND_S = 0.1
+"""A transfer takes up no more of the window than its link carries in this time."""
+_TIMEOUT_FACTOR = 5
+
+Transfer = tuple[int, str]
+"""A cell's ID and a worker's key."""
+
+
+class GrantWindow:
+    def __init__(self) -> None:
+        self._queue: list[tuple[int, Transfer]] = []
+        self._offers: dict[Transfer, tuple[float, float]] = {}
+        """The weight and the timeout of each."""
+        self._grants: dict[Transfer, tuple[float, float]] = {}
+        """The weight and the expiry of each."""
+        self._laggards: set[str] = set()
+        """Workers whose last grant expired. They take up none of the window."""
+        self.waiting_counts = Counter[int]()
+        """Offers by cell."""
+
+    @property
+    def next_expiry(self) -> float:
+        return min(at for _, at in self._grants.values()) if self._offers else math.inf
+
+    def add_offer(
+        self, transfer: Transfer, size_class: int, size_bytes: int, link_bytes_per_second: float
+    ) -> None:
+        if transfer not in self._offers and transfer not in self._grants:
+            weight = min(size_bytes, max(1.0, link_bytes_per_second * _ROUND_S))
+            timeout_s = _TIMEOUT_FACTOR * _ROUND_S * size_bytes / weight
+            self._offers[transfer] = 0 if transfer[1] in self._laggards else weight, timeout_s
+            self.waiting_counts[transfer[0]] += 1
+            heapq.heappush(self._queue, (size_class, transfer))
+
+    def finish_transfer(self, transfer: Transfer) -> None:
+        if self._grants.pop(transfer, None):
+            self._laggards.discard(transfer[1])
+
+    def close_cell(self, cell_id: int) -> None:
+        self.waiting_counts.pop(cell_id, None)
+        self._offers = {key: value for key, value in self._offers.items() if key[0] != cell_id}
+        self._grants = {key: value for key, value in self._grants.items() if key[0] != cell_id}
+
+    def iterate_grants(self, now: float) -> Iterator[Transfer]:
+        """Yield the offers to grant now, most urgent first."""
+        for transfer in [transfer for transfer, (_, at) in self._grants.items() if at <= now]:
+            del self._grants[transfer]
+            self._laggards.add(transfer[1])
+        used_bytes = sum(weight for weight, _ in self._grants.values())
+        while self._queue and used_bytes < _WINDOW_BYTES:
+            if (transfer := heapq.heappop(self._queue)[1]) in self._offers:
+                weight, timeout_s = self._offers.pop(transfer)
+                self._grants[transfer] = weight, now + timeout_s
+                self.waiting_counts[transfer[0]] -= 1
+                used_bytes += weight
+                yield transfer

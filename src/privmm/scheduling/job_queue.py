@@ -1,0 +1,141 @@
+"""The order in which queued jobs start, chosen so that workers' caches hit. Each event costs O(log n)."""
+
+import heapq
+import itertools
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Hashable, Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+MAX_RUNNING_JOB_COUNT = 64
+"""In each lane. Their shares are sent ahead, so this covers the jobs of a cohort and some of the next."""
+_MAX_EXPRESS_MACS = 1 << 22
+_MAX_EXPRESS_ENTRIES = 1 << 16
+
+
+def get_size_class(shape: tuple[int, int, int]) -> int:
+    """Jobs of a lower class run first. Class 0 is express, and each further one is 8 times as large."""
+    rows, inner, columns = shape
+    mac_count, entry_count = rows * inner * columns, max(rows * inner, inner * columns, rows * columns)
+    if mac_count <= _MAX_EXPRESS_MACS and entry_count <= _MAX_EXPRESS_ENTRIES:
+        return 0
+    return 1 + int(math.log(max(1.0, mac_count / _MAX_EXPRESS_MACS), 8))
+
+
+class Position(NamedTuple):
+    """Jobs with the same larger input run together, and the requests that have it take turns."""
+
+    size_class: int
+    matrix_sequence: int
+    job_index: int
+    """Among the jobs of one request with that input."""
+    request_sequence: int
+
+    def get_group(self, interleave_count: int) -> tuple[int, ...]:
+        return self.matrix_sequence, self.job_index // interleave_count, self.request_sequence
+
+
+@dataclass
+class _Matrix:
+    sequence: int
+    job_count: int = 0
+    requests: dict[Hashable, tuple[int, Iterator[int]]] = field(default_factory=dict)
+
+
+@dataclass
+class _Entry:
+    position: Position
+    lane: Hashable
+    matrix_id: str
+    is_running: bool = False
+    is_waiting: bool = False
+    """Whether it is in its lane's heap."""
+
+
+class JobQueue:
+    """A lane is the jobs of one size class and one consumer. No lane waits for another's jobs to end."""
+
+    def __init__(self) -> None:
+        self._sequence = itertools.count()
+        self._matrices: dict[str, _Matrix] = {}
+        self._entries: dict[str, _Entry] = {}
+        self._heaps = defaultdict[Hashable, list[tuple[Position, str]]](list)
+        self._running_counts = Counter[Hashable]()
+
+    def __contains__(self, run_id: str) -> bool:
+        return run_id in self._entries
+
+    def get_position(self, run_id: str) -> Position:
+        return self._entries[run_id].position
+
+    def add_job(
+        self,
+        run_id: str,
+        shape: tuple[int, int, int],
+        input_ids: tuple[str, str],
+        request: Hashable,
+        owner: Hashable,
+    ) -> None:
+        matrix_id, size_class = input_ids[shape[0] < shape[2]], get_size_class(shape)
+        matrix = self._matrices.setdefault(matrix_id, _Matrix(next(self._sequence)))
+        matrix.job_count += 1
+        request_sequence, indexes = matrix.requests.setdefault(
+            request, (next(self._sequence), itertools.count())
+        )
+        position = Position(
+            size_class, matrix.sequence if size_class else request_sequence, next(indexes), request_sequence
+        )
+        self._entries[run_id] = _Entry(position, (size_class, owner), matrix_id)
+        self.set_running(run_id, False)
+
+    def remove_job(self, run_id: str) -> None:
+        if entry := self._entries.get(run_id):
+            self._count_running(entry, False)
+            del self._entries[run_id]
+            self._matrices[entry.matrix_id].job_count -= 1
+            if not self._matrices[entry.matrix_id].job_count:
+                del self._matrices[entry.matrix_id]
+
+    def set_running(self, run_id: str, is_running: bool) -> None:
+        """A job that is not running waits at its position."""
+        entry = self._entries[run_id]
+        self._count_running(entry, is_running)
+        entry.is_waiting = not is_running
+        if entry.is_waiting:
+            heapq.heappush(self._heaps[entry.lane], (entry.position, run_id))
+
+    def suspend_job(self, run_id: str) -> None:
+        """Take a job out of its lane until the next `set_running`."""
+        self._count_running(self._entries[run_id], False)
+        self._entries[run_id].is_waiting = False
+
+    def promote_job(self, run_id: str) -> None:
+        """Move a job whose deadline is near ahead of all but express jobs, so that none starves it."""
+        entry = self._entries[run_id]
+        size_class, matrix_sequence, *rest = entry.position
+        entry.position = Position(min(size_class, 1), matrix_sequence - (1 << 40), *rest)
+        if entry.is_waiting:
+            self.set_running(run_id, False)
+
+    def iterate_startable_jobs(self, is_lane_ready: Callable[[str], bool]) -> Iterator[str]:
+        """Suspend and yield the first jobs of each lane that has room. `is_lane_ready` gets its first job."""
+        for lane, heap in sorted(self._heaps.items(), key=lambda item: item[1][0]):
+            while heap and self._running_counts[lane] < MAX_RUNNING_JOB_COUNT:
+                position, run_id = heap[0]
+                entry = self._entries.get(run_id)
+                is_current = entry is not None and entry.position == position and entry.is_waiting
+                if is_current and not is_lane_ready(run_id):
+                    break
+                heapq.heappop(heap)
+                if not heap:
+                    del self._heaps[lane]
+                if entry and is_current:
+                    entry.is_waiting = False
+                    yield run_id
+
+    def _count_running(self, entry: _Entry, is_running: bool) -> None:
+        self._running_counts[entry.lane] += is_running - entry.is_running
+        entry.is_running = is_running
+        if not self._running_counts[entry.lane]:
+            del self._running_counts[entry.lane]

@@ -1,0 +1,231 @@
+"""The scheduler of the whole fleet: a state machine from events to commands.
+
+Each public method is an event. After a group of events, and at the time that it last returned, the caller
+runs `advance`. All state is soft: a successor rebuilds it from the reports of workers and shards.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from privmm.scheduling.commands import Outbox
+from privmm.scheduling.counters import Counters
+from privmm.scheduling.fleet import Fleet, Shard, Worker
+from privmm.scheduling.prefetch import Prefetcher
+from privmm.scheduling.shares import ShareTracker
+from privmm.scheduling.specs import JobSpec, WorkerStatus, get_piece_size
+from privmm.scheduling.state import Block, Share
+from privmm.scheduling.tasks import TaskAssigner
+from privmm.scheduling.window import Window
+
+_PACE_INTERVAL_S = 0.25
+
+
+class Scheduler:
+    def __init__(self, outbox: Outbox, first_id: int = 0) -> None:
+        """The IDs of cells and blocks count from `first_id`. No earlier scheduler may have used them."""
+        self.traffic = defaultdict[str, Counters](Counters)
+        """By run ID. The caller removes what it has reported."""
+        self.fleet = Fleet()
+        self._shares = ShareTracker(self.fleet, outbox, self.traffic)
+        self.window = Window(self.fleet, self._shares, outbox, first_id)
+        self._tasks = TaskAssigner(self.fleet, self._shares, self.window, outbox)
+        self._prefetcher = Prefetcher(self.fleet, self._shares, self.window)
+        self._update_at = 0.0
+
+    def advance(self, now: float) -> float:
+        """Issue the commands that are due, and return when to run again if no event comes first."""
+        if now >= self._update_at:
+            self._update_membership()
+        if self.window.may_open:
+            self.window.open_cells()
+            self._prefetcher.reset_lookahead()
+        wakeup_at = self._shares.resume_workers(now) if self._shares.paused else math.inf
+        self._tasks.check_cells(now)
+        self._tasks.assign_tasks(now)
+        self._prefetcher.order_shares()
+        self._shares.flush_orders()
+        return min(wakeup_at, self._tasks.check_cells(now), self._update_at if self.window.jobs else math.inf)
+
+    # Jobs.
+
+    def add_job(self, spec: JobSpec) -> None:
+        """Start a job, in place of any earlier plan of its run."""
+        self.remove_job(spec.run.run_id)
+        self.window.add_job(spec)
+
+    def promote_job(self, run_id: str, size_class: int, group: tuple[int, ...]) -> None:
+        if job := self.window.jobs.get(run_id):
+            job.spec = replace(job.spec, size_class=size_class, group=group)
+            self.window.collecting.sort(key=lambda cell: cell.priority)
+            self.window.may_open = True
+
+    def remove_job(self, run_id: str) -> None:
+        if not (job := self.window.jobs.pop(run_id, None)):
+            return
+        for block in list(job.blocks.values()):
+            self._close_block(block)
+        self.window.may_open = True
+        runs = [other.spec.run for other in self.window.jobs.values()]
+        used_ids = {run.a_set_id for run in runs} | {run.b_set_id for run in runs}
+        for set_id, is_reused in (
+            (job.spec.run.a_set_id, job.spec.is_a_reused),
+            (job.spec.run.b_set_id, job.spec.is_b_reused),
+        ):
+            self._shares.forgive_drops(set_id)
+            if set_id not in used_ids and not is_reused:
+                for share in [share for share in self._shares.in_transit if share.geometry.set_id == set_id]:
+                    self._shares.cancel_share(share, share.holders.fetching)
+
+    def forget_sets(self, set_ids: list[str]) -> None:
+        forgotten_ids = set(set_ids)
+        for run in [job.spec.run for job in self.window.jobs.values()]:
+            if run.a_set_id in forgotten_ids or run.b_set_id in forgotten_ids:
+                self.remove_job(run.run_id)
+        self._shares.forget_sets(set_ids)
+
+    def release_block(self, block_id: int, is_lost: bool = False) -> None:
+        """A block is stored, or its consumer has read it. If `is_lost`, it is computed again."""
+        if block := self.window.blocks.get(block_id):
+            self._close_block(block, is_lost)
+
+    # Workers.
+
+    def add_worker(self, key: str, status: WorkerStatus, sharing_ids: Iterable[str]) -> None:
+        self.remove_worker(key)
+        worker = self.fleet.add_worker(key, status)
+        self._shares.add_worker(worker, sharing_ids)
+        self._tasks.add_worker(worker)
+        self._update_at = 0.0
+
+    def remove_worker(self, key: str) -> None:
+        if worker := self.fleet.workers.get(key):
+            self._reset_worker(worker)
+            self._tasks.remove_worker(worker)
+            self._shares.remove_worker(worker)
+            self.fleet.remove_worker(worker)
+            self._update_at = 0.0
+
+    def update_worker(self, key: str, status: WorkerStatus, now: float) -> None:
+        if worker := self.fleet.workers.get(key):
+            worker.status = status
+            self.fleet.usable &= ~worker.bit if status.is_draining else -1
+            self._update_at = min(self._update_at, now + _PACE_INTERVAL_S)
+
+    def add_share(self, key: str, sharing_id: str) -> None:
+        if (worker := self.fleet.workers.get(key)) and (share := self._shares.find_share(sharing_id)):
+            self._shares.finish_fetch(worker, share)
+
+    def drop_share(self, key: str, sharing_id: str, now: float) -> None:
+        if worker := self.fleet.workers.get(key):
+            share = self._shares.find_share(sharing_id)
+            is_in_use = share is not None and self._revoke_tasks(share, worker.bit)
+            self._shares.drop_share(worker, sharing_id, is_in_use, now)
+
+    def release_task(self, key: str, cell_id: int) -> None:
+        """The worker lost its connection to the cell's shard."""
+        if (worker := self.fleet.workers.get(key)) and (cell := self.window.cells.get(cell_id)):
+            self._tasks.revoke_task(cell, worker)
+
+    # Shards.
+
+    def add_shard(self, name: str, memory_bytes: int) -> None:
+        self.remove_shard(name)
+        self.fleet.shards[name] = Shard(name, memory_bytes)
+        self._update_at = 0.0
+
+    def remove_shard(self, name: str) -> None:
+        if self.fleet.shards.pop(name, None):
+            self._update_membership()
+
+    def set_shard_responsive(self, name: str, is_responsive: bool) -> None:
+        self.fleet.shards[name].is_responsive = is_responsive
+        self._update_membership()
+
+    def set_link(self, name: str, key: str, is_connected: bool) -> None:
+        """A worker's data connection to a shard opened or closed."""
+        shard, worker = self.fleet.shards[name], self.fleet.workers.get(key)
+        (shard.worker_keys.add if is_connected else shard.worker_keys.discard)(key)
+        if worker:
+            shard.workers = shard.workers | worker.bit if is_connected else shard.workers & ~worker.bit
+            if not is_connected and shard in self.fleet.live_shards:
+                self._reset_worker(worker)
+            self._update_at = 0.0
+
+    def confirm_cell(self, cell_id: int, now: float) -> None:
+        if cell := self.window.cells.get(cell_id):
+            cell.is_ready, cell.progressed_at = True, now
+
+    def record_pieces(
+        self,
+        cell_id: int,
+        accepted_keys: Sequence[str],
+        duplicate_keys: Sequence[str],
+        is_backlogged: bool,
+        now: float,
+    ) -> None:
+        if not (cell := self.window.cells.get(cell_id)):
+            return
+        cell.is_backlogged = is_backlogged
+        counters = self.traffic[cell.block.job.spec.run.run_id]
+        counters.accepted_piece_count += len(accepted_keys)
+        counters.received_bytes += (len(accepted_keys) + len(duplicate_keys)) * get_piece_size(
+            cell.task.a, cell.task.b
+        )
+        for keys, is_used in (accepted_keys, True), (duplicate_keys, False):
+            for worker in map(self.fleet.workers.get, keys):
+                if worker:
+                    self._tasks.finish_task(cell, worker, is_used, now)
+                    self._shares.downlinks[worker].loss_count //= 2
+                    for share in cell.a, cell.b:  # The piece may overtake the worker's own report.
+                        if share.holders.fetching & worker.bit:
+                            self._shares.finish_fetch(worker, share)
+                elif is_used:
+                    self._tasks.count_piece(cell, 0.0, now)
+        if len(cell.latencies_s) >= cell.recovery_threshold:
+            self._tasks.end_cell(cell)
+
+    def close_cell(self, cell_id: int) -> None:
+        """The shard has decoded the cell, and freed its pieces."""
+        if cell := self.window.cells.get(cell_id):
+            self._tasks.end_cell(cell)
+            self.window.close_cell(cell)
+
+    def abort_transfer(self, sharing_id: str, keys: Iterable[str], is_refused: bool) -> None:
+        """A shard will not send a share. If `is_refused`, the workers are beyond its holder limit."""
+        if share := self._shares.find_share(sharing_id):
+            workers = sum(worker.bit for worker in map(self.fleet.workers.get, set(keys)) if worker)
+            self._revoke_tasks(share, workers)
+            self._shares.cancel_share(share, workers)
+            share.holders.refused |= workers if is_refused else 0
+
+    def _update_membership(self) -> None:
+        usable, shards = self.fleet.usable, self.fleet.live_shards
+        for shard in self.fleet.update_membership():
+            for block in [block for block in self.window.blocks.values() if block.shard is shard]:
+                self._close_block(block, is_lost=True)
+            self._shares.move_segments(shard)
+        self._update_at = math.inf
+        self.window.may_open |= (usable, shards) != (self.fleet.usable, self.fleet.live_shards)
+
+    def _close_block(self, block: Block, is_lost: bool = False) -> None:
+        for cell in block.cells:
+            self._tasks.end_cell(cell)
+        self.window.close_block(block, is_lost)
+
+    def _reset_worker(self, worker: Worker) -> None:
+        """Tiles and pieces in transit are lost with a connection."""
+        for cell in self.window.collecting:
+            self._tasks.revoke_task(cell, worker)
+        self._shares.cancel_fetches(worker)
+        self.window.may_open = True
+
+    def _revoke_tasks(self, share: Share, workers: int) -> bool:
+        """Return whether an open cell needs `share`."""
+        cells = [cell for cell in self.window.collecting if share in (cell.a, cell.b)]
+        for cell in cells:
+            for worker in self.fleet.iterate_workers(workers & cell.assigned):
+                self._tasks.revoke_task(cell, worker)
+        return bool(cells)

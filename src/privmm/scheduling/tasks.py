@@ -1,0 +1,254 @@
+"""Who gets a task on which cell, and when a task is late or overdue."""
+
+import bisect
+import math
+from dataclasses import dataclass, field
+
+from privmm.scheduling.commands import Cancel, Outbox
+from privmm.scheduling.fleet import SHARD_BYTES_PER_SECOND, Fleet, Worker
+from privmm.scheduling.shares import ShareTracker
+from privmm.scheduling.specs import count_task_macs, get_piece_size
+from privmm.scheduling.state import Assignment, Cell, Timing
+from privmm.scheduling.window import Window
+
+LATE_FACTOR = 1.5
+OVERDUE_FACTOR = 5.0
+"""Of a task's age, over `get_allowance`."""
+STALL_TIMEOUT_S = 2.0
+_MESSAGE_LATENCY_S = 0.02
+_EXPRESS_SPARE_FRACTION = 0.25
+
+
+@dataclass(eq=False)
+class _Queue:
+    cells: set[Cell] = field(default_factory=set)
+    """Without express cells."""
+    depth: int = 1
+    service_s: float = 0.0
+
+
+class TaskAssigner:
+    def __init__(self, fleet: Fleet, shares: ShareTracker, window: Window, outbox: Outbox) -> None:
+        self._fleet, self._shares, self._window, self._outbox = fleet, shares, window, outbox
+        self._queues: dict[Worker, _Queue] = {}
+        self._idle = 0
+        self._with_room = 0
+        self._next_index = 0
+
+    def add_worker(self, worker: Worker) -> None:
+        self._queues[worker] = _Queue()
+        self._update_masks(worker)
+
+    def remove_worker(self, worker: Worker) -> None:
+        """The worker's tasks must have ended."""
+        del self._queues[worker]
+        self._idle &= ~worker.bit
+        self._with_room &= ~worker.bit
+        for cell in self._window.collecting:
+            cell.assigned &= ~worker.bit
+            cell.delivered &= ~worker.bit
+
+    def assign_tasks(self, now: float) -> None:
+        """A worker with room gets the most urgent cell that lacks tasks, and whose reused shares it holds."""
+        cells = [cell for cell in self._window.collecting if cell.is_ready and cell.spare_count > 0]
+        for cell in cells:
+            if cell.task.size_class == 0:
+                extra_count = 0 if cell.assigned else int(_EXPRESS_SPARE_FRACTION * cell.recovery_threshold)
+                a, b = cell.a.holders.held, cell.b.holders.held
+                self._assign_cell(cell, (a & b, a | b, -1), cell.spare_count + extra_count, now)
+            elif self._with_room and cell.missing_count > 0:
+                holders = self._with_room
+                for share in cell.reused:
+                    holders &= share.holders.future if cell.on_demand else share.holders.held
+                if holders & ~cell.assigned:
+                    self._assign_cell(cell, (holders & self._idle, holders), cell.missing_count, now)
+        # A worker that is still idle races a late task, or takes a task before it has the shares.
+        for cell in cells:
+            if self._idle & ~cell.assigned and cell.task.size_class and cell.spare_count > 0:
+                held = future = self._fleet.usable
+                for share in cell.reused:
+                    held, future = held & share.holders.held, future & share.holders.future
+                self._assign_cell(cell, (held & self._idle,), cell.spare_count, now)
+                is_scarce = (
+                    future & ~self._fleet.overdue | cell.delivered
+                ).bit_count() < cell.recovery_threshold
+                self._assign_cell(
+                    cell, (self._idle & future, self._idle * is_scarce), cell.missing_count, now
+                )
+
+    def finish_task(self, cell: Cell, worker: Worker, is_used: bool, now: float) -> None:
+        """Record a piece that passed its test. `is_used` is False if the cell has one from that point."""
+        latency_s = _MESSAGE_LATENCY_S
+        if worker in cell.assignments:
+            assignment = self._end_task(cell, worker)
+            latency_s = now - assignment.assigned_at
+            if latency_s < OVERDUE_FACTOR * get_allowance(cell, assignment):
+                self._fleet.overdue &= ~worker.bit if cell.task.size_class else -1
+                self._update_masks(worker)
+        cell.assigned |= worker.bit
+        if is_used:
+            cell.delivered |= worker.bit
+            self.count_piece(cell, latency_s, now)
+
+    def count_piece(self, cell: Cell, latency_s: float, now: float) -> None:
+        bisect.insort(cell.latencies_s, latency_s)
+        cell.progressed_at = now
+        if len(cell.latencies_s) == _get_sample_count(cell):
+            cell.check_at = now
+
+    def revoke_task(self, cell: Cell, worker: Worker) -> None:
+        """End a task that cannot finish. The worker may get it again."""
+        if worker in cell.assignments:
+            self._end_task(cell, worker)
+            cell.assigned &= ~worker.bit
+            self._outbox.send_to_workers([worker.key], Cancel(cell.task.cell_id))
+
+    def end_cell(self, cell: Cell) -> None:
+        if cell in self._window.collecting:
+            self._window.collecting.remove(cell)
+            self._outbox.send_to_workers(
+                [worker.key for worker in cell.assignments], Cancel(cell.task.cell_id)
+            )
+            for worker in list(cell.assignments):
+                self._end_task(cell, worker)
+
+    def check_cells(self, now: float) -> float:
+        """Mark late and overdue tasks, and report stalls. Return the time of the next check."""
+        for cell in self._window.collecting:
+            if cell.check_at <= now and cell.is_ready and not cell.is_backlogged:
+                self._check_tasks(cell, now)
+                self._check_supply(cell, now)
+        waiting = (cell for cell in self._window.collecting if cell.is_ready and not cell.is_backlogged)
+        return min((cell.check_at for cell in waiting), default=math.inf)
+
+    def _assign_cell(self, cell: Cell, preferences: tuple[int, ...], count: int, now: float) -> None:
+        """Add `count` tasks that count, on workers from the masks in `preferences`."""
+        keys, is_express = [], cell.task.size_class == 0
+        eligible = self._find_eligible_workers(cell) & ~(
+            self._shares.paused & ~(cell.a.holders.held & cell.b.holders.held)
+        )
+        for preferred in preferences:
+            for worker in self._fleet.iterate_workers(
+                preferred & eligible & ~cell.assigned, self._next_index
+            ):
+                if count <= 0:
+                    break
+                is_counted = is_express or not self._fleet.overdue & worker.bit
+                self._add_task(cell, worker, Timing.TIMELY if is_counted else Timing.OVERDUE, now)
+                self._next_index = worker.index + 1
+                keys.append(worker.key)
+                count -= is_counted
+        if keys:
+            self._outbox.send_to_workers(keys, cell.task)
+
+    def _find_eligible_workers(self, cell: Cell) -> int:
+        refused = cell.a.holders.refused | cell.b.holders.refused
+        return self._fleet.find_fitting_workers(cell.operand_bytes) & ~refused
+
+    def _add_task(self, cell: Cell, worker: Worker, timing: Timing, now: float) -> None:
+        pace, shares, queue, task = self._fleet.pace, self._shares, self._queues[worker], cell.task
+        piece_bytes = get_piece_size(task.a, task.b)
+        share_bytes = sum(share.spec.packed_bytes for share in cell.on_demand)
+        stages_s = (
+            count_task_macs(task.a, task.b) / pace.macs_per_second / pace.get_thread_count(worker),
+            piece_bytes / pace.link_bytes_per_second,
+            share_bytes / pace.link_bytes_per_second,
+        )
+        shard_s = (piece_bytes + share_bytes) * cell.recovery_threshold / SHARD_BYTES_PER_SECOND
+        service_s, expected_s = max(stages_s), sum(stages_s) + shard_s + _MESSAGE_LATENCY_S
+        if task.size_class:
+            # Enough tasks to stay busy for one task's latency, within half of the worker's memory.
+            task_bytes = (
+                piece_bytes
+                + task.a.resident_bytes
+                + task.b.resident_bytes / cell.a.geometry.partition.range_count
+            )
+            queue.depth = max(
+                2, min(math.ceil(expected_s / service_s), int(worker.status.memory_bytes / 2 / task_bytes))
+            )
+            queue.cells.add(cell)
+            queue.service_s += service_s
+            expected_s = max(expected_s, queue.service_s)
+            self._update_masks(worker)
+        if not cell.a.holders.held & cell.b.holders.held & worker.bit:
+            shares.order_share(cell.a, worker.bit, cell.block.job)
+            shares.order_share(cell.b, worker.bit, cell.block.job)
+            if task.size_class:
+                expected_s += shares.downlinks[worker].size_bytes / pace.link_bytes_per_second
+                expected_s += shares.transit_bytes / len(self._fleet.live_shards) / SHARD_BYTES_PER_SECOND
+        cell.assigned |= worker.bit
+        cell.assignments[worker] = Assignment(now, expected_s, service_s, timing)
+        cell.timing_counts[timing] += 1
+        cell.check_at = min(cell.check_at, now + LATE_FACTOR * expected_s)
+        if timing is Timing.TIMELY:
+            cell.progressed_at = now
+
+    def _end_task(self, cell: Cell, worker: Worker) -> Assignment:
+        assignment, queue = cell.assignments.pop(worker), self._queues[worker]
+        cell.timing_counts[assignment.timing] -= 1
+        if cell in queue.cells:
+            queue.cells.remove(cell)
+            queue.service_s -= assignment.service_s
+            self._update_masks(worker)
+        return assignment
+
+    def _update_masks(self, worker: Worker) -> None:
+        queue, bit = self._queues[worker], worker.bit
+        has_room = len(queue.cells) < (1 if self._fleet.overdue & bit else queue.depth)
+        self._idle = self._idle & ~bit if queue.cells else self._idle | bit
+        self._with_room = self._with_room | bit if has_room else self._with_room & ~bit
+
+    def _check_tasks(self, cell: Cell, now: float) -> None:
+        median_s = _get_median_latency(cell)
+        cell.check_at = now + STALL_TIMEOUT_S / 4
+        for worker, assignment in cell.assignments.items():
+            allowance_s = get_allowance(cell, assignment)
+            overdue_at = assignment.assigned_at + OVERDUE_FACTOR * allowance_s
+            late_at = assignment.assigned_at + LATE_FACTOR * allowance_s if median_s else overdue_at
+            if assignment.timing is Timing.OVERDUE:
+                continue
+            if now >= overdue_at:
+                self._mark_overdue(cell, worker)
+                continue
+            if now >= late_at:
+                _set_timing(cell, assignment, Timing.LATE)
+            next_at = overdue_at if now >= late_at else late_at
+            cell.check_at = min(cell.check_at, max(next_at, now + allowance_s / 8))
+
+    def _mark_overdue(self, cell: Cell, worker: Worker) -> None:
+        """All of the worker's tasks are replaced, whatever its past speed."""
+        for affected in self._queues[worker].cells if cell.task.size_class else [cell]:
+            _set_timing(affected, affected.assignments[worker], Timing.OVERDUE)
+        if cell.task.size_class:
+            self._fleet.overdue |= worker.bit
+            self._update_masks(worker)
+
+    def _check_supply(self, cell: Cell, now: float) -> None:
+        """Report a cell that needs more workers than answer, fit its shares, or may hold them."""
+        unassigned = self._fleet.usable & ~self._fleet.overdue & ~cell.assigned
+        if cell.missing_count <= (unassigned & self._find_eligible_workers(cell)).bit_count():
+            return
+        responsive_count = cell.recovery_threshold - cell.missing_count + unassigned.bit_count()
+        timeout_s = max(STALL_TIMEOUT_S, OVERDUE_FACTOR * _get_median_latency(cell))
+        if responsive_count >= cell.recovery_threshold or now >= cell.progressed_at + timeout_s:
+            self._outbox.report_stall(cell.block.job.spec.run, responsive_count)
+
+
+def get_allowance(cell: Cell, assignment: Assignment) -> float:
+    return max(assignment.expected_s, _get_median_latency(cell))
+
+
+def _get_sample_count(cell: Cell) -> int:
+    """The pieces from which a median is safe from the tenth of the fleet that is malicious."""
+    return math.ceil(cell.recovery_threshold * 0.4)
+
+
+def _get_median_latency(cell: Cell) -> float:
+    latencies_s = cell.latencies_s
+    return latencies_s[len(latencies_s) // 2] if len(latencies_s) >= _get_sample_count(cell) else 0.0
+
+
+def _set_timing(cell: Cell, assignment: Assignment, timing: Timing) -> None:
+    cell.timing_counts[assignment.timing] -= 1
+    cell.timing_counts[timing] += 1
+    assignment.timing = timing

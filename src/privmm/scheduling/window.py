@@ -1,0 +1,178 @@
+"""Which cells are open, and on which shard. The window follows from the shards' memory."""
+
+import bisect
+import heapq
+import itertools
+from collections import Counter
+from collections.abc import Iterator
+
+from privmm.planning.memory import get_piece_buffer_bytes, get_product_buffer_bytes
+from privmm.scheduling.commands import CloseBlock, OpenCell, Outbox, Preload, Task
+from privmm.scheduling.fleet import Fleet, Shard
+from privmm.scheduling.shares import ShareTracker
+from privmm.scheduling.specs import JobSpec
+from privmm.scheduling.state import Block, Cell, Job, Share
+
+_MIN_WINDOW_CELL_COUNT = 48
+CONSUMER_MEMORY_FRACTION = 0.5
+"""Of the shards' memory for cells: the blocks that await all consumers."""
+_URGENT_MEMORY_FRACTION = 0.1
+"""A cell may exceed a shard's capacity by this much, if a less urgent class fills it."""
+_MIN_PRELOAD_BYTES = 32 << 20
+
+
+class Window:
+    def __init__(self, fleet: Fleet, shares: ShareTracker, outbox: Outbox, first_id: int) -> None:
+        self._fleet, self._shares, self._outbox = fleet, shares, outbox
+        self._ids = itertools.count(first_id)
+        self._consumer_bytes = Counter[str]()
+        self._partial_blocks: dict[Block, None] = {}
+        """Those with inner parts that have yet to open."""
+        self.jobs: dict[str, Job] = {}
+        """By run ID."""
+        self.blocks: dict[int, Block] = {}
+        self.cells: dict[int, Cell] = {}
+        self.collecting: list[Cell] = []
+        """The cells that lack pieces, most urgent first."""
+        self.may_open = False
+
+    def add_job(self, spec: JobSpec) -> None:
+        self.jobs[spec.run.run_id] = Job(spec, next(self._ids), sorted(spec.block_indexes))
+        self.may_open = True
+
+    def list_waiting_jobs(self) -> list[Job]:
+        """Return the jobs with blocks that have yet to open, most urgent first."""
+        jobs = (job for job in self.jobs.values() if job.pending)
+        return sorted(jobs, key=lambda job: job.get_priority(job.pending[0]))
+
+    def get_block_shares(self, job: Job, block_index: int, part_index: int) -> tuple[Share, Share]:
+        layout = job.spec.layout
+        stripe, group = divmod(block_index, layout.b.range_count)
+        return (
+            self._shares.get_share(job, "a", stripe * layout.a.part_count + part_index),
+            self._shares.get_share(job, "b", group * layout.a.part_count + part_index),
+        )
+
+    def open_cells(self) -> None:
+        self.may_open = False
+        if not self._fleet.usable:
+            return
+        max_count = _MIN_WINDOW_CELL_COUNT + 2 * len(self._fleet.live_shards)
+        class_counts = Counter(cell.task.size_class for cell in self.cells.values())
+        for partial_block in list(self._partial_blocks):
+            self._open_parts(partial_block, max_count, class_counts)
+        queue = [(job.get_priority(job.pending[0]), job) for job in self.list_waiting_jobs()]
+        consumer_count = len({job.spec.run.consumer_id for job in self.jobs.values()} - {None})
+        capacity_bytes = sum(shard.capacity_bytes for shard in self._fleet.live_shards)
+        while queue:
+            job = heapq.heappop(queue)[1]
+            size_class, consumer_id = job.spec.size_class, job.spec.run.consumer_id
+            if class_counts[size_class] >= max_count or (
+                consumer_id
+                and self._consumer_bytes[consumer_id]
+                > CONSUMER_MEMORY_FRACTION * capacity_bytes / consumer_count
+                # The consumer waits for a lost block, and for the rest of a row of blocks.
+                and job.pending[0] > job.last_opened_index
+                and job.pending[0] % job.spec.layout.b.range_count == 0
+            ):
+                continue
+            if not (block := self._open_block(job)):
+                return
+            self._open_parts(block, max_count, class_counts)
+            if job.pending:
+                heapq.heappush(queue, (job.get_priority(job.pending[0]), job))
+
+    def close_cell(self, cell: Cell) -> None:
+        """Free the cell's buffers. Its tasks must have ended."""
+        del self.cells[cell.task.cell_id]
+        cell.block.cells.remove(cell)
+        cell.block.shard.reserved_bytes -= cell.size_bytes
+        cell.block.shard.cell_count -= 1
+        self.may_open = True
+
+    def close_block(self, block: Block, is_lost: bool) -> None:
+        for cell in list(block.cells):
+            self.close_cell(cell)
+        del self.blocks[block.id], block.job.blocks[block.index]
+        self._partial_blocks.pop(block, None)
+        self._reserve_block(block, -1)
+        self._outbox.send_to_shard(block.shard.name, CloseBlock(block.id))
+        if is_lost:
+            heapq.heappush(block.job.pending, block.index)
+        self.may_open = True
+
+    def _reserve_block(self, block: Block, sign: int) -> None:
+        block.shard.reserved_bytes += sign * block.size_bytes
+        if consumer_id := block.job.spec.run.consumer_id:
+            self._consumer_bytes[consumer_id] += sign * block.size_bytes
+            self._consumer_bytes = +self._consumer_bytes
+
+    def _iterate_shards(self, size_bytes: int, size_class: int) -> Iterator[Shard]:
+        """Yield the live shards with room for `size_bytes`."""
+        is_urgent = any(cell.task.size_class > size_class for cell in self.collecting[-1:])
+        for shard in self._fleet.live_shards:
+            limit_bytes = shard.capacity_bytes * (1 + is_urgent * _URGENT_MEMORY_FRACTION)
+            if not shard.cell_count or shard.reserved_bytes + size_bytes <= limit_bytes:
+                yield shard
+
+    def _open_block(self, job: Job) -> Block | None:
+        a, b = self.get_block_shares(job, job.pending[0], 0)
+        size_bytes = get_product_buffer_bytes(a.geometry.width, b.geometry.width)
+        # The shard that holds the projection of `a` has a lead of one cell.
+        home = a.segments[0].shard if a.segments else None
+        shard = min(
+            self._iterate_shards(size_bytes + _get_cell_size(a, b), job.spec.size_class),
+            key=lambda shard: (shard.cell_count - 1.5 * (shard.name == home), shard.reserved_bytes),
+            default=None,
+        )
+        if shard is None:
+            return None
+        block = Block(next(self._ids), job, heapq.heappop(job.pending), shard, size_bytes)
+        self.blocks[block.id] = job.blocks[block.index] = block
+        job.last_opened_index = max(job.last_opened_index, block.index)
+        self._partial_blocks[block] = None
+        self._reserve_block(block, 1)
+        return block
+
+    def _open_parts(self, block: Block, max_count: int, class_counts: Counter[int]) -> None:
+        spec = block.job.spec
+        while block.opened_part_count < spec.layout.a.part_count:
+            a, b = self.get_block_shares(block.job, block.index, block.opened_part_count)
+            if block.cells and (
+                len(block.cells) * spec.layout.block_count >= max_count
+                or block.shard not in self._iterate_shards(_get_cell_size(a, b), spec.size_class)
+            ):
+                return
+            self._open_cell(block, a, b)
+            class_counts[spec.size_class] += 1
+        del self._partial_blocks[block]
+
+    def _open_cell(self, block: Block, a: Share, b: Share) -> None:
+        spec, shard = block.job.spec, block.shard
+        on_demand = tuple(share for share in (a, b) if not is_reused(block.job, share.spec.side))
+        task = Task(next(self._ids), spec.size_class, shard.name, a.spec, b.spec)
+        cell = Cell(task, block, a, b, on_demand, _get_cell_size(a, b), spec.layout.code.recovery_threshold)
+        if b.spec.resident_bytes >= _MIN_PRELOAD_BYTES and block.index == 0:
+            self._outbox.send_to_workers(self._fleet.list_keys(b.holders.held), Preload(b.spec))
+        self.cells[task.cell_id] = cell
+        bisect.insort(self.collecting, cell, key=lambda cell: cell.priority)
+        block.cells.append(cell)
+        block.opened_part_count += 1
+        shard.reserved_bytes += cell.size_bytes
+        shard.cell_count += 1
+        segments = [self._shares.place_share(s, shard if s in on_demand else None) for s in (a, b)]
+        self._outbox.send_to_shard(
+            shard.name, OpenCell(task.cell_id, block.id, spec.size_class, spec.run, *segments)
+        )
+
+
+def is_reused(job: Job, side: str) -> bool:
+    """Whether several cells use each share of `side`, so that it is sent ahead of their tasks."""
+    spec = job.spec
+    if side == "a":
+        return not job.is_express and (spec.is_a_reused or spec.layout.b.range_count > 1)
+    return not job.is_express and (spec.is_b_reused or spec.layout.a.range_count > 1)
+
+
+def _get_cell_size(a: Share, b: Share) -> int:
+    return get_piece_buffer_bytes(a.geometry.code, a.geometry.width, b.geometry.width)

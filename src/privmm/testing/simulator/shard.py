@@ -1,0 +1,150 @@
+"""A simulated shard. Its processor serves pieces first, and encodes in the time that they leave."""
+
+import math
+from typing import TYPE_CHECKING
+
+from privmm.planning import cost_model
+from privmm.scheduling.commands import CancelSegment, CloseBlock, OpenCell, SendSegment, ShardCommand, Task
+from privmm.scheduling.grants import GrantWindow
+from privmm.scheduling.specs import SegmentSpec, ShareSpec, count_task_macs, get_piece_size
+from privmm.testing.simulator.clock import Resource
+from privmm.testing.simulator.worker import SimulatedWorker
+
+if TYPE_CHECKING:
+    from privmm.testing.simulator.cluster import SimulatedCluster
+
+
+class SimulatedShard:
+    def __init__(self, cluster: "SimulatedCluster") -> None:
+        self._cluster, self._clock = cluster, cluster.clock
+        self.processor = Resource(self._clock)
+        self.encoding_s = 0.0
+        self._cells: dict[int, tuple[OpenCell, set[str]]] = {}
+        self._grants = GrantWindow()
+        self._grants_expire_at = math.inf
+        self._waves: dict[SegmentSpec, set[str]] = {}
+        self._is_encoding = False
+
+    def receive_command(self, command: ShardCommand) -> None:
+        match command:
+            case OpenCell(cell_id):
+                self._cells[cell_id] = command, set()
+                self._cluster.notify(self._cluster.scheduler.confirm_cell, cell_id, is_timed=True)
+            case CloseBlock(block_id):
+                for cell_id in [key for key, (cell, _) in self._cells.items() if cell.block_id == block_id]:
+                    self._close_cell(cell_id)
+            case SendSegment(_, segment, keys):
+                self._waves.setdefault(segment, set()).update(keys)
+                self._clock.call_at(self._clock.now, self._start_wave)
+            case CancelSegment(segment, keys):
+                self._waves.get(segment, set()).difference_update(keys)
+
+    def receive_offer(self, worker: SimulatedWorker, task: Task) -> None:
+        if task.cell_id in self._cells:
+            rate = worker.get_status().link_bytes_per_second
+            self._grants.add_offer(
+                (task.cell_id, worker.key), task.size_class, get_piece_size(task.a, task.b), rate
+            )
+            self._issue_grants()
+            if self._grants.waiting_counts[task.cell_id] == 1:
+                self._report_pieces(task.cell_id, [])
+
+    def receive_piece(self, worker: SimulatedWorker, task: Task, is_right: bool) -> None:
+        size_bytes = get_piece_size(task.a, task.b)
+        self._cluster.totals.received_bytes += size_bytes
+        checked_at = self.processor.reserve_time(
+            cost_model.S_PER_MESSAGE + size_bytes * cost_model.S_PER_PIECE_BYTE / 2
+        )
+        self._clock.call_at(checked_at, self._check_piece, worker, task, is_right)
+
+    def _issue_grants(self) -> None:
+        for cell_id, key in self._grants.iterate_grants(self._clock.now):
+            if task := self._cluster.workers[key].tasks.get(cell_id):
+                self._clock.send_message(self._cluster.workers[key].send_piece, task)
+            if not self._grants.waiting_counts[cell_id]:
+                self._report_pieces(cell_id, [])
+        if not self._clock.now < self._grants_expire_at <= self._grants.next_expiry:
+            self._grants_expire_at = self._grants.next_expiry
+            if self._grants_expire_at < math.inf:
+                self._clock.call_at(self._grants_expire_at, self._issue_grants)
+
+    def _report_pieces(self, cell_id: int, keys: list[str]) -> None:
+        is_backlogged = self._grants.waiting_counts[cell_id] > 0
+        self._cluster.notify(
+            self._cluster.scheduler.record_pieces, cell_id, keys, [], is_backlogged, is_timed=True
+        )
+
+    def _check_piece(self, worker: SimulatedWorker, task: Task, is_right: bool) -> None:
+        self._grants.finish_transfer((task.cell_id, worker.key))
+        cluster, cell = self._cluster, self._cluster.scheduler.window.cells.get(task.cell_id)
+        if cell and task.cell_id in self._cells and not is_right:
+            cluster.exclude_worker(worker.key)
+        elif cell and task.cell_id in self._cells:
+            keys = self._cells[task.cell_id][1]
+            keys.add(worker.key)
+            self._report_pieces(task.cell_id, [worker.key])
+            if len(keys) == cell.recovery_threshold:
+                cluster.used_mac_count += len(keys) * count_task_macs(task.a, task.b)
+                self._close_cell(task.cell_id)
+                decode_s = len(keys) * get_piece_size(task.a, task.b) * cost_model.S_PER_PIECE_BYTE / 2
+                self._clock.call_at(
+                    self.processor.reserve_time(decode_s), cluster.notify, cluster.finish_cell, task.cell_id
+                )
+        self._issue_grants()
+
+    def _close_cell(self, cell_id: int) -> None:
+        del self._cells[cell_id]
+        self._grants.close_cell(cell_id)
+
+    def _start_wave(self) -> None:
+        while self._waves and not self._is_encoding:
+            segment = next(iter(self._waves))
+            keys, geometry = sorted(self._waves.pop(segment)), self._cluster.get_geometry(segment.sharing_id)
+            spec = ShareSpec.from_geometry(geometry)
+            size_bytes = spec.packed_bytes * (segment.stop_tile - segment.first_tile) // spec.tile_count
+            duration_s = (
+                bool(keys) * size_bytes / 1.5 * geometry.coefficient_count * cost_model.S_PER_COEFFICIENT
+            )
+            duration_s += len(keys) * (cost_model.S_PER_MESSAGE + size_bytes * cost_model.S_PER_SHARE_BYTE)
+            self._cluster.totals.sent_bytes += len(keys) * size_bytes
+            self.encoding_s += duration_s
+            arrivals = [
+                (
+                    worker,
+                    worker.downlink.reserve_time(
+                        self._clock.add_jitter(size_bytes / worker.profile.link_bytes_per_second)
+                    ),
+                )
+                for worker in map(self._cluster.workers.__getitem__, keys)
+            ]
+            self._is_encoding = True
+            self._clock.call_at(
+                self._clock.now + duration_s,
+                self._finish_wave,
+                spec,
+                segment,
+                arrivals,
+                self.processor.busy_s,
+            )
+
+    def _finish_wave(
+        self,
+        spec: ShareSpec,
+        segment: SegmentSpec,
+        arrivals: list[tuple[SimulatedWorker, float]],
+        busy_s: float,
+    ) -> None:
+        if (preempted_s := self.processor.busy_s - busy_s) > 0:
+            self._clock.call_at(
+                self._clock.now + preempted_s,
+                self._finish_wave,
+                spec,
+                segment,
+                arrivals,
+                self.processor.busy_s,
+            )
+            return
+        for worker, arrived_at in arrivals:
+            self._clock.call_at(arrived_at, worker.receive_segment, spec, segment)
+        self._is_encoding = False
+        self._start_wave()
