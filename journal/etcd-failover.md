@@ -43,6 +43,41 @@ at nice 19, and four writers fsyncing 256 MB files, for 40 s. No registration ch
 1,271 writes had a median of 12 ms and a maximum of 0.63 s. This was one run. A leader whose fsync stalls for longer
 than the lease can still revoke all leases (etcd issue 15247); fencing makes that a delay and not an error.
 
+## A shorter election, and the lease
+
+A frozen leader stalled jobs for 7 s. The election is the small part: a new leader extends every lease by the election
+timeout and its whole TTL, and the frozen coordinator's stripes wait for that lease. Seconds until six tiny jobs, submitted
+at the fault, had all finished; three runs each, on a shared 32-core VM:
+
+| election timeout, lease | only etcd's leader frozen | its whole coordinator | a follower's coordinator |
+|---|---|---|---|
+| 1 s, 4 s | 1.4-1.9 | 7.0-7.4 | 4.1-4.2 |
+| 0.5 s, 4 s | 0.9-1.0 | 5.6-5.8 | 4.0-4.2 |
+| 0.5 s, 3 s | 1.0-1.3 | 4.4-4.8 | 3.0-3.3 |
+| 0.5 s, 2 s | 1.0-1.4 | 3.3-3.8 | 2.0-2.2 |
+
+etcd requires five heartbeats in an election timeout, so going below 0.5 s would need more heartbeats and more idle CPU.
+The load benchmark above, with 0.5 s, a 2 s lease and even `GOMAXPROCS=1`, had no election and no lost registration in one run
+(1,559 writes, at most 0.29 s).
+
+## Idle CPU
+
+I expected the Python loops to dominate. They were a quarter: each request to an idle etcd costs milliseconds, in wake-ups on all
+members. Probes now run only while a request is overdue, and the supervisor wakes on a failover or a change of the lock or
+of a retirement. Percent of a core for one coordinator, followers to leader, from the scheduler's statistics over 15 s:
+
+| design | main process | etcd | total | writes a second | keys a second, 100 a write |
+|---|---|---|---|---|---|
+| Polling | 2.3-2.4 | 7.0-8.6 | 9.4-11.1 | | |
+| Events | 1.2-1.3 | 3.6-4.4 | 4.9-5.8 | 1,775 | 33,700 |
+| Events, `GOMAXPROCS=2` | 1.2 | 3.0-4.0 | 4.2-5.3 | 1,362 | 14,100 |
+| Events, `GOMAXPROCS=1` | 1.2-1.3 | 2.3-2.7 | 3.6-4.1 | 888 | 8,100 |
+| Plain etcd with no client | | 2.6-3.9 | | | |
+
+Each is one run on a busy machine. One thread comes too close to the write rate of a queue of tiny jobs, so members run with two.
+A longer `--backend-batch-interval` saved a further 0.2-0.5 points at 1 s, under heavier load; 0.5 s is used.
+The check for corrupt copies still polls, because shards report them through the file system.
+
 ## Sources (excerpts read)
 
 - https://etcd.io/docs/v3.5/learning/api_guarantees/ and the v3.3.1 text of the same page

@@ -60,14 +60,54 @@ raced with a kill. No limit changed. Those logs also showed that a failed lock l
 
 Five members, once: first start 3.3 s; restarts of two, three and five with one disk wiped took 1.7, 5.4 and 4.6 s.
 
-## Not verified
+## The abandoned log
 
-Only 3.4.23 was run. A full disk was simulated by raising the free-space threshold and by killing the child, not
-by filling a file system.
+After `coordinator recover`, the missing member kept a log that could have a later term than the recovered cluster. A cold
+start that included it chose that log, and everything since the recovery vanished. Replacing a machine with an empty one
+abandons a log in the same way, with no command.
+
+| option | verdict |
+|---|---|
+| A generation number in a file beside each log, ranked first | Not built. Every joiner must learn and fsync it before its promotion, and a member that an older release rejoined would have none. |
+| Compare cluster IDs | `--force-new-cluster` keeps the ID, and two IDs have no order. |
+| **Raise the term in the record that `commit_log` already appends** | Chosen: two lines, no new format, and joiners inherit the term through Raft. |
+
+A fixed increment does not order two recoveries that share no member, so the term becomes the time in microseconds, and
+at least 2^20 more than before. Only that double case depends on clocks. A log that was abandoned before this rule existed
+is outranked from the next recovery on, but can still win that one.
+
+## Why the log is still written
+
+The goal is to start from the most advanced log, with all its entries, when no quorum of the old identities may exist.
+
+| supported operation | result |
+|---|---|
+| `--force-new-cluster` alone | Three plain 3.4.23 members were killed right after 20 acknowledged writes, and the better follower was restarted. It lost a write in **10 of 10** runs. With the appended record it lost none in 10. |
+| `etcdctl snapshot restore` from `member/snap/db` | Not run. etcd's recovery guide says that it can lose data that is only in the log. The database trails even the commit index. |
+| `snapshot save` from a live member | A stopped member serves no client until it has a quorum, and a live one has applied only what it knows to be committed. |
+| A normal restart, so that an election commits the tail | Needs a majority of the old identities with their disks. `recover` exists for when there is none, and one lost disk in a two-voter state is another such case. |
+| Replay the tail through the API | Still parses the log, and now etcd's internal requests too. Comparisons and leases would have to give the same results. |
+
+So the append stays, and the version is checked. The metadata, etcd operation and upgrade tests pass on Debian's builds of
+3.4.23, 3.5.16 and 3.5.30. No build of 3.6 was available. Refusing it outright would strand a cluster that already runs on it,
+because etcd does not open newer data, so an operator can name an untested version. Versions with a known defect have no override.
+
+## Full disks
+
+A restart needs room for a second data directory, and chunks left only 5% free: 51 MiB of a 1 GiB disk.
+
+| option | verdict |
+|---|---|
+| Only a larger margin for chunks | Another program can fill the disk, and the database can outgrow any fixed margin. |
+| Delete the old directory before the join | After a cold start the seed would hold the only copy. |
+| **A preallocated reserve file, deleted at each start, and a margin of 256 MiB** | Chosen. It costs 160 MiB and twice the database. The margin keeps chunk writers out of the released space. |
+
+`test_full_disks.py` fills three 1 GiB file systems with chunks, and with another file to the last byte. A disk that was
+already full before it had a reserve still needs about 100 MiB freed by hand.
 
 ## Sources (excerpts read)
 
-- https://etcd.io/docs/v3.4/op-guide/runtime-configuration
+- https://etcd.io/docs/v3.4/op-guide/runtime-configuration and https://etcd.io/docs/latest/op-guide/recovery
 - https://github.com/etcd-io/etcd/issues/12285, /issues/20893, /pull/12299 and /pull/13213
 - https://github.com/etcd-io/etcd/pull/20055: the flag also misbehaves when the state record was not fsynced
 - `etcdserver/api/rafthttp/http.go` in etcd: a removed member's stream is refused with 410

@@ -19,12 +19,13 @@ OUTPUT_TAIL_BYTES = 2000
 # A preexec_fn or the event loop's subprocess API would call fork(), which open(2) forbids while the chunk
 # store's threads do direct I/O. subprocess.Popen calls vfork(), and this script sets PR_SET_PDEATHSIG.
 # etcd reads options from ETCD_* variables, and would send peer traffic to a proxy in HTTPS_PROXY.
+# GOMAXPROCS trades peak write rate for idle CPU time: journal/etcd-failover.md has the figures.
 _LAUNCH_SCRIPT = """
 import ctypes, os, signal, sys
 ctypes.CDLL(None).prctl(1, signal.SIGKILL)
 if os.getppid() == int(sys.argv[1]):
     environment = {name: value for name, value in os.environ.items() if name == "ETCD_UNSUPPORTED_ARCH"}
-    os.execve(sys.argv[2], sys.argv[2:], environment)
+    os.execve(sys.argv[2], sys.argv[2:], environment | {"GOMAXPROCS": "2"})
 """
 
 _FIXED_OPTIONS = (
@@ -40,6 +41,8 @@ _FIXED_OPTIONS = (
     # A learner replays the log since the last snapshot, and a recovery reads every log file.
     "--snapshot-count=10000",
     "--max-wals=2",
+    # Only the log is fsynced before a reply, so this saves idle wake-ups and risks no write.
+    "--backend-batch-interval=500ms",
     # The check refuses a change for 5 s after a member connects, and a learner while any member is down.
     # A member is only ever added as a learner, which cannot cost the quorum.
     "--strict-reconfig-check=false",

@@ -1,0 +1,37 @@
+# What a write may trust: retries and receipts
+
+## Delayed retries
+
+Only retries stored their request ID, to spare the common case a record. When the first attempt won, nothing stopped the
+retry in a paused coordinator: a deleted job came back, and an excluded worker became active. An attempt that changes nothing,
+or is refused, has the same flaw, since its retry can meet another state.
+
+| option | verdict |
+|---|---|
+| Store every ID for 24 hours | Right, but 100 writes a second would keep 8.6 million records in every mirror. |
+| Store every ID for a few minutes | A longer pause repeats the write. |
+| The client sends a fence after a hedged request | Free in the common case, but does nothing for released clients and plain HTTP. |
+| A coordinator refuses an attempt whose deadline has passed | It can be paused between that check and its transaction. |
+| **Store every ID until its deadline, and compare a horizon in the transaction** | Chosen. |
+
+The horizon moves before a record is deleted, so at every revision either the record or the horizon stops an attempt.
+Clocks decide only when records are dropped. Moving it restarts the transactions in flight, so that happens every 30 s at most.
+The deadline is part of the ID, so no two attempts can disagree on it. A client's first request does not know the
+coordinators' time yet, and gets the 24 hours. The cost is one more key in each write, and a write for each refusal.
+
+## Copies of an open upload
+
+Repair follows holder lists, and an open upload has none. Wiping each coordinator in turn left no copy, while the status said
+healthy and the commit believed its receipts.
+
+Recording each chunk in the metadata store would cost a write for every 8 MiB. Trusting a receipt while its holder's registration
+is unchanged needs no request, but a second path for when it has changed. So the commit always asks the disks, and compares the holders'
+registrations in its transaction. That alone turns the loss into an error, which would still end a long upload for routine
+maintenance. Coordinators therefore also copy single uncommitted chunks when the membership changes.
+
+A 1 x 1 upload on three coordinators took 32-35 ms at the median, against 25 ms before (100 uploads, busy machine).
+
+## Statistics and value_bits
+
+The overflow check used the caller's statistics, and the number of primes used its `value_bits`. The commit now reads the chunks.
+Three uploads of 1 GB of int16 cost the coordinators 8.2 CPU-seconds each, against 5.7 (7.1 for the first) without the check.
