@@ -55,6 +55,13 @@ def create_ended_job(state):
 
 
 EXTRA_JOB = {"jobs": create_event("list_jobs", 4, [describe_job("succeeded"), describe_job("queued", "x")])}
+
+
+def create_reinstatement(recorded_at):
+    trail = [{"action": "reinstate", "subject": "liar", "recorded_at": recorded_at}]
+    return {"x": create_event("reinstate", 4, name="liar"), "y": create_event("list_audit_events", 9, trail)}
+
+
 LATE_ADMISSION = {"admitted": create_admission(0, 3.2)}
 
 
@@ -82,6 +89,8 @@ LATE_ADMISSION = {"admitted": create_admission(0, 3.2)}
         ("excluded", {"workers": None, "last workers": create_event("list_workers", 9, {})}),
         ("excluded", {"x": create_event("list_workers", 5, {})}),
         ("excluded", LATE_ADMISSION),
+        ("excluded", create_reinstatement(6)),
+        ("durable", {"x": create_event("fault", 5, details={"acknowledged_copy_count": 1})}),
         ("excluded", {"fault": create_event("fault", 5, duration_s=3), "x": create_admission(6, 6)}),
     ],
 )
@@ -93,6 +102,7 @@ def test_violation_is_reported(promise, changes):
     "changes",
     [
         {},
+        create_reinstatement(4.05),
         EXTRA_JOB | {"x": create_submit(1.5, None, "ClusterUnavailableError")},
         LATE_ADMISSION | {"x": create_event("fault", 2.5, duration_s=1)},
         {"x": create_event("status", 2.5, describe_job("running"), duration_s=5)},
