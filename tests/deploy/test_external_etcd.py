@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from privmm.deploy.credentials.authority import CertificateAuthority
-from privmm.deploy.etcd.process import find_etcd
+from privmm.deploy.etcd.versions import find_etcd
 from privmm.deploy.ports import PortReserver
 from privmm.runtime import die_with_parent
 
