@@ -9,7 +9,6 @@ A node's directory refers to nothing outside it, so it can be copied to any mach
 """
 
 import shutil
-import time
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self
@@ -32,15 +31,14 @@ from privmm.config import (
     save_config,
     update_config,
 )
+from privmm.deploy.credentials import revocations
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.deploy.credentials.registry import IssuedCertificate
 from privmm.deploy.credentials.tokens import JoinToken
 from privmm.deploy.ports import LOOPBACK_HOST
 from privmm.errors import InvalidInputError
-from privmm.metadata.access_state import AUTHORITY_FILE_NAME, AccessState, save_access_state
 from privmm.private_files import create_private_directory, write_private_file
 from privmm.protocol.certificates import is_signed_by
-from privmm.protocol.enrollment_api import MAX_RENEWAL_S
 from privmm.protocol.identity import (
     CA_FILE_NAME,
     CERTIFICATE_FILE_NAME,
@@ -121,13 +119,6 @@ def create_worker_config(coordinators: list[Endpoint], **budgets: int | None) ->
         cache_directory=Path("cache"),
         **_omit_none(**budgets),
     )
-
-
-def _create_revocation(item: IssuedCertificate) -> Revocation:
-    """A coordinator may have renewed a worker just before its revocation, for at most MAX_RENEWAL_S."""
-    lapses_at = max(item.expires_at, item.revoked_at or 0) + MAX_RENEWAL_S if item.role == "worker" else None
-    fields = {"serial": item.serial, "role": item.role, "name": item.name, "lapses_at": lapses_at}
-    return msgspec.convert(fields, Revocation)
 
 
 class Deployment:
@@ -301,22 +292,13 @@ class Deployment:
         return serials
 
     def list_revocations(self) -> list[Revocation]:
-        """Return the registries' revocations that have not lapsed."""
-        revocations = (
-            _create_revocation(item)
-            for authority in self.list_authorities()
-            for item in authority.list_certificates()
-            if item.is_revoked
-        )
-        return [item for item in revocations if not item.has_lapsed(time.time())]
+        return revocations.list_revocations(self.list_authorities())
 
     def write_revocations(self, coordinator_names: Iterable[str]) -> None:
-        """A coordinator that is set up again from its directory then knows them before it serves."""
-        state = AccessState(revocations=self.list_revocations())
-        for name in coordinator_names if state.revocations else ():
-            directory = get_node_directory(self.directory, "coordinator", name) / CREDENTIAL_DIRECTORY
-            if directory.exists():
-                save_access_state(directory / AUTHORITY_FILE_NAME, state)
+        directories = (get_node_directory(self.directory, "coordinator", name) for name in coordinator_names)
+        revocations.write_revocations(
+            self.list_revocations(), (path / CREDENTIAL_DIRECTORY for path in directories)
+        )
 
     def write_config(self, role: Role, name: str, node_directory: Path, **defaults: Any) -> None:
         """Write a node's configuration from the settings. `defaults` replaces settings that are None."""

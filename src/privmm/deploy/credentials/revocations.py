@@ -1,0 +1,34 @@
+"""The registries' revocations, in the form that coordinators take them."""
+
+import time
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from privmm.deploy.credentials.authority import CertificateAuthority
+from privmm.deploy.credentials.registry import IssuedCertificate
+from privmm.metadata.access_state import AUTHORITY_FILE_NAME, AccessState, save_access_state
+from privmm.protocol.enrollment_api import MAX_RENEWAL_S
+from privmm.protocol.operations_api import Revocation
+
+
+def list_revocations(authorities: Iterable[CertificateAuthority]) -> list[Revocation]:
+    """Return those that have not lapsed."""
+    certificates = (item for authority in authorities for item in authority.list_certificates())
+    revocations = (_create_revocation(item) for item in certificates if item.is_revoked)
+    return [item for item in revocations if not item.has_lapsed(time.time())]
+
+
+def write_revocations(revocations: list[Revocation], credential_directories: Iterable[Path]) -> None:
+    """A coordinator that is set up again from such a directory then knows them before it serves."""
+    for directory in credential_directories:
+        if revocations and directory.exists():
+            save_access_state(directory / AUTHORITY_FILE_NAME, AccessState(revocations=revocations))
+
+
+def _create_revocation(item: IssuedCertificate) -> Revocation:
+    """A coordinator may have renewed a worker just before its revocation, for at most MAX_RENEWAL_S."""
+    lapses_at = max(item.expires_at, item.revoked_at or 0) + MAX_RENEWAL_S if item.role == "worker" else None
+    fields = {"serial": item.serial, "role": item.role, "name": item.name, "lapses_at": lapses_at}
+    return msgspec.convert(fields, Revocation)
