@@ -5,11 +5,11 @@ Usage: python -m benchmarks.hostile {ratios,swings,plot} --help
 
 import argparse
 
-from benchmarks.simulator.scenarios import CASES, NIGHTS, PROCESS_BEHAVIORS, SWING_PERIOD_S
 from threadpoolctl import threadpool_limits
 
 from benchmarks.hostile_fleet.plot import plot_schedules
 from benchmarks.hostile_fleet.ratios import measure_ratios
+from benchmarks.hostile_fleet.scenarios import CASES, NIGHTS, PROCESS_BEHAVIORS, SWING_PERIOD_S
 from benchmarks.hostile_fleet.swings import SCHEMES, measure_swings
 from privmm.machine import raise_file_limit
 

@@ -10,15 +10,15 @@ import itertools
 from typing import NamedTuple
 
 import numpy as np
-from benchmarks.simulator.scenarios import build_profile
 
 from benchmarks.alternatives.master import Shares, get_tile_size
+from benchmarks.hostile_fleet.scenarios import build_profile
 from privmm.coding.decoding import decode_stripe
 from privmm.coding.masks import draw_keys
 from privmm.coding.parameters import Code, Partition, divide_up
 from privmm.coding.sharing import Sharing, Source
-from privmm.coordinator.shard.segments import get_share_spec
 from privmm.field.primes import count_primes
+from privmm.scheduling.specs import ShareSpec
 
 _WINDOW_STRIPE_COUNT = 48
 
@@ -48,13 +48,13 @@ def list_jobs(case):
 
 
 def predict_time(case, swings, parameters):
-    code, (macs_per_second, link_rate, _) = parameters.code, build_profile(case, 1)
+    code, (macs_per_second, link_rate, *_) = parameters.code, build_profile(case, 1)
     height, inner, width = map(divide_up, case.shape, code.splits)
     assignments = assign_workers(swings.get_slowdowns(0.0), parameters, case.a_count)
     free_at = np.zeros(len(swings.get_slowdowns(0.0)))
     b_use_count = case.a_count * parameters.holder_count / len(free_at)
     residue_count = max(height * width, inner * (height / case.b_count + width / b_use_count))
-    task_s = max(height * inner * width / macs_per_second, 1.5 * code.prime_count * residue_count / link_rate)
+    task_s = code.prime_count * max(height * inner * width / macs_per_second, 1.5 * residue_count / link_rate)
     closed_at = [0.0] * _WINDOW_STRIPE_COUNT
     for a, _ in list_jobs(case):
         indexes = assignments[a]
@@ -78,7 +78,7 @@ def tune_parameters(case, swings, worker_count, collusion_threshold):
 
 async def run_night(master, case, swings, parameters, a_list, b_list):
     """Return the product of each (A index, B index)."""
-    code, points = parameters.code, sorted(master.sessions)
+    code, points = parameters.code, sorted(master.workers)
     assignments = assign_workers(swings.get_slowdowns(0.0), parameters, case.a_count)
     encoded, window = {}, asyncio.Semaphore(_WINDOW_STRIPE_COUNT)
     prefix = draw_keys(1).hex()[:8]
@@ -93,7 +93,7 @@ async def run_night(master, case, swings, parameters, a_list, b_list):
                 for tile in range(sharing.tile_count)
             ]
             by_point = {point: [tile[row] for tile in tiles] for row, point in enumerate(points)}
-            encoded[side, index] = sharing, Shares(get_share_spec(sharing), by_point)
+            encoded[side, index] = sharing, Shares(ShareSpec.from_geometry(sharing), by_point)
         return encoded[side, index]
 
     async def run_job(a_index, b_index):

@@ -14,9 +14,9 @@ import itertools
 from typing import NamedTuple
 
 import numpy as np
-from benchmarks.simulator.scenarios import build_profile
 
 from benchmarks.alternatives.master import Shares, get_tile_size
+from benchmarks.hostile_fleet.scenarios import build_profile
 from privmm.coding.masks import Purpose, draw_keys, fill_from_key
 from privmm.coding.parameters import divide_up
 from privmm.field.crt import combine_residues, reduce_integers
@@ -24,6 +24,7 @@ from privmm.field.gemm import multiply, multiply_and_pack
 from privmm.field.polynomial import build_interpolation_matrix, build_vandermonde
 from privmm.field.primes import PRIMES, count_primes
 from privmm.scheduling.specs import ShareSpec
+from privmm.testing.simulator.cluster import PRIME_COUNT
 
 _FIRST_NODE = 2001  # Lagrange nodes are above every worker's point.
 _REPETITION_COUNT = 2
@@ -72,11 +73,11 @@ class Clustering:
 
 
 def predict_time(case, swings, worker_count, parameters):
-    (macs_per_second, link_rate, _), (rows, inner, width) = build_profile(case, 1), case.shape
+    (macs_per_second, link_rate, *_), (rows, inner, width) = build_profile(case, 1), case.shape
     height, bytes_per_entry = divide_up(rows, parameters.row_block_count), 1.5 * count_primes(inner << 30)
     stages_s = (
         bytes_per_entry * inner * (height + width) / link_rate,
-        height * inner * width / macs_per_second,
+        PRIME_COUNT * height * inner * width / macs_per_second,
         bytes_per_entry * height * width / link_rate,
     )
     step_count = divide_up(int(1000 * max(stages_s)), 500)
@@ -130,7 +131,7 @@ def encode_blocks(side, masks, blocks, lagrange, points, tile_size):
     reduce_integers(blocks.reshape(-1, inner), residues)
     values = np.concatenate([masks, residues.reshape(prime_count, -1, width, inner)], axis=1)
     spec = ShareSpec(
-        draw_keys(1).hex(),
+        f"{draw_keys(1).hex()[:32]}-0",
         side,
         (1, 1, 1),
         prime_count,
@@ -165,7 +166,7 @@ async def run_night(master, case, swings, parameters, a_list, b_list):
     prime_count, height, all_points = (
         count_primes(inner << 30),
         divide_up(rows, block_count),
-        sorted(master.sessions),
+        sorted(master.workers),
     )
     a_blocks = [
         np.pad(a, ((0, height * block_count - rows), (0, 0))).reshape(-1, height, inner) for a in a_list

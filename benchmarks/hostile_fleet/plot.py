@@ -4,13 +4,13 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
-from benchmarks.simulator.scenarios import CASES, NIGHTS
 from matplotlib.colors import ListedColormap
 from matplotlib.figure import Figure
 from matplotlib.patches import Patch
 
 from benchmarks.hostile_fleet.ratios import HostileCluster
 from benchmarks.hostile_fleet.runs import start_cluster
+from benchmarks.hostile_fleet.scenarios import CASES, NIGHTS
 from benchmarks.hostile_fleet.swings import SCHEMES, build_swings, run_night
 from privmm.testing.profile import load_trace
 

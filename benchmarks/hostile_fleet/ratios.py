@@ -7,9 +7,8 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
-from benchmarks.simulator.scenarios import CASES, list_fleet
-
 from benchmarks.hostile_fleet.runs import Run, build_profile, draw_inputs, run_grid, start_cluster
+from benchmarks.hostile_fleet.scenarios import CASES, list_fleet
 from privmm.testing.profile import load_trace
 
 _SETTLE_S = 0.7

@@ -6,7 +6,6 @@ import time
 
 import numpy as np
 import uvloop
-from benchmarks.simulator.scenarios import NIGHTS, Swings
 
 from benchmarks.alternatives import fixed_split, srpm3
 from benchmarks.alternatives.master import Master
@@ -18,6 +17,7 @@ from benchmarks.hostile_fleet.runs import (
     run_grid,
     start_cluster,
 )
+from benchmarks.hostile_fleet.scenarios import NIGHTS, Swings
 
 ALTERNATIVES = {"fixed_split": fixed_split, "srpm3": srpm3}
 SCHEMES = ("privmm", *ALTERNATIVES)

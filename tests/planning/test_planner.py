@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from privmm.field.primes import count_primes
-from privmm.planning.planner import Factor, Fleet, Problem, get_min_recovery_threshold, plan_product
+from privmm.planning.cost_model import FleetSummary
+from privmm.planning.planner import Factor, Problem, get_min_recovery_threshold, plan_product
 from tests.coding.pipeline import compute_blocks, multiply_exactly
 
 
@@ -31,14 +32,13 @@ def draw_problem(rng, max_length, max_threshold):
         right=right,
         inner=inner,
         prime_count=count_primes(inner << 30),
-        job_count=int(rng.integers(1, 9)),
         stores_masks=bool(rng.integers(2)),
     )
 
 
 def draw_fleet(rng, problem, max_extra_count):
     minimum = get_min_recovery_threshold(problem.left.mask_count, problem.right.mask_count)
-    return Fleet(
+    return FleetSummary(
         usable_count=minimum - 1 + draw_logarithmic(rng, 1, max_extra_count),
         excluded_count=int(rng.choice([0, 3, 300])),
         macs_per_second=draw_logarithmic(rng, 1e5, 1e11),
@@ -107,8 +107,8 @@ def test_product_is_exact_when_half_of_it_is_planned_again(seed):
 
 
 def test_full_size_plan_leaves_slack_and_reuses_its_sharings():
-    problem = Problem(Factor(200_000, 2, 30, 40), Factor(4000, 2, 30, 10), 20_000, 4, 8)
-    fleet = Fleet(300, 0, 1e11, 2.5e8, 5 << 29, 48, 2 << 30)
+    problem = Problem(Factor(200_000, 2, 30, 40), Factor(4000, 2, 30, 10), 20_000, 4)
+    fleet = FleetSummary(300, 0, 1e11, 2.5e8, 5 << 29, 48, 2 << 30)
     layout = plan_and_check(problem, fleet)
     assert 61 < layout.code.recovery_threshold <= 0.57 * 300
     fleet_without_liars = fleet._replace(usable_count=270, excluded_count=30)

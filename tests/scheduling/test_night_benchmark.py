@@ -1,10 +1,10 @@
-"""The alternatives drive production sessions and workers, so a change to either can break them."""
+"""The alternatives drive the production workers, so a change to their protocol can break them."""
 
 from argparse import Namespace
 
 import pytest
-from benchmarks.simulator.scenarios import Case
 
+from benchmarks.hostile_fleet.scenarios import Case
 from benchmarks.hostile_fleet.swings import SCHEMES, run_night
 
 

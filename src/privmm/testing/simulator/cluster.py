@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from privmm.coding.geometry import SharingGeometry
 from privmm.coding.parameters import Code, Partition
 from privmm.planning.planner import Choice, Factor, Problem, get_min_recovery_threshold, plan_product
-from privmm.scheduling.commands import ShardCommand, WorkerCommand
+from privmm.scheduling.commands import ShardCommand, Task, WorkerCommand
 from privmm.scheduling.counters import Counters
 from privmm.scheduling.fleet import summarize_fleet
 from privmm.scheduling.job_queue import JobQueue
@@ -41,6 +41,7 @@ class SimulatedCluster:
         self._settings, self.clock = settings, Clock(seed)
         self.scheduler = Scheduler(self)
         self.totals, self.used_mac_count, self.excluded_keys = Counters(), 0, set[str]()
+        self.task_count = 0
         self.scheduler_cpu_s = 0.0
         """Real time, in the scheduler's own code."""
         self.choices: dict[str, Choice] = {}
@@ -69,6 +70,10 @@ class SimulatedCluster:
 
     def exclude_worker(self, key: str) -> None:
         self.excluded_keys.add(key)
+        self.remove_worker(key)
+
+    def remove_worker(self, key: str) -> None:
+        self.workers[key].is_connected = False
         self.notify(self.scheduler.remove_worker, key)
 
     def submit_jobs(self, jobs: Sequence[SimulatedJob]) -> list[str]:
@@ -116,6 +121,7 @@ class SimulatedCluster:
     # The scheduler's Outbox.
 
     def send_to_workers(self, worker_keys: Sequence[str], command: WorkerCommand) -> None:
+        self.task_count += len(worker_keys) * isinstance(command, Task)
         for key in worker_keys:
             self.clock.send_message(self.workers[key].receive_command, command)
 

@@ -3,7 +3,7 @@
 import math
 from typing import TYPE_CHECKING
 
-from privmm.planning import cost_model
+from privmm.planning.cost_model import S_PER_COEFFICIENT, S_PER_MESSAGE, S_PER_PIECE_BYTE, S_PER_SHARE_BYTE
 from privmm.scheduling.commands import CancelSegment, CloseBlock, OpenCell, SendSegment, ShardCommand, Task
 from privmm.scheduling.grants import GrantWindow
 from privmm.scheduling.specs import SegmentSpec, ShareSpec, count_task_macs, get_piece_size
@@ -52,9 +52,7 @@ class SimulatedShard:
     def receive_piece(self, worker: SimulatedWorker, task: Task, is_right: bool) -> None:
         size_bytes = get_piece_size(task.a, task.b)
         self._cluster.totals.received_bytes += size_bytes
-        checked_at = self.processor.reserve_time(
-            cost_model.S_PER_MESSAGE + size_bytes * cost_model.S_PER_PIECE_BYTE / 2
-        )
+        checked_at = self.processor.reserve_time(S_PER_MESSAGE + size_bytes * S_PER_PIECE_BYTE / 2)
         self._clock.call_at(checked_at, self._check_piece, worker, task, is_right)
 
     def _issue_grants(self) -> None:
@@ -82,11 +80,12 @@ class SimulatedShard:
         elif cell and task.cell_id in self._cells:
             keys = self._cells[task.cell_id][1]
             keys.add(worker.key)
+            cluster.totals.accepted_piece_count += 1
             self._report_pieces(task.cell_id, [worker.key])
             if len(keys) == cell.recovery_threshold:
                 cluster.used_mac_count += len(keys) * count_task_macs(task.a, task.b)
                 self._close_cell(task.cell_id)
-                decode_s = len(keys) * get_piece_size(task.a, task.b) * cost_model.S_PER_PIECE_BYTE / 2
+                decode_s = len(keys) * get_piece_size(task.a, task.b) * S_PER_PIECE_BYTE / 2
                 self._clock.call_at(
                     self.processor.reserve_time(decode_s), cluster.notify, cluster.finish_cell, task.cell_id
                 )
@@ -102,10 +101,8 @@ class SimulatedShard:
             keys, geometry = sorted(self._waves.pop(segment)), self._cluster.get_geometry(segment.sharing_id)
             spec = ShareSpec.from_geometry(geometry)
             size_bytes = spec.packed_bytes * (segment.stop_tile - segment.first_tile) // spec.tile_count
-            duration_s = (
-                bool(keys) * size_bytes / 1.5 * geometry.coefficient_count * cost_model.S_PER_COEFFICIENT
-            )
-            duration_s += len(keys) * (cost_model.S_PER_MESSAGE + size_bytes * cost_model.S_PER_SHARE_BYTE)
+            duration_s = bool(keys) * size_bytes / 1.5 * geometry.coefficient_count * S_PER_COEFFICIENT
+            duration_s += len(keys) * (S_PER_MESSAGE + size_bytes * S_PER_SHARE_BYTE)
             self._cluster.totals.sent_bytes += len(keys) * size_bytes
             self.encoding_s += duration_s
             arrivals = [

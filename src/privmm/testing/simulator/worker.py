@@ -37,7 +37,7 @@ class SimulatedProfile(NamedTuple):
 class SimulatedWorker:
     def __init__(self, cluster: "SimulatedCluster", key: str, profile: SimulatedProfile) -> None:
         self._cluster, self._clock, self.key = cluster, cluster.clock, key
-        self.profile = profile
+        self.profile, self.is_connected = profile, True
         self.cache = ShareCache(self, profile.memory_bytes, profile.disk_bytes, {})
         self.downlink, self._disk = Resource(self._clock), Resource(self._clock)
         self.tasks: dict[int, Task] = {}
@@ -177,5 +177,6 @@ class SimulatedWorker:
         self.tasks.pop(task.cell_id, None)
         self._piece_count += 1
         is_right = self._piece_count <= _HONEST_PIECE_COUNTS.get(self.profile.behavior, math.inf)
-        self._clock.send_message(self._cluster.shards[task.shard].receive_piece, self, task, is_right)
+        if self.is_connected:
+            self._clock.send_message(self._cluster.shards[task.shard].receive_piece, self, task, is_right)
         self._start_upload()

@@ -4,10 +4,10 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from privmm.planning.plan_limits import is_within_limits
 
 from privmm.errors import PrivmmError
 from privmm.planning import planner
+from privmm.planning.planner import is_within_limits
 from tests.planning.test_planner import add_cached_partitions, draw_fleet, draw_problem, plan_and_check
 
 
