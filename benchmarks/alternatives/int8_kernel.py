@@ -16,9 +16,10 @@ import numpy as np
 from llvmlite import ir
 
 from privmm.field import gemm
-from privmm.field.jit import CPU_FEATURES, allocate_aligned
+from privmm.field.jit import allocate_aligned
 from privmm.field.primes import PRIMES
 from privmm.field.simd import INT8, INT32, INT32X16, VECTOR_SIZE, Variable, define_intrinsic, emit_loop
+from privmm.field.tuning import CPU_FEATURES
 
 BYTE_PRIMES = (251, 241, 239, 233, 229, 227)
 WORD_PRIMES = PRIMES[:4]

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 import privmm
-from privmm.field.jit import CPU_FEATURES
+from privmm.field.tuning import CPU_FEATURES
 
 TEST_DIRECTORY = Path(__file__).parent
 PACK_SCRIPT = """
@@ -51,6 +51,18 @@ def test_every_kernel_on_other_cpus():
     ]
     for process in processes:
         assert " passed" in wait_for_output(process)
+
+
+@pytest.mark.parametrize("name", ["AMD_VNNI_TUNING", "AVX512_TUNING", "DEFAULT_TUNING"])
+def test_every_tuning_on_this_cpu(name, tmp_path):
+    script = f"""
+import sys, pytest
+from privmm.field import tuning
+tuning.TUNING = tuning.{name}
+sys.exit(pytest.main(["-q", "-p", "no:cacheprovider", "tests/field/test_strassen.py"]))
+"""
+    process = start_python("-c", script, NUMBA_CACHE_DIR=str(tmp_path), OPENBLAS_NUM_THREADS="1")
+    assert " passed" in wait_for_output(process)
 
 
 def copy_package(directory):

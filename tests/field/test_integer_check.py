@@ -9,9 +9,11 @@ from privmm.field.integer_check import (
     get_random_size,
     multiply_vectors,
     project_rows,
+    project_stored_rows,
 )
+from privmm.field.integers import narrow_integers
 from privmm.field.primes import PRIMES
-from tests.field.oracle import INTEGER_DTYPES, build_layouts, draw_integers
+from tests.field.oracle import INTEGER_DTYPES, build_layouts, copy_before_guard_page, draw_integers
 
 
 def draw_vector(rng, length):
@@ -39,6 +41,16 @@ def test_worst_case_sums_do_not_overflow(dtype):
     expected = [3000 * (2**106 - 1) * value % CHECK_MODULUS for value in row]
     for view in build_layouts(np.array([row] * 3000, dtype)):
         assert join_limbs(project_rows(vector, view)).tolist() == expected
+
+
+@pytest.mark.parametrize("item_size", range(1, 9))
+def test_projection_of_stored_rows_equals_that_of_their_values(item_size):
+    rng = np.random.default_rng(4)
+    matrix, vector = draw_integers(rng, (150, 531), np.int64) >> 64 - 8 * item_size, draw_vector(rng, 150)
+    stored = narrow_integers(matrix, item_size).reshape(*matrix.shape, item_size)
+    parts = [copy_before_guard_page(part) for part in np.split(stored, [1, 70])]
+    actual, expected = project_stored_rows(vector, parts, item_size), project_rows(vector, matrix)
+    assert not ((join_limbs(actual) - join_limbs(expected)) % CHECK_MODULUS).any()
 
 
 def test_inner_product_of_drawn_and_projected_vectors():

@@ -1,3 +1,5 @@
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
@@ -31,7 +33,7 @@ def test_pieces_equal_the_packed_products(row_counts, inner, width, thread_count
 
 
 @pytest.mark.parametrize(
-    ("inner", "width", "step"), [(1, 1, 32), (1101, 131, 96), (1024, 7, 544), (97, 300, 32)]
+    ("inner", "width", "step"), [(1, 1, 32), (1101, 131, 96), (1024, 7, 544), (97, 300, 32), (4999, 67, 2530)]
 )
 def test_tiles_in_any_order_give_both_kinds_of_share(inner, width, step):
     rng = np.random.default_rng(1)
@@ -56,3 +58,19 @@ def test_invalid_tile_is_rejected(share):
         invalid_tile = tile.copy()
         invalid_tile[index] = 2047
         assert not unpack_tile(pack_matrix(invalid_tile), share, 0, 33)
+
+
+def test_tile_outside_the_share_is_a_caller_error():
+    payload = pack_matrix(np.zeros((2, 3, 32), np.int16))
+    for share in (np.zeros((2, 3, 40), np.int16), PackedMatrix.allocate((2, 40, 3))):
+        for start in (-2, 10):
+            with pytest.raises(ValueError, match="40"):
+                unpack_tile(payload, share, start, 32)
+
+
+def test_concurrent_multithreaded_tasks_are_exact():
+    rng = np.random.default_rng(2)
+    right = draw_residues(rng, (2, 2100, 520))
+    packed_right, tasks = pack_right(right), [[draw_residues(rng, (2, 30 + 9 * n, 2100))] for n in range(24)]
+    with ThreadPoolExecutor(3) as executor:
+        list(executor.map(lambda lefts: assert_pieces_are_exact(lefts, right, packed_right, 4), tasks))

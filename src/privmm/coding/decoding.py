@@ -9,10 +9,9 @@ from privmm.coding.sharing import Sharing
 from privmm.coding.verification import StripeVerifier
 from privmm.field.crt import combine_residues
 from privmm.field.gemm import multiply
-from privmm.field.integers import narrow_integers
-from privmm.field.packing import unpack_residues
 from privmm.field.polynomial import build_interpolation_matrix
 from privmm.field.primes import Buffer, Bytes, Residues
+from privmm.field.recovery import recover_blocks
 
 _BATCH_RESIDUE_COUNT = 1 << 16  # Decoded residues a prime that stay in the L2 cache until the CRT.
 
@@ -47,10 +46,14 @@ def decode_packed_stripe(
     The caller must then call StripeVerifier.check_product(out). If the product is stored as it is, neither
     transposed nor added to another part's, decode_checked_stripe is cheaper.
     """
-    residues = allocate_pieces(a, b)
-    for index, piece in enumerate(pieces):
-        unpack_residues(piece, residues[:, index])
-    out[...] = decode_stripe(a, b, points, residues)
+    if out.dtype != np.int64 or out.shape != (a.width, b.width):
+        raise ValueError(
+            f"out must be int64 of shape {(a.width, b.width)}, got {out.dtype} of shape {out.shape}"
+        )
+    product = out if out.strides[1] == out.itemsize else np.empty(out.shape, np.int64)
+    _decode_rows(a, b, points, pieces, [product[:, :, None].view(np.uint8)])
+    if product is not out:
+        out[...] = product
 
 
 def decode_checked_stripe(
@@ -67,12 +70,19 @@ def decode_checked_stripe(
     end-to-end check; a value that does not fit `item_size` fails it.
     """
     a, b = verifier.a_sharing, verifier.b_sharing
-    product = np.empty((a.width, b.width), np.int64)
-    decode_packed_stripe(a, b, points, pieces, product)
-    product = product << 64 - 8 * item_size >> 64 - 8 * item_size
-    data = narrow_integers(product, item_size, is_checked=True)
-    for out, part in zip(
-        outs, np.split(data, np.cumsum([out.size for out in outs[:-1]], dtype=int)), strict=True
-    ):
-        out[:] = part
-    return verifier.check_product(product)
+    parts = [np.frombuffer(out, np.uint8).reshape(-1, b.width, item_size) for out in outs]
+    if sum(map(len, parts)) != a.width:
+        raise ValueError(f"outs must hold {a.width} rows, got {sum(map(len, parts))}")
+    _decode_rows(a, b, points, pieces, parts)
+    return verifier.check_stored_product(parts, item_size)
+
+
+def _decode_rows(
+    a: Sharing, b: Sharing, points: Sequence[int], pieces: Sequence[Buffer], outs: Sequence[Bytes]
+) -> None:
+    code = a.code
+    if len(points) != code.recovery_threshold:
+        raise ValueError(f"points must have {code.recovery_threshold} entries, got {len(points)}")
+    interpolation = build_interpolation_matrix(points, code.get_product_exponents(), code.prime_count)
+    splits, block_shape = (code.row_splits, code.column_splits), (a.block_width, b.block_width)
+    recover_blocks(interpolation, pieces, splits, block_shape, outs)

@@ -19,15 +19,17 @@ from numpy.typing import NDArray
 from privmm.coding.masks import KeyStream, Purpose, fill_from_key
 from privmm.coding.sharing import Integers, Sharing, Source
 from privmm.field import integer_check
-from privmm.field.gemm import multiply
-from privmm.field.packing import unpack_residues
+from privmm.field.bilinear_forms import BilinearForms
+from privmm.field.gemm import PackedMatrix, multiply, pack_right
+from privmm.field.packing import pack_residues
 from privmm.field.polynomial import build_vandermonde
-from privmm.field.primes import PRIMES, Buffer, Residues
+from privmm.field.primes import PRIMES, Buffer, Bytes, Residues
 
 REPETITION_COUNT = 2
 # Four times the projection memory and work of REPETITION_COUNT, so it is used only to name the liar
 # after a failed end-to-end check. See journal/verification.md.
 FULL_REPETITION_COUNT = 8
+_POINT_GROUP_SIZE = 512  # Expected values are computed for this many consecutive points at once.
 
 
 class CheckSecret(NamedTuple):
@@ -120,32 +122,33 @@ class StripeVerifier:
     def __init__(self, a: CheckedSide, b: CheckedSide) -> None:
         self.a_sharing, self.b_sharing = a.sharing, b.sharing
         code = a.sharing.code
-        self._primes = np.array(PRIMES[: code.prime_count])[:, None]
-        self._a_vectors = a.secret.build_piece_vectors(a.sharing)
-        self._b_vectors = b.secret.build_piece_vectors(b.sharing).astype(np.int64)
+        self._forms = BilinearForms(*(side.secret.build_piece_vectors(side.sharing) for side in (a, b)))
         self._a_integer_vector = a.secret.build_integer_vector(a.sharing)
         self._b_integer_vector = b.secret.build_integer_vector(b.sharing)
         self._expected_total = integer_check.multiply_vectors(a.projection.plaintext, b.projection.plaintext)
         exponents = np.add.outer(code.get_exponents("a"), code.get_exponents("b")).ravel()
         shape = (code.prime_count, a.secret.repetition_count, code.recovery_threshold)
-        self._expected_polynomial = np.empty(shape, np.int64)
+        polynomial = np.empty(shape, np.int64)
         for repetition in range(a.secret.repetition_count):
             left, right = (side.projection.coefficients[:, :, repetition] for side in (a, b))
             for prime_index, terms in enumerate(multiply(left, right.transpose(0, 2, 1))):
-                self._expected_polynomial[prime_index, repetition] = np.bincount(exponents, terms.ravel())
+                polynomial[prime_index, repetition] = np.bincount(exponents, terms.ravel())
+        primes = np.array(PRIMES[: code.prime_count])[:, None, None]
+        self._expected_polynomial = ((polynomial + primes // 2) % primes - primes // 2).astype(np.int16)
+        self._expected_values: dict[int, NDArray[np.int64]] = {}
 
     def check_piece(self, point: int, piece: Residues) -> bool:
-        """Test a piece of shape (primes, a's block_width, b's block_width)."""
-        prime_count, _, coefficient_count = self._expected_polynomial.shape
-        expected = np.vecdot(self._expected_polynomial, _build_powers(point, coefficient_count, prime_count))
-        actual = np.vecdot(multiply(self._a_vectors, piece), self._b_vectors)
-        return not ((actual - expected) % self._primes).any()
+        """Test a piece of canonical residues, of shape (primes, a's block_width, b's block_width)."""
+        return self.check_packed_piece(point, pack_residues(piece.reshape(len(piece), -1)))
 
     def check_packed_piece(self, point: int, packed: Buffer) -> bool:
         """Test an untrusted piece in its 12-bit wire form: its length, its range and Freivalds' test."""
-        shape = (len(self._primes), self.a_sharing.block_width, self.b_sharing.block_width)
-        piece = np.empty(shape, np.int16)
-        return unpack_residues(packed, piece.reshape(len(piece), -1)) and self.check_piece(point, piece)
+        group, index = divmod(point, _POINT_GROUP_SIZE)
+        if group not in self._expected_values:
+            prime_count, _, coefficient_count = self._expected_polynomial.shape
+            values = multiply(self._expected_polynomial, _build_powers(group, coefficient_count, prime_count))
+            self._expected_values[group] = np.ascontiguousarray(values.transpose(2, 0, 1), np.int64)
+        return self._forms.test_values(packed, self._expected_values[group][index])
 
     def check_product(self, product: Integers) -> bool:
         """Test a decoded stripe against the plaintext inputs."""
@@ -153,10 +156,19 @@ class StripeVerifier:
             first, second = self._a_integer_vector, self._b_integer_vector
         else:
             first, second, product = self._b_integer_vector, self._a_integer_vector, product.T
-        total = integer_check.multiply_vectors(integer_check.project_rows(first, product), second)
-        return bool(total == self._expected_total)
+        return (
+            integer_check.multiply_vectors(integer_check.project_rows(first, product), second)
+            == self._expected_total
+        )
+
+    def check_stored_product(self, parts: Sequence[Bytes], item_size: int) -> bool:
+        """Like check_product, for consecutive ranges of rows with shape (rows, columns, item_size)."""
+        projection = integer_check.project_stored_rows(self._a_integer_vector, parts, item_size)
+        return integer_check.multiply_vectors(projection, self._b_integer_vector) == self._expected_total
 
 
-@lru_cache(maxsize=4096)
-def _build_powers(point: int, count: int, prime_count: int) -> Residues:
-    return build_vandermonde([point], range(count), prime_count)
+@lru_cache(maxsize=64)
+def _build_powers(group: int, count: int, prime_count: int) -> PackedMatrix:
+    """Return the first `count` powers of each point of a group, one point a column."""
+    points = range(group * _POINT_GROUP_SIZE, (group + 1) * _POINT_GROUP_SIZE)
+    return pack_right(build_vandermonde(points, range(count), prime_count).transpose(0, 2, 1))

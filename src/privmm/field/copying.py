@@ -1,9 +1,11 @@
 """Strided and transposing copies, for use inside kernels."""
 
+from collections.abc import Iterator
+
 from llvmlite import ir
 
 from privmm.field.jit import CACHE_LINE_SIZE, define_subroutine
-from privmm.field.simd import Value, define_intrinsic, emit_loop, emit_switch
+from privmm.field.simd import INT8, INT64, Value, define_intrinsic, emit_loop, emit_switch
 
 ITEM_SIZES = (1, 2, 4, 8)
 _TRANSPOSE_SIZE = 16
@@ -17,10 +19,57 @@ def copy_bytes(target: Value, source: Value, size: Value) -> None:
 
 
 @define_intrinsic
+def clear_bytes(target: Value, size: Value) -> None:
+    target.call(
+        "llvm.memset.p0.i64", ir.VoidType(), target.to_pointer(), INT8(0), size.node, ir.IntType(1)(0)
+    )
+
+
+@define_intrinsic
+def load_int64(table: Value, index: Value) -> Value:
+    """Return entry `index` of an int64 array."""
+    return (table + index * 8).load(INT64)
+
+
+@define_intrinsic
+def store_int64(table: Value, index: Value, value: Value) -> None:
+    (table + index * 8).store(value)
+
+
+@define_intrinsic
 def prefetch_rows(address: Value, stride: Value, row_count: Value, row_size: Value) -> None:
     """Prefetch `row_count` rows of `row_size` bytes. They need not be valid memory."""
     with emit_loop(row_count) as row, emit_loop(row_size / CACHE_LINE_SIZE) as line:
         (address + row * stride + line * CACHE_LINE_SIZE).prefetch()
+
+
+def _emit_item_loops(count: Value) -> Iterator[tuple[int, Value]]:
+    """Emit a loop over 8 items at a time and one over the rest. Yield the item count and first index."""
+    vector_count = count / 8
+    with emit_loop(vector_count) as step:
+        yield 8, step * 8
+    with emit_loop(count - vector_count * 8) as step:
+        yield 1, vector_count * 8 + step
+
+
+@define_intrinsic
+def narrow_items(target: Value, source: Value, count: Value, item_size: Value) -> None:
+    """Copy the low `item_size` bytes of `count` int64 values."""
+    for size in emit_switch(item_size, range(1, 9)):
+        for item_count, index in _emit_item_loops(count):
+            data = (source + index * 8).load(ir.VectorType(INT8, 8 * item_count))
+            lanes = (8 * item + byte for item in range(item_count) for byte in range(size))
+            (target + index * size).store(data.shuffle(lanes))
+
+
+@define_intrinsic
+def widen_items(target: Value, source: Value, count: Value, item_size: Value) -> None:
+    """Copy `count` signed integers of `item_size` bytes to int64."""
+    for size in emit_switch(item_size, range(1, 9)):
+        for item_count, index in _emit_item_loops(count):
+            data = (source + index * size).load(ir.VectorType(INT8, size * item_count))
+            lanes = (size * item + max(0, byte + size - 8) for item in range(item_count) for byte in range(8))
+            (target + index * 8).store(data.shuffle(lanes).reinterpret_lanes(INT64) >> 64 - 8 * size)
 
 
 @define_intrinsic

@@ -123,7 +123,7 @@ def _combine_vectors(residues: list[Value]) -> Value:
 
 
 @define_intrinsic
-def _combine_rows(out: Value, source: Value, stride: Value, prime_count: Value, count: Value) -> None:
+def combine_rows(out: Value, source: Value, stride: Value, prime_count: Value, count: Value) -> None:
     vector_count = count / _COMBINE_LANE_COUNT
     for primes in emit_switch(prime_count, range(1, len(PRIMES) + 1)):
         tail_start = vector_count * _COMBINE_LANE_COUNT
@@ -141,7 +141,7 @@ def _combine_rows(out: Value, source: Value, stride: Value, prime_count: Value, 
 
 @Kernel
 def _combine(out: int, source: int, stride: int, prime_count: int, count: int) -> None:
-    _combine_rows(out, source, stride, prime_count, count)
+    combine_rows(out, source, stride, prime_count, count)
 
 
 def reduce_integers(values: NDArray[Any], out: Residues) -> None:

@@ -16,6 +16,7 @@ from privmm.field.jit import (
     get_scratch_address,
 )
 from privmm.field.microkernel import LEFT_STRIDE, TILE_ROW_COUNT, multiply_panel
+from privmm.field.packed_gemm import multiply_stacked
 from privmm.field.packing import BLOCK_LENGTH, pack_row
 from privmm.field.panels import (
     BLOCK_DEPTH,
@@ -43,12 +44,10 @@ assert (
 
 
 @define_subroutine
-def _choose_block_shape(row_count: int, depth: int, is_right_packed: int) -> tuple[int, int]:
+def _choose_block_shape(row_count: int, depth: int) -> tuple[int, int]:
     """Return the number of rows and of columns in a block of the product."""
     block_count = (row_count + _MAX_BLOCK_ROW_COUNT - 1) // _MAX_BLOCK_ROW_COUNT
     block_rows = ((row_count - 1) // (block_count * TILE_ROW_COUNT) + 1) * TILE_ROW_COUNT
-    if is_right_packed:
-        return block_rows, _MAX_BLOCK_COLUMN_COUNT
     # Blocks of columns start on a block of the 12-bit format.
     unit_size = get_panels_size(max(1, min(depth, BLOCK_DEPTH)), BLOCK_LENGTH)
     block_columns = min(_MAX_BLOCK_COLUMN_COUNT, _RIGHT_BLOCK_SIZE // unit_size * BLOCK_LENGTH)
@@ -66,7 +65,6 @@ def _multiply_matrix(
     right: int,
     right_row_stride: int,
     right_column_stride: int,
-    is_right_packed: int,
     row_count: int,
     depth: int,
     column_count: int,
@@ -74,7 +72,7 @@ def _multiply_matrix(
     scratch: int,
 ) -> None:
     """Multiply two non-empty matrices modulo `prime`."""
-    block_rows, block_columns = _choose_block_shape(row_count, depth, is_right_packed)
+    block_rows, block_columns = _choose_block_shape(row_count, depth)
     product, product_stride = scratch + _PRODUCT_OFFSET, 2 * block_columns + CACHE_LINE_SIZE
     for column in range(0, column_count, block_columns):
         columns = min(block_columns, column_count - column)
@@ -86,9 +84,7 @@ def _multiply_matrix(
                     left_row = left + (row + index) * left_stride + 2 * start
                     copy_bytes(scratch + index * LEFT_STRIDE, left_row, 2 * length)
                 panels = scratch + _RIGHT_OFFSET
-                if is_right_packed:
-                    panels = right + get_panels_size(start, column_count) + get_panels_size(length, column)
-                elif row == 0 or depth > BLOCK_DEPTH:
+                if row == 0 or depth > BLOCK_DEPTH:
                     block = right + start * right_row_stride + column * right_column_stride
                     pack_block(panels, block, right_row_stride, right_column_stride, length, columns)
                 for offset in range(0, columns, PANEL_WIDTH):
@@ -133,7 +129,6 @@ def _multiply_batch(
     right_batch_stride: int,
     right_row_stride: int,
     right_column_stride: int,
-    is_right_packed: int,
     prime_count: int,
     row_count: int,
     depth: int,
@@ -152,7 +147,6 @@ def _multiply_batch(
                 right + prime_index * right_prime_stride + batch_index * right_batch_stride,
                 right_row_stride,
                 right_column_stride,
-                is_right_packed,
                 row_count,
                 depth,
                 column_count,
@@ -161,34 +155,28 @@ def _multiply_batch(
             )
 
 
-def _check_operands(left: Residues, right: Residues | PackedMatrix) -> None:
+def _check_operands(left: Residues, right: Residues) -> None:
     check_array("left", left, np.int16, 3)
     check_prime_count(len(left))
-    if not isinstance(right, PackedMatrix):
-        check_array("right", right, np.int16, 4 if right.ndim == 4 else 3)
+    check_array("right", right, np.int16, 4 if right.ndim == 4 else 3)
     if (right.shape[0], right.shape[-2]) != (left.shape[0], left.shape[2]):
         raise ValueError(
             f"left {left.shape} and right {right.shape} differ in prime count or inner dimension"
         )
 
 
-def _run_kernel(
-    left: Residues, right: Residues | PackedMatrix, out: Residues | Bytes, out_strides: tuple[int, ...]
-) -> None:
+def _run_kernel(left: Residues, right: Residues, out: Residues | Bytes, out_strides: tuple[int, ...]) -> None:
     """Multiply into `out`, packed if it is uint8. `out_strides` are those of the prime, batch and row."""
     if not out.size:
         return
     left = make_rows_contiguous(left)
     is_batch = len(right.shape) == 4
-    if isinstance(right, PackedMatrix):
-        right_data, right_strides = right.data, (get_panels_size(*right.shape[1:]), 0, 0, 0)
-    else:
-        right_data, strides = prepare_right(right)
-        right_strides = strides[0], strides[1] if is_batch else 0, strides[-2], strides[-1]
+    right_data, strides = prepare_right(right)
+    right_strides = strides[0], strides[1] if is_batch else 0, strides[-2], strides[-1]
     _multiply_batch(
         *(get_address(out), *out_strides, out.itemsize == 1),
         *(get_address(left), *left.strides[:2]),
-        *(get_address(right_data), *right_strides, isinstance(right, PackedMatrix)),
+        *(get_address(right_data), *right_strides),
         *(*left.shape, right.shape[1] if is_batch else 1, right.shape[-1]),
         get_scratch_address(),
     )
@@ -201,12 +189,16 @@ def multiply(left: Residues, right: Residues | PackedMatrix, out: Residues | Non
     place if their last axis is contiguous, and so is a transposed `right`. `out` must have a contiguous last
     axis, and must not overlap an operand.
     """
-    _check_operands(left, right)
+    check_array("left", left, np.int16, 3)
     shape = (*right.shape[:-2], left.shape[1], right.shape[-1])
     if out is None:
         out = np.empty(shape, np.int16)
-    check_output(out, np.int16, shape)
-    _run_kernel(left, right, out, (out.strides[0], out.strides[-3], out.strides[-2]))
+    if isinstance(right, PackedMatrix):
+        multiply_stacked([left], right, out)
+    else:
+        _check_operands(left, right)
+        check_output(out, np.int16, shape)
+        _run_kernel(left, right, out, (out.strides[0], out.strides[-3], out.strides[-2]))
     return out
 
 

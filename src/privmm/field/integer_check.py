@@ -13,13 +13,14 @@ A check vector has shape (length, CHECK_WIDTH). Each entry is a number from 0 to
 of 22 bits.
 """
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 from llvmlite import ir
 from numpy.typing import NDArray
 
-from privmm.field.copying import ITEM_SIZES, copy_block
+from privmm.field.copying import ITEM_SIZES, copy_block, prefetch_rows, widen_items
 from privmm.field.jit import CACHE_LINE_SIZE, Kernel, get_address, get_scratch_address
 from privmm.field.primes import Bytes
 from privmm.field.simd import INT32, INT64, Value, Variable, define_intrinsic, emit_loop, emit_switch
@@ -105,24 +106,45 @@ def _project(
     column_count: int,
     scratch: int,
 ) -> None:
+    is_widened = item_size not in ITEM_SIZES
+    scratch_item_size = 8 if is_widened else item_size
     block_rows, block_columns = (
-        (64, 4096 // item_size) if column_stride == item_size else (_MAX_BLOCK_ROW_COUNT, 64)
+        (64, 4096 // scratch_item_size) if column_stride == item_size else (_MAX_BLOCK_ROW_COUNT, 64)
     )
-    scratch_stride = block_columns * item_size + CACHE_LINE_SIZE
+    scratch_stride = block_columns * scratch_item_size + CACHE_LINE_SIZE
     for row in range(0, row_count, block_rows):
         for column in range(0, column_count, block_columns):
             rows, columns = min(block_rows, row_count - row), min(block_columns, column_count - column)
             block = matrix + row * row_stride + column * column_stride
-            copy_block(scratch, scratch_stride, block, row_stride, column_stride, rows, columns, item_size)
+            if is_widened:
+                for index in range(rows):
+                    widen_items(
+                        scratch + index * scratch_stride, block + index * row_stride, columns, item_size
+                    )
+            else:
+                copy_block(
+                    scratch, scratch_stride, block, row_stride, column_stride, rows, columns, item_size
+                )
+            next_block = block + columns * item_size
+            if column + columns == column_count:
+                next_block = matrix + (row + rows) * row_stride
             for offset in range(0, columns, _LANE_COUNT):
+                if column_stride == item_size:
+                    for index in range(offset * rows // columns, (offset + _LANE_COUNT) * rows // columns):
+                        prefetch_rows(
+                            next_block + index * row_stride,
+                            0,
+                            1,
+                            min(block_columns, column_count) * item_size,
+                        )
                 _project_columns(
                     totals + 4 * (column + offset),
                     limb_stride,
                     vector + row * _ENTRY_SIZE,
-                    scratch + offset * item_size,
+                    scratch + offset * scratch_item_size,
                     scratch_stride,
                     rows,
-                    item_size,
+                    scratch_item_size,
                 )
 
 
@@ -147,15 +169,32 @@ def build_check_vector(random_bytes: bytes | bytearray | memoryview | Bytes) -> 
 def project_rows(vector: CheckVector, matrix: NDArray[Any]) -> CheckVector:
     """Return the check vector vector' * matrix, for a 2-D signed integer `matrix` with any strides."""
     check_integer_matrix("matrix", matrix)
-    _check_vector("vector", vector, len(matrix))
+    return _project_parts(vector, [matrix], matrix.shape[1], matrix.itemsize)
+
+
+def project_stored_rows(vector: CheckVector, parts: Sequence[Bytes], item_size: int) -> CheckVector:
+    """Return vector' * matrix, for consecutive ranges of rows with shape (rows, columns, item_size)."""
+    if not all(
+        part.flags.c_contiguous and part.shape[1:] == (parts[0].shape[1], item_size) for part in parts
+    ):
+        raise ValueError(f"parts must be contiguous, with equal column counts and items of {item_size} bytes")
+    return _project_parts(vector, parts, parts[0].shape[1], item_size)
+
+
+def _project_parts(
+    vector: CheckVector, parts: Sequence[NDArray[Any]], column_count: int, item_size: int
+) -> CheckVector:
+    _check_vector("vector", vector, sum(map(len, parts)))
     vector = np.ascontiguousarray(vector)
-    totals = np.zeros((CHECK_WIDTH, matrix.shape[1] + _LANE_COUNT), CHECK_DTYPE)
-    _project(
-        *(get_address(totals), totals.strides[0], get_address(vector)),
-        *(get_address(matrix), *matrix.strides, matrix.itemsize, *matrix.shape),
-        get_scratch_address(),
-    )
-    return np.ascontiguousarray(totals[:, : matrix.shape[1]].T)
+    totals = np.zeros((CHECK_WIDTH, column_count + _LANE_COUNT), CHECK_DTYPE)
+    for part in parts:
+        _project(
+            *(get_address(totals), totals.strides[0], get_address(vector)),
+            *(get_address(part), *part.strides[:2], item_size, len(part), column_count),
+            get_scratch_address(),
+        )
+        vector = vector[len(part) :]
+    return np.ascontiguousarray(totals[:, :column_count].T)
 
 
 def multiply_vectors(x: CheckVector, y: CheckVector) -> int:

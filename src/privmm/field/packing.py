@@ -9,7 +9,7 @@ The code of a residue r modulo q is r + q // 2, from 0 to q - 1. Each prime's co
 import numpy as np
 from llvmlite import ir
 
-from privmm.field.jit import Kernel, get_address
+from privmm.field.jit import Kernel, define_subroutine, get_address
 from privmm.field.primes import PRIMES, Bytes, Residues, get_packed_size
 from privmm.field.simd import (
     INT8,
@@ -27,11 +27,12 @@ from privmm.field.simd import (
 from privmm.field.validation import check_array, check_output, check_prime_count, make_rows_contiguous
 
 BLOCK_LENGTH = 128
-_BLOCK_SIZE = get_packed_size(BLOCK_LENGTH)
+BLOCK_SIZE = get_packed_size(BLOCK_LENGTH)
 _CODE_MASK = 0xFFF
+_PREFETCH_DISTANCE = 4096
 
 
-def _load_block(source: Value) -> list[Value]:
+def load_block(source: Value) -> list[Value]:
     """Return the 128 codes of a block as four vectors."""
     words = [(source + VECTOR_SIZE * index).load(INT16X32) for index in range(3)]
     low, middle, high = (word.shift_right_unsigned(12) for word in words)
@@ -52,7 +53,7 @@ def pack_row(target: Value, source: Value, count: Value, prime: Value) -> None:
         block_source = source + block * (2 * BLOCK_LENGTH)
         codes = [(block_source + VECTOR_SIZE * index).load(INT16X32) + (prime >> 1) for index in range(4)]
         for index in range(3):
-            (target + block * _BLOCK_SIZE + VECTOR_SIZE * index).store(
+            (target + block * BLOCK_SIZE + VECTOR_SIZE * index).store(
                 codes[index] | codes[3] >> 4 * index << 12
             )
     start = block_count * BLOCK_LENGTH
@@ -72,7 +73,8 @@ def _unpack_row(target: Value, source: Value, count: Value, prime: Value) -> Val
     # The sign bit of (prime - 1 - code) is set for an invalid code.
     signs, limit = Variable(count.build_value(0, INT16X32)), count.build_value(prime - 1, INT16X32)
     with emit_loop(block_count) as block:
-        for index, codes in enumerate(_load_block(source + block * _BLOCK_SIZE)):
+        (source + block * BLOCK_SIZE + _PREFETCH_DISTANCE).prefetch_lines(BLOCK_SIZE)
+        for index, codes in enumerate(load_block(source + block * BLOCK_SIZE)):
             signs.value |= limit - codes
             (target + block * (2 * BLOCK_LENGTH) + VECTOR_SIZE * index).store(codes - (prime >> 1))
     errors = Variable(signs.value.compare("<", 0).reinterpret(INT32).convert(INT64))
@@ -90,7 +92,7 @@ def _unpack_row(target: Value, source: Value, count: Value, prime: Value) -> Val
 def _sample_block(target: Value, source: Value, prime: Value) -> Value:
     """Write the residues of a block's codes that are below `prime`, and return their number."""
     count = prime.build_value(0, INT64)
-    for codes in _load_block(source):
+    for codes in load_block(source):
         is_accepted = codes.compare("<", prime)
         arguments = (codes - (prime >> 1)).node, (target + count * 2).to_pointer(INT16), is_accepted.node
         target.call("llvm.masked.compressstore.v32i16", ir.VoidType(), *arguments)
@@ -106,6 +108,17 @@ def _sample_stream_code(target: Value, source: Value, index: Value, prime: Value
     with emit_if(is_accepted):
         target.store((code - (prime >> 1)).convert(INT16))
     return is_accepted.convert(INT64) & 1
+
+
+@define_subroutine
+def unpack_range(target: int, source: int, count: int, start: int, stop: int, prime: int) -> int:
+    """Unpack residues `start` to `stop` of `count` to `target`, and return 0 if and only if they are valid.
+
+    Whole blocks are unpacked, so up to BLOCK_LENGTH - 1 residues are also written on each side of the range.
+    """
+    first = start - start % BLOCK_LENGTH
+    last = min(count, -(-stop // BLOCK_LENGTH) * BLOCK_LENGTH)
+    return _unpack_row(target - 2 * (start - first), source + first * 3 // 2, last - first, prime)
 
 
 @Kernel
@@ -125,9 +138,9 @@ def _unpack(target: int, stride: int, source: int, packed_size: int, prime_count
 @Kernel
 def _sample(target: int, capacity: int, source: int, source_size: int, prime: int) -> int:
     count = offset = 0
-    while count + BLOCK_LENGTH <= capacity and offset + _BLOCK_SIZE <= source_size:
+    while count + BLOCK_LENGTH <= capacity and offset + BLOCK_SIZE <= source_size:
         count += _sample_block(target + 2 * count, source + offset, prime)
-        offset += _BLOCK_SIZE
+        offset += BLOCK_SIZE
     for index in range((source_size - offset) * 2 // 3):
         if count == capacity:
             break
@@ -135,15 +148,17 @@ def _sample(target: int, capacity: int, source: int, source_size: int, prime: in
     return count
 
 
-def pack_residues(values: Residues) -> Bytes:
+def pack_residues(values: Residues, out: Bytes | None = None) -> Bytes:
     """Pack the canonical residues `values` (p, n) into p * get_packed_size(n) bytes."""
     check_array("values", values, np.int16, 2)
     check_prime_count(len(values))
     values = make_rows_contiguous(values)
     packed_size = get_packed_size(values.shape[1])
-    data = np.empty(len(values) * packed_size, np.uint8)
-    _pack(get_address(data), packed_size, get_address(values), values.strides[0], *values.shape)
-    return data
+    if out is None:
+        out = np.empty(len(values) * packed_size, np.uint8)
+    check_output(out, np.uint8, (len(values) * packed_size,))
+    _pack(get_address(out), packed_size, get_address(values), values.strides[0], *values.shape)
+    return out
 
 
 def unpack_residues(data: bytes | bytearray | memoryview | Bytes, out: Residues) -> bool:
@@ -166,7 +181,7 @@ def get_sample_size(residue_count: int) -> int:
 
     At most 1.1% of the candidates are rejected. The margin is 1.6% and at least 128 candidates.
     """
-    return (residue_count + residue_count // 64 + 2 * BLOCK_LENGTH - 1) // BLOCK_LENGTH * _BLOCK_SIZE
+    return (residue_count + residue_count // 64 + 2 * BLOCK_LENGTH - 1) // BLOCK_LENGTH * BLOCK_SIZE
 
 
 def sample_residues(random_bytes: Bytes, prime_index: int, out: Residues) -> int:

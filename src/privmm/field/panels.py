@@ -64,15 +64,20 @@ class PackedMatrix:
         """Return an aligned, uninitialised matrix, whose `data` the caller fills."""
         return cls(shape, allocate_aligned(_get_data_size(shape)).view(np.int16))
 
+    def check_row_range(self, start: int, stop: int) -> None:
+        """Raise ValueError unless the rows from `start` to `stop` can be written by themselves."""
+        depth = self.shape[1]
+        if not 0 <= start <= stop <= depth or start % 2 or (stop % 2 and stop != depth):
+            raise ValueError(f"rows {start} to {stop} are not whole pairs of {depth} rows")
+
     def set_rows(self, start: int, columns: Residues) -> None:
         """Write the rows from `start` on, given transposed as (p, n, rows). They begin and end a pair."""
         check_array("columns", columns, np.int16, 3)
-        prime_count, depth, column_count = self.shape
+        prime_count, _, column_count = self.shape
         stop = start + columns.shape[2]
         if columns.shape[:2] != (prime_count, column_count) or not columns.flags.c_contiguous:
             raise ValueError(f"columns {columns.shape} must be contiguous, and match shape {self.shape}")
-        if not 0 <= start <= stop <= depth or start % 2 or (stop % 2 and stop != depth):
-            raise ValueError(f"rows {start} to {stop} are not whole pairs of {depth} rows")
+        self.check_row_range(start, stop)
         _pack_rows(get_address(self.data), get_address(columns), *self.shape, start, stop)
 
 
@@ -83,7 +88,7 @@ def _interleave_rows(first: Value, second: Value) -> tuple[Value, Value]:
 
 
 @define_intrinsic
-def _pack_record(target: Value, source: Value, row_stride: Value, width: Value, second_mask: Value) -> None:
+def pack_record(target: Value, source: Value, row_stride: Value, width: Value, second_mask: Value) -> None:
     """Write the record of two rows of `width` residues. A `second_mask` of 0 zeroes the second row."""
     second_source = source + (row_stride & second_mask)
     odd_target = target + (width + 1 >> 1) * WORD_SIZE
@@ -144,7 +149,7 @@ def pack_block(
             column = panel_index * PANEL_WIDTH
             width = min(PANEL_WIDTH, column_count - column)
             record = target + get_panels_size(depth, column) + pair * width * WORD_SIZE
-            _pack_record(record, rows + 2 * column, row_stride, width, second_mask)
+            pack_record(record, rows + 2 * column, row_stride, width, second_mask)
 
 
 @Kernel
@@ -168,22 +173,37 @@ def _pack_matrix(
             target += get_panels_size(block_depth, column_count)
 
 
+@define_subroutine
+def set_panel_rows(
+    target: int,
+    depth: int,
+    column_count: int,
+    column: int,
+    start: int,
+    stop: int,
+    source: int,
+    column_stride: int,
+) -> None:
+    """Write rows `start` to `stop` of one prime's panels at `column`, from contiguous columns."""
+    width = min(PANEL_WIDTH, column_count - column)
+    for block_start in range(start - start % BLOCK_DEPTH, stop, BLOCK_DEPTH):
+        first, last = max(start, block_start), min(stop, block_start + BLOCK_DEPTH)
+        block = target + get_panels_size(block_start, column_count)
+        panel = block + get_panels_size(min(BLOCK_DEPTH, depth - block_start), column)
+        records = panel + get_panels_size(first - block_start, width)
+        _pack_transposed_panel(records, source + 2 * (first - start), column_stride, last - first, width)
+
+
 @Kernel
 def _pack_rows(
     target: int, source: int, prime_count: int, depth: int, column_count: int, start: int, stop: int
 ) -> None:
     column_stride = 2 * (stop - start)
     for index in range(prime_count):
-        for block_start in range(start - start % BLOCK_DEPTH, stop, BLOCK_DEPTH):
-            block = target + index * get_panels_size(depth, column_count)
-            block += get_panels_size(block_start, column_count)
-            first, last = max(start, block_start), min(stop, block_start + BLOCK_DEPTH)
-            for column in range(0, column_count, PANEL_WIDTH):
-                width = min(PANEL_WIDTH, column_count - column)
-                panel = block + get_panels_size(min(BLOCK_DEPTH, depth - block_start), column)
-                records = panel + get_panels_size(first - block_start, width)
-                columns = source + (index * column_count + column) * column_stride + 2 * (first - start)
-                _pack_transposed_panel(records, columns, column_stride, last - first, width)
+        panels = target + index * get_panels_size(depth, column_count)
+        for column in range(0, column_count, PANEL_WIDTH):
+            columns = source + (index * column_count + column) * column_stride
+            set_panel_rows(panels, depth, column_count, column, start, stop, columns, column_stride)
 
 
 def prepare_right(right: Residues) -> tuple[Residues, tuple[int, ...]]:

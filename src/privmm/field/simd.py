@@ -71,6 +71,9 @@ class Value:
         vector = Value(self.builder, self.builder.insert_element(value_type(None), scalar, INT32(0)))
         return vector.shuffle([0] * value_type.count)
 
+    def build_index(self, constant: int) -> "Value":
+        return self.build_value(constant, INT64)
+
     def convert(self, element_type: Any) -> "Value":
         """Convert each signed integer lane to `element_type`. A float can only change its precision."""
         if self.element_type == element_type:
@@ -87,6 +90,11 @@ class Value:
 
     def reinterpret(self, value_type: Any) -> "Value":
         return Value(self.builder, self.builder.bitcast(self.node, value_type))
+
+    def reinterpret_lanes(self, element_type: Any) -> "Value":
+        """Return the bits of an integer or float32 vector as lanes of the integer `element_type`."""
+        bit_count = self.node.type.count * getattr(self.element_type, "width", 32)
+        return self.reinterpret(ir.VectorType(element_type, bit_count // element_type.width))
 
     def shuffle(self, indices: Iterable[int], other: "Value | None" = None) -> "Value":
         """Return the lanes at `indices` of this vector followed by `other`."""
@@ -113,11 +121,19 @@ class Value:
         operands = (self.build_value(operand, vector_type).node for operand in (self, factor, addend))
         return self.call(f"llvm.fmuladd.v{vector_type.count}f32", vector_type, *operands)
 
+    def sum_lanes(self) -> "Value":
+        name = f"llvm.vector.reduce.add.v{self.node.type.count}{self.element_type}"
+        return self.call(name, self.element_type, self.node)
+
     def to_pointer(self, value_type: Any = INT8) -> Any:
         return self.builder.inttoptr(self.node, value_type.as_pointer())
 
     def load(self, value_type: Any) -> "Value":
         return Value(self.builder, self.builder.load(self.to_pointer(value_type), align=1))
+
+    def load_broadcast(self, vector_type: Any) -> "Value":
+        """Load one element into every lane."""
+        return self.build_value(self.load(vector_type.element), vector_type)
 
     def store(self, value: "Value") -> None:
         self.builder.store(value.node, self.to_pointer(value.node.type), align=1)
@@ -138,6 +154,10 @@ class Value:
     def prefetch(self) -> None:
         """Prefetch this address into L2. An invalid address is harmless."""
         self.call("llvm.prefetch.p0", ir.VoidType(), self.to_pointer(), INT32(0), INT32(2), INT32(1))
+
+    def prefetch_lines(self, size_bytes: int) -> None:
+        for offset in range(0, size_bytes, VECTOR_SIZE):
+            (self + offset).prefetch()
 
     def _build_mask(self, vector_type: Any) -> Any:
         indices = Value(self.builder, vector_type(list(range(vector_type.count))))
