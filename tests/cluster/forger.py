@@ -15,8 +15,6 @@ import numpy as np
 from privmm.coding.sharing import Sharing
 from privmm.field.packing import pack_residues, unpack_residues
 from privmm.metadata.records import SharingSetRecord
-from privmm.protocol import messages
-from privmm.worker.connector import ShardConnection
 from privmm.worker.node import Worker
 from tests.coding.forgery import forge_piece
 
@@ -38,29 +36,14 @@ def load_sharing(data_directory, sharing_id):
     return Sharing(set_id, record.partition, int(index), record.keys)
 
 
-class ForgingConnection(ShardConnection):
-    def __init__(self, listener, data_directory):
-        super().__init__(listener)
-        self.data_directory, self.stripes = data_directory, {}
-
-    def receive_message(self, message, payload):
-        if isinstance(message, messages.Open):
-            sharing = load_sharing(self.data_directory, message.stripe.a.sharing_id)
-            self.stripes[message.stripe.id] = message.stripe, sharing
-        super().receive_message(message, payload)
-
-    def send_payload(self, message, payload):
-        spec, sharing = self.stripes[message.stripe_id]
-        piece = np.empty((spec.a.prime_count, spec.a.width, spec.b.width), np.int16)
-        assert unpack_residues(payload, piece.reshape(len(piece), -1))
-        super().send_payload(message, pack_residues(forge_piece(sharing, piece).reshape(len(piece), -1)).data)
-
-
 @contextlib.contextmanager
 def run_forger(worker_config, data_directory):
     class Forger(Worker):
-        def create_connection(self):
-            return ForgingConnection(self, data_directory)
+        def send_piece(self, connection, task, packed):
+            piece = np.empty((task.a.prime_count, task.a.width, task.b.width), np.int16)
+            assert unpack_residues(packed, piece.reshape(len(piece), -1))
+            forged = forge_piece(load_sharing(data_directory, task.a.sharing_id), piece)
+            super().send_piece(connection, task, pack_residues(forged.reshape(len(piece), -1)))
 
     async def serve():
         await Forger(worker_config).run(stop)

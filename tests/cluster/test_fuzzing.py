@@ -11,12 +11,14 @@ import urllib.parse
 
 import psutil
 import pytest
-from privmm.coordinator.shard.sessions import MAX_CONNECTIONS_PER_WORKER
 
+from privmm.coordinator.sessions import MAX_CONNECTIONS_PER_WORKER
 from privmm.protocol import messages
 from privmm.protocol.connection import encode_frame
 from privmm.protocol.identity import create_client_context
-from privmm.scheduling.specs import SegmentSpec
+from privmm.scheduling import commands
+from privmm.scheduling.share_cache import MAX_SHARE_COUNT
+from privmm.scheduling.specs import WorkerStatus
 from tests.cluster.support import (
     SMALL_SHARD_MEMORY_BYTES,
     check_result,
@@ -25,7 +27,7 @@ from tests.cluster.support import (
     start_cluster,
     start_slow_job,
 )
-from tests.cluster.test_access import HELLO, connect_to_shard, read_messages
+from tests.cluster.test_access import HELLO, PORTS, connect_as_worker, connect_to_port, read_messages
 
 SEEDS = [0]
 NUMBERS = [0, 1, 2, 8, 64, -1, 2**31 - 1, 2**31, 2**63, 2**70, 0.5, 1e-320, 1e308]
@@ -41,71 +43,87 @@ def cluster():
 
 @pytest.fixture(autouse=True)
 def check_coordinator(cluster, client):
-    """Afterwards no shard has restarted, no traceback is logged, and a new job is exact."""
+    """Afterwards no child process has restarted, no traceback is logged, and a new job is exact."""
     node = cluster.coordinators[0]
-    shard_pids = {process.pid for process in psutil.Process(node.pid).children()}
+    child_pids = {process.pid for process in psutil.Process(node.pid).children()}
     yield
     for name in list_worker_names(client, "excluded"):
         client.reinstate_worker(name)
     run_job(client, 1, (5, 5, 5))
-    assert {process.pid for process in psutil.Process(node.pid).children()} == shard_pids
+    assert {process.pid for process in psutil.Process(node.pid).children()} == child_pids
     assert [line[-1500:] for line in node.log_path.read_text().splitlines() if "Traceback" in line] == []
 
 
-def draw_worker_frame(rng, stripe_ids, segments, piece_fraction):
-    stripe_id, segment = rng.choice(stripe_ids[-20:]), rng.choice(segments[-20:])
-    speeds = messages.Speeds(*rng.choices([0, 1e-300, 1, 1e15], k=2))
-    if rng.random() < piece_fraction:
-        payload = rng.randbytes(rng.choice([0, 1, 6, 70_000]))
-        return encode_frame(messages.Piece(stripe_id, speeds), len(payload)) + payload
-    tiles = list(segment.tiles[:100])
+def draw_status(rng):
+    sizes, rates = rng.choices([0, 1, 1 << 30, 1 << 50], k=2), rng.choices([0, 1e-300, 1, 1e15], k=2)
+    return WorkerStatus(*sizes, rng.choice([1, 1 << 16]), *rates, rng.random() < 0.1)
+
+
+def draw_control_frame(rng, cell_ids, sharing_ids):
+    sharing_id = rng.choice(sharing_ids[:4] + sharing_ids[-20:])
     choices = [
-        messages.Request([stripe_id], *rng.choices([False, True], k=2)),
-        messages.Release(stripe_id),
-        messages.Ready(stripe_id),
-        messages.SpeedReport(speeds),
-        messages.Fetch(segment, rng.sample(tiles, rng.randint(0, len(tiles)))),
+        messages.Heartbeat(),
+        messages.Release(rng.choice(cell_ids[-20:])),
+        messages.ShareHeld(sharing_id),
+        messages.ShareLost(sharing_id),
+        messages.StatusReport(draw_status(rng)),
+        messages.Register(draw_status(rng), [sharing_id]),
     ]
     if rng.random() < 0.01:
-        choices = [messages.Fetch(segment, rng.choice([[0] * 60_000, [-1], [2**64 - 1]]))]
+        choices = [messages.Register(draw_status(rng), [f"{n}-0" for n in range(2 * MAX_SHARE_COUNT)])]
     return encode_frame(rng.choice(choices))
+
+
+def draw_data_frame(rng, cell_ids, piece_fraction):
+    cell_id = rng.choice(cell_ids[-20:])
+    if rng.random() < piece_fraction:
+        payload = rng.randbytes(rng.choice([0, 1, 6, 70_000]))
+        return encode_frame(messages.Piece(cell_id), len(payload)) + payload
+    offer = messages.Offer(cell_id, rng.choice([0, 1e-300, 1, 1e15]))
+    return encode_frame(rng.choice([messages.Heartbeat(), messages.LinkProbe(), offer, offer]))
 
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_worker_sequences_exclude_nobody_else(cluster, client, seed):
     rng, context = random.Random(seed), create_client_context(cluster.workers[0].config.credential_directory)
-    job, expected = start_slow_job(client, cluster.workers[1:], seed)
-    stripe_ids, segments = [-1], [SegmentSpec("unknown", -(2**63), 2**64 - 1), SegmentSpec("", 5, -5)]
+    job, expected = start_slow_job(client, cluster.workers[1:], seed, duration_s=6.0)
+    cell_ids, sharing_ids = [-1, 2**64 - 1], ["", "-", "unknown--5", "\0" * 48]
     for connection_index in range(16):
-        sizes = rng.choices([0, 1, 1 << 50], k=2)
-        hello = messages.Hello(messages.PROTOCOL_VERSION, *sizes, messages.Speeds(0, 0), needs_probe=True)
-        with contextlib.suppress(OSError), connect_to_shard(cluster, context) as stream:
-            stream.sendall(encode_frame(hello))
-            for message in read_messages(stream):
-                if isinstance(message, messages.Offer):
-                    segments.append(message.segment)
-                elif isinstance(message, messages.Open):
-                    stripe_ids.append(message.stripe.id)
-                elif isinstance(message, messages.Tile | messages.Refusal):
+        hello = encode_frame(messages.Hello(messages.PROTOCOL_VERSION, rng.choice([-1, 2**64 - 1, 0])))
+        status = draw_status(rng) if connection_index % 2 else WorkerStatus(1 << 30, 0)
+        register = encode_frame(messages.Register(status, sharing_ids[-20:]))
+        with (
+            contextlib.suppress(OSError),
+            connect_as_worker(cluster, context, hello, register) as (control_stream, [shard_stream]),
+        ):
+            control_stream.settimeout(0.3)
+            with contextlib.suppress(TimeoutError):
+                for task in (x for x in read_messages(control_stream) if isinstance(x, commands.Task)):
+                    cell_ids += range(task.cell_id, task.cell_id + 8)
+                    sharing_ids += [task.a.sharing_id, task.b.sharing_id]
                     break
             # A wrong piece ends in exclusion, so only the last connections send any.
             piece_fraction = 0.05 * (connection_index >= 12)
-            frames = b"".join(
-                draw_worker_frame(rng, stripe_ids, segments, piece_fraction) for _ in range(200)
-            )
-            stream.sendall(frames[: rng.randrange(len(frames))])
-            stream.settimeout(0.1)
-            while stream.recv(1 << 16):
+            for stream, frames in (
+                (control_stream, [draw_control_frame(rng, cell_ids, sharing_ids) for _ in range(100)]),
+                (shard_stream, [draw_data_frame(rng, cell_ids, piece_fraction) for _ in range(100)]),
+            ):
+                data = b"".join(frames)
+                stream.sendall(data[: rng.randrange(len(data))])
+            shard_stream.settimeout(0.1)
+            while shard_stream.recv(1 << 16):
                 pass
+    assert len(cell_ids) > 2  # So the frames named real cells and shares.
     check_result(job, expected)
     assert list_worker_names(client, "excluded") <= {cluster.workers[0].name}
 
 
-def test_worker_has_a_bounded_number_of_connections(cluster):
+@pytest.mark.parametrize("kind", PORTS)
+def test_worker_has_a_bounded_number_of_connections(cluster, kind):
     context = create_client_context(cluster.workers[0].config.credential_directory)
     with contextlib.ExitStack() as stack:
         streams = [
-            stack.enter_context(connect_to_shard(cluster, context))
+            stack.enter_context(connect_to_port(cluster, context, kind))
             for _ in range(MAX_CONNECTIONS_PER_WORKER + 1)
         ]
         streams[0].settimeout(30)  # Below the timeout of a Hello.
@@ -113,10 +131,11 @@ def test_worker_has_a_bounded_number_of_connections(cluster):
             assert streams[0].recv(1) == b""
 
 
-def test_flood_of_requests_is_throttled(cluster, client):
+@pytest.mark.parametrize("kind", PORTS)
+def test_flood_of_requests_is_throttled(cluster, client, kind):
     context = create_client_context(cluster.workers[0].config.credential_directory)
-    request, request_count = encode_frame(messages.Request([], False, False)), 1_000_000
-    with connect_to_shard(cluster, context) as stream:
+    request, request_count = encode_frame(messages.Heartbeat()), 1_000_000
+    with connect_to_port(cluster, context, kind) as stream:
         stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)
         stream.sendall(HELLO)
         stream.settimeout(0.3)
@@ -212,3 +231,4 @@ def test_data_port_requests_cause_no_server_error(cluster, client, seed):
             query = "&".join(f"{x}={rng.choice(rng.choice([NUMBERS, [1], [1, 8]]))}" for x in fields)
             send_request("PUT", f"/uploads/{name}?{query}", rng.randbytes(rng.choice([0, 1, 33, 65, 4097])))
             send_request("GET", f"/chunks/{name}")
+            send_request("GET", f"/held/{name}")

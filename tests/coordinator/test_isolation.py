@@ -1,65 +1,97 @@
-"""A coordinator that its peers reach, but the workers do not. The audit's long partitions cover the rest."""
+"""The scheduler's view of a coordinator that its peers reach, but the workers do not."""
 
-import asyncio
-from types import SimpleNamespace
+import time
+from unittest.mock import Mock
 
 import pytest
-from privmm.coordinator.shard.control import list_active_shards
 
-from privmm.config import Endpoint, Policy
-from privmm.coordinator.control import isolation
-from privmm.metadata.records import CoordinatorRecord
+from privmm.coordinator import messages
+from privmm.coordinator.messages import MAX_MISSED_HEARTBEAT_COUNT
+from privmm.coordinator.scheduler.shards import ShardLinks
+from privmm.scheduling.scheduler import Scheduler
+from privmm.scheduling.specs import WorkerStatus
+
+EPOCH = 7
+SILENCE_S = 100.0
 
 
-def create_report(worker_count, is_retiring=False):
-    coordinator = SimpleNamespace(connected_worker_count=worker_count, is_retiring=is_retiring)
-    return SimpleNamespace(coordinator=coordinator)
+class Fleet:
+    """Five workers, and one shard on each of the coordinators a, b and c."""
+
+    def __init__(self, worker_count=5):
+        self.scheduler, self.table = Scheduler(Mock()), Mock(received_at=0.0)
+        self.links = ShardLinks(EPOCH, self.scheduler, Mock(table=self.table), Mock())
+        for name in "abc":
+            connection = Mock(missed_heartbeat_count=0, failed_probe_count=0, worker_silence_s=0.0)
+            connection.identity.name = name
+            self.links.receive_event(connection, messages.ShardHello(f"{name}/0", EPOCH, 1 << 30))
+            for key in map(str, range(worker_count)):
+                self.scheduler.add_worker(key, WorkerStatus(1 << 30, 0), [])
+                self.links.receive_event(connection, messages.LinkChanged(key, True))
+        self.scheduler.advance(1.0)
+        for shard in self.scheduler.fleet.shards.values():
+            shard.cell_count = 1
+
+    def run_checks(self, count, *, reaches_scheduler=True, cut_off="", frozen=""):
+        """Return whether each check found the scheduler of coordinator a isolated."""
+        verdicts = []
+        for _ in range(count):
+            self.table.received_at = time.monotonic() + (SILENCE_S if reaches_scheduler else -SILENCE_S)
+            for name, connection in self.links.connections.items():
+                if name[0] not in frozen:
+                    connection.missed_heartbeat_count = 0
+                    heartbeat = messages.ShardHeartbeat(SILENCE_S * (name[0] in cut_off))
+                    self.links.receive_event(connection, heartbeat)
+            self.links.check_shards()
+            verdicts.append(self.links.is_isolated("a"))
+        return verdicts
+
+    def list_live_coordinators(self):
+        return "".join(shard.name[0] for shard in self.scheduler.fleet.live_shards)
 
 
 @pytest.mark.parametrize(
-    ("own_count", "peer", "expected"),
+    ("worker_count", "faults", "expected"),
     [
-        (0, create_report(5), True),
-        (4, create_report(20), True),
-        (5, create_report(20), False),
-        (0, create_report(4), False),
-        (0, create_report(20, is_retiring=True), False),
+        (5, {"cut_off": "a"}, True),
+        (5, {"cut_off": "ab"}, True),
+        (5, {"cut_off": "a", "frozen": "b"}, True),
+        (5, {"cut_off": "abc"}, False),
+        (5, {"cut_off": "ac", "frozen": "b"}, False),
+        (0, {}, False),
     ],
+    ids=str,
 )
-async def test_isolation_needs_a_lasting_shortage_that_a_peer_lacks(monkeypatch, own_count, peer, expected):
-    workers, states = dict.fromkeys(range(own_count)), []
-    context = SimpleNamespace(
-        catalog=None,
-        membership=SimpleNamespace(is_isolated=False),
-        get_telemetry=lambda: (
-            states.append(context.membership.is_isolated) or SimpleNamespace(workers=workers)
-        ),
-    )
-
-    async def gather_reports(_):
-        return [create_report(own_count), peer]
-
-    async def wait_for_checks(count):
-        count += len(states)
-        while len(states) < count:
-            await asyncio.sleep(0)
-
-    monkeypatch.setattr(isolation, "gather_reports", gather_reports)
-    monkeypatch.setattr(isolation, "get_policy", lambda _: Policy(collusion_threshold=2))
-    monkeypatch.setattr(isolation, "CHECK_INTERVAL_S", 0)
-    task = asyncio.create_task(isolation.monitor_isolation(context))
-    await wait_for_checks(isolation.MAX_FAILED_CHECK_COUNT + 2)
-    assert not any(states[: isolation.MAX_FAILED_CHECK_COUNT])
-    assert context.membership.is_isolated == expected
-    workers.update(dict.fromkeys(range(5)))
-    await wait_for_checks(1)
-    assert not context.membership.is_isolated
-    task.cancel()
+def test_isolation_needs_a_lasting_silence_that_a_peer_lacks(worker_count, faults, expected):
+    fleet = Fleet(worker_count)
+    verdicts = fleet.run_checks(2 * MAX_MISSED_HEARTBEAT_COUNT, reaches_scheduler=False, **faults)
+    assert not any(verdicts[:MAX_MISSED_HEARTBEAT_COUNT])
+    assert verdicts[-1] == expected
+    assert fleet.run_checks(1) == [False]
 
 
-def test_an_isolated_coordinator_takes_no_stripes():
-    records = [
-        CoordinatorRecord(name=name, endpoint=Endpoint("host", 1), shard_count=1, is_isolated=name == "b")
-        for name in "abc"
-    ]
-    assert list_active_shards(records) == ["a/0", "c/0"]
+@pytest.mark.parametrize("fault", ["cut_off", "frozen"])
+def test_shard_that_is_cut_off_or_frozen_takes_no_cells_until_it_recovers(fault):
+    fleet = Fleet()
+    fleet.run_checks(MAX_MISSED_HEARTBEAT_COUNT - 1, **{fault: "b"})
+    assert fleet.list_live_coordinators() == "abc"
+    fleet.run_checks(2, **{fault: "b"})
+    assert fleet.list_live_coordinators() == "ac"
+    fleet.run_checks(1)
+    assert fleet.list_live_coordinators() == "abc"
+
+
+def test_shards_are_kept_while_the_whole_fleet_is_silent_and_the_last_one_always():
+    fleet = Fleet()
+    fleet.run_checks(20, reaches_scheduler=False, cut_off="abc")
+    assert fleet.list_live_coordinators() == "abc"
+    fleet.run_checks(20, frozen="abc")
+    assert len(fleet.list_live_coordinators()) == 1
+
+
+def test_shard_of_another_epoch_is_refused():
+    fleet, connection = Fleet(), Mock()
+    connection.name = ""
+    fleet.links.receive_event(connection, messages.ShardHello("d/0", EPOCH + 1, 1 << 30))
+    connection.abort.assert_called()
+    assert "d/0" not in fleet.scheduler.fleet.shards

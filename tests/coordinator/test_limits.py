@@ -13,9 +13,8 @@ from privmm.coding.parameters import Code, Layout, Partition
 from privmm.coordinator.control.job_records import list_unfinished_blocks
 from privmm.coordinator.shard.memory import TaskCache
 from privmm.errors import JobFailedError, PrivmmError
-from privmm.planning import plan_limits
-from privmm.planning.cost_model import Fleet
-from privmm.planning.planner import Factor, Problem, plan_product
+from privmm.planning.cost_model import FleetSummary
+from privmm.planning.planner import MAX_CELL_COUNT, Factor, Problem, is_within_limits, plan_product
 from privmm.protocol.api import MAX_MANIFEST_BYTES
 from privmm.scheduling.message_budget import MessageBudget
 from tests.cluster.support import TIMEOUT_S, run_job, start_cluster, submit_inputs
@@ -24,22 +23,22 @@ CODE = Code(1, 1, 1, 1, 1, 4)
 
 
 def plan_layout(shape, worker_memory_bytes):
-    problem = Problem(Factor(shape[0], 2, 30, 1), Factor(shape[2], 2, 30, 1), shape[1], 4, 1)
-    return plan_product(problem, Fleet(300, 0, 5e10, 2.5e8, worker_memory_bytes, 8, 1 << 30)).layout
+    problem = Problem(Factor(shape[0], 2, 30, 1), Factor(shape[2], 2, 30, 1), shape[1], 4)
+    return plan_product(problem, FleetSummary(300, 0, 5e10, 2.5e8, worker_memory_bytes, 8, 1 << 30)).layout
 
 
 @pytest.mark.parametrize("shape", [(2_000_000, 20_000, 4000), (180_000,) * 3, (10_000, 2_000_000, 10_000)])
 def test_largest_jobs_have_a_plan_unless_the_workers_report_no_memory(shape):
     layout = plan_layout(shape, 2 << 30)
-    assert layout.block_count * layout.a.part_count <= plan_limits.MAX_STRIPE_COUNT
+    assert layout.block_count * layout.a.part_count <= MAX_CELL_COUNT
     with pytest.raises(PrivmmError, match="report 0 bytes of memory"):
         plan_layout(shape, 0)
 
 
 @pytest.mark.parametrize("counts", [((1 << 15) - 1, 1, 1), (1, 1, 1 << 14)])
 def test_largest_plan_and_its_keys_fit_one_etcd_request(counts):
-    assert plan_limits.is_within_limits(*counts)
-    assert not plan_limits.is_within_limits(counts[0] + 1, *counts[1:])
+    assert is_within_limits(*counts)
+    assert not is_within_limits(counts[0] + 1, *counts[1:])
     a, b, inner = (tuple(range(1 << 30, (1 << 30) + count + 1)) for count in counts)
     layout = Layout(Partition(CODE, "a", False, a, inner, 1), Partition(CODE, "b", False, b, inner, 1))
     key_bytes = KEY_SIZE_BYTES * (layout.a.sharing_count + layout.b.sharing_count)

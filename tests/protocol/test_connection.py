@@ -10,17 +10,18 @@ import pytest
 
 from privmm.protocol import messages
 from privmm.protocol.connection import Connection, encode_frame
-from privmm.scheduling.specs import SegmentSpec
+from privmm.scheduling.share_cache import MAX_SHARE_COUNT
+from privmm.scheduling.specs import WorkerStatus
 
-SPEEDS = messages.Speeds(1e9, 1e8)
-DISCARDED_STRIPE_ID = 13
+STATUS = WorkerStatus(1 << 30, 0, 1, 1e9, 1e8)
+DISCARDED_CELL_ID = 13
 
 
 class RecordingConnection(Connection):
     max_payload_bytes = 1 << 20
 
     def __init__(self):
-        super().__init__(msgspec.msgpack.Decoder(messages.WorkerMessage))
+        super().__init__(msgspec.msgpack.Decoder(messages.ControlReport | messages.DataReport))
         self.received = []
         transport = mock.Mock()
         transport.get_extra_info.return_value.family = socket.AF_UNIX
@@ -31,7 +32,7 @@ class RecordingConnection(Connection):
         if not isinstance(message, messages.Piece):
             return super().begin_payload(message, size_bytes)
         assert size_bytes <= self.max_payload_bytes
-        return None if message.stripe_id == DISCARDED_STRIPE_ID else memoryview(bytearray(size_bytes))
+        return None if message.cell_id == DISCARDED_CELL_ID else memoryview(bytearray(size_bytes))
 
     def receive_message(self, message, payload):
         self.received.append((message, bytes(payload or b"")))
@@ -55,11 +56,11 @@ def draw_frames(rng, count, max_size_bytes):
     for _ in range(count):
         size_bytes = rng.choice([1, 2, 50, rng.randint(1, max_size_bytes)])
         choices = [
-            (messages.Hello(1, 2, 3, SPEEDS), b""),
-            (messages.Request([1, 2], True, False), b""),
-            (messages.Ready(rng.getrandbits(40)), b""),
-            (messages.Fetch(SegmentSpec("set-0", 0, 9), [300] * (size_bytes // 4)), b""),
-            (messages.Piece(rng.choice([1, 2, DISCARDED_STRIPE_ID]), SPEEDS), rng.randbytes(size_bytes)),
+            (messages.Hello(1, 2), b""),
+            (messages.StatusReport(STATUS), b""),
+            (messages.Release(rng.getrandbits(40)), b""),
+            (messages.Register(STATUS, ["set-0-30"] * (size_bytes // 12)), b""),
+            (messages.Piece(rng.choice([1, 2, DISCARDED_CELL_ID])), rng.randbytes(size_bytes)),
         ]
         frames.append(rng.choice(choices))
     return frames
@@ -70,7 +71,7 @@ def serialize_frames(frames):
 
 
 def list_delivered(frames):
-    return [(m, payload) for m, payload in frames if not payload or m.stripe_id != DISCARDED_STRIPE_ID]
+    return [(m, payload) for m, payload in frames if not payload or m.cell_id != DISCARDED_CELL_ID]
 
 
 def wrap_message(data, payload_size_bytes=0):
@@ -87,7 +88,7 @@ async def test_frames_survive_any_fragmentation(seed):
 
 
 async def test_truncated_frame_is_never_delivered():
-    data = serialize_frames([(messages.Piece(1, SPEEDS), bytes(40))])
+    data = serialize_frames([(messages.Piece(1), bytes(40))])
     for size_bytes in range(len(data)):
         connection = RecordingConnection().feed(data[:size_bytes])
         connection.connection_lost(None)
@@ -96,30 +97,32 @@ async def test_truncated_frame_is_never_delivered():
 
 INVALID_FRAMES = {
     "oversized message": struct.pack("<II", Connection.max_message_bytes + 1, 0),
-    "oversized payload": encode_frame(messages.Piece(1, SPEEDS), (1 << 20) + 1),
+    "oversized payload": encode_frame(messages.Piece(1), (1 << 20) + 1),
     "maximum sizes": b"\xff" * 8,
     "empty message": wrap_message(b""),
     "reserved type byte": wrap_message(b"\xc1"),
     "unknown tag": wrap_message(msgspec.msgpack.encode(["Steal", 1])),
     "message of a shard": encode_frame(messages.Grant(1)),
-    "wrong field type": wrap_message(msgspec.msgpack.encode(["Ready", "1"])),
-    "invalid UTF-8": wrap_message(b"\x93\xa5Fetch\x93\xa1\xff\x00\x01\x90"),
-    "deep nesting": wrap_message(b"\x93\xa5Ready\x01" + b"\x91" * 60_000 + b"\x00"),
-    "array of 2**32 - 1 items": wrap_message(b"\x93\xa5Fetch\x93\xa1x\x00\x01\xdd\xff\xff\xff\xff"),
-    "NaN speed": encode_frame(messages.Piece(1, messages.Speeds(float("nan"), 0))),
-    "infinite speed": encode_frame(messages.Piece(1, messages.Speeds(0, float("inf")))),
-    "negative memory": encode_frame(messages.Hello(1, -1, 0, SPEEDS)),
-    "too many stripes": encode_frame(messages.Request(list(range(10_000)), False, True)),
-    "unexpected payload": encode_frame(messages.Ready(1), 4) + b"abcd",
+    "wrong field type": wrap_message(msgspec.msgpack.encode(["Release", "1"])),
+    "invalid UTF-8": wrap_message(b"\x92\xa9ShareHeld\xa1\xff"),
+    "deep nesting": wrap_message(b"\x93\xa7Release\x01" + b"\x91" * 60_000 + b"\x00"),
+    "array of 2**32 - 1 items": wrap_message(b"\x93\xa8Register\x92\x00\x00\xdd\xff\xff\xff\xff"),
+    "NaN speed": encode_frame(messages.Offer(1, float("nan"))),
+    "infinite speed": encode_frame(messages.StatusReport(WorkerStatus(0, 0, 1, float("inf")))),
+    "negative memory": encode_frame(messages.Register(WorkerStatus(-1, 0), [])),
+    "no threads": encode_frame(messages.Register(WorkerStatus(0, 0, 0), [])),
+    "long sharing ID": encode_frame(messages.ShareHeld("x" * 49)),
+    "too many shares": encode_frame(messages.Register(STATUS, ["x"] * (2 * MAX_SHARE_COUNT + 1))),
+    "unexpected payload": encode_frame(messages.Release(1), 4) + b"abcd",
 }
 
 
 @pytest.mark.parametrize("name", INVALID_FRAMES)
 async def test_invalid_frame_aborts_the_connection(name):
-    valid_frame = encode_frame(messages.Ready(1))
+    valid_frame = encode_frame(messages.Release(1))
     connection = RecordingConnection().feed(valid_frame + INVALID_FRAMES[name] + valid_frame)
     connection.transport.abort.assert_called()
-    assert connection.received == [(messages.Ready(1), b"")]
+    assert connection.received == [(messages.Release(1), b"")]
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -140,10 +143,10 @@ async def test_mutated_stream_raises_nothing_and_keeps_the_intact_prefix(seed):
 
 async def test_payload_follows_queued_messages():
     sender = RecordingConnection()
-    sender.send_message(messages.Ready(1), is_urgent=False)
-    sender.send_payload(messages.Piece(2, SPEEDS), memoryview(b"abc"))
+    sender.send_message(messages.Release(1), is_urgent=False)
+    sender.send_payload(messages.Piece(2), memoryview(b"abc"))
     data = b"".join(part for call in sender.transport.writelines.call_args_list for part in call.args[0])
-    expected = [(messages.Ready(1), b""), (messages.Piece(2, SPEEDS), b"abc")]
+    expected = [(messages.Release(1), b""), (messages.Piece(2), b"abc")]
     assert RecordingConnection().feed(data).received == expected
 
 
@@ -151,5 +154,5 @@ async def test_peer_that_never_reads_is_disconnected():
     sender = RecordingConnection()
     sender.pause_writing()
     sender.transport.get_write_buffer_size.return_value = sender.max_write_buffer_bytes + 1
-    sender.send_payload(messages.Piece(2, SPEEDS), memoryview(b"abc"))
+    sender.send_payload(messages.Piece(2), memoryview(b"abc"))
     assert not sender.is_open

@@ -1,61 +1,95 @@
+"""A worker's connections, against TLS servers that stand in for a coordinator's ports."""
+
 import asyncio
-import time
 from unittest import mock
 
-import uvloop
+import pytest
 
 from privmm.config import WorkerConfig
 from privmm.deploy.credentials.authority import CertificateAuthority
-from privmm.protocol.identity import create_client_context, create_server_context
-from privmm.worker.connector import Connector, ShardConnection
+from privmm.protocol.identity import create_server_context, create_transport_context
+from privmm.protocol.messages import Peers
+from privmm.protocol.tls_sockets import open_tls_connection
+from privmm.worker.connector import Connector, CoordinatorConnection
 from privmm.worker.meters import LinkMeter
 
 
-def test_unsent_bytes_are_readable_until_the_loss_of_a_connection_is_reported(tmp_path):
-    """A TLS transport drops its socket one loop iteration before it calls `connection_lost`."""
-    authority = CertificateAuthority.create(tmp_path / "authority")
+@pytest.fixture
+async def start_server(tmp_path):
+    authority, servers, writers = CertificateAuthority.create(tmp_path / "authority"), [], []
     authority.issue(tmp_path / "shard", "coordinator", "shard", ["127.0.0.1"])
     authority.issue(tmp_path / "worker", "worker", "worker", point=1)
+
+    async def start_server(serve=lambda _, writer: writers.append(writer)):
+        context = create_server_context(tmp_path / "shard")
+        servers.append(await asyncio.start_server(serve, "127.0.0.1", 0, ssl=context))
+        return servers[-1].sockets[0].getsockname()
+
+    yield start_server
+    for item in (*servers, *writers):
+        item.close()
+
+
+class Listener:
+    def __init__(self, directory):
+        config = WorkerConfig(
+            credential_directory=directory / "worker", coordinators=[], cache_directory=directory
+        )
+        self.link, self.connections = LinkMeter(), asyncio.Queue()
+        self.connector = Connector(config, lambda is_control: CoordinatorConnection(self, is_control))
+        self.remove_connection = self.connector.remove_connection
+
+    def add_connection(self, connection):
+        self.connector.add_connection(connection)
+        self.connections.put_nowait(connection)
+
+    def announce_peers(self, name, epoch, scheduler, shards):
+        self.connector.update_peers(CoordinatorConnection(self, False), Peers(name, epoch, scheduler, shards))
+
+
+async def test_bytes_in_transit_are_readable_until_the_loss_of_a_connection_is_reported(
+    tmp_path, start_server
+):
+    """A TLS transport drops its socket one loop iteration before it calls `connection_lost`."""
 
     async def reset_connection(reader, writer):
         await reader.read(1)
         writer.transport.abort()
 
-    async def read_until_closed():
-        context = create_server_context(tmp_path / "shard")
-        async with await asyncio.start_server(reset_connection, "127.0.0.1", 0, ssl=context) as server:
-            _, connection = await asyncio.get_running_loop().create_connection(
-                lambda: ShardConnection(mock.Mock(link=LinkMeter(time.monotonic()))),
-                *server.sockets[0].getsockname(),
-                ssl=create_client_context(tmp_path / "worker"),
-            )
-            connection.transport.write(b"x")
-            while not connection.closed.is_set():
-                assert connection.get_unsent_bytes() >= 0
-                await asyncio.sleep(0)
-            assert connection.get_unsent_bytes() == 0
-
-    uvloop.run(read_until_closed())
+    connection = await open_tls_connection(
+        lambda: CoordinatorConnection(mock.Mock(link=LinkMeter()), False),
+        *await start_server(reset_connection),
+        create_transport_context(tmp_path / "worker"),
+    )
+    connection.transport.write(b"x")
+    while not connection.closed.is_set():
+        assert connection.get_bytes_in_transit() >= 0
+        await asyncio.sleep(0)
+    assert connection.get_bytes_in_transit() == 0
 
 
-async def test_a_silent_shard_is_dropped_once_another_reports_that_it_has_left(tmp_path):
-    authority = CertificateAuthority.create(tmp_path / "authority")
-    authority.issue(tmp_path / "shard", "coordinator", "shard", ["127.0.0.1"])
-    authority.issue(tmp_path / "worker", "worker", "worker", point=1)
-    connections, writers = asyncio.Queue(), []
-    listener = mock.Mock(add_shard=connections.put_nowait)
-    config = WorkerConfig(credential_directory=tmp_path / "worker", coordinators=[], cache_directory=tmp_path)
-    connector, source = Connector(config, lambda: ShardConnection(listener)), ShardConnection(listener)
-    context = create_server_context(tmp_path / "shard")
-    server = await asyncio.start_server(lambda _, writer: writers.append(writer), "127.0.0.1", 0, ssl=context)
-    address = server.sockets[0].getsockname()
+async def test_silent_shard_that_has_left_is_not_dialled_again(tmp_path, start_server):
+    listener, address = Listener(tmp_path), await start_server()
+    listener.announce_peers("a/0", 2, None, [address])
+    connection = await listener.connections.get()
+    listener.announce_peers("b/0", 1, None, [])  # A shard that has not yet heard of the address.
+    connection.abort()
+    connection = await listener.connections.get()
+    listener.announce_peers("a/0", 2, None, [])
+    assert connection.is_open  # A shard whose coordinator lost its registration still delivers pieces.
+    connection.abort()
+    await listener.connector._tasks[address]
+    assert listener.connections.empty()
+    await listener.connector.close()
 
-    connector.update_peers(source, [[address]])
-    connection = await connections.get()
-    await asyncio.sleep(0.05)  # The connector stores the connection once `create_connection` returns.
-    connector.update_peers(ShardConnection(listener), [])  # A shard that has not yet heard of the address.
-    assert connection.is_open
-    connector.update_peers(source, [])
-    assert not connection.is_open
-    await connector.close()
-    server.close()
+
+async def test_worker_obeys_only_the_scheduler_of_the_highest_epoch(tmp_path, start_server):
+    listener, first, second = Listener(tmp_path), await start_server(), await start_server()
+    listener.announce_peers("a/0", 5, first, [])
+    stale_connection = await listener.connections.get()
+    listener.announce_peers("b/0", 7, second, [])
+    listener.announce_peers("a/0", 5, first, [])
+    connection = await listener.connections.get()
+    await stale_connection.closed.wait()
+    assert (connection.address, listener.connector.control) == (second, connection)
+    await listener.connector.close()

@@ -1,90 +1,131 @@
 """Shares in a worker's memory and on its disk."""
 
+import asyncio
+
 import numpy as np
 import pytest
-from privmm.worker.disk_cache import DiskCache
 
 from privmm.field.gemm import multiply
 from privmm.field.packing import pack_residues
 from privmm.protocol.connection import PeerError
+from privmm.protocol.messages import ShareHeld, ShareLost
 from privmm.scheduling.specs import ShareSpec
+from privmm.worker.share_files import ShareFiles
 from privmm.worker.share_store import ShareStore
 
 VALUES = np.random.default_rng(0).integers(-2025, 2026, (2, 5, 70), np.int16)
-SPECS = [ShareSpec(f"set-{side}", side, (1, 1, 1), 2, 5, 70, 32) for side in "ab"]
 CORRUPTIONS = {
     "empty": lambda data: b"",
     "truncated": lambda data: data[:-1],
     "flipped bit": lambda data: data[:-9] + bytes([data[-9] ^ 1]) + data[-8:],
     "zeroed tail": lambda data: data[:100].ljust(len(data), b"\0"),
-    "other version": lambda data: data.replace(b"share-1", b"share-2"),
+    "other version": lambda data: data.replace(b"privmm-share-", b"privmm-share+"),
 }
 
 
-def open_cache(directory, capacity_bytes=1 << 20):
-    return DiskCache(directory, capacity_bytes, 1 << 20)
+def create_spec(sharing_id, side="a"):
+    return ShareSpec(sharing_id, side, (1, 1, 1), 2, 5, 70, 32)
 
 
-def is_intact(cache, sharing_id):
-    """I/O is ordered, so this also waits for earlier writes."""
-    out = np.empty_like(VALUES)
-    return cache.load_share(sharing_id, out).result() and np.array_equal(out, VALUES)
+async def wait_until(predicate):
+    async with asyncio.timeout(60):
+        while not predicate():
+            await asyncio.sleep(0.001)
+
+
+class Store(ShareStore):
+    """By default its memory holds two shares, and each is written to disk as it arrives."""
+
+    def __init__(self, directory, memory_bytes=2 * VALUES.nbytes, disk_bytes=1 << 20, point=1):
+        self.reports = []
+        files = ShareFiles(directory, point)
+        super().__init__(files, memory_bytes, disk_bytes, self.reports.append, lambda: None)
+
+    async def receive_share(self, spec):
+        for tile_index in (2, 0, 1):
+            tile = VALUES[:, :, 32 * tile_index : 32 * tile_index + 32]
+            self.add_tile(spec, tile_index, pack_residues(tile.reshape(2, -1)).data)
+        await self.wait_for_disk()
+
+    async def wait_for_disk(self):
+        await wait_until(lambda: not any(share.is_busy for share in self.cache.resident.values()))
+
+    async def read_share(self, spec):
+        self.load_share(spec)
+        await self.wait_for_disk()
+        return self.load_share(spec)
+
+    async def spill_shares(self):
+        for index in range(2):
+            await self.receive_share(create_spec(f"filler-{index}"))
 
 
 async def test_shares_give_the_same_product_after_a_spill_and_a_restart(tmp_path):
-    store, expected = ShareStore(open_cache(tmp_path)), multiply(VALUES, VALUES.transpose(0, 2, 1))
-    for spec in SPECS:
-        for tile_index in (2, 0, 1):
-            tile = VALUES[:, :, 32 * tile_index : 32 * tile_index + 32]
-            store.add_tile(spec, tile_index, pack_residues(tile.reshape(2, -1)).data)
-    assert np.array_equal(multiply(*store.get_operands(*SPECS)), expected)
-    for spec in reversed(SPECS):
-        store.evict_share(spec, should_keep=True)
-    assert is_intact(store.disk, "set-a")
-    restarted = ShareStore(open_cache(tmp_path))
-    assert [await restarted.load_share(spec) for spec in SPECS] == [True, True]
-    assert np.array_equal(multiply(*restarted.get_operands(*SPECS)), expected)
+    store, expected = Store(tmp_path), multiply(VALUES, VALUES.transpose(0, 2, 1))
+    specs = [create_spec(f"{side}-0", side) for side in "ab"]
+    for spec in specs:
+        await store.receive_share(spec)
+    assert np.array_equal(multiply(*map(store.load_share, specs)), expected)
+    await store.spill_shares()
+    assert not store.cache.resident.keys() & {"a-0", "b-0"}
+    assert {type(report) for report in store.reports} == {ShareHeld}
+    restarted = Store(tmp_path)
+    assert np.array_equal(multiply(*[await restarted.read_share(spec) for spec in specs]), expected)
 
 
 @pytest.mark.parametrize("payload", [b"\0" * 479, b"\0" * 481, b"\xff" * 480])
-def test_tile_with_a_wrong_length_or_range_is_refused(tmp_path, payload):
+async def test_tile_with_a_wrong_length_or_range_is_refused(tmp_path, payload):
     with pytest.raises(PeerError, match="wrong length or range"):
-        ShareStore(open_cache(tmp_path)).add_tile(SPECS[0], 0, memoryview(payload))
+        Store(tmp_path).add_tile(create_spec("set-0"), 0, memoryview(payload))
 
 
 @pytest.mark.parametrize("name", CORRUPTIONS)
 async def test_corrupt_file_is_a_miss(tmp_path, name):
-    cache = open_cache(tmp_path)
-    cache.store_share("set-a", VALUES)
-    assert is_intact(cache, "set-a")
-    [path] = tmp_path.iterdir()
+    assert ShareFiles(tmp_path, 1).write_share("set-0", VALUES)
+    assert np.array_equal(await Store(tmp_path).read_share(create_spec("set-0")), VALUES)
+    store, [path] = Store(tmp_path), tmp_path.iterdir()
     path.write_bytes(CORRUPTIONS[name](path.read_bytes()))
-    assert not await ShareStore(cache).load_share(SPECS[0])
-    assert "set-a" not in cache
+    assert await store.read_share(create_spec("set-0")) is None
+    assert (store.cache.list_shares(), store.reports) == ([], [ShareLost("set-0")])
 
 
-def test_file_of_another_sharing_is_a_miss(tmp_path):
-    cache = open_cache(tmp_path)
-    cache.store_share("set-0", VALUES)
-    assert is_intact(cache, "set-0")
+def test_file_of_another_sharing_or_point_is_a_miss(tmp_path):
+    files, out = ShareFiles(tmp_path, 1), np.empty_like(VALUES)
+    assert files.write_share("set-0", VALUES) and files.read_share("set-0", out)
+    assert not ShareFiles(tmp_path, 2).read_share("set-0", out)
     [path] = tmp_path.iterdir()
     path.rename(path.with_stem("set-1"))
-    assert not is_intact(open_cache(tmp_path), "set-1")
+    assert not files.read_share("set-1", out)
 
 
-def test_least_recently_used_share_is_deleted_at_capacity(tmp_path):
-    cache = open_cache(tmp_path, 2 * VALUES.nbytes + 100)
-    for sharing_id in ("set-0", "set-1", "set-0", "set-2"):
-        cache.store_share(sharing_id, VALUES)
-    cache.store_share("oversized", np.tile(VALUES, 3))
-    assert [is_intact(cache, f"set-{index}") for index in range(3)] == [True, False, True]
-    assert len(list(tmp_path.iterdir())) == 2
+async def test_worker_neither_claims_nor_keeps_the_shares_of_an_earlier_credential(tmp_path):
+    assert ShareFiles(tmp_path, 1).write_share("set-0", VALUES)
+    assert Store(tmp_path, point=1).cache.list_shares() == ["set-0"]
+    assert Store(tmp_path, point=2).cache.list_shares() == []
+    assert not list(tmp_path.iterdir())
 
 
-def test_shares_are_deleted_by_prefix(tmp_path):
-    cache = open_cache(tmp_path)
-    for sharing_id in ("old-0", "old-1", "new-0"):
-        cache.store_share(sharing_id, VALUES)
-    cache.delete_shares("old")
-    assert is_intact(cache, "new-0")
-    assert [path.stem for path in tmp_path.iterdir()] == ["new-0"]
+async def test_least_recently_used_share_is_deleted_at_capacity(tmp_path):
+    store = Store(tmp_path, memory_bytes=VALUES.nbytes, disk_bytes=2 * VALUES.nbytes + 100)
+    for sharing_id in ("set-0", "set-1"):
+        await store.receive_share(create_spec(sharing_id))
+    for count in (1, -1):
+        store.cache.pin_share("set-0", count)
+    await store.receive_share(create_spec("set-2"))
+    assert sorted(path.stem for path in tmp_path.iterdir()) == ["set-0", "set-2"]
+    assert ShareLost("set-1") in store.reports
+
+
+async def test_share_above_the_disk_budget_is_not_written(tmp_path):
+    store = Store(tmp_path, memory_bytes=VALUES.nbytes, disk_bytes=VALUES.nbytes - 1)
+    await store.receive_share(create_spec("set-0"))
+    assert (store.cache.list_shares(), list(tmp_path.iterdir())) == (["set-0"], [])
+
+
+async def test_shares_are_deleted_by_set(tmp_path):
+    store = Store(tmp_path, memory_bytes=VALUES.nbytes)
+    for sharing_id in ("old-0", "old-1", "older-0"):
+        await store.receive_share(create_spec(sharing_id))
+    store.forget_sets({"old"})
+    await wait_until(lambda: [path.stem for path in tmp_path.iterdir()] == ["older-0"])
+    assert store.cache.list_shares() == ["older-0"]

@@ -1,5 +1,6 @@
-"""Shares on a worker's disk. A file is a magic string, an xxh3 digest and raw int16 values."""
+"""Shares on a worker's disk. A file is a magic string, the point, an xxh3 digest and raw int16 values."""
 
+import contextlib
 import logging
 from pathlib import Path
 
@@ -8,7 +9,7 @@ import xxhash
 from privmm.field.primes import Residues
 
 _MAGIC = b"privmm-share-2\n\0"  # The version covers the digest's input, and the layout of a PackedMatrix.
-_HEADER_BYTES = len(_MAGIC) + 16
+_DIGEST_BYTES = 16
 _SUFFIX = ".share"
 _logger = logging.getLogger(__name__)
 
@@ -18,10 +19,14 @@ class ShareFiles:
 
     def __init__(self, directory: Path, point: int) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._directory, self._point = directory, point
+        self._directory, self._prefix = directory, _MAGIC + point.to_bytes(2, "little")
 
     def list_sizes(self) -> dict[str, int]:
-        """Return the size of each share, oldest first."""
+        """Delete the files of other points and versions. Return the size of each share, oldest first."""
+        for path in list(self._directory.glob(f"*{_SUFFIX}")):
+            with contextlib.suppress(OSError), path.open("rb") as file:
+                if file.read(len(self._prefix)) != self._prefix:
+                    path.unlink()
         statuses = {path.stem: path.stat() for path in self._directory.glob(f"*{_SUFFIX}")}
         return {
             key: status.st_size for key, status in sorted(statuses.items(), key=lambda item: item[1].st_mtime)
@@ -40,7 +45,7 @@ class ShareFiles:
         """Fill `out`, and return whether the file was intact."""
         try:
             with self._get_path(sharing_id).open("rb") as file:
-                header, size_bytes = file.read(_HEADER_BYTES), file.readinto(out.data)
+                header, size_bytes = file.read(len(self._prefix) + _DIGEST_BYTES), file.readinto(out.data)
         except OSError:
             return False
         return size_bytes == out.nbytes and header == self._build_header(sharing_id, out)
@@ -52,6 +57,6 @@ class ShareFiles:
         return self._directory / f"{sharing_id}{_SUFFIX}"
 
     def _build_header(self, sharing_id: str, values: Residues) -> bytes:
-        digest = xxhash.xxh3_128(f"{self._point}/{sharing_id}".encode())
+        digest = xxhash.xxh3_128(self._prefix + sharing_id.encode())
         digest.update(values.data)
-        return _MAGIC + digest.digest()
+        return self._prefix + digest.digest()

@@ -101,8 +101,14 @@ class ShardLinks:
             self._failed_probe_count = 0
             return False
         self._workers.table.probe_workers(None)
+        # Any other coordinator may be the one that the workers reach.
+        witnesses = {
+            item.identity.name: item
+            for item in remote
+            if item.missed_heartbeat_count <= 2 and self._scheduler.fleet.shards[item.name].worker_keys
+        }.values()
         if self._failed_probe_count or not self._workers.table.active or self._scheduler.window.jobs:
-            remote[0].send_message(Probe())
-        shard = self._scheduler.fleet.shards[remote[0].name]
-        self._failed_probe_count += bool(shard.worker_keys) and remote[0].worker_silence_s < _SUSPICION_S
+            for witness in witnesses:
+                witness.send_message(Probe())
+        self._failed_probe_count += any(witness.worker_silence_s < _SUSPICION_S for witness in witnesses)
         return self._failed_probe_count > MAX_MISSED_HEARTBEAT_COUNT
