@@ -88,11 +88,7 @@ class CoordinatorConfig(Config, kw_only=True, frozen=True):
     collusion_threshold: CollusionThreshold
     shard_count: Positive = 1
     has_express_shard: bool = False
-    """Keep the first of several shards for tiny jobs, which then run 2 to 3 times as fast beside large ones.
-
-    It is off because large jobs lose that shard. Turn it on, and add one to `shard_count`, if users wait
-    for tiny jobs during a batch. See journal/latency.md.
-    """
+    """Has no effect. Files of version 0.1.0 hold it."""
     shard_memory_bytes: Positive = 2 * GIB
     etcd: EtcdConfig | None = None
     """None selects SQLite and one copy of each chunk, for a single coordinator."""

@@ -23,9 +23,11 @@ from privmm.client import Client
 from privmm.config import ClientConfig, CoordinatorConfig, Endpoint, EtcdConfig
 from privmm.coordinator.api import create_api_application
 from privmm.coordinator.context import Context
+from privmm.coordinator.control.job_table import JobTable
 from privmm.coordinator.control.maintenance import run_maintenance
 from privmm.coordinator.control.membership import Membership
 from privmm.coordinator.control.policy import admit_coordinator
+from privmm.coordinator.control.streams import Streams
 from privmm.coordinator.telemetry import Telemetry
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.errors import ClusterUnavailableError
@@ -104,7 +106,8 @@ class Node:
         coordinators = catalog.get_all(CoordinatorRecord)
         catalog.subscribe(lambda *_: chunks.set_coordinators(list(coordinators.values())))
         membership = Membership(msgspec.structs.replace(self.config, etcd=None), catalog)
-        context = Context(self.config, catalog, membership, chunks, lambda: self.telemetry)
+        streams = Streams(JobTable(1, lambda message: None))
+        context = Context(self.config, catalog, membership, chunks, lambda: self.telemetry, lambda: streams)
         applications = (
             create_api_application(context),
             create_data_application(self.config, chunks, lambda serial: False),

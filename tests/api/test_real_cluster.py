@@ -44,7 +44,7 @@ def test_logs_and_overview_name_the_liar_and_hold_no_secret(cluster):
         values = [row[0] for row in store.execute("SELECT value FROM entries WHERE key LIKE 'sharings/%'")]
     keys = [msgspec.msgpack.decode(value, type=SharingSetRecord).keys[:12] for value in values]
     logs = "".join(path.read_text() for path in cluster.data_directory.rglob("*.log"))
-    assert keys and "coordinator registered" in logs
+    assert keys and "coordinator_registered" in logs
     text = logs + msgspec.json.encode(overview).decode()
     encoded_keys = [form for key in keys for form in (key.hex(), repr(key)[2:-1], b64encode(key).decode())]
     for secret in ("secretcolumn", "secretrow", "918273645546", str(7 * 918273645546), *encoded_keys):

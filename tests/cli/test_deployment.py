@@ -31,7 +31,7 @@ UNIT_DIRECTORY = Path(__file__).parents[2] / "deploy/systemd"
 @pytest.fixture
 def addresses():
     with contextlib.closing(PortReserver()) as ports:
-        yield [f"127.0.0.1:{ports.reserve_ports(5)}" for _ in range(4)]
+        yield [f"127.0.0.1:{ports.reserve_ports(6)}" for _ in range(4)]
 
 
 def test_local_cluster_runs_between_up_and_down(run_cli, tmp_path):
@@ -130,7 +130,7 @@ def test_external_etcd_credential_is_copied_to_each_coordinator(run_cli, address
     [
         ("-T 1 --address db1:7700", "--bind-host 0.0.0.0"),
         ("-T 1 --address db1:7700 --bind-host db1", "must be an IP address"),
-        ("-T 1 --address localhost:7700 --address localhost:7704", "5 consecutive ports"),
+        ("-T 1 --address localhost:7700 --address localhost:7705", "6 consecutive ports"),
         ("-T 1 --address localhost:65534", "lower port"),
         ("-T 1 --address localhost --shard-memory 0", "shard_memory_bytes"),
         ("-T 1 --address localhost --etcd-url http://db1 --etcd-credential .", "https://"),

@@ -73,7 +73,7 @@ def test_listeners_bind_to_loopback(cluster):
 def test_pause_and_kill_cover_shards_and_etcd(cluster):
     node = cluster.coordinators[1]
     processes = list_process_tree(node.pid)
-    assert len(processes) == 3 and "etcd" in [process.name() for process in processes]
+    assert len(processes) == 4 and "etcd" in [process.name() for process in processes]
     node.pause()
     wait_until(lambda: all(process.status() == psutil.STATUS_STOPPED for process in processes))
     node.resume()
@@ -155,7 +155,7 @@ def test_no_process_outlives_sigkill_while_nodes_are_paused(tmp_path, victim):
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as parent:
         worker_pid, directory = parent.stdout.readline().split()
         processes = list_process_tree(psutil.Process(int(worker_pid)).ppid())
-        assert len(processes) == 1 + 3 + 3 * 3
+        assert len(processes) == 1 + 3 + 3 * 4
         (parent if victim == "parent" else processes[0]).kill()
         wait_until(lambda: not any(map(is_alive, processes)))
     assert not Path(directory).exists()

@@ -47,8 +47,6 @@ class Peer:
         """Spread large frames over the shards. Small frames stay on one, to reuse its connection."""
         self.request_count += size_bytes > SMALL_FRAME_BYTES
         index = self.request_count if size_bytes > SMALL_FRAME_BYTES else self.small_frame_shard
-        if self.record.has_express_shard and self.suspected_until < time.monotonic():
-            index = 1 + index % (self.record.shard_count - 1) if size_bytes > SMALL_FRAME_BYTES else 0
         port = self.record.endpoint.get_data_port(index % self.record.shard_count)
         return URL.build(scheme="https", host=self.record.endpoint.host, port=port, path=path)
 

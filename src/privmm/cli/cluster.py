@@ -70,7 +70,7 @@ def _check_local_fleet(directory: Path, options: "LocalOptions") -> None:
 @add_option("--bind-host", help="The IP address on which coordinators listen. Default: 127.0.0.1.")
 @add_option("--etcd-url", "etcd_urls", multiple=True, help="A client URL of an external etcd; repeat it.")
 @add_option("--etcd-credential", type=EXISTING_DIRECTORY, help="ca.pem, certificate.pem and key.pem for it.")
-@add_option("--express-shard", is_flag=True, help="Keep the first shard of each coordinator for tiny jobs.")
+@click.option("--express-shard", is_flag=True, hidden=True, expose_value=False)  # Has no effect.
 @_settings_options
 def initialize_cluster(
     directory: Path,
@@ -78,7 +78,6 @@ def initialize_cluster(
     bind_host: str | None,
     etcd_urls: tuple[str, ...],
     etcd_credential: Path | None,
-    express_shard: bool,
     **fields: Any,
 ) -> None:
     """Create the certificate authority and the configuration.
@@ -92,10 +91,8 @@ def initialize_cluster(
     from privmm.deploy.remote_settings import create_remote_settings
 
     if not addresses:
-        if bind_host or etcd_urls or etcd_credential or express_shard:
-            raise click.UsageError(
-                "--express-shard, --bind-host, --etcd-url and --etcd-credential need --address"
-            )
+        if bind_host or etcd_urls or etcd_credential:
+            raise click.UsageError("--bind-host, --etcd-url and --etcd-credential need --address")
         options = LocalOptions(**fields)
         _check_local_fleet(directory, options)
         with contextlib.closing(PortReserver()) as ports:
@@ -111,9 +108,7 @@ def initialize_cluster(
     if bool(etcd_urls) != bool(etcd_credential):
         raise click.UsageError("--etcd-url and --etcd-credential must be given together")
     fields["shard_count"] = fields.pop("shards_per_coordinator")
-    settings = create_remote_settings(
-        addresses, bind_host, etcd_urls, has_express_shard=express_shard, **fields
-    )
+    settings = create_remote_settings(addresses, bind_host, etcd_urls, **fields)
     Deployment.create(directory, settings, etcd_credential)
     print_line(
         f"Created a cluster in {directory}. Keep that directory private: it holds the authority's key."

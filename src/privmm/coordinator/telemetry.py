@@ -31,6 +31,7 @@ class Telemetry(msgspec.Struct):
     open_stripe_count: int = 0
     min_shard_worker_count: int = 0
     """The workers of this coordinator's shard that has the fewest."""
+    max_shard_worker_count: int = 0
     delivered_rows: dict[str, int] = {}
     """By run ID: the rows that a streamed job's consumer has read."""
     delay_causes: dict[str, str] = {}

@@ -67,6 +67,7 @@ class ClusterSettings(msgspec.Struct, kw_only=True, frozen=True, forbid_unknown_
     bind_host: str = LOOPBACK_HOST
     shard_count: Positive | None = None
     has_express_shard: bool | None = None
+    """Has no effect. Files of version 0.1.0 hold it."""
     shard_memory_bytes: Positive | None = None
     sharing_lifetime_s: float | None = None
     entropy_device: str | None = None
@@ -324,7 +325,6 @@ class Deployment:
         )
         options = _omit_none(
             shard_count=settings.shard_count,
-            has_express_shard=settings.has_express_shard,
             shard_memory_bytes=settings.shard_memory_bytes,
             sharing_lifetime_s=settings.sharing_lifetime_s,
             max_holder_ratio=settings.max_holder_ratio,

@@ -198,8 +198,6 @@ class CoordinatorRecord(Record, frozen=True, kw_only=True):
     name: str
     endpoint: Endpoint
     shard_count: int
-    has_express_shard: bool = False
-    """Whether shard 0 takes only express jobs. There is then at least one other shard."""
     is_retiring: bool = False
     """A retiring coordinator serves its chunks, and takes no new chunks or stripes."""
 

@@ -53,7 +53,7 @@ def create_local_report(context: Context) -> NodeReport:
         cpu_count=os.cpu_count() or 1,
         disk_free_bytes=disk.free,
         disk_total_bytes=disk.total,
-        connected_worker_count=len(telemetry.workers),
+        connected_worker_count=telemetry.max_shard_worker_count,
         min_shard_worker_count=telemetry.min_shard_worker_count,
         cpu_s=_measure_cpu_time(),
         sent_bytes=telemetry.totals.sent_bytes,

@@ -87,7 +87,6 @@ class Membership:
             name=self._config.name,
             endpoint=self._config.endpoint,
             shard_count=self._config.shard_count,
-            has_express_shard=self._config.has_express_shard and self._config.shard_count > 1,
             is_retiring=self._catalog.get(RetirementRecord, self._config.name) is not None,
         )
 

@@ -71,6 +71,7 @@ class Supervisor:
         reports = self._reports.values()
         telemetry.totals = sum_counters(report.totals for report in reports)
         telemetry.open_stripe_count = sum(report.open_cell_count for report in reports)
+        telemetry.max_shard_worker_count = max((report.worker_count for report in reports), default=0)
         if len(reports) == len(self._shards):
             telemetry.min_shard_worker_count = min(report.worker_count for report in reports)
         return telemetry
