@@ -1,0 +1,86 @@
+"""Run workers of the night's fleet on this machine. Some lie, and a half that changes is slowed 3x.
+
+Every machine draws the same slow half from the wall clock, so the machines need not talk to each other.
+Usage: python -m benchmarks.remote_worker --help
+"""
+
+import argparse
+import functools
+import multiprocessing
+import random
+import time
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from benchmarks.hostile_fleet.scenarios import SLOWDOWN
+from benchmarks.night import LYING_BEHAVIORS
+from privmm.cli.options import SIZE
+from privmm.config import WorkerConfig, load_config
+from privmm.field.compilation import compile_kernels
+from privmm.machine import raise_file_limit
+from privmm.runtime import configure_logging, run_service
+from privmm.testing import WorkerProfile
+from privmm.testing.worker import ProfiledWorker
+
+
+@functools.lru_cache(maxsize=1)
+def draw_slowed_indexes(period_index, worker_count, slowed_count):
+    return set(random.Random(period_index).sample(range(worker_count), slowed_count))
+
+
+class SwingingWorker(ProfiledWorker):
+    """While it is in the slow half, a task lasts SLOWDOWN times the processor time that it needs."""
+
+    def __init__(self, config, arguments, index):
+        is_liar = index < arguments.liars
+        behavior = LYING_BEHAVIORS[index % len(LYING_BEHAVIORS)] if is_liar else "honest"
+        super().__init__(config, WorkerProfile(behavior=behavior))
+        self._arguments, self._index = arguments, index
+
+    def compute_piece(self, a, b, cancelled):
+        arguments, started_at, started_cpu_s = self._arguments, time.monotonic(), time.thread_time()
+        piece = super().compute_piece(a, b, cancelled)
+        period_index = int(time.time() // arguments.swing_period_s)
+        if self._index in draw_slowed_indexes(period_index, arguments.workers, arguments.slowed):
+            cancelled.wait(SLOWDOWN * (time.thread_time() - started_cpu_s) - (time.monotonic() - started_at))
+        return piece
+
+
+def run_worker(arguments, index, directory):
+    config = replace(
+        load_config(directory / "worker.toml", WorkerConfig),
+        cache_directory=arguments.cache_directory / directory.name,
+        thread_count=1,
+        memory_bytes=arguments.memory,
+        disk_bytes=arguments.disk,
+    )
+    run_service(lambda stop: SwingingWorker(config, arguments, index).run(stop))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("directories", type=Path, nargs="+", help="enrolled workers' directories")
+    add("--first-index", type=int, required=True, help="of the first of them, in the whole fleet")
+    add("--cache-directory", type=Path, required=True)
+    add("--memory", type=SIZE, help="of each worker; needed if they share a machine")
+    add("--disk", type=SIZE)
+    add("--workers", type=int, default=300)
+    add("--liars", type=int, default=30)
+    add("--slowed", type=int, default=150)
+    add("--swing-period-s", type=float, default=60)
+    arguments = parser.parse_args()
+    configure_logging()
+    raise_file_limit()
+    compile_kernels()
+    *others, last = enumerate(arguments.directories, arguments.first_index)
+    for index, directory in others:
+        multiprocessing.get_context("fork").Process(
+            target=run_worker, args=(arguments, index, directory)
+        ).start()
+    run_worker(arguments, *last)
+
+
+if __name__ == "__main__":
+    main()
