@@ -146,18 +146,26 @@ def upload_chunks(harness, matrix_id, values=((1, 1), (1, 1)), value_bits=8):
     receipts = [
         harness.run(upload_chunk(matrix_id, values[[row]], row, 0, value_bits)) for row in range(len(values))
     ]
-    chunks = json.loads(msgspec.json.encode([receipt.chunk for receipt in receipts]))
-    return create_commit_request(matrix_id) | {
-        "shape": values.shape,
-        "value_bits": value_bits,
-        "chunks": chunks,
-    }
+    receipts = json.loads(msgspec.json.encode(receipts))
+    fields = {"chunks": [list(receipt["chunk"]) for receipt in receipts], "receipts": receipts}
+    return create_commit_request(matrix_id) | {"shape": values.shape, "value_bits": value_bits} | fields
+
+
+def test_commit_reads_no_chunk_that_has_a_valid_receipt(harness, client):
+    harness.nodes[0].chunks.read_frame = None
+    client.upload([[2**62, -(2**62)]])
+    assert harness.send_request("PUT", "/v1/matrices/a", encode_npy(np.array([[-(2**62), 2**62]])))[0] == 200
+    assert [record.statistics.max_row_sum for record in harness.get_records(MatrixRecord).values()] == [
+        str(2**63)
+    ] * 2
 
 
 @pytest.mark.parametrize("statistics", [{}, {"max_magnitude": "1", "max_row_sum": "3"}])
-def test_commit_does_not_trust_statistics(harness, client, statistics):
+@pytest.mark.parametrize("receipt_changes", [None, {}, {"max_magnitude": 1, "max_row_sum": 3}])
+def test_commit_does_not_trust_statistics(harness, client, statistics, receipt_changes):
     matrix_id = create_upload(harness)
     request = upload_chunks(harness, matrix_id, [[2**62] * 3], 64) | {"statistics": statistics}
+    request["receipts"] = [] if receipt_changes is None else [request["receipts"][0] | receipt_changes]
     assert harness.send_request("POST", f"/v1/uploads/{matrix_id}/commit", request)[0] == 200
     with pytest.raises(InvalidInputError, match=f"overflow.*{3 * 2**62}"):
         client.submit("n", client.upload([[1]] * 3))

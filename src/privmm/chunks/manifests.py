@@ -47,6 +47,9 @@ class CommitRequest(Request, frozen=True, kw_only=True):
     public: bool = False
     chunks: ChunkList
     statistics: ValueStatistics
+    """Replaced by the server's own."""
+    receipts: Annotated[tuple[ChunkReceipt, ...], msgspec.Meta(max_length=MAX_CHUNK_COUNT)] = ()
+    """The data ports' replies, unchanged. The server reads each chunk that has no valid receipt."""
     max_rounding_error: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     underflow: Underflow | None = None
     label_chunks: ChunkList = ()

@@ -16,16 +16,14 @@ from privmm.chunks.format import (
     MAX_FRAME_BYTES,
     Frame,
     create_chunk_id,
-    decode_frame,
     get_frame_size,
     get_item_size,
     verify_frame,
-    write_header,
 )
 from privmm.chunks.http import receive_frame, send_frame
 from privmm.chunks.replication import READ_BUFFER_BYTES, ChunkReplicator
 from privmm.chunks.routing import ChunkNotFoundError
-from privmm.chunks.statistics import ChunkReceipt, compute_magnitude_bounds
+from privmm.chunks.statistics import accept_frame
 from privmm.config import CoordinatorConfig, NonNegative, Positive
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.metadata.records import Chunk
@@ -154,16 +152,12 @@ class DataServer:
                 f"Content-Length must be {get_frame_size(chunk)} for this shape and value_bits"
             )
 
-        def accept_frame(frame: Frame) -> tuple[int, int, int]:
-            write_header(frame, chunk_id)
-            values = decode_frame(frame, (query.row_count, query.column_count), chunk.item_size)
-            return compute_magnitude_bounds(values, query.value_bits)
-
         async with self._upload_limiter.reserve(get_frame_size(chunk), _get_source(request)):
             frame = await _receive_verified_frame(request, owner_id)
-            bounds = await run_computation(frame.size, accept_frame, frame)
-            holders = await self._replicator.write_frame(chunk_id, frame)
-        return _create_response(ChunkReceipt(msgspec.structs.replace(chunk, holders=holders), *bounds))
+            receipt = await run_computation(frame.size, accept_frame, frame, chunk, query.value_bits)
+            holders = await self._replicator.write_frame(receipt.chunk.id, frame)
+        chunk = msgspec.structs.replace(receipt.chunk, holders=holders)
+        return _create_response(msgspec.structs.replace(receipt, chunk=chunk))
 
     async def download_chunk(self, request: web.Request) -> web.StreamResponse:
         chunk_id = request.match_info["chunk_id"]

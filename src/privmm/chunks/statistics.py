@@ -1,9 +1,24 @@
-"""Bounds on an uploaded chunk's values, from which a product is checked for int64 overflow."""
+"""Bounds on an uploaded chunk's values, from which a product is checked for int64 overflow.
+
+A chunk's ID is a salted hash of its receipt, and only the server names files. So a receipt that matches the
+ID of an existing file is the server's own, and the commit need not read the values again. The salt is
+stored nowhere, so the ID reveals nothing about them.
+"""
+
+import hashlib
+import secrets
 
 import msgspec
 import numpy as np
 
-from privmm.chunks.format import IntegerMatrix, check_value_range
+from privmm.chunks.format import (
+    Frame,
+    IntegerMatrix,
+    check_value_range,
+    decode_frame,
+    get_owner_id,
+    write_header,
+)
 from privmm.metadata.records import Chunk
 
 
@@ -15,6 +30,26 @@ class ChunkReceipt(msgspec.Struct, frozen=True):
     max_row_sum: int
     """The largest sum of magnitudes in one row of the chunk. It can pass 2**64, which JSON can carry."""
     max_column_sum: int
+    salt: str = ""
+
+
+def compute_chunk_id(receipt: ChunkReceipt, value_bits: int) -> str:
+    chunk = receipt.chunk
+    bounds = (receipt.max_magnitude, receipt.max_row_sum, receipt.max_column_sum)
+    claims = msgspec.json.encode(
+        [receipt.salt, chunk.rows, chunk.columns, chunk.item_size, value_bits, bounds]
+    )
+    return f"{get_owner_id(chunk.id)}.{hashlib.sha256(claims).hexdigest()[:24]}"
+
+
+def accept_frame(frame: Frame, chunk: Chunk, value_bits: int) -> ChunkReceipt:
+    """Enforce `value_bits`, give `chunk` and `frame` their final ID, and return the receipt."""
+    shape = (chunk.rows[1] - chunk.rows[0], chunk.columns[1] - chunk.columns[0])
+    bounds = compute_magnitude_bounds(decode_frame(frame, shape, chunk.item_size), value_bits)
+    receipt = ChunkReceipt(chunk, *bounds, secrets.token_hex(16))
+    chunk = msgspec.structs.replace(chunk, id=compute_chunk_id(receipt, value_bits))
+    write_header(frame, chunk.id)
+    return msgspec.structs.replace(receipt, chunk=chunk)
 
 
 def compute_magnitude_bounds(values: IntegerMatrix, value_bits: int) -> tuple[int, int, int]:

@@ -79,6 +79,7 @@ class Upload:
             value_bits=self._value_bits,
             chunks=tuple(receipt.chunk for receipt in self._receipts),
             statistics=combine_statistics(self._receipts),
+            receipts=tuple(self._receipts),
             label_chunks=label_chunks,
             row_labels=compute_digest(labels.row_ids),
             column_labels=compute_digest(labels.column_names),

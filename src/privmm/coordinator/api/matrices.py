@@ -171,7 +171,7 @@ async def commit_upload(call: Call, matrix_id: str, body: CommitRequest) -> Matr
 async def _verify_commit(call: Call, body: CommitRequest) -> CommitRequest:
     context, count = call.api.context, len(body.chunks)
     chunks = tuple(await confirm_copies(context, body.chunks + body.label_chunks))
-    statistics = await compute_statistics(context.chunks, chunks[:count], body.value_bits)
+    statistics = await compute_statistics(context.chunks, chunks[:count], body.receipts, body.value_bits)
     return msgspec.structs.replace(
         body, chunks=chunks[:count], label_chunks=chunks[count:], statistics=statistics
     )
@@ -192,7 +192,7 @@ def _store_matrix(
         mark_deleted(transaction, replaced)
     fields = msgspec.structs.asdict(body)
     fields["name"] = body.name or matrix_id
-    del fields["overwrite"], fields["ttl_s"]
+    del fields["overwrite"], fields["receipts"], fields["ttl_s"]
     now = time.time()
     record = MatrixRecord(id=matrix_id, created_at=now, expires_at=body.ttl_s and now + body.ttl_s, **fields)
     transaction.put(matrix_id, record)

@@ -157,6 +157,7 @@ async def upload_npy(call: Call, name: str, query: NpyUploadQuery) -> Matrix:
                 public=query.public,
                 chunks=tuple(receipt.chunk for receipt in receipts),
                 statistics=combine_statistics(receipts),
+                receipts=tuple(receipts),
             )
             return await matrices.commit_upload(call, matrix_id, request)
         except (PrivmmError, ConnectionError, web.HTTPError):

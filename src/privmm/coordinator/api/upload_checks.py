@@ -7,7 +7,7 @@ import msgspec
 from privmm.chunks.concurrency import map_concurrently, run_computation
 from privmm.chunks.format import MAX_FRAME_BYTES, get_frame_size, get_item_size, get_owner_id, is_chunk_id
 from privmm.chunks.manifests import CommitRequest, check_grid, combine_statistics
-from privmm.chunks.statistics import ChunkReceipt, compute_magnitude_bounds
+from privmm.chunks.statistics import ChunkReceipt, compute_chunk_id, compute_magnitude_bounds
 from privmm.chunks.transfer import ChunkTransfer
 from privmm.errors import InvalidInputError
 from privmm.metadata.records import Chunk, ValueStatistics
@@ -29,16 +29,21 @@ def check_manifest(matrix_id: str, body: CommitRequest) -> None:
         raise InvalidInputError("a chunk must appear only once in chunks and label_chunks")
     if any(chunk.item_size != (item_size := get_item_size(body.value_bits)) for chunk in body.chunks):
         raise InvalidInputError(f"with value_bits={body.value_bits}, every item_size must be {item_size}")
-    if len(msgspec.msgpack.encode(body)) > MAX_MANIFEST_BYTES:
+    if len(msgspec.msgpack.encode(msgspec.structs.replace(body, receipts=()))) > MAX_MANIFEST_BYTES:
         raise InvalidInputError(f"the manifest exceeds {MAX_MANIFEST_BYTES} bytes: split the matrix")
 
 
 async def compute_statistics(
-    transfer: ChunkTransfer, chunks: Sequence[Chunk], value_bits: int
+    transfer: ChunkTransfer, chunks: Sequence[Chunk], receipts: Sequence[ChunkReceipt], value_bits: int
 ) -> ValueStatistics:
-    """Enforce `value_bits` on the stored values, and return their statistics."""
+    """Enforce `value_bits` on the stored values, and return their statistics. Each chunk must exist."""
+    receipts_by_id = {receipt.chunk.id: receipt for receipt in receipts}
 
     async def measure_chunk(chunk: Chunk) -> ChunkReceipt:
+        if receipt := receipts_by_id.get(chunk.id):
+            receipt = msgspec.structs.replace(receipt, chunk=chunk)
+            if compute_chunk_id(receipt, value_bits) == chunk.id:
+                return receipt
         values = await transfer.read_region([chunk], chunk.rows, chunk.columns)
         bounds = await run_computation(values.nbytes, compute_magnitude_bounds, values, value_bits)
         return ChunkReceipt(chunk, *bounds)
