@@ -100,6 +100,22 @@ def test_delayed_retry_has_no_effect_after_the_first_attempt_won(harness, client
     assert not harness.get_records(UploadRecord)
 
 
+def test_delayed_retry_of_a_refused_submission_creates_no_job(harness, client):
+    first, second, _ = harness.nodes
+    a, b = client.upload([[1]]), client.upload([[2]])
+    job, hedging = client.submit(a, a, job_id="j"), harness.connect([first, second])
+    first.mode = second.mode = "paused"
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(hedging.submit, b, b, job_id="j")
+        wait_until(lambda: second.held_request_count)
+        first.mode = "running"
+        assert "other inputs" in str(future.exception())
+    client.delete(job)
+    second.mode = "running"
+    wait_until(lambda: not second.held_request_count)
+    assert client.list_jobs() == []
+
+
 def test_request_records_are_short_lived_and_an_older_attempt_stays_fenced(harness, client):
     first, second, _ = harness.nodes
     client.list_jobs()  # The first reply gives the coordinators' time.

@@ -29,7 +29,6 @@ class Attempt(NamedTuple):
     """One transmission of a request that a client may send to several coordinators."""
 
     request_id: str
-    is_retry: bool = False
 
     @property
     def expires_at(self) -> float:

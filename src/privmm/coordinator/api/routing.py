@@ -17,7 +17,7 @@ from privmm.coordinator.control.revocations import AccessStateWriter
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.backup_records import is_restoring
 from privmm.metadata.transactions import Attempt, ResultT, Transaction, run_transaction
-from privmm.protocol.api import REQUEST_ID_HEADER, RETRY_HEADER, check_name
+from privmm.protocol.api import REQUEST_ID_HEADER, check_name
 from privmm.protocol.authorization import IDENTITY_KEY, RequiredRole
 
 JSON = "application/json"
@@ -65,9 +65,7 @@ class Call:
         request_id = self.request.headers.get(REQUEST_ID_HEADER)
         if request_id is None:
             return None
-        return Attempt(
-            f"{check_name(REQUEST_ID_HEADER, request_id)}-{step}", RETRY_HEADER in self.request.headers
-        )
+        return Attempt(f"{check_name(REQUEST_ID_HEADER, request_id)}-{step}")
 
     async def commit(self, build: Callable[[Transaction], ResultT], step: int = 0) -> ResultT:
         return await run_transaction(self.api.catalog, build, self.get_attempt(step))
@@ -108,7 +106,14 @@ class Route:
                 )
         except (msgspec.DecodeError, UnicodeError, RecursionError, web.RequestPayloadError) as error:
             raise InvalidInputError(f"invalid request: {str(error)[:300]}") from error
-        reply = await self.handler(Call(api, request), **arguments)
+        call = Call(api, request)
+        try:
+            reply = await self.handler(call, **arguments)
+        except InvalidInputError:
+            # A refusal from outside a transaction must stop the request's other attempts as well.
+            if self.method != "GET" and self.role in ("analyst", "operator") and call.get_attempt():
+                await call.commit(lambda _: None)
+            raise
         if isinstance(reply, web.StreamResponse):
             return reply
         return web.Response(body=msgspec.json.encode(reply), content_type=JSON)
