@@ -33,5 +33,14 @@ A 1 x 1 upload on three coordinators took 32-35 ms at the median, against 25 ms 
 
 ## Statistics and value_bits
 
-The overflow check used the caller's statistics, and the number of primes used its `value_bits`. The commit now reads the chunks.
-Three uploads of 1 GB of int16 cost the coordinators 8.2 CPU-seconds each, against 5.7 (7.1 for the first) without the check.
+The overflow check used the caller's statistics, and the number of primes used its `value_bits`.
+
+| option | coordinators' CPU-seconds for 1 GB of int16, three uploads |
+|---|---|
+| No check | 7.1, 5.7, 5.7 |
+| Read every chunk again in the commit | 8.2, 8.2, 8.2, in the main process and within the client's retry timeout |
+| Sign each receipt | Not built: it needs a key that all shards share, and that survives a wiped disk |
+| **The chunk's ID is a salted hash of its receipt** | 6.7, 5.6, 5.7 |
+
+Only the server names files, so a receipt that hashes to an existing ID is the server's own; a forgery needs a 96-bit second
+preimage. It stores nothing new, and survives repair. A chunk without a valid receipt is read, so plain HTTP clients need no change.
