@@ -16,7 +16,8 @@ Running jobs find their sharings gone, and are planned again.
 A transaction holds 128 writes, so a restore cannot be atomic. Ordering the records does not help: a result without its job
 is collected, and so is a deleted matrix without the job that pins it. All of that is the leader's work, so while a
 restore record exists no coordinator leads, and the data routes answer 503. Chunks go first, under a hold and before that
-record, so a damaged backup leaves the cluster in service.
+record, so a damaged backup leaves the cluster in service. Without a leader no worker is active, which at first kept a
+local cluster from reopening after an interrupted restore, and so from finishing it.
 
 Three runs with 1.0 GB and three coordinators on one shared 32-core VM, at a load average of 60: the backup took
 2.0-2.6 s, and the restore, with two copies, 2.2-2.9 s. In a run with one coordinator, the client's resident memory

@@ -80,10 +80,12 @@ def test_a_joined_worker_restarts_is_renewed_and_is_revoked(cluster, run_cli, st
     [other_token] = create_tokens(run_cli)
     assert "must not hold two" in refuse_join(start_cli, other_token, "--data-directory", "machine")
     run_cli("worker", "renew", "spot-1", "--lifetime-days", 3)
-    start_cli(*options)
+    process = start_cli(*options, stderr=subprocess.PIPE)
     wait_until(lambda: load_identity("machine/credential").expires_at > time.time() + 48 * 3600)
     wait_until(lambda: get_worker_states(client)["spot-1"] == "active")
     run_cli("credential", "revoke", "worker", "spot-1")
+    last_line = process.communicate(timeout=120)[1].splitlines()[-1]
+    assert process.returncode == 1 and last_line.startswith("Error:") and "is revoked" in last_line
     wait_until(lambda: get_worker_states(client)["spot-1"] == "offline")
 
 

@@ -1,12 +1,27 @@
 """`coordinator retire` leaves no plaintext, no key and no valid certificate, or says that it could not."""
 
+import contextlib
+import http.client
 import shutil
+import ssl
 
 import numpy as np
 import pytest
 
 import privmm
+from privmm.protocol.identity import create_client_context
 from tests.deploy.helpers import create_factors, send_request, wait_until
+
+
+def is_served_by_etcd(node_directory, port, path):
+    context = create_client_context(node_directory / "etcd-credential")
+    context.minimum_version = ssl.TLSVersion.TLSv1_2
+    with contextlib.closing(http.client.HTTPSConnection("127.0.0.1", port, context=context)) as connection:
+        try:
+            connection.request("GET", path)
+            return connection.getresponse().status == 200
+        except OSError:
+            return False
 
 
 @pytest.mark.parametrize("is_alive", [True, False])
@@ -40,6 +55,9 @@ def test_retire_tells_the_truth(run_cli, tmp_path, is_alive):
             wait_until(
                 lambda request=(port, "GET", path): send_request(copy / "credential", *request)[0] == 403
             )
+        for port, path in ((endpoint.etcd_client_port, "/version"), (endpoint.etcd_peer_port, "/members")):
+            assert is_served_by_etcd(survivor.directory, port, path)
+            wait_until(lambda port=port, path=path: not is_served_by_etcd(copy, port, path))
         np.testing.assert_array_equal(client.submit(*matrices).result(120), expected)
         with pytest.raises(privmm.InvalidInputError, match="is final"):
             client.cancel_retirement(retired.name)

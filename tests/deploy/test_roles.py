@@ -19,7 +19,15 @@ from tests.deploy.helpers import check_product, enroll_node, send_request
 
 MONITOR_PATHS = {"/health", "/metrics"}
 ANALYST_READ_PATHS = {"/openapi.json", "/v1/cluster", "/v1/overview", "/v1/coordinators", "/v1/workers"}
-ANALYST_PREFIXES = ("/v1/matrices", "/v1/uploads", "/v1/jobs", "/v1/wait", "/v1/batches")
+ANALYST_PREFIXES = (
+    "/v1/matrices",
+    "/v1/uploads",
+    "/v1/jobs",
+    "/v1/wait",
+    "/v1/batches",
+    "/v1/consumers",
+    "/v1/runs",
+)
 CHUNK_ID = f"m-{'0' * 32}.{'0' * 24}"
 
 

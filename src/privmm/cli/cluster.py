@@ -189,6 +189,8 @@ def show_status(client: "Client", as_json: bool) -> None:
         f"Matrices: {status.matrix_count}; chunks: {status.replication.chunk_count}, "
         f"{status.replication.under_replicated_count} under-replicated"
     )
+    if status.is_restoring:
+        print_line("A restore is unfinished, so no job runs. If it has ended, repeat it.")
     if names := status.replication.unavailable_etcd_members:
         print_line(f"etcd members that are stopped or rejoining: {', '.join(names)}")
     print_line(

@@ -160,6 +160,8 @@ class ClusterStatus(Reply, frozen=True, kw_only=True):
     worker_counts: dict[WorkerState, int]
     job_counts: dict[JobState, int]
     matrix_count: int
+    is_restoring: bool = False
+    """Whether a restore is unfinished. No coordinator leads then, so no worker is active."""
 
 
 class Overview(Reply, frozen=True, kw_only=True):

@@ -13,7 +13,6 @@ from prometheus_client.registry import Collector
 from privmm.coordinator.api.operations import describe_cluster, describe_workers, read_cluster_status
 from privmm.coordinator.api.reports import NodeReport, create_local_report
 from privmm.coordinator.api.routing import ApiState, Call, RouteTable
-from privmm.metadata.backup_records import is_restoring
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 from privmm.protocol.authorization import IDENTITY_KEY
 from privmm.protocol.identity import CA_FILE_NAME, CERTIFICATE_FILE_NAME, Identity
@@ -125,7 +124,7 @@ async def get_health(call: Call) -> Health:
         for node in cluster.coordinators
         if node.disk_free_bytes < LOW_DISK_FRACTION * node.disk_total_bytes
     ]
-    if is_restoring(call.api.catalog):
+    if cluster.is_restoring:
         problems.append("a restore is unfinished, so no job runs")
     if error := call.api.access_state.error:
         problems.append(f"revocations would not survive the loss of the metadata store: {error}")

@@ -18,6 +18,7 @@ from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteT
 from privmm.coordinator.control import exclusions
 from privmm.coordinator.control.maintenance import get_replication_status
 from privmm.metadata.access_records import RenewalRecord, RevokedIdentityRecord, get_policy
+from privmm.metadata.backup_records import is_restoring
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
     AuditRecord,
@@ -88,6 +89,7 @@ def describe_cluster(api: ApiState, reports: Sequence[NodeReport]) -> ClusterSta
         replication=project_record(get_replication_status(api.context), ReplicationInfo),
         worker_counts={state: worker_counts[state] for state in get_args(WorkerState)},
         job_counts={state: api.jobs.state_counts[state] for state in get_args(JobState)},
+        is_restoring=is_restoring(api.catalog),
         matrix_count=len(list_visible_matrices(api.catalog)),
     )
 

@@ -11,6 +11,8 @@ from pathlib import Path
 from privmm.config import CoordinatorConfig, EtcdConfig
 from privmm.deploy.etcd.directory import get_client_url, get_peer_url
 from privmm.errors import ClusterUnavailableError
+from privmm.metadata.access_state import load_revocations
+from privmm.metadata.etcd.access import save_revocation_list
 from privmm.metadata.etcd.gateway import format_url
 from privmm.protocol.identity import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
@@ -110,6 +112,7 @@ async def run_etcd(
             ("key-file", KEY_FILE_NAME),
         )
     ]
+    revocation_path = save_revocation_list(config, load_revocations(config.credential_directory))
     command = [
         *(sys.executable, "-I", "-S", "-c", _LAUNCH_SCRIPT, str(os.getpid())),
         str(program),
@@ -120,6 +123,8 @@ async def run_etcd(
         f"--advertise-client-urls={get_client_url(endpoint)}",
         f"--initial-advertise-peer-urls={get_peer_url(endpoint)}",
         *credential_options,
+        f"--client-crl-file={revocation_path}",
+        f"--peer-crl-file={revocation_path}",
         *_FIXED_OPTIONS,
         *start_options,
     ]

@@ -50,4 +50,6 @@ def find_unready_cause(
             return f"the etcd member of {coordinator.name} has not joined"
         if (connected_count := reports[coordinator.name].min_shard_worker_count) < len(expected_names):
             return f"a shard of {coordinator.name} sees {connected_count} of {len(expected_names)} workers"
+    if status.is_restoring:  # Only a running cluster can finish its restore.
+        return None
     return next((f"{name} is not connected" for name in expected_names if states.get(name) != "active"), None)
