@@ -1,20 +1,24 @@
+import functools
 import json
 import os
 import pty
+import shutil
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 import msgspec
 import numpy as np
+import pandas as pd
 import pytest
 import zarr
 
 from privmm import ClusterUnavailableError, InvalidInputError, Job, LocalCluster
-from privmm.client.batch import plan
+from privmm.client.batch import matrices, plan
 from privmm.client.batch.budget import choose_result_limit
-from privmm.client.batch.ledger import LEDGER_FILE_NAME, Ledger
+from privmm.client.batch.ledger import Ledger
+from privmm.client.batch.ledger_stores import LEDGER_FILE_NAME
+from privmm.client.upload import UploadSource
 from privmm.config import Endpoint
 from tests.deploy.helpers import create_factors, wait_until
 
@@ -37,6 +41,17 @@ def run_batch(run_cli):
         return summary["computed_count"], summary["skipped_count"], len(summary["failures"])
 
     return get_counts
+
+
+def record_uploads(monkeypatch):
+    names, upload_source = [], matrices.upload_source
+
+    def record_upload(connection, source, **options):
+        names.append(Path(source.source.description).name)
+        return upload_source(connection, source, **options)
+
+    monkeypatch.setattr(matrices, "upload_source", record_upload)
+    return names
 
 
 def check_outputs(scale=1):
@@ -81,24 +96,37 @@ def test_groups_free_cluster_space_before_later_groups_upload(run_batch, client,
     assert all(matrix_count <= 3 and job_count <= 2 for matrix_count, job_count in stored_counts)
 
 
-@pytest.mark.parametrize(("result_space", "expected_count"), [(1, 1), (3 * PRODUCT_BYTES + 1, 3)])
-def test_slow_downloads_fill_and_never_exceed_the_result_space(
-    run_batch, client, monkeypatch, result_space, expected_count
-):
-    job_counts, save = [], Job.save
+def test_abandoned_products_fill_and_never_exceed_the_result_space(run_batch, start_cli, cluster, client):
+    """Two batches are killed. Once their leases lapse, their jobs go on as stored jobs."""
+    stored_bytes = PRODUCT_BYTES // 8 * 5  # These products have 36 bits.
+    limits = {"one": (1, 1), "three": (3 * stored_bytes + 1, 3)}
+    for worker in cluster.workers:
+        worker.pause()
+    try:
+        batch_ids = []
+        for directory, (result_space, _) in limits.items():
+            process = start_cli(*BATCH[:-1], directory, "--result-space", result_space, "--wait-for-workers")
+            wait_until(lambda: len(client.list_jobs()) == 6 * (len(batch_ids) + 1))
+            process.kill()
+            process.wait()
+            batch_ids.append(client.list_jobs()[-1].info.batch_id)
+    finally:
+        for worker in cluster.workers:
+            worker.resume()
 
-    def save_slowly(job, *arguments, **options):
-        if not job_counts:
-            wait_until(lambda: len(client.list_jobs()) >= expected_count)
-            time.sleep(0.5)
-        job_counts.append(len(client.list_jobs()))
-        save(job, *arguments, **options)
+    def has_filled_the_space(batch_id, expected_count):
+        statuses = [job.get_status() for job in client.list_jobs() if job.info.batch_id == batch_id]
+        stored_count = sum(status.state == "succeeded" for status in statuses)
+        assert stored_count <= expected_count
+        waiting_count = sum("space" in (status.delay_cause or "") for status in statuses)
+        return (stored_count, waiting_count) == (expected_count, 6 - expected_count)
 
-    monkeypatch.setattr(plan, "GROUP_BYTES", 1)
-    monkeypatch.setattr(Job, "save", save_slowly)
-    assert run_batch("--result-space", result_space) == (6, 0, 0)
-    check_outputs()
-    assert max(job_counts) == expected_count
+    for batch_id, (directory, (result_space, expected_count)) in zip(batch_ids, limits.items(), strict=True):
+        wait_until(functools.partial(has_filled_the_space, batch_id, expected_count))
+        os.rename(directory, "scores")
+        assert run_batch("--result-space", result_space) == (6, 0, 0)
+        check_outputs()
+        shutil.rmtree("scores")
 
 
 def test_submissions_carry_the_remaining_use_counts(run_batch, client, monkeypatch):
@@ -112,7 +140,7 @@ def test_submissions_carry_the_remaining_use_counts(run_batch, client, monkeypat
     monkeypatch.setattr(plan, "GROUP_BYTES", 1)
     monkeypatch.setattr(type(client), "submit_pairs", record_submission)
     assert run_batch("--result-space", 1, "--window", 1) == (6, 0, 0)
-    assert submissions == [("w0", 2, 3), ("w1", 1, 3), ("w1", 2, 2), ("w0", 1, 2), ("w0", 2, 1), ("w1", 1, 1)]
+    assert submissions == [("w0", 2, 3), ("w1", 2, 3), ("w1", 2, 2), ("w0", 2, 2), ("w0", 2, 1), ("w1", 2, 1)]
 
 
 @pytest.mark.parametrize("error_type", [OSError, ClusterUnavailableError])
@@ -175,13 +203,7 @@ def test_bad_inputs_fail_only_their_products(run_cli, run_batch, client):
 def test_features_are_not_uploaded_for_invalid_weights(run_cli, client, monkeypatch):
     for index in range(2):
         np.save(f"weights/w{index}.npy", np.full((30, 2), 0.3))
-    uploaded, upload = [], type(client).upload
-
-    def record_upload(self, path, **options):
-        uploaded.append(path.name)
-        return upload(self, path, **options)
-
-    monkeypatch.setattr(type(client), "upload", record_upload)
+    uploaded = record_uploads(monkeypatch)
     assert "--weights-fractional-bits" in run_cli(*BATCH, exit_code=1).stderr
     assert sorted(uploaded) == ["w0.npy", "w1.npy"]
 
@@ -216,18 +238,12 @@ def test_rerun_adopts_the_jobs_of_an_interrupted_run(
     if signal_number == signal.SIGINT:
         assert process.returncode == 130 and "a rerun resumes" in errors and "Traceback" not in errors
     np.save("features/f2.npy", create_factors(9)[0])
-    uploaded, submitted = [], []
-    upload, submit_pairs = type(client).upload, type(client).submit_pairs
-
-    def record_upload(self, path, **options):
-        uploaded.append(path.name)
-        return upload(self, path, **options)
+    uploaded, submitted, submit_pairs = record_uploads(monkeypatch), [], type(client).submit_pairs
 
     def record_submission(self, pairs, **options):
         submitted.extend(pairs)
         return submit_pairs(self, pairs, **options)
 
-    monkeypatch.setattr(type(client), "upload", record_upload)
     monkeypatch.setattr(type(client), "submit_pairs", record_submission)
     assert run_batch("--wait-for-workers") == (6, 0, 0)
     assert uploaded == ["f2.npy"] and len(submitted) == 2
@@ -255,15 +271,14 @@ def test_paced_batch_survives_the_loss_of_a_coordinator_and_its_own_crash(run_ba
 
 
 def test_input_that_changes_during_its_upload_is_refused(run_batch, client, monkeypatch):
-    upload = type(client).upload
+    iterate_blocks = UploadSource.iterate_blocks
 
-    def upload_and_change(self, path, **options):
-        matrix = upload(self, path, **options)
-        if path.name == "f0.npy":
-            np.save(path, create_factors(9)[0])
-        return matrix
+    def read_and_change(source, row_count):
+        yield from iterate_blocks(source, row_count)
+        if source.source.description.endswith("f0.npy"):
+            np.save("features/f0.npy", create_factors(9)[0])
 
-    monkeypatch.setattr(type(client), "upload", upload_and_change)
+    monkeypatch.setattr(UploadSource, "iterate_blocks", read_and_change)
     assert run_batch(exit_code=1) == (4, 0, 2)
 
 
@@ -297,7 +312,7 @@ def test_local_batch_shows_a_bar_on_a_terminal(start_cli, monkeypatch):
     check_outputs()
 
 
-@pytest.mark.parametrize("name", ["features/site=b/part-0.csv", "features/south.xlsx", "weights/old/w.csv"])
+@pytest.mark.parametrize("name", ["features/_temporary/part-0.csv", "features/south.xlsx", "weights/w2"])
 def test_input_that_is_not_scored_is_a_failure(run_cli, client, name):
     Path(name).parent.mkdir(exist_ok=True)
     Path(name).write_text("1,2\n")
@@ -305,6 +320,31 @@ def test_input_that_is_not_scored_is_a_failure(run_cli, client, name):
     summary = json.loads(run_cli(*BATCH, "--json", exit_code=1).stdout)
     assert list(summary["failures"]) == ["/".join(name.split("/")[:2])]
     check_outputs()
+
+
+def test_subdirectory_is_one_partitioned_input(run_batch, client):
+    features = create_factors(7)[0]
+    for index, rows in enumerate(np.array_split(features, 2)):
+        Path(f"features/site=b/year={index}").mkdir(parents=True)
+        pd.DataFrame(rows).add_prefix("x").to_parquet(f"features/site=b/year={index}/part-0.parquet")
+    assert run_batch() == (8, 0, 0)
+    expected = features.astype(np.int64) @ np.load("weights/w1.npy")
+    np.testing.assert_array_equal(np.load("scores/site=b__w1.npy"), expected)
+    Path("features/site=b/year=1/part-0.parquet").unlink()
+    assert run_batch() == (2, 6, 0)
+    Path("features/site=b/south.xlsx").write_text("1,2")
+    assert run_batch(exit_code=1) == (0, 6, 2)
+
+
+def test_output_directory_inside_an_input_directory_is_no_input(run_cli, client):
+    for expected in ("6 computed", "6 already complete"):
+        assert expected in run_cli(*BATCH[:-1], "features/scores").stdout
+
+
+def test_changed_file_of_column_names_changes_the_outputs(run_batch, client):
+    for name in ("x", "y"):
+        Path("names").write_text("\n".join(f"{name}{index}" for index in range(30)))
+        assert run_batch("--features-option", "column_names=names") == (6, 0, 0)
 
 
 def test_url_is_never_a_local_path(run_cli, client):
@@ -322,3 +362,25 @@ def test_ruined_scores_fail_their_products(run_cli, client):
     np.save("weights/w1.npy", np.full((30, 2), 2.5e-5))
     result = run_cli(*BATCH, "--fractional-bits", 14, exit_code=1)
     assert "3 computed" in result.stdout and "b needs fractional_bits=" in result.stderr
+
+
+def test_dry_run_writes_nothing_and_predicts_the_bytes(run_cli, client):
+    generator = np.random.default_rng(0)
+    for path in Path().glob("*/*.npy"):
+        np.save(path, generator.normal(size=(600, 300) if "features" in str(path) else (300, 80)))
+    batch_count = len(client.list_batches())
+    output = run_cli(*BATCH, "--as-float", "--dry-run").stdout
+    assert "6 of 600 x 300 x 80 with 5 primes" in output and "locally is cheaper" in output
+    estimate = json.loads(run_cli(*BATCH, "--as-float", "--dry-run", "--json").stdout)
+    assert not Path("scores").exists() and client.list_matrices() == []
+    assert len(client.list_batches()) == batch_count
+    summary = json.loads(run_cli(*BATCH, "--as-float", "--json").stdout)
+    for name in ("uploaded_bytes", "downloaded_bytes"):
+        assert estimate[name] == summary[name]
+    estimated_bytes, real_bytes = (
+        item["sent_bytes"] + item["received_bytes"] for item in (estimate, summary)
+    )
+    assert estimated_bytes == pytest.approx(real_bytes, rel=0.3)
+    np.save("weights/w1.npy", np.ones((299, 80)))
+    result = run_cli(*BATCH, "--as-float", "--dry-run", exit_code=1)
+    assert "3 to compute, 3 already complete" in result.stdout and "299 rows" in result.stderr

@@ -1,5 +1,6 @@
 """`Client.run_batch`, batches in parts, and the status of batches."""
 
+import itertools
 import json
 import os
 import subprocess
@@ -13,8 +14,9 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from privmm import Client, InvalidInputError
-from privmm.client.batch import plan, run
+from privmm import Client, InvalidInputError, LocalCluster
+from privmm.client.batch import matrices, plan, run
+from privmm.testing import WorkerProfile
 from tests.deploy.helpers import create_factors, wait_until
 
 FEATURES = {f"f{index}": create_factors(index)[0] for index in range(5)}
@@ -29,13 +31,13 @@ def use_one_group_a_cohort(monkeypatch):
 @pytest.fixture
 def uploads(monkeypatch):
     """Counts the uploads of each input."""
-    counts, upload = Counter(), Client.upload
+    counts, upload = Counter(), matrices.upload_source
 
-    def count_upload(self, source, **options):
+    def count_upload(connection, source, **options):
         counts[options["name"].split("-")[2]] += 1
-        return upload(self, source, **options)
+        return upload(connection, source, **options)
 
-    monkeypatch.setattr(Client, "upload", count_upload)
+    monkeypatch.setattr(matrices, "upload_source", count_upload)
     return counts
 
 
@@ -263,3 +265,53 @@ def test_night_benchmark_runs_in_two_parts(cluster, client):
         )
         assert all(output.endswith(b" jobs per hour\n") and b"9 jobs" in output for output in outputs)
     assert client.list_matrices() == client.list_jobs() == []
+
+
+def test_scaled_parts_survive_a_liar_a_lost_coordinator_and_a_killed_part(start_cli, monkeypatch):
+    generator = np.random.default_rng(0)
+    scales = 10 ** generator.uniform(-3, 5, 60)
+    features = {f"f{index}": generator.normal(size=(200, 60)) * scales for index in range(8)}
+    weights = {f"w{index}": generator.normal(size=(60, 5)) / scales[:, None] for index in range(6)}
+    for side, arrays in (("features", features), ("weights", weights)):
+        Path(side).mkdir()
+        for name, values in arrays.items():
+            np.save(f"{side}/{name}.npy", values)
+
+    def start_part(index):
+        paths = ("--features", "features", "--weights", "weights", "--output", "scores")
+        options = (
+            "--as-float",
+            "--part",
+            f"{index}/3",
+            "--result-space",
+            3 * 200 * 5 * 8,
+            "--wait-for-workers",
+        )
+        return start_cli("batch", *paths, *options, stderr=subprocess.PIPE)
+
+    # Slow workers keep the batch running while its nodes are killed.
+    behaviors = ["single_entry"] + ["honest"] * 4
+    profiles = {
+        index: WorkerProfile(behavior=item, macs_per_second=3e5) for index, item in enumerate(behaviors)
+    }
+    with LocalCluster(5, 1, 3, shards_per_coordinator=1, worker_profiles=profiles) as cluster:
+        monkeypatch.setenv("PRIVMM_DIRECTORY", str(cluster.data_directory))
+        processes = [start_part(index) for index in range(3)]
+        for index in range(6):
+            assert "wrote" in processes[1].stderr.readline()
+            if index == 1:
+                cluster.coordinators[0].kill(wait=False)
+        processes[1].kill()
+        processes[1].wait()
+        processes[1] = start_part(1)
+        errors = [process.stderr.read() for process in processes]
+        assert [process.wait() for process in processes] == [0, 0, 0], errors
+        assert "wrote" in errors[1]
+        client = cluster.connect()
+        [batch] = client.list_batches()
+        assert (batch.state, batch.succeeded_count) == ("succeeded", 48)
+        assert client.list_jobs() == client.list_matrices() == []
+    for a, b in itertools.product(features, weights):
+        np.testing.assert_allclose(
+            np.load(f"scores/{a}__{b}.npy"), features[a] @ weights[b], rtol=0, atol=1e-4
+        )

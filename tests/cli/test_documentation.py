@@ -71,7 +71,7 @@ def test_every_documented_command_and_flag_exists():
     assert len(commands) > 30
     for words in commands:
         command, arguments = root_group, list(words)
-        while isinstance(command, click.Group) and arguments:
+        while isinstance(command, click.Group) and arguments and not arguments[0].startswith("-"):
             assert arguments[0] in command.commands, words
             command = command.commands[arguments.pop(0)]
         flags = {flag for parameter in command.params for flag in parameter.opts}

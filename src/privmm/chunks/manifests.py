@@ -13,7 +13,7 @@ from privmm.chunks.format import get_chunk_shape, get_item_dtype, get_item_size
 from privmm.chunks.transfer import ChunkReceipt, ChunkTransfer
 from privmm.coding.parameters import divide_up
 from privmm.errors import InvalidInputError
-from privmm.metadata.records import Chunk, CoordinatorRecord, LabelDigest, Underflow, ValueStatistics
+from privmm.metadata.records import Chunk, CoordinatorRecord, LabelDigest, Scaling, Underflow, ValueStatistics
 from privmm.protocol.api import (
     MAX_CHUNK_COUNT,
     Dimension,
@@ -52,6 +52,7 @@ class CommitRequest(Request, frozen=True, kw_only=True):
     """The data ports' replies, unchanged. The server reads each chunk that has no valid receipt."""
     max_rounding_error: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     underflow: Underflow | None = None
+    scaling: Scaling | None = None
     label_chunks: ChunkList = ()
     row_labels: LabelDigest | None = None
     column_labels: LabelDigest | None = None

@@ -1,31 +1,25 @@
 """`privmm batch`, `privmm batch list` and `privmm batch status`."""
 
 import contextlib
-from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
 
 from privmm.cli.connection import open_client, pass_client, pass_target
 from privmm.cli.inputs import (
-    LocalPath,
-    add_flag_hint,
+    PathOrUrlType,
     add_input_options,
     pop_scoring_options,
-    report_fixed_point,
 )
 from privmm.cli.options import POSITIVE_INTEGER, SIZE, add_option, json_option
-from privmm.cli.output import format_size, format_time, print_json, print_line, print_records
+from privmm.cli.output import format_time, print_json, print_line, print_records
 from privmm.cli.products import run_options
 from privmm.errors import PrivmmError
 
 if TYPE_CHECKING:
     from privmm.client import Client
-    from privmm.client.batch.plan import BatchPlan
-    from privmm.client.batch.summary import BatchSummary
 
-_SIDES = ["features", "weights"]
-_INPUT_DIRECTORY = LocalPath(exists=True, file_okay=False)
+_INPUT_DIRECTORY = PathOrUrlType(exists=True, file_okay=False)
 
 
 @click.group("batch", invoke_without_command=True, subcommand_metavar="[list | status]")
@@ -34,7 +28,7 @@ _INPUT_DIRECTORY = LocalPath(exists=True, file_okay=False)
 @add_option(
     "--output",
     "-o",
-    type=LocalPath(file_okay=False),
+    type=PathOrUrlType(file_okay=False),
     help="Receives <features>__<weights>.<format>.  [required]",
 )
 @add_option(
@@ -56,12 +50,13 @@ _INPUT_DIRECTORY = LocalPath(exists=True, file_okay=False)
     "--result-space",
     type=SIZE,
     show_default="half of the cluster's free space",
-    help="Limit on the products that are submitted and not yet downloaded, such as 50GB.",
+    help="Limit on the products that the cluster stores for this batch, such as 50GB.",
 )
+@click.option("--dry-run", is_flag=True, help="Upload nothing. Print the plan and its estimated costs.")
 @add_option("--json", "as_json", is_flag=True, help="Print the summary as JSON.")
 @run_options
 @pass_target
-def group(as_json: bool, **arguments: Any) -> None:
+def group(as_json: bool, dry_run: bool, **arguments: Any) -> None:
     """Multiply every feature file by every weight file.
 
     A rerun computes only the outputs that are missing or whose inputs have changed.
@@ -72,6 +67,8 @@ def group(as_json: bool, **arguments: Any) -> None:
             raise click.UsageError(f"put the options after `{context.invoked_subcommand}`")
         return
     from privmm.cli.batch_progress import ProgressDisplay
+    from privmm.cli.batch_reports import print_estimate, print_failures, print_summary
+    from privmm.client.batch.estimate import estimate_batch
     from privmm.client.batch.options import BatchOptions
     from privmm.client.batch.plan import BatchPlan
     from privmm.client.batch.run import run_batch
@@ -80,7 +77,7 @@ def group(as_json: bool, **arguments: Any) -> None:
     for name, path in paths.items():
         if path is None:
             raise click.UsageError(f"Missing option '--{name}'.")
-    scoring, display = pop_scoring_options(arguments, *_SIDES), ProgressDisplay()
+    scoring, display = pop_scoring_options(arguments, "features", "weights"), ProgressDisplay()
     names = ("format", "part", "name", "window", "result_space", "deadline_s")
     options = BatchOptions(progress=display.show_progress, **{name: arguments.pop(name) for name in names})
     plan = BatchPlan(paths["features"], paths["weights"], paths["output"], scoring, options)
@@ -91,6 +88,14 @@ def group(as_json: bool, **arguments: Any) -> None:
         arguments["wait_for_workers"] |= not needs_workers
         return open_client(**arguments)
 
+    if dry_run:
+        with connect(True) as client:
+            estimate = estimate_batch(plan, client)
+        print_json(estimate) if as_json else print_estimate(estimate)
+        if estimate.failures:
+            print_failures(plan, estimate.failures)
+            raise click.ClickException(f"{len(estimate.failures)} would fail")
+        return
     try:
         with display:
             summary = run_batch(plan, connect)
@@ -98,56 +103,10 @@ def group(as_json: bool, **arguments: Any) -> None:
         if display.is_started:
             print_line("The complete outputs are kept, and a rerun resumes the batch.", is_diagnostic=True)
         raise
-    if as_json:
-        print_json(summary)
-    else:
-        _print_summary(plan, summary)
+    print_json(summary) if as_json else print_summary(plan, summary)
     if summary.failures:
-        _print_failures(plan, summary)
+        print_failures(plan, summary.failures)
         raise click.ClickException(f"{len(summary.failures)} failed; a rerun retries only these")
-
-
-def _print_summary(plan: "BatchPlan", summary: "BatchSummary") -> None:
-    print_line(
-        f"{summary.computed_count} computed, {summary.skipped_count} already complete, "
-        f"{len(summary.failures)} failed. Outputs are in {plan.output_directory}."
-    )
-    report_fixed_point(
-        summary.fractional_bits,
-        plan.scoring.as_float,
-        summary.max_rounding_error,
-        summary.max_rounding_file,
-        summary.error_bound,
-    )
-    if not summary.computed_count:
-        return
-    print_line(
-        f"Batch {summary.batch_id} took {summary.elapsed_s:.1f} s. "
-        f"Uploaded {format_size(summary.uploaded_bytes)}, "
-        f"downloaded {format_size(summary.downloaded_bytes)}, and exchanged "
-        f"{format_size(summary.sent_bytes + summary.received_bytes)} with workers."
-    )
-    # The coordinators also served the other parts, which are assumed to be of this size and concurrent.
-    part_note = ", for all running parts" if plan.part_count > 1 else ""
-    print_line(
-        f"Trusted CPU: {summary.trusted_cpu_s:.3g} s on the coordinators{part_note}, "
-        f"and {summary.client_cpu_s:.3g} s here. "
-        f"NumPy would compute these products locally in about {summary.local_cpu_s:.2g} CPU-seconds."
-    )
-    if summary.local_cpu_s < summary.trusted_cpu_s / plan.part_count:
-        print_line("Multiplying locally is cheaper for this batch.")
-
-
-def _print_failures(plan: "BatchPlan", summary: "BatchSummary") -> None:
-    from privmm.client.batch.reporting import group_failures
-
-    for cause, names in group_failures(summary.failures).items():
-        directory = plan.output_directory or Path()
-        is_outdated = any((directory / name).exists() for name in names if name not in plan.input_failures)
-        note = " Existing files of these names are outdated." if is_outdated else ""
-        sides = [side for side in _SIDES if cause.startswith(side)] or _SIDES
-        cause = add_flag_hint(cause, *sides)
-        print_line(f"Failed {', '.join(names)}: {cause.rstrip('.')}.{note}", is_diagnostic=True)
 
 
 @group.command("list")

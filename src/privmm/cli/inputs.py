@@ -2,9 +2,9 @@
 
 import ast
 import contextlib
+import os
 import re
 from collections.abc import Iterator
-from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
@@ -16,20 +16,26 @@ from privmm.errors import InvalidInputError
 if TYPE_CHECKING:
     from privmm.client.scoring.options import ScoringOptions
 
+_SCORING_FLAGS = {
+    "as_float": "--as-float",
+    "precision_bits": "--precision-bits N",
+    "tolerance": "--tolerance ERROR",
+    "intercept": "--intercept NAME",
+    "missing_weights": "--missing-weights zero",
+}
 _UNTYPED_OPTIONS = ("header", "id_column", "ignore_columns", "skip_rows", "skip_empty_rows")
 
 
-class LocalPath(click.Path):
-    """Refuses a URL, which `click.Path` would take for a relative path."""
-
-    def __init__(self, **settings: Any) -> None:
-        super().__init__(path_type=Path, **settings)
+class PathOrUrlType(click.Path):
+    """Gives a Location. Only a local path is checked here."""
 
     def convert(self, value: Any, parameter: click.Parameter | None, context: click.Context | None) -> Any:
-        from privmm.client.arguments import check_local_path
+        from privmm.client.formats.locations import parse_location
 
-        check_local_path(value)
-        return super().convert(value, parameter, context)
+        location = parse_location(value)
+        if isinstance(location, os.PathLike):
+            super().convert(os.fspath(location), parameter, context)
+        return location
 
 
 def _parse_reader_options(
@@ -114,7 +120,7 @@ def add_flag_hint(message: str, *sides: str) -> str:
     words = set(re.findall(r"\w+", message))
     prefixes = [f"--{side}-" if side else "--" for side in sides]
     hints = [prefix + flag for key, flag in flags.items() if key in words for prefix in prefixes]
-    hints += ["--tolerance ERROR"] if "tolerance" in words else []
+    hints += [flag for name, flag in _SCORING_FLAGS.items() if name in words]
     return f"{message.rstrip('.')}. On the command line: {', '.join(hints)}" if hints else message
 
 

@@ -2,17 +2,16 @@
 
 import contextlib
 import sys
-from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
 
 from privmm.cli.connection import open_client, pass_target
 from privmm.cli.inputs import (
-    LocalPath,
+    PathOrUrlType,
     add_input_options,
     explain_flags,
-    pop_input_options,
+    pop_scoring_options,
     report_fixed_point,
 )
 from privmm.cli.options import (
@@ -22,16 +21,20 @@ from privmm.cli.options import (
     fleet_options,
 )
 from privmm.cli.output import format_shape, print_line
-from privmm.errors import InvalidInputError, JobFailedError, PrivmmError
+from privmm.errors import InvalidInputError, JobFailedError
 
 if TYPE_CHECKING:
-    from privmm.client import Client, Job, Matrix
+    from privmm.client import Job
+    from privmm.client.formats import Location
+    from privmm.client.scoring.options import ScoringOptions
 
 deadline_option = add_option(
     "--deadline-s", type=POSITIVE_NUMBER, default=43200.0, help="A job fails this long after its submission."
 )
 as_float_option = add_option(
-    "--as-float", is_flag=True, help="Write decimals in place of fixed-point integers."
+    "--as-float",
+    is_flag=True,
+    help="Write decimals. Without fractional bits, decimal inputs are scaled for you.",
 )
 tolerance_option = add_option(
     "--tolerance",
@@ -45,6 +48,17 @@ result_bits_option = add_option(
     help="Public bound on the product's integers, sign included; fewer bits run faster.",
 )
 run_options = combine_options(
+    add_option(
+        "--precision-bits",
+        type=click.IntRange(2, 31),
+        show_default="24",
+        help="With --as-float: the public width of the scaled decimals; fewer bits run faster.",
+    ),
+    add_option("--intercept", metavar="NAME", help="The weight row that is added to every score."),
+    add_option(
+        "--missing-weights", type=click.Choice(["zero"]), help="For the features that a model does not list."
+    ),
+    add_option("--fill-missing", metavar="VALUE", help="Replaces each missing feature value."),
     result_bits_option,
     tolerance_option,
     as_float_option,
@@ -56,92 +70,70 @@ run_options = combine_options(
 
 
 @click.command("multiply")
-@click.argument("a", type=LocalPath(exists=True))
-@click.argument("b", type=LocalPath(exists=True))
-@add_option("--output", "-o", type=LocalPath(), required=True, help="A .npy, .parquet, .csv or .tsv file.")
+@click.argument("a", type=PathOrUrlType(exists=True))
+@click.argument("b", type=PathOrUrlType(exists=True))
+@add_option(
+    "--output", "-o", type=PathOrUrlType(), required=True, help="A .npy, .parquet, .csv or .tsv file."
+)
 @add_input_options("a")
 @add_input_options("b", "--fractional-bits", "b_fractional_bits")
 @run_options
 @pass_target
 def multiply_files(
-    a: Path,
-    b: Path,
-    output: Path,
-    as_float: bool,
-    deadline_s: float,
-    tolerance: float | None,
-    result_bits: int | None,
-    **arguments: Any,
+    a: "Location", b: "Location", output: "Location", deadline_s: float, **arguments: Any
 ) -> None:
     """Multiply the matrices in two files."""
     from privmm.client import as_completed
-    from privmm.client.formats import check_output_path
-    from privmm.client.temporary_inputs import TEMPORARY_LIFETIME_S
+    from privmm.client.batch.inputs import is_same_location
+    from privmm.client.formats import check_output_path, get_stem
+    from privmm.client.temporary_inputs import open_temporary_job
 
-    options = [pop_input_options(arguments, side) for side in ("a", "b")]
+    def explain_errors(*sides: str) -> contextlib.AbstractContextManager[None]:
+        return explain_flags(*("a" if side == "features" else "b" for side in sides))
+
+    with explain_flags():
+        scoring = pop_scoring_options(arguments, "a", "b")
     check_output_path(output)
-    if output.exists() and any(output.samefile(path) for path in (a, b)):
+    if any(is_same_location(output, path) for path in (a, b)):
         raise InvalidInputError(f"the output {output} is also an input: choose another --output")
-    _check_shapes((a, b), options)
+    _check_inputs(a, b, scoring)
     is_interactive = sys.stderr.isatty()
-    with open_client(**arguments) as client, contextlib.ExitStack() as cleanup:
-
-        def delete_later(record: Any) -> Any:
-            cleanup.callback(_try_delete, client, record)
-            return record
-
-        matrices = []
-        for side, path, keywords in zip("ab", (a, b), options, strict=True):
-            with explain_flags(side):
-                matrices.append(
-                    delete_later(
-                        client.upload(path, ttl_s=TEMPORARY_LIFETIME_S, progress=is_interactive, **keywords)
-                    )
-                )
-        with explain_flags("a", "b"):
-            job = delete_later(
-                client.submit(
-                    *matrices,
-                    deadline_s=deadline_s,
-                    result_ttl_s=TEMPORARY_LIFETIME_S,
-                    tolerance=tolerance,
-                    result_bits=result_bits,
-                )
-            )
+    with (
+        open_client(**arguments) as client,
+        open_temporary_job(client, a, b, scoring, deadline_s, explain_errors, is_interactive) as (
+            job,
+            matrices,
+        ),
+    ):
         list(as_completed([job], progress=is_interactive))
-        save_product(job, output, as_float)
+        save_product(job, output, scoring.as_float, (get_stem(a), get_stem(b)))
     print_line(f"Wrote the {format_shape(job.shape)} product to {output}.")
-    error, path = max(
-        (matrix.max_rounding_error, path) for matrix, path in zip(matrices, (a, b), strict=True)
+    error, name = max(
+        (matrix.max_rounding_error, path.name) for matrix, path in zip(matrices, (a, b), strict=True)
     )
-    report_fixed_point(job.fractional_bits, as_float, error, path.name, job.info.error_bound or 0.0)
+    error = 0.0 if job.info.is_scaled else error
+    report_fixed_point(job.fractional_bits, scoring.as_float, error, name, job.info.error_bound)
 
 
-def save_product(job: "Job", path: Path, as_float: bool) -> None:
+def save_product(job: "Job", path: "Location", as_float: bool, names: tuple[str, str] | None = None) -> None:
     from concurrent.futures import CancelledError
 
     try:
-        job.save(path, as_float=as_float)
+        job.save(path, as_float=as_float, names=names)
     except CancelledError as error:
         raise JobFailedError(str(error)) from error
 
 
-def _try_delete(client: "Client", record: "Job | Matrix") -> None:
-    with contextlib.suppress(PrivmmError):
-        client.delete(record)
-
-
-def _check_shapes(paths: tuple[Path, Path], options: list[dict[str, Any]]) -> None:
-    """Refuse unreadable files and mismatched shapes before any upload."""
-    from privmm.client.formats import open_source
-    from privmm.protocol.api import check_inner_dimension
+def _check_inputs(a: "Location", b: "Location", scoring: "ScoringOptions") -> None:
+    """Refuse unreadable files and mismatched shapes before a cluster is started or contacted."""
+    from privmm.client.scoring.factors import Factor
+    from privmm.client.temporary_inputs import check_shapes
+    from privmm.client.upload import UploadSource
 
     sources = []
-    for side, path, keywords in zip("ab", paths, options, strict=True):
-        reader_options = {key: value for key, value in keywords.items() if key != "public"}
-        with explain_flags(side), open_source(path, **reader_options) as source:
-            sources.append(source)
-    a, b = sources
-    if b.row_count is not None and (a.column_names is None or b.row_ids is None):
+    for side, path, options in (("a", a, scoring.features_options), ("b", b, scoring.weights_options)):
+        with explain_flags(side), Factor(side, path, side, options).open_source() as source:
+            sources.append(UploadSource(source))
+    if not scoring.changes_model:
         with explain_flags("a"):
-            check_inner_dimension(a.column_count, b.row_count)
+            check_shapes(*sources)

@@ -1,13 +1,12 @@
 """`privmm job ...` and `privmm matrix ...`"""
 
 import sys
-from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
 
 from privmm.cli.connection import pass_client
-from privmm.cli.inputs import LocalPath, add_input_options, explain_flags, pop_input_options
+from privmm.cli.inputs import PathOrUrlType, add_input_options, explain_flags, pop_input_options
 from privmm.cli.options import add_option, json_option
 from privmm.cli.output import format_shape, format_time, print_line, print_record, print_records
 from privmm.cli.products import (
@@ -21,6 +20,7 @@ from privmm.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from privmm.client import Client
+    from privmm.client.formats import Location
 
 job_group = click.Group("job", help="Submit, inspect, download, cancel and delete jobs.")
 matrix_group = click.Group("matrix", help="Upload, inspect and delete stored matrices.")
@@ -65,10 +65,12 @@ def show_job(client: "Client", job_id: str, as_json: bool) -> None:
 
 @job_group.command("save")
 @click.argument("job_id")
-@add_option("--output", "-o", type=LocalPath(), required=True, help="A .npy, .parquet, .csv or .tsv file.")
+@add_option(
+    "--output", "-o", type=PathOrUrlType(), required=True, help="A .npy, .parquet, .csv or .tsv file."
+)
 @as_float_option
 @pass_client
-def save_job(client: "Client", job_id: str, output: Path, as_float: bool) -> None:
+def save_job(client: "Client", job_id: str, output: "Location", as_float: bool) -> None:
     """Wait for a job, and write its product to a file."""
     job = client.get_job(job_id)
     save_product(job, output, as_float)
@@ -97,14 +99,14 @@ def delete_jobs(client: "Client", job_ids: tuple[str, ...]) -> None:
 
 
 @matrix_group.command("upload")
-@click.argument("path", type=LocalPath(exists=True))
+@click.argument("path", type=PathOrUrlType(exists=True))
 @click.option("--name", help="Default: the file's name without its suffix.")
 @click.option("--overwrite", is_flag=True, help="Replace a matrix of the same name.")
 @add_input_options()
 @json_option
 @pass_client
 def upload_matrix(
-    client: "Client", path: Path, name: str | None, overwrite: bool, as_json: bool, **arguments: Any
+    client: "Client", path: "Location", name: str | None, overwrite: bool, as_json: bool, **arguments: Any
 ) -> None:
     """Store the matrix in a file."""
     from privmm.client.formats import get_stem

@@ -1,15 +1,12 @@
 """Validation of the arguments of public calls."""
 
 import numbers
-import os
-import re
 
 import numpy as np
 
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import MAX_DURATION_S
 
-_URL_PATTERN = re.compile(r"[A-Za-z][A-Za-z0-9+.-]+:/")  # pathlib reduces "s3://bucket" to "s3:/bucket".
 _MAX_TOLERANCE = 1e300  # JSON has no infinity.
 
 
@@ -48,8 +45,3 @@ def check_bit_count(name: str, value: object, minimum: int, maximum: int) -> int
 
 def check_result_bits(result_bits: object) -> int | None:
     return check_bit_count("result_bits", result_bits, 1, 64)
-
-
-def check_local_path(path: object) -> None:
-    if isinstance(path, str | os.PathLike) and _URL_PATTERN.match(os.fspath(path)):
-        raise InvalidInputError(f"{os.fspath(path)} is a URL: give a local path")

@@ -16,24 +16,23 @@ from privmm.chunks.manifests import Matrix
 from privmm.client.arguments import (
     check_duration,
     check_flag,
-    check_local_path,
     check_result_bits,
     check_tolerance,
 )
-from privmm.client.batch.options import BatchOptions
-from privmm.client.batch.plan import BatchPlan
+from privmm.client.batch.estimate import BatchEstimate, estimate_batch
+from privmm.client.batch.plan import create_plan
 from privmm.client.batch.run import run_batch
 from privmm.client.batch.summary import BatchSummary
 from privmm.client.connection import Connection
-from privmm.client.formats import ReadOptions, open_source
+from privmm.client.formats import PathOrUrl, ReadOptions, open_source
 from privmm.client.job import Job
 from privmm.client.operations import ClusterOperations
 from privmm.client.pairing import Pairer
 from privmm.client.progress import Progress, open_progress
-from privmm.client.scoring.options import ScoringOptions
-from privmm.client.temporary_inputs import TEMPORARY_LIFETIME_S, upload_inputs
+from privmm.client.scoring.options import ScoringKeywords, ScoringOptions
+from privmm.client.temporary_inputs import explain_keywords, open_temporary_job
 from privmm.client.transport import NotFoundError, create_path
-from privmm.client.upload import upload_source
+from privmm.client.upload import UploadSource, upload_source
 from privmm.config import ClientConfig, load_config
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import (
@@ -120,7 +119,7 @@ class Client(ClusterOperations):
         progress: Progress = False,
         **options: Unpack[ReadOptions],
     ) -> Matrix:
-        """Store an array-like or a file. The matrix is durable on return.
+        """Store an array-like, a file or a URL. The matrix is durable on return.
 
         Args:
             name: Defaults to the matrix's random ID. An existing name is refused unless `overwrite` is set.
@@ -132,14 +131,13 @@ class Client(ClusterOperations):
         """
         public, overwrite = check_flag("public", public), check_flag("overwrite", overwrite)
         ttl_s = None if ttl_s is None else check_duration("ttl_s", ttl_s)
-        check_local_path(source)
         with (
             open_source(source, value_bits=value_bits, fractional_bits=fractional_bits, **options) as opened,
             open_progress(progress, "Uploading rows") as report_progress,
         ):
             return upload_source(
                 self._connection,
-                opened,
+                UploadSource(opened),
                 report_progress,
                 name=name,
                 overwrite=overwrite,
@@ -263,42 +261,22 @@ class Client(ClusterOperations):
         b: object,
         *,
         deadline_s: float = DEFAULT_DEADLINE_S,
-        fractional_bits: int | None = None,
-        as_float: bool = False,
-        tolerance: float | None = None,
-        result_bits: int | None = None,
+        **options: Unpack[ScoringKeywords],
     ) -> NDArray[Any]:
         """Upload, submit, fetch and clean up. An input that is a Matrix is used as it is, and is kept.
 
-        `fractional_bits` rounds `b`, as in `upload`. For any other option, pass an uploaded Matrix.
+        `a` holds the features and `b` the weights. With `as_float` and no fractional bits, decimals are
+        scaled to `precision_bits`. `fractional_bits` instead rounds `b`, as in `upload`.
         """
-        if fractional_bits is not None and isinstance(b, Matrix):
-            raise InvalidInputError("b is already uploaded: pass fractional_bits to upload instead")
-        check_duration("deadline_s", deadline_s)
-        as_float, tolerance = check_flag("as_float", as_float), check_tolerance(tolerance)
-        check_local_path(a)
-        check_local_path(b)
-        job_id, temporary_paths = secrets.token_hex(12), list[str]()
-        try:
-            matrices = upload_inputs(self._connection, a, b, fractional_bits, temporary_paths)
-            temporary_paths.append(create_path("jobs", job_id))
-            job = self.submit(
-                *matrices,
-                deadline_s=deadline_s,
-                job_id=job_id,
-                result_ttl_s=TEMPORARY_LIFETIME_S,
-                tolerance=tolerance,
-                result_bits=result_bits,
-            )
-            return job.result(as_float=as_float)
-        finally:
-            self._connection.try_delete(temporary_paths)
+        scoring = ScoringOptions(**options)
+        with open_temporary_job(self, a, b, scoring, deadline_s, explain_keywords) as (job, _):
+            return job.result(as_float=scoring.as_float)
 
     def run_batch(
         self,
         features: object,
         weights: object,
-        output_directory: str | os.PathLike[str] | None = None,
+        output_directory: PathOrUrl | None = None,
         **options: Any,
     ) -> BatchSummary:
         """Multiply every left factor by every right factor, into files named <features>__<weights>.npy.
@@ -308,10 +286,14 @@ class Client(ClusterOperations):
         is missing. A pair that fails is in the summary's `failures`, and does not stop the others.
         `options` are the attributes of BatchOptions and ScoringKeywords.
         """
-        names = options.keys() & BatchOptions.__annotations__.keys()
-        batch_options = BatchOptions(**{name: options.pop(name) for name in names})
-        plan = BatchPlan(features, weights, output_directory, ScoringOptions(**options), batch_options)
+        plan = create_plan(features, weights, output_directory, options)
         return run_batch(plan, lambda needs_workers: contextlib.nullcontext(self))
+
+    def estimate_batch(
+        self, features: object, weights: object, output_directory: PathOrUrl | None = None, **options: Any
+    ) -> BatchEstimate:
+        """Return the plans and the estimated costs of `run_batch` with these arguments. Upload nothing."""
+        return estimate_batch(create_plan(features, weights, output_directory, options), self)
 
     def list_batches(self) -> list[BatchInfo]:
         """Return the batches, oldest first. They remain after their jobs are deleted."""

@@ -1,6 +1,5 @@
 """Handles of acknowledged jobs, with the semantics of concurrent.futures."""
 
-import os
 import queue
 import threading
 import time
@@ -8,24 +7,43 @@ from collections import deque
 from collections.abc import Generator, Iterable, Iterator
 from concurrent.futures import CancelledError, Future
 from contextlib import closing, suppress
-from typing import Any
+from functools import partial
+from typing import Any, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from privmm.chunks.manifests import Manifest, read_rows, split_rows
-from privmm.client.arguments import check_flag, check_local_path
+from privmm.chunks.scales import read_exponents
+from privmm.client.arguments import check_flag
 from privmm.client.connection import Connection
-from privmm.client.formats import check_output_path, write_matrix
+from privmm.client.formats import PathOrUrl, check_output_path, write_matrix
+from privmm.client.formats.suffixes import get_suffix
 from privmm.client.labels import Labels, read_labels
 from privmm.client.progress import Progress, open_progress
 from privmm.client.transport import NotFoundError, create_path
-from privmm.errors import JobFailedError, PrivmmError
+from privmm.errors import InvalidInputError, JobFailedError, PrivmmError
 from privmm.protocol.api import JobInfo, JobState, JobStatus, WaitReply, WaitRequest
 
 MAX_BLOCK_BYTES = 256 << 20
 PREFETCH_BLOCK_COUNT = 3
 MIN_TIMEOUT_S = 0.1
+
+
+class _ScaledBlock:
+    """Scores in real units, in the place of the integer block that `write_matrix` multiplies by one scale."""
+
+    def __init__(self, scores: NDArray[np.float64]) -> None:
+        self.shape, self._scores = scores.shape, scores
+
+    def __len__(self) -> int:
+        return len(self._scores)
+
+    def astype(self, *arguments: object, **options: object) -> "_ScaledBlock":
+        return self
+
+    def __mul__(self, scale: float) -> NDArray[np.float64]:
+        return self._scores
 
 
 class Job:
@@ -73,47 +91,89 @@ class Job:
         return self.info.state == "cancelled"
 
     def result(self, timeout: float | None = None, *, as_float: bool = False) -> NDArray[Any]:
-        """Return the exact int64 product, or with `as_float` that divided by 2**fractional_bits.
+        """Return the exact int64 product, or with `as_float` that in the units of the inputs.
 
         `timeout` bounds the wait for the job, not the download.
         """
-        as_float = check_flag("as_float", as_float)
+        as_float = self._check_as_float(as_float)
         manifest = self._wait_for_manifest(timeout)
         product = self._connection.run(self._read_rows(manifest, (0, self.shape[0])))
-        return product * 2.0**-self.fractional_bits if as_float else product
+        return next(self._scale_blocks(manifest, [product])) if as_float else product
 
     def iterate_blocks(
         self, timeout: float | None = None, *, as_float: bool = False
     ) -> Generator[NDArray[Any], None, None]:
         """Wait for the job. Then return its product as consecutive row blocks, read ahead."""
-        as_float = check_flag("as_float", as_float)
-        blocks = self._iterate_blocks(self._wait_for_manifest(timeout))
-        return (block * 2.0**-self.fractional_bits for block in blocks) if as_float else blocks
+        as_float = self._check_as_float(as_float)
+        manifest = self._wait_for_manifest(timeout)
+        blocks = self._iterate_blocks(manifest)
+        return self._scale_blocks(manifest, blocks) if as_float else blocks
 
     def get_labels(self, timeout: float | None = None) -> Labels:
         """Wait for the job, and return the row IDs of a and the column names of b."""
         return self._read_labels(self._wait_for_manifest(timeout))
 
     def save(
-        self, path: str | os.PathLike[str], *, timeout: float | None = None, as_float: bool = False
+        self,
+        path: PathOrUrl,
+        *,
+        timeout: float | None = None,
+        as_float: bool = False,
+        names: tuple[str, str] | None = None,
     ) -> None:
-        """Stream the product to a file, atomically. The suffix selects the format; tables keep the labels."""
-        as_float = check_flag("as_float", as_float)
-        check_local_path(path)
+        """Stream the product to a file or URL, atomically. The suffix selects the format.
+
+        Tables keep the labels. Their metadata has the error bound, and `names` or else the matrices' names.
+        """
+        as_float = self._check_as_float(as_float)
         check_output_path(path)
         manifest = self._wait_for_manifest(timeout)
-        labels = Labels() if os.fspath(path).endswith(".npy") else self._read_labels(manifest)
+        labels = Labels() if get_suffix(path) == ".npy" else self._read_labels(manifest)
+        cohort_name, model_name = names or (self.info.a_name, self.info.b_name)
         with closing(self._iterate_blocks(manifest)) as blocks:
             write_matrix(
                 path,
                 self.shape,
-                blocks,
+                cast(Any, map(_ScaledBlock, self._scale_blocks(manifest, blocks)))
+                if self.info.is_scaled
+                else blocks,
                 row_ids=labels.row_ids,
                 row_id_name=labels.row_id_name,
                 column_names=labels.column_names,
                 fractional_bits=self.fractional_bits,
                 as_float=as_float,
+                cohort_name=cohort_name,
+                model_name=model_name,
+                error_bound=self.info.error_bound,
             )
+
+    def _check_as_float(self, as_float: object) -> bool:
+        if not check_flag("as_float", as_float) and self.info.is_scaled:
+            raise InvalidInputError(f"each row and column of job {self.id!r} has its own scale: set as_float")
+        return bool(as_float)
+
+    def _scale_blocks(
+        self, manifest: Manifest, blocks: Iterable[NDArray[np.int64]]
+    ) -> Generator[NDArray[Any], None, None]:
+        """Convert consecutive row blocks to real units. Only the conversion to float64 rounds."""
+        if not self.info.is_scaled:
+            yield from (block * 2.0**-self.fractional_bits for block in blocks)
+            return
+        transport = self._connection.transport
+        row_exponents, column_exponents = (
+            self._connection.run(
+                transport.retry_transfer(partial(read_exponents, transport.chunks, chunks, count))
+            )
+            for chunks, count in zip(
+                (manifest.row_label_chunks, manifest.column_label_chunks), self.shape, strict=True
+            )
+        )
+        column_units, row = np.ldexp(1.0, column_exponents - self.fractional_bits), 0
+        for block in blocks:
+            scores = block * column_units
+            scores *= np.ldexp(1.0, row_exponents[row : row + len(block), None])
+            row += len(block)
+            yield scores
 
     def _has_ended(self) -> bool:
         return self._is_deleted or self.info.state not in _UNFINISHED_STATES

@@ -1,68 +1,143 @@
-"""The concurrent upload of the two inputs of `Client.multiply`."""
+"""The one job of `Client.multiply` and `privmm multiply`, whose inputs are uploaded concurrently."""
 
+import contextlib
 import re
+import secrets
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
-from contextlib import ExitStack, contextmanager
+from typing import TYPE_CHECKING, NamedTuple
 
 from privmm.chunks.manifests import Matrix
-from privmm.client.connection import Connection
-from privmm.client.formats import MatrixSource, ReadOptions, open_source
+from privmm.client.arguments import check_duration
+from privmm.client.formats import ReadOptions
+from privmm.client.job import Job
+from privmm.client.progress import Progress, open_progress
+from privmm.client.scoring.factors import Factor
+from privmm.client.scoring.options import ScoringOptions
+from privmm.client.scoring.preparation import Preparer
 from privmm.client.transport import create_path
-from privmm.client.upload import upload_source
+from privmm.client.upload import UploadSource, upload_source
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.protocol.api import check_inner_dimension
+
+if TYPE_CHECKING:
+    from privmm.client.client import Client
 
 TEMPORARY_LIFETIME_S = 24 * 3600.0
 """After this time the cluster deletes what a killed `multiply` left."""
 
-
-@contextmanager
-def _explain_options() -> Iterator[None]:
-    try:
-        yield
-    except InvalidInputError as error:
-        if {"fractional_bits", *ReadOptions.__annotations__}.isdisjoint(re.findall(r"\w+", str(error))):
-            raise
-        raise InvalidInputError(
-            f"{str(error).rstrip('.')}. multiply takes fractional_bits for b; "
-            "for any other option, pass it the result of client.upload."
-        ) from error
+ErrorExplainer = Callable[..., contextlib.AbstractContextManager[None]]
+"""Gets the sides that an error within the context concerns."""
 
 
-def upload_inputs(
-    connection: Connection, a: object, b: object, b_fractional_bits: int | None, temporary_paths: list[str]
-) -> tuple[Matrix, Matrix]:
-    """Upload both inputs concurrently, and add each new matrix's path to `temporary_paths`."""
-    has_failed = threading.Event()
+class TemporaryJob(NamedTuple):
+    job: Job
+    matrices: list[Matrix]
 
-    def stop_after_failure(completed_count: int, total_count: int | None) -> None:
-        if has_failed.is_set() and completed_count != total_count:
-            raise PrivmmError("the upload of the other input failed")
 
-    def upload_input(source: Matrix | MatrixSource) -> Matrix:
+def _create_factor(source: object, side: str, scoring: ScoringOptions) -> Factor:
+    if isinstance(source, Matrix):
+        scoring.check_stored_input(side)
+    if hasattr(source, "read_all") and (scoring.allows_scaling or scoring.changes_model):
+        source = source.read_all()  # An Arrow stream can be read only once.
+    return Factor(side, source, side, getattr(scoring, f"{side}_options"))
+
+
+def check_shapes(a: Matrix | UploadSource, b: Matrix | UploadSource) -> None:
+    """If both sides have labels, their alignment gives the better message."""
+    has_names = isinstance(a, UploadSource) and a.source.column_names is not None
+    if has_names and isinstance(b, UploadSource) and b.source.row_ids is not None:
+        return
+    b_row_count = b.shape[0] if isinstance(b, Matrix) else b.row_count
+    if b_row_count is not None:
+        check_inner_dimension(a.shape[1] if isinstance(a, Matrix) else a.column_count, b_row_count)
+
+
+@contextlib.contextmanager
+def open_temporary_job(
+    client: "Client",
+    a: object,
+    b: object,
+    scoring: ScoringOptions,
+    deadline_s: float,
+    explain_errors: ErrorExplainer,
+    progress: Progress = False,
+) -> Iterator[TemporaryJob]:
+    """Leaving the context deletes the job, and each input that was not already a Matrix."""
+    check_duration("deadline_s", deadline_s)
+    features, weights = _create_factor(a, "features", scoring), _create_factor(b, "weights", scoring)
+    connection, job_id, temporary_paths = client._connection, secrets.token_hex(12), list[str]()
+    preparer, has_failed = Preparer(connection, scoring, [features], [weights]), threading.Event()
+
+    def upload_input(factor: Factor, source: Matrix | UploadSource) -> Matrix:
         if isinstance(source, Matrix):
             return source
-        matrix = upload_source(connection, source, stop_after_failure, ttl_s=TEMPORARY_LIFETIME_S)
+
+        def check_progress(completed_count: int, total_count: int | None) -> None:
+            if has_failed.is_set() and completed_count != total_count:
+                raise PrivmmError("the upload of the other input failed")
+            if factor is features:
+                report_progress(completed_count, total_count)
+
+        with explain_errors(factor.side):
+            matrix = upload_source(
+                connection,
+                source,
+                check_progress,
+                public=factor.options["public"],
+                ttl_s=TEMPORARY_LIFETIME_S,
+            )
         temporary_paths.append(create_path("matrices", matrix.id))
         return matrix
 
-    with _explain_options(), ExitStack() as resources:
-        first, second = (
-            item
-            if isinstance(item, Matrix)
-            else resources.enter_context(open_source(item, fractional_bits=bits))
-            for item, bits in ((a, None), (b, b_fractional_bits))
-        )
-        b_row_count = second.shape[0] if isinstance(second, Matrix) else second.row_count
-        if b_row_count is not None:
-            check_inner_dimension(
-                first.shape[1] if isinstance(first, Matrix) else first.column_count, b_row_count
+    try:
+        with contextlib.ExitStack() as resources:
+            sources: dict[Factor, Matrix | UploadSource] = {}
+            for factor in (features, weights):
+                with explain_errors(factor.side):
+                    sources[factor] = (
+                        factor.source
+                        if isinstance(factor.source, Matrix)
+                        else resources.enter_context(preparer.open_input(factor, features))
+                    )
+            with explain_errors("features"):
+                check_shapes(*sources.values())
+                preparer.check_pair(features, weights)
+            report_progress = resources.enter_context(open_progress(progress, "Uploading rows"))
+            executor = resources.enter_context(ThreadPoolExecutor(2))
+            resources.callback(has_failed.set)
+            futures = [executor.submit(upload_input, *item) for item in sources.items()]
+            for future in as_completed(futures):
+                future.result()
+        matrices = [future.result() for future in futures]
+        temporary_paths.append(create_path("jobs", job_id))
+        with explain_errors("features", "weights"):
+            job = client.submit(
+                *matrices,
+                deadline_s=deadline_s,
+                job_id=job_id,
+                result_ttl_s=TEMPORARY_LIFETIME_S,
+                tolerance=scoring.tolerance,
+                result_bits=preparer.mode.get_result_bits(features, weights, matrices[0].shape[1]),
             )
-        executor = resources.enter_context(ThreadPoolExecutor(2))
-        resources.callback(has_failed.set)
-        futures = [executor.submit(upload_input, source) for source in (first, second)]
-        for future in as_completed(futures):
-            future.result()
-        return futures[0].result(), futures[1].result()
+        yield TemporaryJob(job, matrices)
+    finally:
+        connection.try_delete(temporary_paths)
+
+
+@contextlib.contextmanager
+def explain_keywords(*sides: str) -> Iterator[None]:
+    """Append the keywords of `multiply` that set the options of `upload` that an error names."""
+    try:
+        yield
+    except InvalidInputError as error:
+        words = set(re.findall(r"\w+", str(error)))
+        names = [name for name in ("fractional_bits", "value_bits") if name in words]
+        names += [] if words.isdisjoint(ReadOptions.__annotations__) else ["options"]
+        if not names:
+            raise
+        keywords = ", ".join(f"{side}_{name}" for name in names for side in sides)
+        raise InvalidInputError(
+            f"{str(error).rstrip('.')}. multiply takes {keywords}, or the result of client.upload."
+        ) from error

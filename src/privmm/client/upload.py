@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import deque
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from typing import Any, Self
 
@@ -109,16 +110,48 @@ class Upload:
                 continue
 
 
+class UploadSource:
+    """The blocks, labels and commit fields of one upload. A subclass derives them from `source`."""
+
+    def __init__(self, source: MatrixSource) -> None:
+        self.source = source
+        self.row_count = source.row_count
+        self.column_count = source.column_count
+        self.value_bits = source.value_bits
+
+    def iterate_blocks(self, row_count: int) -> Iterator[IntegerMatrix]:
+        return self.source.iterate_blocks(row_count)
+
+    def get_labels(self) -> Labels:
+        source = self.source
+        return Labels(
+            row_ids=source.row_ids,
+            row_id_name=source.row_id_name,
+            column_names=source.column_names,
+            may_hide_ids=source.may_hide_ids,
+        )
+
+    def get_fields(self) -> dict[str, Any]:
+        """Return the fields of CommitRequest that describe the rounding, after the last block."""
+        return {
+            "fractional_bits": self.source.fractional_bits,
+            "max_rounding_error": float(self.source.max_rounding_error),
+            "underflow": self.source._converter.underflow,
+        }
+
+
 def upload_source(
     connection: Connection,
-    source: MatrixSource,
-    report_progress: ProgressCallback,
+    source: UploadSource,
+    report_progress: ProgressCallback = lambda completed_count, total_count: None,
     *,
     name: str | None = None,
     overwrite: bool = False,
     public: bool = False,
     ttl_s: float | None = None,
+    check_source: Callable[[], None] = lambda: None,
 ) -> Matrix:
+    """`check_source` is called after the last read, and prevents the commit if it raises."""
     column_count = source.column_count
     height, width = choose_chunk_shape(source.row_count, column_count, source.value_bits, MAX_BLOCK_BYTES)
     with Upload(connection, source.value_bits, name, overwrite) as upload:
@@ -129,19 +162,8 @@ def upload_source(
                 upload.send_chunk(block[:, column : column + width], row_count, column)
             row_count += len(block)
             report_progress(upload.stored_row_count, source.row_count)
-        matrix = upload.commit(
-            (row_count, column_count),
-            Labels(
-                row_ids=source.row_ids,
-                row_id_name=source.row_id_name,
-                column_names=source.column_names,
-                may_hide_ids=source.may_hide_ids,
-            ),
-            fractional_bits=source.fractional_bits,
-            max_rounding_error=float(source.max_rounding_error),
-            underflow=source._converter.underflow,
-            public=public,
-            ttl_s=ttl_s,
-        )
+        check_source()
+        shape = (row_count, column_count)
+        matrix = upload.commit(shape, source.get_labels(), public=public, ttl_s=ttl_s, **source.get_fields())
     report_progress(row_count, row_count)
     return matrix

@@ -45,6 +45,21 @@ class Underflow(msgspec.Struct, frozen=True):
     """Whether a column that is stored as all zeros may hold such a value."""
 
 
+class Scaling(msgspec.Struct, frozen=True):
+    """Marks a matrix whose labels hold an exponent for each row or each column. Secret.
+
+    With "rows", its rounding errors are in real units, and `Underflow.magnitude_sum` is the largest of a row.
+    With "columns", they are in units of the integers, and that sum is the largest of a column.
+    """
+
+    axis: Literal["rows", "columns"]
+    feature_scale_id: Annotated[str, msgspec.Meta(max_length=64)]
+    """Names the scales along the inner dimension, which cancel only between equal IDs. Empty for none."""
+    max_magnitude: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    max_row_sum: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    """With "rows": the norms of ValueStatistics in real units."""
+
+
 class LabelDigest(msgspec.Struct, frozen=True):
     """What a comparison of two label sequences needs."""
 
@@ -70,6 +85,7 @@ class MatrixRecord(Record, frozen=True, kw_only=True):
     max_rounding_error: float = 0.0
     underflow: Underflow | None = None
     """None if unknown: any 0 may then be off by `max_rounding_error`."""
+    scaling: Scaling | None = None
     label_chunks: tuple[Chunk, ...] = ()
     row_labels: LabelDigest | None = None
     column_labels: LabelDigest | None = None
@@ -171,6 +187,7 @@ class JobRecord(Record, frozen=True, kw_only=True):
     result_bits: int | None = None
     """The submitter's public bound on the entries. Unlike one from shapes, the product may pass it."""
     batch_id: str | None = None
+    is_scaled: bool = False
 
     @property
     def is_terminal(self) -> bool:

@@ -154,6 +154,8 @@ class JobInfo(Reply, frozen=True, kw_only=True):
     error_bound: float | None = None
     """A proven bound on the error that rounding the inputs causes in an entry. None if it is unknown."""
     result_bits: int | None = None
+    is_scaled: bool = False
+    """Whether each row and column of the integers has its own scale, which only the Python client applies."""
     batch_id: str | None = None
 
 

@@ -28,7 +28,11 @@ def deliver_product(
     """Deliver a job that streams or has ended. After an exception the job remains, for a rerun."""
     try:
         if plan.output_directory is not None:
-            job.save(plan.output_directory / product.output_name, as_float=plan.scoring.as_float)
+            job.save(
+                plan.output_directory / product.output_name,
+                as_float=plan.scoring.as_float,
+                names=product.names,
+            )
         elif plan.options.consumer is not None:
             with closing(job.iterate_blocks(as_float=plan.scoring.as_float)) as blocks:
                 plan.options.consumer(BatchProduct(*product.names, job), blocks)

@@ -1,5 +1,6 @@
 """The inputs of a batch, and the keys that identify their versions."""
 
+import contextlib
 import hashlib
 import math
 import os
@@ -7,34 +8,40 @@ import re
 import secrets
 from collections.abc import Mapping
 from functools import cached_property
-from pathlib import Path
 from typing import Any
 
-import msgspec
 import xxhash
 
 from privmm.chunks.manifests import Matrix
-from privmm.client.arguments import check_local_path
-from privmm.client.formats import INPUT_SUFFIXES, get_stem, open_source
-from privmm.client.formats.source import READ_SIZE_BYTES
+from privmm.client.formats import INPUT_SUFFIXES, FileStatus, Location, get_stem, parse_location
+from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.suffixes import get_suffix
+from privmm.client.scoring.factors import Factor, iterate_blocks
 from privmm.errors import InvalidInputError
 
-_NON_DATA_PATTERN = re.compile(r"\..*|~\$.*|_SUCCESS|README(\.txt)?|.*\.md|Thumbs\.db", re.IGNORECASE)
+_NON_DATA_PATTERN = re.compile(
+    r"\..*|~\$.*|README(\.txt)?|.*\.md|Thumbs\.db|.*-metadata\.json"
+    r"|_SUCCESS|(_common)?_metadata|_(started|committed)_[0-9]+|.*_\$folder\$",
+    re.IGNORECASE,
+)
 
 
 def compute_key(*fields: object) -> str:
     return hashlib.sha256(ascii(fields).encode()).hexdigest()[:24]
 
 
-class Input:
-    """A matrix in memory, or a function that returns one. `options` are keywords of `Client.upload`."""
+def is_same_location(first: Location, second: Location) -> bool:
+    if isinstance(first, LocalLocation) and isinstance(second, LocalLocation) and first.path.exists():
+        return second.path.exists() and first.path.samefile(second.path)
+    return first == second
+
+
+class Input(Factor):
+    """A matrix in memory, a function that returns one, or a Matrix."""
 
     def __init__(self, name: str, source: Any, side: str, options: Mapping[str, Any]) -> None:
-        self.name = self.description = name
-        self.source = source
-        self.side = side
-        self.options = options
+        super().__init__(name, source, side, options)
+        self.description = name
 
     @cached_property
     def size_bytes(self) -> int | None:
@@ -50,32 +57,35 @@ class Input:
     def key(self) -> str:
         """Differs whenever the values, the labels or the options do."""
         if "_key" not in vars(self):  # cached_property would let one input be hashed at a time.
-            self._key = compute_key(self.side, self._get_version(), sorted(self.options.items()))
+            self._key = compute_key(self.side, self._get_version(), self._describe_options())
         return self._key
 
     def compute_portable_key(self) -> str:
         """Return a key that is also the same for a copy of the input on another machine."""
         return self.key
 
-    def load_source(self) -> Any:
-        return self.source() if callable(self.source) else self.source
-
-    def has_changed(self) -> bool:
-        return False
+    def _describe_options(self) -> list[tuple[str, object]]:
+        """An option that names a file of labels counts with that file's content."""
+        options: list[tuple[str, object]] = sorted(self.options.items())
+        for name in ("column_names", "row_ids"):
+            if isinstance(value := self.options.get(name), str | os.PathLike):
+                location = parse_location(value)
+                options.append(
+                    (name, location.get_status() and hashlib.sha256(location.read_bytes()).digest())
+                )
+        return options
 
     def _get_version(self) -> object:
         if isinstance(self.source, Matrix):
             return self.source.id
-        options = {name: value for name, value in self.options.items() if name != "public"}
-        digest = xxhash.xxh3_128()
-        try:
-            with open_source(self.load_source(), **options) as source:
-                for block in source.iterate_blocks(1 + READ_SIZE_BYTES // (8 * source.column_count or 1)):
+        for as_float in (False, True):
+            with contextlib.suppress(InvalidInputError), self.open_source(as_float) as source:
+                digest = xxhash.xxh3_128()
+                for block in iterate_blocks(source):
                     digest.update(block.data)
-        except InvalidInputError:
-            return secrets.token_hex()  # The upload reports the cause.
-        digest.update(msgspec.msgpack.encode([source.row_ids, source.row_id_name, source.column_names]))
-        return source.row_count, source.column_count, source.value_bits, digest.hexdigest()
+                digest.update(ascii([source.row_ids, source.row_id_name, source.column_names]).encode())
+                return source.row_count, source.column_count, source.value_bits, as_float, digest.hexdigest()
+        return secrets.token_hex()  # The upload reports the cause.
 
 
 class TransientInput(Input):
@@ -88,54 +98,66 @@ class TransientInput(Input):
 class FileInput(Input):
     """A file or a dataset's directory, as it was when the batch started."""
 
-    def __init__(self, name: str, path: Path, side: str, options: Mapping[str, Any]) -> None:
-        super().__init__(name, path, side, options)
-        self.description = path.name
-        self._path = path
-        self._metadata = self._read_metadata()
-        self.size_bytes = sum(size_bytes for _, size_bytes, _, _ in self._metadata)
+    def __init__(self, name: str, location: Location, side: str, options: Mapping[str, Any]) -> None:
+        super().__init__(name, location, side, options)
+        self.description = location.name
+        self._location = location
+        self._files = self._list_files()
+        self.size_bytes = sum(status.size_bytes for status in self._files.values())
 
     def compute_portable_key(self) -> str:
+        if not isinstance(self._location, LocalLocation):
+            return compute_key(str(self._location), self.key)  # Every machine sees the same versions.
         digest = xxhash.xxh3_128()
-        for name, size_bytes, _, _ in self._metadata:
-            digest.update(ascii((name.partition("/")[2], size_bytes)).encode())
-            with (self._path.parent / name).open("rb") as file:
+        for name, status in self._files.items():
+            digest.update(ascii((name.partition("/")[2], status.size_bytes)).encode())
+            with status.location.open_input() as file:
                 while data := file.read(1 << 20):
                     digest.update(data)
-        return compute_key(self.side, get_suffix(self._path), digest.digest(), sorted(self.options.items()))
+        self.check_unchanged()
+        return compute_key(self.side, get_suffix(self._location), digest.digest(), self._describe_options())
 
-    def has_changed(self) -> bool:
-        return self._read_metadata() != self._metadata
+    def check_unchanged(self) -> None:
+        if self._list_files() != self._files:
+            raise InvalidInputError(f"{self._location} changed while the batch ran")
 
     def _get_version(self) -> object:
-        return self._metadata
-
-    def _read_metadata(self) -> list[tuple[str, int, int, int]]:
         """Any write changes a file's ctime, even one that keeps the size and restores the mtime."""
-        path = self._path
-        return [
-            (str(file.relative_to(path.parent)), status.st_size, status.st_mtime_ns, status.st_ctime_ns)
-            for file in (sorted(path.rglob("*")) if path.is_dir() else [path])
-            if file.is_file()
-            for status in [file.stat()]
-        ]
+        if any(status.version == ("None",) for status in self._files.values()):
+            return secrets.token_hex()  # Its server states no version, so it may have changed.
+        return [(name, status.size_bytes, *status.version) for name, status in self._files.items()]
+
+    def _list_files(self) -> dict[str, FileStatus]:
+        """Return the files by their paths, which start with the input's own name."""
+        try:
+            statuses = self._location.list_files()
+        except FileNotFoundError:
+            return {}  # The upload reports it.
+        start = len(str(self._location)) - len(self._location.name)
+        statuses.sort(key=lambda status: str(status.location).split("/"))
+        return {str(status.location)[start:]: status for status in statuses}
 
 
 class InputListing:
     """The inputs of one side, sorted by name. Names that have the same object share one Input."""
 
-    def __init__(self, sources: object, side: str, options: Mapping[str, Any], is_transient: bool) -> None:
+    def __init__(
+        self,
+        sources: object,
+        side: str,
+        options: Mapping[str, Any],
+        output_directory: Location | None,
+        is_transient: bool,
+    ) -> None:
         self.inputs: list[tuple[str, Input]] = []
         self.failures: dict[str, str] = {}
         """The cause, for each entry of the directory that may hold data and cannot be scored."""
         self.ignored_paths: list[str] = []
-        self.directory: Path | None = None
         self._side, self._options = side, options
         if isinstance(sources, Mapping):
             self._add_sources(sources, TransientInput if is_transient else Input)
-        elif isinstance(sources, str | os.PathLike):
-            check_local_path(sources)
-            self._add_directory(Path(sources).expanduser())
+        elif isinstance(sources, str | os.PathLike | Location):
+            self._add_directory(parse_location(sources), output_directory)
         else:
             raise InvalidInputError(
                 f"{side} must be a directory or a dict from names to sources, not {type(sources).__name__}"
@@ -153,32 +175,38 @@ class InputListing:
                 raise InvalidInputError(
                     f"{self._side}[{name!r}] can be read only once: pass a function that opens it"
                 )
-            check_local_path(source)
             if id(source) not in inputs_by_id:
                 inputs_by_id[id(source)] = (
-                    FileInput(name, Path(source).expanduser(), self._side, self._options)
-                    if isinstance(source, str | os.PathLike)
+                    FileInput(name, parse_location(source), self._side, self._options)
+                    if isinstance(source, str | os.PathLike | Location)
                     else input_type(name, source, self._side, self._options)
                 )
             self.inputs.append((name, inputs_by_id[id(source)]))
 
-    def _add_directory(self, directory: Path) -> None:
-        if not directory.is_dir():
+    def _add_directory(self, directory: Location, output_directory: Location | None) -> None:
+        """A subdirectory is one input: a Zarr array, or a table in partitions."""
+        if not directory.is_directory():
             raise InvalidInputError(f"{self._side} {directory} is not a directory")
-        self.directory = directory
-        for path in sorted(directory.iterdir()):
-            if _NON_DATA_PATTERN.fullmatch(path.name):
-                self.ignored_paths.append(str(path))
-            elif get_suffix(path) and path.exists():
-                self.inputs.append(
-                    (get_stem(path), FileInput(get_stem(path), path, self._side, self._options))
+        if output_directory and is_same_location(directory, output_directory):
+            raise InvalidInputError(f"the output {directory} is also an input directory: choose another")
+        for location in directory.list_children():
+            name, suffix = location.name, get_suffix(location)
+            if _NON_DATA_PATTERN.fullmatch(name) or (
+                output_directory and is_same_location(location, output_directory)
+            ):
+                self.ignored_paths.append(str(location))
+            elif not suffix and not location.is_directory():
+                self.failures[str(location)] = "it is not a matrix file: convert it, or move it elsewhere"
+            elif not suffix and name.startswith("_") and "=" not in name:
+                self.failures[str(location)] = (
+                    "it belongs to an unfinished write or a table's log: move it elsewhere"
                 )
-            elif not path.is_dir():
-                self.failures[str(path)] = (
-                    "it is not a readable matrix file: convert it, or move it elsewhere"
-                )
-            elif any(path.iterdir()):
-                self.failures[str(path)] = "it is a subdirectory: move its files up, or give it its own batch"
+            elif not suffix and not location.list_children():
+                self.ignored_paths.append(str(location))
+            else:
+                stem = get_stem(location) if suffix else name
+                self.inputs.append((stem, FileInput(stem, location, self._side, self._options)))
+        self.inputs.sort(key=lambda entry: entry[0])
         if not self.inputs:
             raise InvalidInputError(
                 f"{self._side} {directory} has no file with a suffix of {', '.join(INPUT_SUFFIXES)}"

@@ -5,24 +5,15 @@ is its job deleted. A crash in between costs one download, and never a recomputa
 """
 
 import contextlib
-import fcntl
-import os
 import secrets
-import sqlite3
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from pathlib import Path
 from typing import Any
 
 from privmm.client.batch.inputs import Input, compute_key
+from privmm.client.batch.ledger_stores import Entries, open_local_store, open_remote_store, read_stores
 from privmm.client.batch.plan import BatchPlan, Product
-from privmm.errors import InvalidInputError
-from privmm.private_files import lock_directory
-
-LEDGER_FILE_NAME = ".privmm-batch-1.sqlite"
-"""The number is the format's version."""
-
-Entries = dict[str, Any]
+from privmm.client.formats.locations import LocalLocation
 
 
 class Ledger:
@@ -103,70 +94,28 @@ class Ledger:
             self._entries.update(entries)
 
     def _compute_output_version(self, product: Product) -> str | None:
-        if self._directory is None or not (path := self._directory / product.output_name).is_file():
+        if self._directory is None or not (status := (self._directory / product.output_name).get_status()):
             return None
-        status = path.stat()
-        return compute_key(product.output_key, status.st_size, status.st_mtime_ns)
+        return compute_key(product.output_key, status.size_bytes, status.version[0])
 
 
-def _read_entries(connection: sqlite3.Connection) -> Entries:
-    return dict(connection.execute("SELECT key, value FROM entries"))
-
-
-def _read_other_ledgers(own_path: Path) -> Iterator[Entries]:
-    """An unreadable one only costs a recomputation."""
-    for path in set(own_path.parent.glob(".privmm-batch-1*.sqlite")) - {own_path}:
-        with contextlib.suppress(sqlite3.Error), contextlib.closing(sqlite3.connect(path)) as connection:
-            yield _read_entries(connection)
-
-
-@contextlib.contextmanager
-def _lock_part(directory: Path, lock_path: Path) -> Iterator[None]:
-    """The parts share the directory's lock, which a batch without parts takes alone."""
-    with contextlib.ExitStack() as resources:
-        for path, flags, mode in (
-            (directory, os.O_RDONLY, fcntl.LOCK_SH),
-            (lock_path, os.O_RDWR | os.O_CREAT, fcntl.LOCK_EX),
-        ):
-            descriptor = os.open(path, flags, 0o666)
-            resources.callback(os.close, descriptor)
-            try:
-                fcntl.flock(descriptor, mode | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise InvalidInputError(
-                    f"another privmm process runs this part in {directory}: stop it, or choose another part"
-                ) from None
-        yield
+def read_ledger(plan: BatchPlan) -> Ledger:
+    """Return a ledger that knows the complete outputs, and takes no lock and writes nothing."""
+    directory = plan.output_directory
+    return Ledger(plan, {}, lambda entries: None, read_stores(directory) if directory else [])
 
 
 @contextlib.contextmanager
 def open_ledger(plan: BatchPlan) -> Iterator[Ledger]:
-    """Lock the output directory, and remove the partial files that a killed run left."""
     directory = plan.output_directory
     if directory is None:
         yield Ledger(plan, {}, lambda entries: None)
         return
-    directory.mkdir(parents=True, exist_ok=True)
-    path = directory / LEDGER_FILE_NAME
-    with contextlib.ExitStack() as resources:
-        if plan.part_count > 1:
-            path = path.with_suffix(f".part-{plan.part_index}-of-{plan.part_count}.sqlite")
-            resources.enter_context(_lock_part(directory, path.with_suffix(".lock")))
-        else:
-            resources.callback(os.close, lock_directory(directory))
-            for partial_path in directory.glob(".privmm-*.tmp"):
-                partial_path.unlink()
-
-        def store_entries(entries: Mapping[str, object]) -> None:
-            with connection:
-                connection.executemany("REPLACE INTO entries VALUES (?, ?)", entries.items())
-
-        try:
-            connection = sqlite3.connect(path, check_same_thread=False)
-            resources.callback(connection.close)
-            connection.execute("CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value)")
-            yield Ledger(plan, _read_entries(connection), store_entries, list(_read_other_ledgers(path)))
-        except sqlite3.Error as error:
-            raise InvalidInputError(
-                f"cannot use {path}: {error}. Without this file, every output is recomputed"
-            ) from error
+    directory.create_directory()
+    part = (plan.part_index, plan.part_count)
+    if not isinstance(directory, LocalLocation):
+        directory.check_writable()
+        yield Ledger(plan, *open_remote_store(directory, part))
+        return
+    with open_local_store(directory.path, part) as store:
+        yield Ledger(plan, *store)

@@ -7,13 +7,15 @@ import contextlib
 import math
 import re
 from collections.abc import Iterable
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
 from privmm.client.batch.inputs import Input
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan, Product
+from privmm.client.scoring.preparation import Preparer
+from privmm.client.upload import upload_source
 from privmm.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -31,92 +33,128 @@ def get_stored_size(matrix: Matrix) -> int:
     return math.prod(matrix.shape) * get_item_size(matrix.value_bits)
 
 
+class Slot(NamedTuple):
+    """One matrix. Weights have a variant for each layout of features that they are prepared for."""
+
+    item: Input
+    variant: str
+
+
 class BatchMatrices:
-    """Serves a batch without parts. Threads may call it for different inputs."""
+    """Serves a batch without parts. Threads may call it for different slots."""
 
     def __init__(self, client: "Client", plan: BatchPlan, ledger: Ledger) -> None:
         self.uploaded_sizes: list[int] = []
+        self.preparer = Preparer(client._connection, plan.scoring, plan.features, plan.weights)
         self._client = client
         self._plan = plan
         self._ledger = ledger
-        self._matrices: dict[Input, Matrix] = {}
-        self._errors: dict[Input, str] = {}
-        self._found_matrices: dict[str, Matrix] = {}
+        self._matrices: dict[Slot, Matrix] = {}
+        self._errors: dict[Slot, str] = {}
+        self._features_by_variant: dict[str, Input] = {}
+        self._found_matrices: dict[Input, list[Matrix]] = {}
 
     def recover_matrices(self, products: Iterable[Product]) -> None:
         """Adopt the matrices of an earlier run that are still needed, and delete the others."""
         if not self._ledger.has_cluster_data:
             return
-        names = {self._get_name(item) for product in products for item in product.inputs}
+        inputs = {item for product in products for item in product.inputs}
+        inputs_by_name = {self._get_name(Slot(item, "")): item for item in inputs}
         for matrix in self._client.list_matrices():
-            if matrix.name in names:
-                self._found_matrices[matrix.name] = matrix
+            if item := inputs_by_name.get(matrix.name.partition("+")[0]):
+                self._found_matrices.setdefault(item, []).append(matrix)
             elif matrix.name.startswith(self._ledger.name_prefix):
                 self._client.delete(matrix)
+
+    def find_slots(self, product: Product) -> tuple[Slot, Slot]:
+        """Raise InvalidInputError if the features cannot be opened."""
+        try:
+            variant = self.preparer.get_variant(product.features)
+        except InvalidInputError as error:
+            raise InvalidInputError(_describe_error(product.features, error)) from error
+        self._features_by_variant.setdefault(variant, product.features)
+        return Slot(product.features, variant), Slot(product.weights, variant)
 
     def wait_for_window(self, group_index: int) -> None:
         """Return when the other parts leave room for the group."""
 
-    def sort_uploads(self, inputs: Iterable[Input]) -> list[Input]:
-        return list(inputs)
+    def sort_uploads(self, slots: Iterable[Slot]) -> list[Slot]:
+        return list(slots)
 
-    def store_input(self, item: Input) -> None:
-        """Make the input available to `get_matrix`, or its error to `get_error`."""
-        if item in self._matrices or item in self._errors:
+    def store_matrix(self, slot: Slot) -> None:
+        """Make the matrix available to `get_matrix`, or its error to `get_error`."""
+        if slot in self._matrices or slot in self._errors:
             return
         try:
-            matrix = item.source if isinstance(item.source, Matrix) else self._obtain_matrix(item)
+            matrix = slot.item.source if isinstance(slot.item.source, Matrix) else self._obtain_matrix(slot)
         except InvalidInputError as error:
-            self._errors[item] = f"{item.side} {item.name!r}: {error}"
+            self._errors[slot] = _describe_error(slot.item, error)
         else:
-            self._ledger.record_rounding_error(item, matrix.max_rounding_error)
-            self._matrices[item] = matrix
+            if not self.preparer.mode.is_scaled:
+                self._ledger.record_rounding_error(slot.item, matrix.max_rounding_error)
+            self._matrices[slot] = matrix
 
-    def get_matrix(self, item: Input) -> Matrix:
-        return self._matrices[item]
+    def get_matrix(self, slot: Slot) -> Matrix:
+        return self._matrices[slot]
 
-    def get_error(self, item: Input) -> str | None:
-        return self._errors.get(item)
+    def get_error(self, slot: Slot) -> str | None:
+        return self._errors.get(slot)
 
-    def restore_if_deleted(self, item: Input) -> bool:
+    def restore_if_deleted(self, slot: Slot) -> bool:
         """Upload the input again if its matrix has expired or was deleted, and return whether it did."""
-        if isinstance(item.source, Matrix) or self._client.find_matrix(self._matrices[item].id):
+        if isinstance(slot.item.source, Matrix) or self._client.find_matrix(self._matrices[slot].id):
             return False
         with contextlib.suppress(InvalidInputError):
-            self._matrices[item] = self._obtain_matrix(item)
+            self._matrices[slot] = self._obtain_matrix(slot)
             return True
         return False
 
     def release_group(self, group_index: int) -> None:
-        self._delete_matrices(self._plan.groups[group_index].features)
+        for item in self._plan.groups[group_index].features:
+            self._delete_matrices(item)
 
     def release_all(self) -> None:
-        self._delete_matrices(list(self._matrices))
-        for matrix in self._found_matrices.values():
-            self._client.delete(matrix)
+        for item in {slot.item for slot in self._matrices} | self._found_matrices.keys():
+            self._delete_matrices(item)
 
-    def _get_name(self, item: Input) -> str:
-        return create_name(self._ledger.name_prefix, item.name, item.key)
+    def _get_name(self, slot: Slot) -> str:
+        name = create_name(self._ledger.name_prefix, slot.item.name, slot.item.key)
+        return f"{name}+{slot.variant}" if slot.variant else name
 
-    def _obtain_matrix(self, item: Input) -> Matrix:
-        name = self._get_name(item)
+    def _obtain_matrix(self, slot: Slot) -> Matrix:
+        name, found = self._get_name(slot), self._found_matrices.get(slot.item, [])
+        for matrix in found:
+            if matrix.name == name:
+                found.remove(matrix)
+                return matrix
         # A killed run's commit may have arrived after this run listed the matrices.
-        return self._found_matrices.pop(name, None) or self._upload_input(item, name, overwrite=True)
+        return self._upload_input(slot, name, overwrite=True)
 
-    def _upload_input(self, item: Input, name: str, overwrite: bool) -> Matrix:
-        matrix = self._client.upload(
-            item.load_source(), name=name, overwrite=overwrite, ttl_s=LIFETIME_S, **item.options
-        )
-        if item.has_changed():
-            self._client.delete(matrix)
-            raise InvalidInputError(f"{item.source} changed while the batch ran")
+    def _upload_input(self, slot: Slot, name: str, overwrite: bool) -> Matrix:
+        item = slot.item
+        with self.preparer.open_input(item, self._features_by_variant[slot.variant]) as source:
+            matrix = upload_source(
+                self._client._connection,
+                source,
+                name=name,
+                overwrite=overwrite,
+                public=item.options["public"],
+                ttl_s=LIFETIME_S,
+                check_source=item.check_unchanged,
+            )
         self.uploaded_sizes.append(get_stored_size(matrix))
         return matrix
 
-    def _delete_matrices(self, inputs: Iterable[Input]) -> None:
-        for item in inputs:
-            matrix = self._matrices.pop(item, None)
-            if matrix is None and self._found_matrices:
-                matrix = self._found_matrices.pop(self._get_name(item), None)
-            if matrix is not None and matrix is not item.source:
+    def _forget_matrices(self, item: Input) -> list[Matrix]:
+        slots = [Slot(item, variant) for variant in list(self._features_by_variant)]
+        matrices = [self._matrices.pop(slot) for slot in slots if slot in self._matrices]
+        return matrices + self._found_matrices.pop(item, [])
+
+    def _delete_matrices(self, item: Input) -> None:
+        for matrix in self._forget_matrices(item):
+            if matrix is not item.source:
                 self._client.delete(matrix)
+
+
+def _describe_error(item: Input, error: InvalidInputError) -> str:
+    return f"{item.side} {item.name!r}: {error}"

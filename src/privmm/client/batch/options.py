@@ -41,13 +41,14 @@ class BatchOptions:
     """
     Attributes:
         format: The suffix of the output files, without its dot.
-        consumer: Replaces the output files. It gets each product and an iterator over its row blocks, on one
-            of `download_count` threads. The product is deleted when it returns.
+        consumer: Replaces the output files. It gets each product and an iterator over its row blocks, on a
+            thread of its own. The product is deleted when it returns.
         part: (index, count). This client computes the products of every count-th right factor.
         pairs: The (features, weights) names to multiply. The default is every pair.
         name: Shown in listings. The parts of a batch must agree on it.
         window: The groups of left factors that are on the cluster at once.
-        result_space: The limit in bytes on products that are submitted and not yet delivered.
+        result_space: The limit in bytes on products that the cluster stores and does not stream.
+        download_count: The stored products that are delivered at once. Streamed ones are not limited.
         expected_use_counts: For inputs that are a Matrix: their uses by this batch and by later jobs.
         progress: Called before the first product and after each, on any thread.
     """

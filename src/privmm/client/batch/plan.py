@@ -3,12 +3,13 @@
 import dataclasses
 import os
 from collections import Counter
-from collections.abc import Collection, Iterable
-from pathlib import Path
+from collections.abc import Iterable
+from typing import Any
 
-from privmm.client.arguments import check_local_path
+from privmm.chunks.manifests import Matrix
 from privmm.client.batch.inputs import Input, InputListing, compute_key
 from privmm.client.batch.options import BatchOptions
+from privmm.client.formats import PathOrUrl, parse_location
 from privmm.client.scoring.options import ScoringOptions
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import MAX_NAME_LENGTH, MAX_REQUEST_JOB_COUNT
@@ -57,30 +58,36 @@ class BatchPlan:
         self,
         features: object,
         weights: object,
-        output_directory: str | os.PathLike[str] | None,
+        output_directory: PathOrUrl | None,
         scoring: ScoringOptions,
         options: BatchOptions,
     ) -> None:
         if (output_directory is None) == (options.consumer is None):
             raise InvalidInputError("a batch takes either output_directory or consumer")
-        check_local_path(output_directory)
         self.scoring, self.options = scoring, options
-        self.output_directory = None if output_directory is None else Path(output_directory).expanduser()
+        self.output_directory = None if output_directory is None else parse_location(output_directory)
         self.part_index, self.part_count = options.part
         is_transient = output_directory is None
         listings = (
             InputListing(
-                features, "features", scoring.features_options, is_transient and self.part_count == 1
+                features,
+                "features",
+                scoring.features_options,
+                self.output_directory,
+                is_transient and self.part_count == 1,
             ),
-            InputListing(weights, "weights", scoring.weights_options, is_transient),
+            InputListing(weights, "weights", scoring.weights_options, self.output_directory, is_transient),
         )
         self.input_failures = listings[0].failures | listings[1].failures
         self.ignored_paths = listings[0].ignored_paths + listings[1].ignored_paths
         all_products = self._list_products(*listings)
-        self._check_outputs(all_products, listings)
+        self._check_outputs(all_products)
         self.features = list(dict.fromkeys(product.features for product in all_products))
         used_weights = {product.weights for product in all_products}
         self.weights = list(dict.fromkeys(item for _, item in listings[1].inputs if item in used_weights))
+        for item in (*self.features, *self.weights):
+            if isinstance(item.source, Matrix) and scoring.changes_model:
+                scoring.check_stored_input(item.side)
         own_weights = set(self.weights[self.part_index :: self.part_count])
         self.products = [product for product in all_products if product.weights in own_weights]
         """This part's."""
@@ -117,12 +124,8 @@ class BatchPlan:
             raise InvalidInputError("pairs must hold at least one (features, weights), and only their names")
         return products
 
-    def _check_outputs(self, products: list[Product], listings: Collection[InputListing]) -> None:
+    def _check_outputs(self, products: list[Product]) -> None:
         directory = self.output_directory
-        if directory and any(
-            item.directory and item.directory.resolve() == directory.resolve() for item in listings
-        ):
-            raise InvalidInputError(f"the output {directory} is also an input directory: choose another")
         [(name, count)] = Counter(product.output_name for product in products).most_common(1)
         if count > 1:
             pairs = [
@@ -151,3 +154,14 @@ class BatchPlan:
             groups[-1].size_bytes += size_bytes
             groups[-1].product_count += self.product_counts[features]
         return groups
+
+
+def create_plan(
+    features: object, weights: object, output_directory: PathOrUrl | None, options: dict[str, Any]
+) -> BatchPlan:
+    """`options` are the attributes of BatchOptions and ScoringKeywords."""
+    names = options.keys() & BatchOptions.__annotations__.keys()
+    scoring = ScoringOptions(**{name: value for name, value in options.items() if name not in names})
+    return BatchPlan(
+        features, weights, output_directory, scoring, BatchOptions(**{name: options[name] for name in names})
+    )

@@ -1,5 +1,6 @@
 """Uploads, submits and delivers the missing products of a batch, with the three stages overlapped."""
 
+import itertools
 import threading
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -12,10 +13,11 @@ from privmm.client.batch.budget import JobBudget
 from privmm.client.batch.delivery import Delivery, deliver_product
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger import Ledger
-from privmm.client.batch.matrices import LIFETIME_S, BatchMatrices, create_name
+from privmm.client.batch.matrices import LIFETIME_S, BatchMatrices, Slot, create_name
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.stream import BlockStream
 from privmm.client.batch.streamed_job import StreamedJob
+from privmm.client.connection import CLEANUP_TIMEOUT_S
 from privmm.client.job import Job
 from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, PrivmmError
@@ -72,6 +74,8 @@ class BatchRunner:
         self._report_delivery = report_delivery
         self._use_counts: Counter[Input] = Counter()
         """The products of each input that are not yet submitted, with those of the other parts."""
+        self._slots: dict[Product, tuple[Slot, Slot]] = {}
+        self._submission_lock = threading.Lock()
         self._collections = ThreadPoolExecutor(_COLLECTION_THREAD_COUNT)
         self._downloads = ThreadPoolExecutor(plan.options.download_count)
 
@@ -106,6 +110,9 @@ class BatchRunner:
             _wait_for_all(futures)
         except BaseException:
             self._budget.abort(CancelledError())
+            # A request that is cut off could create its jobs after the caller has cleaned up.
+            if self._submission_lock.acquire(timeout=CLEANUP_TIMEOUT_S):
+                self._submission_lock.release()
             self._client.close()  # Acknowledged jobs continue.
             raise
         finally:
@@ -155,7 +162,11 @@ class BatchRunner:
                 previous.has_submitted.wait()
                 while pending:
                     count = self._budget.reserve(len(pending))
-                    collections.append(self._start_collection(self._submit_products(pending[:count])))
+                    for _, members in itertools.groupby(pending[:count], self._get_result_bits):
+                        with self._submission_lock:
+                            self._budget.raise_if_aborted()
+                            jobs = self._submit_products(list(members))
+                        collections.append(self._start_collection(jobs))
                     pending = pending[count:]
             finally:
                 turn.end()
@@ -167,34 +178,56 @@ class BatchRunner:
         matrices = self._matrices
         uploads = ThreadPoolExecutor(_UPLOAD_THREAD_COUNT)
 
-        def store_all(inputs: Iterable[Input]) -> None:
-            ordered = matrices.sort_uploads(dict.fromkeys(inputs))
-            _wait_for_all([uploads.submit(matrices.store_input, item) for item in ordered])
+        def store_all(slots: Iterable[Slot]) -> None:
+            ordered = matrices.sort_uploads(dict.fromkeys(slots))
+            _wait_for_all([uploads.submit(matrices.store_matrix, slot) for slot in ordered])
 
+        def find_slots(product: Product) -> None:
+            self._slots[product] = matrices.find_slots(product)
+
+        def check_inputs(product: Product) -> None:
+            for slot in self._slots[product]:
+                if error := matrices.get_error(slot):
+                    raise InvalidInputError(error)
+            matrices.preparer.check_pair(*product.inputs)
+
+        products = self._select_valid(products, find_slots)
+        pairs = [self._slots[product] for product in products]
         try:
             # Weights go first: if all are invalid, as without fractional_bits, no large upload is wasted.
-            store_all(product.weights for product in products)
+            store_all(weights for _, weights in pairs)
             if self._plan.part_count > 1:
                 end_turn()  # Another part may be uploading this group, and this one can upload the next.
-            store_all(product.features for product in products if not matrices.get_error(product.weights))
+            store_all(features for features, weights in pairs if not matrices.get_error(weights))
         finally:
             uploads.shutdown(wait=False, cancel_futures=True)
         end_turn()
-        return [product for product in products if not self._fail_if_invalid(product)]
+        return self._select_valid(products, check_inputs)
 
-    def _fail_if_invalid(self, product: Product) -> bool:
-        error = self._matrices.get_error(product.features) or self._matrices.get_error(product.weights)
-        if error:
-            self._report_delivery(product, Delivery(None, error))
-        return bool(error)
+    def _select_valid(self, products: Iterable[Product], check: Callable[[Product], None]) -> list[Product]:
+        valid_products = []
+        for product in products:
+            try:
+                check(product)
+            except InvalidInputError as error:
+                self._report_delivery(product, Delivery(None, str(error)))
+            else:
+                valid_products.append(product)
+        return valid_products
 
     def _get_pair(self, product: Product) -> tuple[Matrix, Matrix]:
-        return self._matrices.get_matrix(product.features), self._matrices.get_matrix(product.weights)
+        features, weights = self._slots[product]
+        return self._matrices.get_matrix(features), self._matrices.get_matrix(weights)
+
+    def _get_result_bits(self, product: Product) -> int | None:
+        return self._matrices.preparer.mode.get_result_bits(
+            *product.inputs, self._get_pair(product)[0].shape[1]
+        )
 
     def _submit_products(self, products: Sequence[Product], attempt_count: int = 1) -> dict[Job, Product]:
         """One invalid pair fails a whole submission, so a refused submission is bisected."""
-        inputs = list(dict.fromkeys(item for product in products for item in product.inputs))
-        use_counts = {self._matrices.get_matrix(item): self._use_counts[item] for item in inputs}
+        slots = list(dict.fromkeys(slot for product in products for slot in self._slots[product]))
+        use_counts = {self._matrices.get_matrix(slot): self._use_counts[slot.item] for slot in slots}
         for matrix, count in self._plan.options.expected_use_counts.items():
             if matrix in use_counts:
                 use_counts[matrix] = max(count, use_counts[matrix])
@@ -206,13 +239,13 @@ class BatchRunner:
                 result_ttl_s=LIFETIME_S,
                 expected_use_counts=use_counts,
                 tolerance=self._plan.scoring.tolerance,
-                result_bits=self._plan.scoring.result_bits,
+                result_bits=self._get_result_bits(products[0]),
                 batch_id=self._ledger.batch_id,
                 consumer=self._consumer,
             )
         except InvalidInputError as error:
             is_retriable = isinstance(error, NotFoundError) and attempt_count < _MAX_UPLOAD_ATTEMPT_COUNT
-            if is_retriable and any([self._matrices.restore_if_deleted(item) for item in inputs]):  # noqa: C419
+            if is_retriable and any([self._matrices.restore_if_deleted(slot) for slot in slots]):  # noqa: C419
                 return self._submit_products(products, attempt_count + 1)
             if middle := len(products) // 2:
                 halves = (products[:middle], products[middle:])

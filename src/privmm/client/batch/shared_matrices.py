@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING
 from privmm.chunks.manifests import Matrix
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger import Ledger
-from privmm.client.batch.matrices import BatchMatrices, create_name, get_stored_size
+from privmm.client.batch.matrices import BatchMatrices, Slot, create_name, get_stored_size
 from privmm.client.batch.plan import BatchPlan
 from privmm.client.batch.reporting import PartReporter
 from privmm.errors import InvalidInputError
@@ -59,21 +59,21 @@ class SharedMatrices(BatchMatrices):
                 time.sleep(POLL_PERIOD_S)
             self._delete_released_matrices(self._client.get_batch_status(self._plan.shared_id))
 
-    def sort_uploads(self, inputs: Iterable[Input]) -> list[Input]:
-        return sorted(inputs, key=lambda item: self._uploaders.get(item) != self._plan.part_index)
+    def sort_uploads(self, slots: Iterable[Slot]) -> list[Slot]:
+        return sorted(slots, key=lambda slot: self._uploaders.get(slot.item) != self._plan.part_index)
 
     def release_group(self, group_index: int) -> None:
         for item in self._plan.groups[group_index].features:
-            self._matrices.pop(item, None)
+            self._forget_matrices(item)
         with self._lock:
             self._unfinished_groups.discard(group_index)
             self._reporter.update_progress(group_index=min(self._unfinished_groups, default=_END_INDEX))
         self._delete_released_matrices(self._reporter.send_report())
 
-    def _obtain_matrix(self, item: Input) -> Matrix:
-        if item not in self._uploaders:
-            return super()._obtain_matrix(item)
-        key = compute_key(item.name, self._ledger.get_portable_key(item))
+    def _obtain_matrix(self, slot: Slot) -> Matrix:
+        if (item := slot.item) not in self._uploaders:
+            return super()._obtain_matrix(slot)
+        key = compute_key(item.name, slot.variant, self._ledger.get_portable_key(item))
         name = create_name(self._prefix, item.name, f"{key}-{self._group_indexes[item]}")
         takeover_at = time.monotonic() + TAKEOVER_DELAY_S
         while (matrix := self._client.find_matrix(name)) is None:
@@ -81,14 +81,15 @@ class SharedMatrices(BatchMatrices):
                 try:
                     if self._claim_upload(key):
                         return self._client.find_matrix(name) or self._upload_input(
-                            item, name, overwrite=False
+                            slot, name, overwrite=False
                         )
                 except InvalidInputError:
-                    if self._client.find_matrix(name) is None or item.has_changed():
+                    if self._client.find_matrix(name) is None:
                         raise
                 finally:
                     self._set_claim(key, False)
             time.sleep(POLL_PERIOD_S)
+        item.check_unchanged()  # Otherwise the key may be that of other content.
         return matrix
 
     def _list_running_parts(self) -> list[PartStatus]:

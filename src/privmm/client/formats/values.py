@@ -22,6 +22,7 @@ CellLocator = Callable[[int, int], str]
 
 MAX_VALUE_BITS = 64
 MAX_FRACTIONAL_BITS = 62
+MAX_FLOAT_MAGNITUDE = 1e100
 _TILE_ELEMENT_COUNT = 1 << 15  # The temporaries of one tile stay in the L2 cache.
 _MIN_THREADED_COLUMN_COUNT = 256
 _MAX_DECIMAL_EXPONENT = 400  # Beyond float64's range; bounds the size of an exact fraction.
@@ -52,7 +53,9 @@ class ValueConverter:
         self.value_bits = value_bits
         self.allows_rounding = fractional_bits is not None
         self.fractional_bits = fractional_bits or 0
-        self.dtype = np.dtype(f"int{next(bits for bits in (8, 16, 32, 64) if bits >= value_bits)}")
+        self.dtype: np.dtype[Any] = np.dtype(
+            f"int{next(bits for bits in (8, 16, 32, 64) if bits >= value_bits)}"
+        )
         self.max_rounding_error = 0.0
         self._underflow_sum = 0.0
         self._has_zeroed_column = False
@@ -96,8 +99,10 @@ class ValueConverter:
         uses_threads = is_column_major and values.shape[1] >= _MIN_THREADED_COLUMN_COUNT
         for _ in (map_in_threads if uses_threads else map)(convert_rows, range(0, len(values), tile_height)):
             pass
-        if self._underflow_sum and not self._has_zeroed_column and values[:, ~block.any(axis=0)].any():
-            self._has_zeroed_column = True
+        if self._underflow_sum and not self._has_zeroed_column:
+            columns = np.flatnonzero(block[0] == 0)
+            if values[:, columns[~block[:, columns].any(axis=0)]].any():
+                self._has_zeroed_column = True
         return block
 
     def _convert_tile(self, values: NDArray[Any], output: IntegerBlock, is_in_range: bool) -> bool:
@@ -123,12 +128,12 @@ class ValueConverter:
         output[...] = rounded
         if not self.allows_rounding:
             return bool((rounded == scaled).all())
-        is_zero = rounded == 0
+        is_underflow = (rounded == 0) & (scaled != 0)
+        underflow_sum = (
+            float(np.abs(scaled[is_underflow]).sum(dtype=np.float64)) if is_underflow.any() else 0.0
+        )
         rounded -= scaled
-        errors = np.abs(rounded, out=rounded)
-        max_error = float(errors.max())
-        errors *= is_zero
-        self.record_rounding_error(max_error / scale, float(errors.sum(dtype=np.float64)) / scale)
+        self.record_rounding_error(float(max(rounded.max(), -rounded.min())) / scale, underflow_sum / scale)
         return True
 
     def convert_scalar(self, value: object, locate: CellLocator, row: int, column: int) -> int:
@@ -140,7 +145,8 @@ class ValueConverter:
             if not self.allows_rounding:
                 raise InvalidInputError(
                     f"{locate(row, column)}: {value} is not a whole number. "
-                    "Set fractional_bits (for example 14) to round to fixed point."
+                    "Set fractional_bits (for example 14) to round to fixed point, or pass as_float alone "
+                    "to multiply or a batch, which then choose the scales."
                 )
             error = max(float(abs(Fraction(scaled - rounded, scale))), sys.float_info.min)
             self.record_rounding_error(error, 0.0 if rounded else error)
@@ -149,10 +155,12 @@ class ValueConverter:
         if not self._contains(rounded, rounded):
             scaling = f" at fractional_bits={self.fractional_bits}" if self.fractional_bits else ""
             fixes = ["increase value_bits"] if self.value_bits < MAX_VALUE_BITS else []
+            excess_bits = max(rounded, ~rounded).bit_length() + 1 - self.value_bits
             fixes.append("reduce fractional_bits" if self.fractional_bits else "rescale the data")
             raise InvalidInputError(
                 f"{locate(row, column)}: {value}{scaling} is outside the range of value_bits="
-                f"{self.value_bits} ({-self._limit} to {self._limit - 1}): {' or '.join(fixes)}."
+                f"{self.value_bits} ({-self._limit} to {self._limit - 1}): "
+                f"{' or '.join(fixes)} by at least {excess_bits} bits."
             )
         return rounded
 
@@ -164,6 +172,45 @@ class ValueConverter:
 
     def _contains(self, minimum: int, maximum: int) -> bool:
         return -self._limit <= minimum and maximum < self._limit
+
+
+class FloatConverter(ValueConverter):
+    """Maps each value to the nearest float64. max_rounding_error is 0 only if that changed no number."""
+
+    def __init__(self) -> None:
+        super().__init__(MAX_VALUE_BITS, None)
+        self.dtype = np.dtype(np.float64)
+        self.has_seen_decimal_dtype = False
+
+    def convert_block(self, values: NDArray[Any], locate: CellLocator) -> NDArray[Any]:
+        if np.ma.is_masked(values):
+            return super().convert_block(values, locate)  # Raises the error that names the cell.
+        values = np.asarray(values)
+        if values.size and values.dtype.kind not in "biu":
+            self.has_seen_decimal_dtype = True
+        if values.dtype.kind in "biuf" and values.itemsize <= 8:
+            block = values.astype(np.float64, order="C")
+            magnitude = max(block.max(initial=0), -block.min(initial=0))
+            if magnitude <= MAX_FLOAT_MAGNITUDE:
+                if values.dtype.kind != "f" and magnitude >= 2.0**53:
+                    self.record_rounding_error(magnitude * 2.0**-53)
+                return block
+            cells = np.argwhere(~(np.abs(block) <= MAX_FLOAT_MAGNITUDE))[:1].tolist()
+        else:
+            block, cells = np.empty(values.shape), np.ndindex(values.shape)
+        for row, column in cells:
+            block[row, column] = self.convert_scalar(values[row, column], locate, row, column)
+        return block
+
+    def convert_scalar(self, value: object, locate: CellLocator, row: int, column: int) -> Any:
+        number = _parse_rational(value, locate, row, column)
+        if not -MAX_FLOAT_MAGNITUDE <= number <= MAX_FLOAT_MAGNITUDE:
+            raise InvalidInputError(
+                f"{locate(row, column)}: {value} is beyond {MAX_FLOAT_MAGNITUDE:g}. Rescale the data."
+            )
+        if float(number) != number:
+            self.record_rounding_error(max(abs(float(number)) * 2.0**-53, sys.float_info.min))
+        return float(number)
 
 
 def _parse_rational(value: object, locate: CellLocator, row: int, column: int) -> int | Fraction:

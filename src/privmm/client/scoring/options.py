@@ -1,14 +1,17 @@
 """The keywords of `Client.multiply` and `Client.run_batch` that determine the scores."""
 
 from collections.abc import Iterable, Mapping
-from typing import Any, TypedDict, Unpack
+from typing import Any, Literal, TypedDict, Unpack
 
 import numpy as np
 
-from privmm.client.arguments import check_flag, check_result_bits, check_tolerance
+from privmm.client.arguments import check_bit_count, check_flag, check_result_bits, check_tolerance
 from privmm.client.formats import ReadOptions
+from privmm.client.formats.missing import parse_fill_value
 from privmm.errors import InvalidInputError
 
+DEFAULT_PRECISION_BITS = 24
+MAX_PRECISION_BITS = 31
 _UPLOAD_OPTIONS = ("value_bits", "fractional_bits", "public")
 
 
@@ -20,6 +23,11 @@ class ScoringKeywords(TypedDict, total=False):
         fractional_bits: Short for `weights_fractional_bits`.
         features_value_bits, features_fractional_bits, features_public: As in `Client.upload`.
         features_options: Reader options, as in `Client.upload`.
+        precision_bits: With `as_float` and no fractional bits, decimals are scaled to integers of this public
+            width, sign included.
+        intercept: The ID of the weight row that is added to every score.
+        missing_weights: "zero" gives a weight of 0 to each feature that a model does not list.
+        fill_missing: The number that replaces each missing feature value.
         tolerance, result_bits: As in `Client.submit`.
     """
 
@@ -33,6 +41,10 @@ class ScoringKeywords(TypedDict, total=False):
     weights_fractional_bits: int | None
     weights_public: bool
     weights_options: ReadOptions | None
+    precision_bits: int | None
+    intercept: str | None
+    missing_weights: Literal["zero"] | None
+    fill_missing: float | str | None
     tolerance: float | None
     result_bits: int | None
 
@@ -55,14 +67,49 @@ class ScoringOptions:
         self.result_bits = check_result_bits(keywords.get("result_bits"))
         self.features_options = _get_upload_options("features", keywords)
         self.weights_options = _get_upload_options("weights", keywords)
+        if keywords.get("fill_missing") is not None:
+            self.features_options["fill_missing"] = parse_fill_value(keywords["fill_missing"])
+        self.intercept, self.missing_weights = keywords.get("intercept"), keywords.get("missing_weights")
+        if not isinstance(self.intercept, str | None):
+            raise InvalidInputError(f"intercept must be the ID of a weight row, not {self.intercept!r}")
+        if self.missing_weights not in (None, "zero"):
+            raise InvalidInputError(f"missing_weights must be 'zero' or None, not {self.missing_weights!r}")
+        self.changes_model = self.intercept is not None or self.missing_weights is not None
+        self.allows_scaling = self.as_float and all(
+            options["fractional_bits"] is None for options in (self.features_options, self.weights_options)
+        )
+        self._precision_bits = check_bit_count(
+            "precision_bits", keywords.get("precision_bits"), 2, MAX_PRECISION_BITS
+        )
+        self.precision_bits = self._precision_bits or DEFAULT_PRECISION_BITS
+        self.has_precision_bits = self._precision_bits is not None
+        if self.has_precision_bits and not self.allows_scaling:
+            raise InvalidInputError("precision_bits needs as_float, and no fractional_bits on either side")
+
+    def check_stored_input(self, side: str) -> None:
+        """Refuse the options that cannot apply to a Matrix."""
+        options = self.features_options if side == "features" else self.weights_options
+        names = [name for name in ("fractional_bits", "fill_missing") if options.get(name) is not None]
+        names += ["intercept"] if self.intercept is not None else []
+        names += ["missing_weights"] if self.missing_weights is not None and side == "weights" else []
+        if names:
+            raise InvalidInputError(
+                f"the {side} are already uploaded, so {names[0]} cannot apply: pass their source"
+            )
+
+    def describe_model(self) -> object:
+        return self.intercept, self.missing_weights, self.precision_bits
 
     def list_job_settings(self) -> list[tuple[str, object]]:
         """Return the settings beside the inputs that a job depends on, except those that are unset."""
-        return [
-            (name, value)
-            for name in ("tolerance", "result_bits")
-            if (value := getattr(self, name)) is not None
-        ]
+        settings = {
+            "tolerance": self.tolerance,
+            "result_bits": self.result_bits,
+            "intercept": self.intercept,
+            "missing_weights": self.missing_weights,
+            "precision_bits": self._precision_bits,
+        }
+        return [(name, value) for name, value in settings.items() if value is not None]
 
     def describe_settings(self) -> object:
         sides = [sorted(options.items()) for options in (self.features_options, self.weights_options)]

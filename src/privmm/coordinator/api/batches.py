@@ -1,14 +1,18 @@
 """The reports of the clients that run batches, and the status that they add up to."""
 
 import time
+from typing import cast
 
 import msgspec
 
+from privmm.coordinator.api.reports import gather_reports
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
 from privmm.errors import InvalidInputError
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import ExclusionRecord
 from privmm.metadata.transactions import Transaction, run_transaction
+from privmm.planning.cost_model import FleetSummary
 from privmm.protocol.batch_api import (
     MAX_BATCH_COUNT,
     MAX_EXAMPLE_COUNT,
@@ -20,6 +24,8 @@ from privmm.protocol.batch_api import (
     PartReport,
     PartStatus,
 )
+from privmm.scheduling.fleet import measure_pace, summarize_fleet
+from privmm.scheduling.specs import WorkerStatus
 
 routes = RouteTable()
 
@@ -129,12 +135,28 @@ async def report_part(call: Call, batch_id: str, body: PartReport) -> BatchStatu
     if "/" in batch_id or body.part_index >= body.part_count:
         raise InvalidInputError("batch_id must have no slash, and part_index must be below part_count")
     catalog = call.api.catalog
-    # The sequence number makes a repeated report harmless.
-    await run_transaction(catalog, lambda transaction: _store_report(transaction, batch_id, body))
+    await call.commit(lambda transaction: _store_report(transaction, batch_id, body))
     status = _require_batch(catalog, batch_id)
     if len(catalog.get_all(BatchRecord)) > MAX_BATCH_COUNT:
         await run_transaction(catalog, _delete_oldest_batch)
     return status
+
+
+@routes.add("GET", "/v1/fleet", role="analyst")
+async def get_fleet_summary(call: Call) -> FleetSummary:
+    """Describe the fleet as the planner sees it, for the estimate of a batch."""
+    context = call.api.context
+    reports = await gather_reports(context)
+    workers = [
+        worker for report in reports for worker in report.telemetry.workers.values() if worker.is_usable
+    ]
+    return summarize_fleet(
+        measure_pace(cast(list[WorkerStatus], workers)),  # A WorkerReport has the fields that it reads.
+        len({worker.point for worker in workers}),
+        len(context.catalog.get_all(ExclusionRecord)),
+        sum(report.coordinator.shard_count for report in reports if report.coordinator.is_reachable),
+        context.config.shard_memory_bytes,
+    )
 
 
 @routes.add("GET", "/v1/batches")

@@ -92,7 +92,7 @@ def create_result_manifest(catalog: Catalog, job: JobRecord) -> Manifest:
 def _create_manifest(catalog: Catalog, job: JobRecord, results: Iterable[ResultRecord]) -> Manifest:
     def get_label_chunks(matrix_id: str, axis: str) -> tuple[Chunk, ...]:
         matrix = catalog.get(MatrixRecord, matrix_id)
-        return matrix.label_chunks if matrix and getattr(matrix, axis) else ()
+        return matrix.label_chunks if matrix and (matrix.scaling or getattr(matrix, axis)) else ()
 
     return Manifest(
         shape=(job.shape[0], job.shape[2]),

@@ -16,6 +16,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.chunks.scales import read_exponents
 from privmm.chunks.transfer import ChunkTransfer
 from privmm.errors import InvalidInputError
 from privmm.metadata.records import Chunk, MatrixRecord
@@ -57,7 +58,12 @@ def is_rounded(pair: MatrixPair) -> bool:
 
 
 def _get_norms(matrix: MatrixRecord) -> tuple[float, float, float]:
-    """Return bounds on the largest magnitude, row sum and column sum, in real units."""
+    """Return bounds on the largest magnitude, row sum and column sum, in real units.
+
+    The errors and norms of a matrix with scaled columns are in units of its integers.
+    """
+    if matrix.scaling and matrix.scaling.axis == "rows":
+        return matrix.scaling.max_magnitude, matrix.scaling.max_row_sum, math.inf
     unit, statistics = 2.0**-matrix.fractional_bits, matrix.statistics
     if statistics is None:
         magnitude = unit * 2.0 ** (matrix.value_bits - 1)
@@ -81,6 +87,13 @@ def compute_norm_bound(a: MatrixRecord, b: MatrixRecord) -> float:
     """Return a coarser bound that reads no values, for a job whose record has none."""
     a_error, b_error = _get_errors(a).maximum, _get_errors(b).maximum
     return _FLOAT_MARGIN * (_get_norms(a)[1] * b_error + a_error * (_get_norms(b)[2] + a.shape[1] * b_error))
+
+
+async def _read_units(transfer: ChunkTransfer, matrix: MatrixRecord, count: int) -> Vector:
+    """Return the scale of each of the `count` rows of a left factor, or columns of a right one."""
+    if matrix.scaling is None:
+        return np.broadcast_to(1.0, count)
+    return np.asarray(np.ldexp(1.0, await read_exponents(transfer, matrix.label_chunks, count)))
 
 
 async def _read_magnitudes(
@@ -108,15 +121,19 @@ async def _read_features(transfer: ChunkTransfer, a: MatrixRecord) -> _Features:
     row_ranges = sorted(chunks_by_rows)[::step]
     sums, maxima, nonzero_count = np.zeros(column_count), np.zeros(column_count), 0
 
-    def add_chunk(columns: slice, magnitudes: Vector) -> NDArray[np.intp]:
+    units = await _read_units(transfer, a, row_count)
+
+    def add_chunk(rows: slice, columns: slice, magnitudes: Vector) -> NDArray[np.intp]:
+        if a.scaling:
+            magnitudes *= units[rows, None]
         sums[columns] += magnitudes.sum(axis=0)
         maxima[columns] = np.maximum(maxima[columns], magnitudes.max(axis=0))
         return np.asarray(np.count_nonzero(magnitudes, axis=1))
 
     for rows in row_ranges:
         counts = np.zeros(rows[1] - rows[0], np.intp)
-        async for _, columns, magnitudes in _read_magnitudes(transfer, a, chunks_by_rows[rows]):
-            counts += await asyncio.to_thread(add_chunk, columns, magnitudes)
+        async for block in _read_magnitudes(transfer, a, chunks_by_rows[rows]):
+            counts += await asyncio.to_thread(add_chunk, *block)
         nonzero_count = max(nonzero_count, int(counts.max()))
     read_count = sum(stop - start for start, stop in row_ranges)
     max_magnitude, max_row_sum, _ = _get_norms(a)
@@ -128,7 +145,8 @@ async def _read_features(transfer: ChunkTransfer, a: MatrixRecord) -> _Features:
 class _Weights:
     """For each column of `b`: its norms, and its sums over the features of each left factor."""
 
-    def __init__(self, b: MatrixRecord, features: Sequence[_Features]) -> None:
+    def __init__(self, b: MatrixRecord, units: Vector, features: Sequence[_Features]) -> None:
+        self._units = units
         self.matrix = b
         self.sums, self.maxima = np.zeros((2, b.shape[1]))
         self.typical_sums, self.nonzero_maxima_sums = np.zeros((2, len(features), b.shape[1]))
@@ -143,8 +161,8 @@ class _Weights:
 
     def check_tolerance(self, index: int, tolerance: float | None) -> float:
         """Return the bound for left factor `index`, or raise InvalidInputError if it passes `tolerance`."""
-        features, typical_sums = self._features[index], self.typical_sums[index]
-        bounds = self._compute_bounds(index)
+        features, typical_sums = self._features[index], self.typical_sums[index] * self._units
+        bounds = self._compute_bounds(index) * self._units
         limits = (
             DEFAULT_RELATIVE_TOLERANCE * typical_sums
             if tolerance is None
@@ -161,7 +179,7 @@ class _Weights:
         raise InvalidInputError(
             f"rounding the inputs may change a score in column {column} (zero-based) by up to "
             f"{bounds[column]:.3g}, above the tolerance of {tolerance:.3g}{origin}. "
-            f"{self._suggest_bits(features, limits)}, or raise tolerance"
+            f"{self._suggest_bits(features, bounds, limits)}, or raise tolerance"
         )
 
     def _compute_bounds(self, index: int) -> Vector:
@@ -178,11 +196,16 @@ class _Weights:
         is_true_zero = (self.maxima == 0) & (not b.has_zeroed_column)
         return np.where(is_true_zero, 0.0, _FLOAT_MARGIN * (a_term + b_term))
 
-    def _suggest_bits(self, features: _Features, limits: Vector) -> str:
+    def _suggest_bits(self, features: _Features, bounds: Vector, limits: Vector) -> str:
         """Give each rounded side a quarter of `limits`, with every one of its entries off by half a unit."""
         if not limits.any():
             return "Use inputs that need no rounding"
         is_limited, advice = limits > 0, []
+        if scaled := [matrix for matrix in (features.matrix, self.matrix) if matrix.scaling]:
+            ratio = min(float(np.max(bounds[is_limited] / limits[is_limited])), 2.0**1000)
+            return (
+                f"It needs precision_bits={scaled[0].value_bits + math.ceil(math.log2(2 * ratio))}: use that"
+            )
         for side, matrix, gains in (
             (
                 "a",
@@ -221,7 +244,8 @@ async def check_rounding(
             for b_id in b_ids_by_a_id[a_id]:
                 features_by_b_id.setdefault(b_id, []).append(features)
         for b_id, left_factors in features_by_b_id.items():
-            weights = _Weights(matrices[b_id], left_factors)
+            b = matrices[b_id]
+            weights = _Weights(b, await _read_units(transfer, b, b.shape[1]), left_factors)
             async for chunk in _read_magnitudes(transfer, weights.matrix, weights.matrix.chunks):
                 await asyncio.to_thread(weights.add_chunk, *chunk)
             for index, features in enumerate(left_factors):

@@ -13,7 +13,7 @@ from privmm.coordinator.api.matrices import require_matrix
 from privmm.coordinator.api.rounding import MatrixPair, check_rounding, is_rounded
 from privmm.coordinator.api.routing import Call, LimitError, RouteTable, project_record
 from privmm.errors import ClusterUnavailableError, InvalidInputError
-from privmm.metadata.records import JobRecord, MatrixNameRecord, MatrixRecord
+from privmm.metadata.records import JobRecord, MatrixNameRecord, MatrixRecord, Scaling
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import ConflictError, Transaction
 from privmm.protocol.api import (
@@ -46,10 +46,16 @@ def get_magnitude_bits(a: MatrixRecord, b: MatrixRecord) -> int:
             int(a.statistics.max_magnitude) * int(b.statistics.max_column_sum),
         )
     if bound > INT64_MAX:
+        excess_bits = bound.bit_length() - 63
+        advice = (
+            f"lower precision_bits by {-(-excess_bits // (bool(a.scaling) + bool(b.scaling)))}"
+            if a.scaling or b.scaling
+            else f"lower the inputs' fractional_bits ({a.fractional_bits} and {b.fractional_bits}) "
+            "by that many in total, or scale the inputs down"
+        )
         raise InvalidInputError(
             f"the product may overflow int64: the bound on its entries is {bound}, above 2**63 - 1 = "
-            f"{INT64_MAX}. Drop {bound.bit_length() - 63} of its bits: lower the inputs' fractional_bits "
-            f"({a.fractional_bits} and {b.fractional_bits}) by that many in total, or scale the inputs down"
+            f"{INT64_MAX}. Drop {excess_bits} bit{'s' * (excess_bits > 1)}: {advice}"
         )
     return magnitude_bits
 
@@ -60,6 +66,15 @@ def _check_pair(a: MatrixRecord, b: MatrixRecord, match_by_position: bool) -> No
         raise InvalidInputError(
             f"a product of shape {(a.shape[0], b.shape[1])} exceeds the limit of {MAX_PRODUCT_BYTES} bytes: "
             "split a by rows or b by columns"
+        )
+    a_scaling, b_scaling = a.scaling or Scaling("rows", ""), b.scaling or Scaling("columns", "")
+    if (a_scaling.axis, b_scaling.axis, a_scaling.feature_scale_id) != (
+        "rows",
+        "columns",
+        b_scaling.feature_scale_id,
+    ):
+        raise InvalidInputError(
+            f"{a.name!r} and {b.name!r} were not scaled for each other: upload them again"
         )
     features, weights = a.column_labels, b.row_labels
     if features is None or weights is None:
@@ -149,6 +164,7 @@ class _Submission:
             shape=(*a.shape, b.shape[1]),
             magnitude_bits=min(get_magnitude_bits(a, b), self._body.result_bits or 64),
             result_bits=self._body.result_bits,
+            is_scaled=bool(a.scaling or b.scaling),
             batch_id=self._body.batch_id,
             consumer_id=consumer.id if consumer else None,
             result_limit_bytes=consumer.result_limit_bytes if consumer else None,

@@ -1,0 +1,84 @@
+"""The text of a batch's estimate, summary and failures."""
+
+import datetime
+
+from privmm.cli.inputs import add_flag_hint, report_fixed_point
+from privmm.cli.output import format_size, print_line
+from privmm.client.batch.estimate import BatchEstimate
+from privmm.client.batch.plan import BatchPlan
+from privmm.client.batch.reporting import group_failures
+from privmm.client.batch.summary import BatchSummary
+
+_SIDES = ["features", "weights"]
+_LOCAL_IS_CHEAPER = "Multiplying locally is cheaper for this batch."
+
+
+def _format_duration(duration_s: float) -> str:
+    return f"{duration_s:.2g} s" if duration_s < 60 else str(datetime.timedelta(seconds=round(duration_s)))
+
+
+def print_estimate(estimate: BatchEstimate) -> None:
+    print_line(
+        f"{estimate.missing_count} to compute, {estimate.skipped_count} already complete. "
+        "Nothing was uploaded."
+    )
+    if not estimate.plans:
+        return
+    for description, count in estimate.plans.items():
+        print_line(f"{count} of {description}.")
+    print_line(
+        f"Estimated time: {_format_duration(estimate.elapsed_s)}. "
+        f"Upload {format_size(estimate.uploaded_bytes)}, "
+        f"download {format_size(estimate.downloaded_bytes)}, and exchange "
+        f"{format_size(estimate.sent_bytes + estimate.received_bytes)} with workers."
+    )
+    print_line(
+        f"Trusted CPU: at least {estimate.trusted_cpu_s:.3g} s. Multiplying locally takes about "
+        f"{estimate.local_cpu_s:.3g} CPU-seconds, or {_format_duration(estimate.local_elapsed_s)} on the "
+        f"coordinators' {estimate.coordinator_core_count} cores."
+    )
+    if estimate.local_cpu_s < estimate.trusted_cpu_s:
+        print_line(_LOCAL_IS_CHEAPER)
+
+
+def print_summary(plan: BatchPlan, summary: BatchSummary) -> None:
+    print_line(
+        f"{summary.computed_count} computed, {summary.skipped_count} already complete, "
+        f"{len(summary.failures)} failed. Outputs are in {plan.output_directory}."
+    )
+    report_fixed_point(
+        summary.fractional_bits,
+        plan.scoring.as_float,
+        summary.max_rounding_error,
+        summary.max_rounding_file,
+        summary.error_bound,
+    )
+    if not summary.computed_count:
+        return
+    print_line(
+        f"Batch {summary.batch_id} took {summary.elapsed_s:.1f} s. "
+        f"Uploaded {format_size(summary.uploaded_bytes)}, "
+        f"downloaded {format_size(summary.downloaded_bytes)}, and exchanged "
+        f"{format_size(summary.sent_bytes + summary.received_bytes)} with workers."
+    )
+    # The coordinators also served the other parts, which are assumed to be of this size and concurrent.
+    part_note = ", for all running parts" if plan.part_count > 1 else ""
+    print_line(
+        f"Trusted CPU: {summary.trusted_cpu_s:.3g} s on the coordinators{part_note}, "
+        f"and {summary.client_cpu_s:.3g} s here. "
+        f"NumPy would compute these products locally in about {summary.local_cpu_s:.2g} CPU-seconds."
+    )
+    if summary.local_cpu_s < summary.trusted_cpu_s / plan.part_count:
+        print_line(_LOCAL_IS_CHEAPER)
+
+
+def print_failures(plan: BatchPlan, failures: dict[str, str]) -> None:
+    for cause, names in group_failures(failures).items():
+        directory = plan.output_directory
+        is_outdated = directory and any(
+            (directory / name).get_status() for name in names if name not in plan.input_failures
+        )
+        note = " Existing files of these names are outdated." if is_outdated else ""
+        sides = [side for side in _SIDES if cause.startswith(side)] or _SIDES
+        cause = add_flag_hint(cause, *sides)
+        print_line(f"Failed {', '.join(names)}: {cause.rstrip('.')}.{note}", is_diagnostic=True)

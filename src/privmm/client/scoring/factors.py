@@ -1,0 +1,62 @@
+"""An input that can be read several times, as fixed-point integers or as float64."""
+
+import os
+from collections.abc import Iterator, Mapping
+from typing import Any, cast
+
+from numpy.typing import NDArray
+
+from privmm.chunks.manifests import Matrix
+from privmm.client.formats import Location, MatrixSource, open_source, parse_location
+from privmm.client.formats.source import READ_SIZE_BYTES
+from privmm.client.formats.suffixes import TEXT_SUFFIXES, get_suffix
+from privmm.client.formats.values import MAX_VALUE_BITS, FloatConverter
+from privmm.client.upload import UploadSource
+
+
+class Factor:
+    """`source` is what `Client.upload` takes, a function that returns that, or a Matrix.
+
+    `side` is "features" or "weights", and `options` are keywords of `Client.upload`.
+    """
+
+    def __init__(self, name: str, source: Any, side: str, options: Mapping[str, Any]) -> None:
+        self.name = name
+        self.source = source
+        self.side = side
+        self.options = options
+
+    @property
+    def declared_bits(self) -> int | None:
+        """The width of an input whose integers the user has fixed, so that it is never scaled."""
+        return self.source.value_bits if isinstance(self.source, Matrix) else self.options["value_bits"]
+
+    def open_source(self, as_float: bool = False) -> MatrixSource:
+        options = {name: value for name, value in self.options.items() if name != "public"}
+        source = open_source(self.source() if callable(self.source) else self.source, **options)
+        if as_float:
+            source._converter = FloatConverter()
+            source.dtype = source._converter.dtype
+        return source
+
+    def has_decimal_type(self) -> bool:
+        """Return whether the input could hold decimals, whatever values it does hold."""
+        if self.options.get("fill_missing") is not None:
+            return True
+        with self.open_source(as_float=True) as source:
+            if source.value_bits < MAX_VALUE_BITS:
+                return False
+            if isinstance(self.source, str | os.PathLike | Location):
+                location = parse_location(self.source)
+                suffix = get_suffix(location)
+                if suffix in TEXT_SUFFIXES or (suffix != ".zarr" and location.is_directory()):
+                    return True  # Text has no dtype, and a partitioned directory may hold text.
+            next(source.iterate_blocks(1), None)
+            return cast(FloatConverter, source._converter).has_seen_decimal_dtype
+
+    def check_unchanged(self) -> None:
+        """Raise InvalidInputError if the reads so far may have seen different versions of the input."""
+
+
+def iterate_blocks(source: MatrixSource | UploadSource) -> Iterator[NDArray[Any]]:
+    return source.iterate_blocks(1 + READ_SIZE_BYTES // (8 * source.column_count or 1))
