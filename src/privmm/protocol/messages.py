@@ -96,6 +96,8 @@ class LinkProbe(Message, frozen=True):
 class Tile(Message, frozen=True):
     share: ShareSpec
     tile_index: int
+    is_paced: bool = False
+    """Whether the worker's link was idle. The tile may then be slow because the shard serves many at once."""
 
 
 class Offer(Message, frozen=True):

@@ -11,10 +11,10 @@ from collections.abc import Iterator
 
 MIN_GRANTED_BYTES = 1 << 18
 """A smaller piece is sent without an offer."""
-_WINDOW_BYTES = 24 << 20
+_WINDOW_BYTES = 16 << 20
 _ROUND_S = 0.1
 """A transfer takes up no more of the window than its link carries in this time."""
-_TIMEOUT_FACTOR = 5
+_TIMEOUT_FACTOR = 15
 
 Transfer = tuple[int, str]
 """A cell's ID and a worker's key."""

@@ -60,7 +60,7 @@ class CoordinatorConnection(Connection[messages.CoordinatorMessage]):
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
-        self._end_transfer(0)
+        self._end_transfer(0, is_lower_bound=True)
         self._listener.remove_connection(self)
         self.closed.set()
 
@@ -71,13 +71,13 @@ class CoordinatorConnection(Connection[messages.CoordinatorMessage]):
 
     def receive_message(self, message: messages.CoordinatorMessage, payload: memoryview | None) -> None:
         if payload:
-            self._end_transfer(payload.nbytes)
+            self._end_transfer(payload.nbytes, isinstance(message, messages.Tile) and message.is_paced)
         self._listener.receive_message(self, message, payload)
 
-    def _end_transfer(self, size_bytes: int) -> None:
+    def _end_transfer(self, size_bytes: int, is_lower_bound: bool) -> None:
         if self._is_receiving:
             self._is_receiving = False
-            self._listener.link.end_transfer(size_bytes, time.monotonic())
+            self._listener.link.end_transfer(size_bytes, is_lower_bound, time.monotonic())
 
 
 class Connector:

@@ -37,6 +37,7 @@ _MAX_WAIT_FACTOR = 10
 _MAX_IDLE_SOURCE_S = 0.5
 """A transfer that has waited this long for links gives its plaintext's memory to another."""
 _MAX_ENCODED_BYTES = 24 << 20
+_MIN_PACED_BYTES = 1 << 16  # A smaller tile leaves in one burst, whatever else the shard sends.
 
 
 @dataclass(eq=False)
@@ -199,7 +200,7 @@ class Distributor:
         is_small: bool,
     ) -> None:
         sharing = segment.sharing
-        message = Tile(ShareSpec.from_geometry(sharing), tile_index)
+        spec = ShareSpec.from_geometry(sharing)
         # Each call reads all the coefficients from memory, so it serves as many points as fit.
         call_count = divide_up(len(sessions) * sharing.packed_tile_size_bytes, _MAX_ENCODED_BYTES)
         for group in filter(None, (sessions[index::call_count] for index in range(call_count))):
@@ -211,7 +212,8 @@ class Distributor:
                     self._window.add_transfer(session, tile.nbytes)
                 segment.operand.check_is_live()
                 if session.is_active:
-                    session.send_payload(message, tile.data)
+                    is_paced = tile.nbytes >= _MIN_PACED_BYTES and not session.get_bytes_in_transit()
+                    session.send_payload(Tile(spec, tile_index, is_paced), tile.data)
                     self._totals.sent_bytes += tile.nbytes
 
 
