@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from llvmlite import ir
 
 from privmm.field.jit import CACHE_LINE_SIZE, define_subroutine
-from privmm.field.simd import INT8, INT64, Value, define_intrinsic, emit_loop, emit_switch
+from privmm.field.simd import INT8, INT64, VECTOR_SIZE, Value, define_intrinsic, emit_loop, emit_switch
 
 ITEM_SIZES = (1, 2, 4, 8)
 _TRANSPOSE_SIZE = 16
@@ -43,9 +43,13 @@ def prefetch_rows(address: Value, stride: Value, row_count: Value, row_size: Val
         (address + row * stride + line * CACHE_LINE_SIZE).prefetch()
 
 
-def _emit_item_loops(count: Value) -> Iterator[tuple[int, Value]]:
-    """Emit a loop over 8 items at a time and one over the rest. Yield the item count and first index."""
-    vector_count = count / 8
+def _emit_item_loops(count: Value, item_size: int) -> Iterator[tuple[int, Value]]:
+    """Emit a loop over 8 items at a time and one over the rest. Yield the item count and first index.
+
+    The first loop stops while 64 bytes from its first item are within the items, so it can access them whole.
+    """
+    vector_count = (count * item_size - (VECTOR_SIZE - 8 * item_size)) / (8 * item_size)
+    vector_count = vector_count.compare("<", 0).select(count.build_index(0), vector_count)
     with emit_loop(vector_count) as step:
         yield 8, step * 8
     with emit_loop(count - vector_count * 8) as step:
@@ -56,9 +60,11 @@ def _emit_item_loops(count: Value) -> Iterator[tuple[int, Value]]:
 def narrow_items(target: Value, source: Value, count: Value, item_size: Value) -> None:
     """Copy the low `item_size` bytes of `count` int64 values."""
     for size in emit_switch(item_size, range(1, 9)):
-        for item_count, index in _emit_item_loops(count):
+        for item_count, index in _emit_item_loops(count, size):
             data = (source + index * 8).load(ir.VectorType(INT8, 8 * item_count))
-            lanes = (8 * item + byte for item in range(item_count) for byte in range(size))
+            lanes = [8 * item + byte for item in range(item_count) for byte in range(size)]
+            if item_count > 1:
+                lanes += [0] * (VECTOR_SIZE - len(lanes))  # The next step overwrites these bytes.
             (target + index * size).store(data.shuffle(lanes))
 
 
@@ -66,8 +72,8 @@ def narrow_items(target: Value, source: Value, count: Value, item_size: Value) -
 def widen_items(target: Value, source: Value, count: Value, item_size: Value) -> None:
     """Copy `count` signed integers of `item_size` bytes to int64."""
     for size in emit_switch(item_size, range(1, 9)):
-        for item_count, index in _emit_item_loops(count):
-            data = (source + index * size).load(ir.VectorType(INT8, size * item_count))
+        for item_count, index in _emit_item_loops(count, size):
+            data = (source + index * size).load(ir.VectorType(INT8, VECTOR_SIZE if item_count > 1 else size))
             lanes = (size * item + max(0, byte + size - 8) for item in range(item_count) for byte in range(8))
             (target + index * 8).store(data.shuffle(lanes).reinterpret_lanes(INT64) >> 64 - 8 * size)
 

@@ -29,7 +29,7 @@ from privmm.field.validation import check_array, check_output, check_prime_count
 BLOCK_LENGTH = 128
 BLOCK_SIZE = get_packed_size(BLOCK_LENGTH)
 _CODE_MASK = 0xFFF
-_PREFETCH_DISTANCE = 4096
+STREAM_PREFETCH_DISTANCE = 4096  # In bytes, for a source that is read from start to end.
 
 
 def load_block(source: Value) -> list[Value]:
@@ -67,13 +67,13 @@ def pack_row(target: Value, source: Value, count: Value, prime: Value) -> None:
 
 
 @define_intrinsic
-def _unpack_row(target: Value, source: Value, count: Value, prime: Value) -> Value:
+def _unpack_row(target: Value, source: Value, count: Value, prime: Value, prefetch_distance: Value) -> Value:
     """Unpack `count` residues. Return 0 if and only if every code is below `prime` and the padding is 0."""
     block_count = count / BLOCK_LENGTH
     # The sign bit of (prime - 1 - code) is set for an invalid code.
     signs, limit = Variable(count.build_value(0, INT16X32)), count.build_value(prime - 1, INT16X32)
     with emit_loop(block_count) as block:
-        (source + block * BLOCK_SIZE + _PREFETCH_DISTANCE).prefetch_lines(BLOCK_SIZE)
+        (source + block * BLOCK_SIZE + prefetch_distance).prefetch_lines(BLOCK_SIZE)
         for index, codes in enumerate(load_block(source + block * BLOCK_SIZE)):
             signs.value |= limit - codes
             (target + block * (2 * BLOCK_LENGTH) + VECTOR_SIZE * index).store(codes - (prime >> 1))
@@ -111,14 +111,24 @@ def _sample_stream_code(target: Value, source: Value, index: Value, prime: Value
 
 
 @define_subroutine
-def unpack_range(target: int, source: int, count: int, start: int, stop: int, prime: int) -> int:
+def unpack_range(
+    target: int,
+    source: int,
+    count: int,
+    start: int,
+    stop: int,
+    prime: int,
+    prefetch_distance: int = STREAM_PREFETCH_DISTANCE,
+) -> int:
     """Unpack residues `start` to `stop` of `count` to `target`, and return 0 if and only if they are valid.
 
     Whole blocks are unpacked, so up to BLOCK_LENGTH - 1 residues are also written on each side of the range.
     """
     first = start - start % BLOCK_LENGTH
     last = min(count, -(-stop // BLOCK_LENGTH) * BLOCK_LENGTH)
-    return _unpack_row(target - 2 * (start - first), source + first * 3 // 2, last - first, prime)
+    return _unpack_row(
+        target - 2 * (start - first), source + first * 3 // 2, last - first, prime, prefetch_distance
+    )
 
 
 @Kernel
@@ -131,7 +141,9 @@ def _pack(target: int, packed_size: int, source: int, stride: int, prime_count: 
 def _unpack(target: int, stride: int, source: int, packed_size: int, prime_count: int, count: int) -> int:
     errors = 0
     for index in range(prime_count):
-        errors |= _unpack_row(target + index * stride, source + index * packed_size, count, PRIMES[index])
+        errors |= unpack_range(
+            target + index * stride, source + index * packed_size, count, 0, count, PRIMES[index]
+        )
     return errors
 
 

@@ -50,7 +50,7 @@ def _multiply_range(
         for row in range(rows):
             source = load_int64(pieces, pair + row) + offset
             errors |= unpack_range(
-                scratch + row * _RESIDUES_STRIDE, source, count, start, start + length, prime
+                scratch + row * _RESIDUES_STRIDE, source, count, start, start + length, prime, 0
             )
         for column in range(0, length, PANEL_WIDTH):
             width = min(PANEL_WIDTH, length - column)
@@ -146,8 +146,13 @@ def _recover(
                 )
                 matrix += padded_count * LEFT_STRIDE
         for block in range(block_count):
-            combine_rows(scratch, residues + block * _RESIDUES_STRIDE, prime_stride, prime_count, length)
             row, column = block // column_splits * block_height, block % column_splits * block_width
+            if row + start // block_width < row_count:
+                target = (
+                    load_int64(rows, row + start // block_width) + (column + start % block_width) * item_size
+                )
+                prefetch_rows(target, 0, 1, min(length, block_width) * item_size)
+            combine_rows(scratch, residues + block * _RESIDUES_STRIDE, prime_stride, prime_count, length)
             _store_range(
                 rows + 8 * row, row_count - row, width, column, block_width, start, length, item_size, scratch
             )
