@@ -15,7 +15,6 @@ import time
 import numpy as np
 
 from privmm.field import gemm, packing
-from privmm.field.compilation import compile_kernels
 from privmm.field.primes import PRIMES, get_packed_size
 
 PRIME_COUNT, TILE_INNER = 4, 32
@@ -101,7 +100,6 @@ if __name__ == "__main__":
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--unfused", action="store_true")
     arguments = parser.parse_args()
-    compile_kernels()
     groups = np.reshape(sorted(os.sched_getaffinity(0)), (-1, arguments.threads)).tolist()
     context = multiprocessing.get_context("fork")
     BARRIER = context.Barrier(len(groups))

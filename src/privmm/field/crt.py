@@ -11,9 +11,9 @@ from numpy.typing import NDArray
 from privmm.field.copying import ITEM_SIZES, copy_block
 from privmm.field.jit import CACHE_LINE_SIZE, Kernel, get_address, get_scratch_address
 from privmm.field.primes import PRIMES, Residues
-from privmm.field.reduction import reduce_sums, split_pairs
+from privmm.field.reduction import ROUNDING_CONSTANT, reduce_sums, split_pairs
 from privmm.field.simd import (
-    FLOAT64,
+    FLOAT32,
     INT16,
     INT32,
     INT64,
@@ -33,8 +33,6 @@ from privmm.field.validation import (
 
 _REDUCE_LANE_COUNT = 32
 _COMBINE_LANE_COUNT = 16
-# Adding this to a float64 below 2**31 rounds it to an integer, which lands in the low 32 bits.
-_ROUNDING_CONSTANT = 1.5 * 2**52
 
 
 def _fold_limbs(values: Value, weights: list[Value]) -> tuple[Value, Value]:
@@ -103,19 +101,23 @@ def _reduce(
 def _combine_vectors(residues: list[Value]) -> Value:
     """Return the centred CRT value, modulo 2**64, of one vector of residues for each prime.
 
-    With M the product of the primes and w_i the CRT weights, the value is S - M * round(S / M), where
-    S = sum(r_i * w_i). S wraps in 64 bits, and S / M is estimated in float64 with an error below 2**-36. So
-    the rounding can only be wrong, by one, for a value within M * 2**-36 of +-M / 2. For up to five primes
-    one comparison corrects that. For six, such a value is far outside int64.
+    With M the product of the primes and w_i the CRT weights, the value is S - M * round(S / M), where S =
+    sum(r_i * w_i). S wraps in 64 bits, and S / M is estimated in float32 with an error below 2**-7. So the
+    rounding can only be wrong, by one, for a value within M * 2**-7 of +-M / 2. For up to five primes one
+    comparison corrects that. For six, such a value is far outside int64.
     """
     primes = PRIMES[: len(residues)]
     modulus = math.prod(primes)
     weights = [modulus // prime * pow(modulus // prime, -1, prime) for prime in primes]
-    terms = list(zip(residues, weights, strict=True))
-    total = functools.reduce(Value.__add__, (r.convert(INT64) * (w % 2**64) for r, w in terms))
-    ratio = functools.reduce(Value.__add__, (r.convert(FLOAT64) * (w / modulus) for r, w in terms))
-    quotient = (ratio + _ROUNDING_CONSTANT).reinterpret(total.node.type).convert(INT32).convert(INT64)
-    value = total - quotient * (modulus % 2**64)
+    terms = [(r.convert(INT32), w) for r, w in zip(residues, weights, strict=True)]
+    ratio = functools.reduce(Value.__add__, (r.convert(FLOAT32) * (w / modulus) for r, w in terms))
+    quotient = (ratio + ROUNDING_CONSTANT).reinterpret_lanes(INT32) << 16 >> 16
+    terms.append((quotient, -modulus))
+    # Only AVX-512 multiplies 64-bit lanes, so each factor is split into a signed low word and a high word.
+    words = [(r, *divmod(factor + 2**31, 2**32)) for r, factor in terms]
+    low = functools.reduce(Value.__add__, (r.convert(INT64) * (word - 2**31) for r, _, word in words))
+    high = functools.reduce(Value.__add__, (r * (word % 2**32) for r, word, _ in words))
+    value = low + (high.convert(INT64) << 32)
     if modulus < 2**63:
         value = value.compare(">", modulus // 2).select(value - modulus, value)
         value = value.compare("<", -(modulus // 2)).select(value + modulus, value)

@@ -25,7 +25,7 @@ from privmm.field.simd import INT16, Value, define_intrinsic, emit_loop
 from privmm.field.strassen import PRODUCT_STRIDE, TILE_ROW_COUNT, TILE_WIDTH
 from privmm.field.validation import check_array, check_output, check_prime_count, make_rows_contiguous
 
-_MAX_BLOCK_ROW_COUNT = 360  # A multiple of every tile height.
+_MAX_BLOCK_ROW_COUNT = 360 // TILE_ROW_COUNT * TILE_ROW_COUNT
 _MAX_BLOCK_WIDTH = 2048
 _ROW_ALIGNMENT = 8
 _PREFETCH_ROW_COUNT = 4

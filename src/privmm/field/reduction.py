@@ -4,7 +4,7 @@ from privmm.field.simd import FLOAT32, INT16, INT32, Value
 from privmm.field.tuning import HAS_AVX512
 
 # Adding this to a float32 below 2**22 rounds it to an integer, which lands in the low mantissa bits.
-_ROUNDING_CONSTANT = 1.5 * 2**23
+ROUNDING_CONSTANT = 1.5 * 2**23
 
 
 def split_pairs(values: Value) -> tuple[Value, Value]:
@@ -34,7 +34,7 @@ def reduce_sums(even: Value, odd: Value, prime: Value) -> Value:
     """
     reciprocal = prime.build_value(1.0, FLOAT32) / prime
     even_quotient, odd_quotient = (
-        sums.convert(FLOAT32).multiply_add(reciprocal, _ROUNDING_CONSTANT) for sums in (even, odd)
+        sums.convert(FLOAT32).multiply_add(reciprocal, ROUNDING_CONSTANT) for sums in (even, odd)
     )
     remainder = join_pairs(even, odd) - join_pairs(even_quotient, odd_quotient) * prime
     corrected = remainder + prime

@@ -16,7 +16,7 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 
 INT8, INT16, INT32, INT64 = (ir.IntType(bit_count) for bit_count in (8, 16, 32, 64))
-FLOAT32, FLOAT64 = ir.FloatType(), ir.DoubleType()
+FLOAT32 = ir.FloatType()
 INT16X32, INT32X16, INT32X8 = ir.VectorType(INT16, 32), ir.VectorType(INT32, 16), ir.VectorType(INT32, 8)
 VECTOR_SIZE = 64
 
