@@ -12,15 +12,20 @@ from benchmarks.hostile_fleet.scenarios import CASES, SIMULATED_BEHAVIORS, simul
 from privmm.testing.simulator.cluster import Settings
 
 
+def get_case(options, name):
+    """The rates of a case are for 300 workers. Other fleets get the same total."""
+    return CASES[name].scale_rates(300 / options.workers)
+
+
 def measure_run(options, key):
     name, behavior, seed = key
     settings = Settings(options.workers // 10, options.shards)
-    duration_s, cluster = simulate_case(settings, options.workers, CASES[name], behavior, seed)
-    layout = list(cluster.choices.values())[-1].layout
+    duration_s, cluster = simulate_case(settings, options.workers, get_case(options, name), behavior, seed)
+    layout, estimate, *_ = list(cluster.choices.values())[-1]
     return (
         duration_s,
         cluster.totals.sent_bytes + cluster.totals.received_bytes,
-        f"{layout.code.splits} x {layout.block_count}",
+        f"{layout.code.splits} x {layout.block_count}, {estimate.limit}",
     )
 
 
@@ -38,7 +43,7 @@ def main():
     with ProcessPoolExecutor(options.processes) as pool:
         runs = dict(zip(keys, pool.map(measure_run, itertools.repeat(options), keys), strict=True))
     for name in names:
-        case, healthy_s = CASES[name], [runs[name, "honest", seed][0] for seed in seeds]
+        case, healthy_s = get_case(options, name), [runs[name, "honest", seed][0] for seed in seeds]
         _, size_bytes, plan = runs[name, "honest", 0]
         line = f"{name}: {plan}, {max(healthy_s):.2f} s, {size_bytes / 1e6:.0f} MB"
         if case.macs_per_second:

@@ -42,19 +42,30 @@ class Case(NamedTuple):
 _COLD_CASES = {
     "cpu/job": Case((10800, 330, 110), 1, 1, macs_per_second=1.3e6),
     "cpu/batch": Case((3960, 330, 54), 2, 4, macs_per_second=1.3e6),
+    "cpu/grid": Case((1620, 330, 54), 8, 8, macs_per_second=2.6e6),
     "link/job": Case((10800, 1000, 200), 1, 1, link_bytes_per_second=3e5),
     "link/batch": Case((5400, 540, 108), 2, 4, link_bytes_per_second=3e5),
     "link/grid": Case((2700, 540, 54), 8, 8, link_bytes_per_second=3e5),
+    "trusted/job": Case((30_000, 2000, 4000), 1, 1, 1e11, 1e9),
+    "trusted/batch": Case((30_000, 2000, 4000), 2, 4, 1e11, 1e9),
 }
+_FULL_SIZE_CASES = {
+    f"full/{rate}/cold": Case((200_000, 20_000, 4000), 2, 8, 3.3e10, rate * 1e6) for rate in (100, 10, 2)
+}
+"""A shortened night, on links of 100, 10 and 2 MB/s."""
 NIGHTS = {
     "cpu": Case((1620, 160, 32), 10, 40, macs_per_second=2e6),
     "link": Case((1620, 160, 32), 10, 40, link_bytes_per_second=1e5),
 }
-CASES = {
-    f"{name}/{'cached' if is_cached else 'cold'}": case._replace(is_cached=is_cached)
-    for name, case in _COLD_CASES.items()
-    for is_cached in (False, True)
-} | {f"{name}/night/cold": case for name, case in NIGHTS.items()}
+CASES = (
+    {
+        f"{name}/{'cached' if is_cached else 'cold'}": case._replace(is_cached=is_cached)
+        for name, case in _COLD_CASES.items()
+        for is_cached in (False, True)
+    }
+    | {f"{name}/night/cold": case for name, case in NIGHTS.items()}
+    | _FULL_SIZE_CASES
+)
 SWING_PERIOD_S = 6.0
 
 

@@ -19,9 +19,7 @@ Limit = Literal["compute", "link", "trusted"]
 HOLDER_MARGIN = 1.1
 """Holders of a share, over R, where the shards are the limit."""
 _SLOWDOWN = 3.0
-_HEALTHY_CLASSES = ((1.0, 1.0),)
-_DEGRADED_CLASSES = ((0.4, 1.0), (0.5, _SLOWDOWN))
-"""The fraction of the fleet, and its slowdown."""
+_FAST_FRACTION, _SLOW_FRACTION = 0.4, 0.5
 _MAX_DEGRADED_RATIO = 1.9
 _TAIL_TASK_COUNT = 7.0  # At the end, the wait for a silent worker and then a slow worker's task.
 _JOB_LATENCY_S = 0.1  # Outside the cells, and the same on any fleet.
@@ -101,13 +99,15 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
     # By workload, thread count and fraction: a full-speed worker's time for that fraction of the cells.
     busy_s = np.multiply.outer(np.outer(compute_s, 1 / np.array(fleet.thread_counts)), _CELL_FRACTIONS)
     worker_s = np.maximum(startup_s[:, None, None] + busy_s, link_s[:, None])
+    excess_s = s_per_residue * np.c_[[_count_misplaced_residues(item) for item in workloads]]
+    slow_s = _SLOWDOWN * np.maximum(worker_s, (download_s + excess_s)[:, None])
     # In a batch of few cells, the busiest worker has a whole number of tasks.
     task_counts = cell_counts * job_counts * [item.code.recovery_threshold for item in workloads]
     fractions = task_counts / (cell_counts * job_counts * fleet.planned_count)
     rounded = np.ceil(task_counts / fleet.planned_count) / (cell_counts * job_counts)
-    healthy_s = _find_finish_times(worker_s, _HEALTHY_CLASSES, rounded)
+    healthy_s = _find_finish_times([(1.0, worker_s)], rounded)
     task_s = (worker_s[:, 0, -1] - worker_s[:, 0, 0]) / cell_counts
-    degraded_s = _find_finish_times(worker_s, _DEGRADED_CLASSES, fractions)
+    degraded_s = _find_finish_times([(_FAST_FRACTION, worker_s), (_SLOW_FRACTION, slow_s)], fractions)
     degraded_s += _TAIL_TASK_COUNT * task_s / job_counts
     estimates = []
     for index, workload in enumerate(workloads):
@@ -126,13 +126,26 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
     return estimates
 
 
-def compute_cost(estimate: Estimate, fleet: FleetSummary, job_count: int) -> float:
-    """Return the figure to minimize: time, with prices on trusted CPU, bytes and a broken promise."""
-    allowed_s = _MAX_DEGRADED_RATIO * estimate.healthy_s + _JOB_LATENCY_S / job_count
-    price_s = estimate.trusted_cpu_s * _TRUSTED_CORE_PRICE / fleet.usable_count
-    cost_s = estimate.healthy_s + price_s + 8 * max(0.0, estimate.degraded_s - allowed_s)
-    # Twice the bytes must save 7% of the time, however fast the links seem.
-    return cost_s * math.pow(estimate.share_bytes + estimate.piece_bytes, 0.1)
+def choose_estimate(
+    estimates: Sequence[Estimate], penalties: Sequence[float], fleet: FleetSummary, job_count: int
+) -> int:
+    """Return the index of the least time, with prices on trusted CPU, bytes and a broken promise.
+
+    A costlier plan must be faster on the degraded fleet, so that none keeps the ratio by slowing the healthy.
+    """
+    costs = []
+    for index, (estimate, penalty) in enumerate(zip(estimates, penalties, strict=True)):
+        # Twice the bytes must save 7% of the time, however fast the links seem.
+        factor = penalty * math.pow(estimate.share_bytes + estimate.piece_bytes, 0.1)
+        price_s = estimate.trusted_cpu_s * _TRUSTED_CORE_PRICE / fleet.usable_count
+        excess_s = estimate.degraded_s - _MAX_DEGRADED_RATIO * estimate.healthy_s - _JOB_LATENCY_S / job_count
+        costs.append((factor * (estimate.healthy_s + price_s), factor * 8 * max(0.0, excess_s), index))
+    frontier, degraded_s = [], math.inf
+    for cost, excess_cost, index in sorted(costs):
+        if estimates[index].degraded_s < degraded_s:
+            degraded_s = estimates[index].degraded_s
+            frontier.append((cost + excess_cost, index))
+    return min(frontier)[1]
 
 
 def _count_downloaded_residues(workload: Workload) -> NDArray[np.float64]:
@@ -147,13 +160,27 @@ def _count_downloaded_residues(workload: Workload) -> NDArray[np.float64]:
     return total
 
 
+def _count_misplaced_residues(workload: Workload) -> float:
+    """If both sides are reused, the slow workers' shares cover the cells unevenly.
+
+    Each needs about one more share of each side, once in the batch.
+    """
+    sides, cell_count = (workload.a, workload.b), workload.cell_count * workload.job_count
+    if min(side.cell_count for side in sides) == 1:
+        return 0.0
+    return sum(side.residue_count * side.cell_count / cell_count for side in sides)
+
+
 def _find_finish_times(
-    worker_s: NDArray[np.float64], classes: Sequence[tuple[float, float]], fractions: NDArray[np.float64]
+    classes: Sequence[tuple[float, NDArray[np.float64]]], fractions: NDArray[np.float64]
 ) -> NDArray[np.float64]:
-    """Return the times at which the workers have, on average, served `fractions` of the cells."""
-    steps = worker_s[:, :, 1:].reshape(len(worker_s), -1)
-    times_s = np.hstack([slowdown * steps for _, slowdown in classes])
-    weights = np.repeat([fraction / steps.shape[1] for fraction, _ in classes], steps.shape[1])
+    """Return the times at which the workers have, on average, served `fractions` of the cells.
+
+    A class is a fraction of the fleet, and its workers' times by workload, thread count and cell fraction.
+    """
+    times_s = np.hstack([worker_s[:, :, 1:].reshape(len(fractions), -1) for _, worker_s in classes])
+    step_count = times_s.shape[1] // len(classes)
+    weights = np.repeat([fraction / step_count for fraction, _ in classes], step_count)
     return np.array(
         [
             np.interp(fraction, weights[order].cumsum(), row[order])

@@ -14,7 +14,7 @@ from privmm.planning.cost_model import (
     FleetSummary,
     Traffic,
     Workload,
-    compute_cost,
+    choose_estimate,
     estimate_workloads,
 )
 
@@ -106,10 +106,11 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
     ]
     if not candidates:
         raise _build_limit_error(fleet)
-    best, estimate = min(
-        zip(candidates, estimate_workloads([item.workload for item in candidates], fleet), strict=True),
-        key=lambda pair: compute_cost(pair[1], fleet, problem.job_count) * _get_penalty(pair[0], problem),
+    estimates = estimate_workloads([item.workload for item in candidates], fleet)
+    index = choose_estimate(
+        estimates, [_get_penalty(item, problem) for item in candidates], fleet, problem.job_count
     )
+    best, estimate = candidates[index], estimates[index]
     layout, code = _build_layout(best, problem), best.workload.code
     if not is_within_limits(layout.a.range_count, layout.b.range_count, layout.a.part_count):
         raise _build_limit_error(fleet)  # Subdividing `problem.previous` added ranges.

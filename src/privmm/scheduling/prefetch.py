@@ -1,104 +1,111 @@
 """The order in which reused shares are sent, ahead of the tasks that need them."""
 
+import itertools
 import math
 from collections.abc import Iterator
 
-from privmm.coding.parameters import SIDES
 from privmm.planning.cost_model import HOLDER_MARGIN
 from privmm.scheduling.fleet import Fleet
+from privmm.scheduling.placement import Demand, Placement
 from privmm.scheduling.shares import ShareTracker
 from privmm.scheduling.state import Cell, Job, Share
-from privmm.scheduling.window import Window, is_reused
+from privmm.scheduling.window import Window
 
-_MAX_LOOKAHEAD_SHARE_COUNT = 256
+_MAX_LOOKAHEAD_CELL_COUNT = 1024
 _LOOKAHEAD_CACHE_FRACTION = 0.6
 
 
 class Prefetcher:
     def __init__(self, fleet: Fleet, shares: ShareTracker, window: Window) -> None:
         self._fleet, self._shares, self._window = fleet, shares, window
-        self._lookahead: list[tuple[Share, Job]] | None = None
+        self._broadcasts: dict[Share, Job] | None = None
+        """The shares that every worker gets, in order of first use."""
+        self._placement: Placement | None = None
         self._satisfied = 0
         """The workers that hold or await the whole lookahead."""
 
     def reset_lookahead(self) -> None:
-        self._lookahead, self._satisfied = None, 0
+        self._broadcasts, self._satisfied = None, 0
 
     def order_shares(self) -> None:
-        fleet, shares = self._fleet, self._shares
-        workers = fleet.usable & ~shares.paused
-        for cell in self._window.collecting:
-            if not workers & shares.free_links:
-                return
-            if len(cell.on_demand) < 2:
-                self._add_holders(cell, workers)
-        if not (workers := workers & shares.free_links & ~self._satisfied):
+        if not self._get_free_workers():
             return
-        if self._lookahead is None:
-            self._lookahead = self._build_lookahead()
-        for share, job in self._lookahead:
+        cells = [cell for cell in self._window.collecting if cell.reused]
+        self._add_holders([cell for cell in cells if cell.block.job.spec.limit != "link"])
+        if self._get_free_workers() & ~self._satisfied:
+            self._order_lookahead()
+        self._add_holders([cell for cell in cells if cell.block.job.spec.limit == "link"])
+
+    def _get_free_workers(self) -> int:
+        return self._fleet.usable & self._shares.free_links & ~self._shares.paused
+
+    def _add_holders(self, cells: list[Cell]) -> None:
+        """Give each of `cells` enough holders for the tasks that it lacks."""
+        fleet, free = self._fleet, self._get_free_workers()
+        for cell in cells if free else ():
+            job, first, last = cell.block.job, cell.reused[0].holders, cell.reused[-1].holders
+            holders = first.future & last.future
+            if not (workers := free & ~(holders | cell.assigned | fleet.overdue)):
+                continue
+            count = math.ceil(cell.spare_count * (HOLDER_MARGIN if job.spec.limit == "trusted" else 1))
+            count -= (holders & fleet.usable & ~fleet.overdue & ~cell.assigned).bit_count()
+            if count <= 0:
+                continue
+            workers &= fleet.find_fitting_workers(cell.operand_bytes) & ~(first.refused | last.refused)
+            dropped = first.dropped | last.dropped
+            recipients = workers & ~dropped if job.spec.limit == "compute" else 0
+            for preferred in ((first.future | last.future) & ~dropped, ~dropped, -1):
+                recipients |= fleet.take_workers(
+                    workers & preferred & ~recipients, count - recipients.bit_count()
+                )
+            for share in cell.reused:
+                self._shares.order_share(share, recipients, job)
+            free = self._get_free_workers()
+
+    def _order_lookahead(self) -> None:
+        fleet, shares = self._fleet, self._shares
+        counted = fleet.usable & ~fleet.overdue
+        if self._broadcasts is None or (self._placement and self._placement.counted != counted):
+            demands = list(self._iterate_lookahead())
+            self._broadcasts = {}
+            for job, reused in demands:
+                for share in reused if job.spec.limit == "compute" else ():
+                    self._broadcasts.setdefault(share, job)
+            demands = [demand for demand in demands if demand.job.spec.limit == "link"]
+            self._placement = Placement(demands, counted) if demands else None
+        workers = self._get_free_workers() & ~self._satisfied
+        for share, job in self._broadcasts.items():
             holders = share.holders
             if recipients := workers & ~(holders.future | holders.dropped | holders.refused):
                 shares.order_share(
                     share, recipients & fleet.find_fitting_workers(share.spec.resident_bytes), job
                 )
-                if not (workers := workers & shares.free_links):
-                    return
-        self._satisfied |= workers
+                workers &= shares.free_links
+        while self._placement and (unsatisfied := workers & shares.free_links & ~self._satisfied):
+            for worker in fleet.iterate_workers(unsatisfied):
+                if choice := self._placement.choose_share(worker):
+                    shares.order_share(choice[0], worker.bit, choice[1])
+                else:
+                    self._satisfied |= worker.bit
+        self._satisfied |= workers & shares.free_links
 
-    def _add_holders(self, cell: Cell, workers: int) -> None:
-        """Give an open cell R holders that deliver, or all workers if their processors are the limit."""
-        job, reused, fleet = cell.block.job, cell.reused, self._fleet
-        first, last = reused[0].holders, reused[-1].holders
-        holders, dropped = first.future & last.future, first.dropped | last.dropped
-        workers &= self._shares.free_links & ~(holders | cell.assigned | first.refused | last.refused)
-        if not (workers and (workers := workers & fleet.find_fitting_workers(cell.operand_bytes))):
-            return
-        recipients = workers & ~dropped if job.spec.limit == "compute" else 0
-        target_count = math.ceil(
-            cell.recovery_threshold * (HOLDER_MARGIN if job.spec.limit == "trusted" else 1)
-        )
-        workers &= ~fleet.overdue
-        for preferred in ((first.future | last.future) & ~dropped, ~dropped, -1):
-            counted = (holders | recipients) & fleet.usable & ~fleet.overdue | cell.delivered
-            recipients |= fleet.take_workers(
-                workers & preferred & ~recipients, target_count - counted.bit_count()
-            )
-        for share in reused:
-            self._shares.order_share(share, recipients, job)
-
-    def _build_lookahead(self) -> list[tuple[Share, Job]]:
-        """Return the shares that every worker gets, in order of first use, as far as their caches reach."""
+    def _iterate_lookahead(self) -> Iterator[Demand]:
+        """Yield the next cells, as far as the workers' caches reach."""
+        window, seen = self._window, set[Share]()
         remaining_bytes = _LOOKAHEAD_CACHE_FRACTION * self._fleet.pace.cache_bytes
-        jobs: dict[Share, Job] = {}
-        for share, job in self._iterate_upcoming_shares():
-            if share not in jobs:
-                remaining_bytes -= share.spec.resident_bytes
-                if remaining_bytes < 0 or len(jobs) == _MAX_LOOKAHEAD_SHARE_COUNT:
-                    break
-                jobs[share] = job
-        # On slow links, an open cell would close before one more holder had its shares.
-        opened = {share for cell in self._window.collecting for share in cell.reused}
-        return sorted(
-            ((share, job) for share, job in jobs.items() if job.spec.limit != "trusted"),
-            key=lambda item: (
-                (item[0].spec.side, item[0] in opened) if item[1].spec.limit == "link" else ("", 0)
+        demands = itertools.chain(
+            (Demand(cell.block.job, cell.reused) for cell in window.collecting if cell.spare_count > 0),
+            (
+                Demand(job, window.list_reused_shares(job, index, part_index))
+                for job, index in window.iterate_pending_blocks()
+                for part_index in range(job.spec.layout.a.part_count)
             ),
         )
-
-    def _iterate_upcoming_shares(self) -> Iterator[tuple[Share, Job]]:
-        for cell in self._window.collecting:
-            yield from ((share, cell.block.job) for share in cell.reused)
-        first_indexes: dict[str, int] = {}
-        for job in self._window.list_waiting_jobs():
-            layout, run = job.spec.layout, job.spec.run
-            first_stripe = job.pending[0] // layout.b.range_count
-            for side in reversed(SIDES):
-                set_id, partition = (run.a_set_id, layout.a) if side == "a" else (run.b_set_id, layout.b)
-                if is_reused(job, side):
-                    start = first_stripe * partition.part_count if side == "a" else 0
-                    stop = first_indexes.get(set_id, partition.sharing_count)
-                    first_indexes[set_id] = min(start, stop)
-                    yield from (
-                        (self._shares.get_share(job, side, index), job) for index in range(start, stop)
-                    )
+        for demand in itertools.islice(demands, _MAX_LOOKAHEAD_CELL_COUNT):
+            for share in demand.shares:
+                remaining_bytes -= 0 if share in seen else share.spec.resident_bytes
+                seen.add(share)
+            if remaining_bytes < 0:
+                return
+            if demand.shares:
+                yield demand

@@ -31,7 +31,7 @@ class Scheduler:
         self.fleet = Fleet()
         self._shares = ShareTracker(self.fleet, outbox, self.traffic)
         self.window = Window(self.fleet, self._shares, outbox, first_id)
-        self._tasks = TaskAssigner(self.fleet, self._shares, self.window, outbox)
+        self.tasks = TaskAssigner(self.fleet, self._shares, self.window, outbox)
         self._prefetcher = Prefetcher(self.fleet, self._shares, self.window)
         self._update_at = 0.0
 
@@ -43,11 +43,11 @@ class Scheduler:
             self.window.open_cells()
             self._prefetcher.reset_lookahead()
         wakeup_at = self._shares.resume_workers(now) if self._shares.paused else math.inf
-        self._tasks.check_cells(now)
-        self._tasks.assign_tasks(now)
+        self.tasks.check_cells(now)
+        self.tasks.assign_tasks(now)
         self._prefetcher.order_shares()
         self._shares.flush_orders()
-        return min(wakeup_at, self._tasks.check_cells(now), self._update_at if self.window.jobs else math.inf)
+        return min(wakeup_at, self.tasks.get_check_time(), self._update_at if self.window.jobs else math.inf)
 
     # Jobs.
 
@@ -97,13 +97,13 @@ class Scheduler:
         self.remove_worker(key)
         worker = self.fleet.add_worker(key, status)
         self._shares.add_worker(worker, sharing_ids)
-        self._tasks.add_worker(worker)
+        self.tasks.add_worker(worker)
         self._update_at = 0.0
 
     def remove_worker(self, key: str) -> None:
         if worker := self.fleet.workers.get(key):
             self._reset_worker(worker)
-            self._tasks.remove_worker(worker)
+            self.tasks.remove_worker(worker)
             self._shares.remove_worker(worker)
             self.fleet.remove_worker(worker)
             self._update_at = 0.0
@@ -127,7 +127,7 @@ class Scheduler:
     def release_task(self, key: str, cell_id: int) -> None:
         """The worker lost its connection to the cell's shard."""
         if (worker := self.fleet.workers.get(key)) and (cell := self.window.cells.get(cell_id)):
-            self._tasks.revoke_task(cell, worker)
+            self.tasks.revoke_task(cell, worker)
 
     # Shards.
 
@@ -177,20 +177,20 @@ class Scheduler:
         for keys, is_used in (accepted_keys, True), (duplicate_keys, False):
             for worker in map(self.fleet.workers.get, keys):
                 if worker:
-                    self._tasks.finish_task(cell, worker, is_used, now)
+                    self.tasks.finish_task(cell, worker, is_used, now)
                     self._shares.downlinks[worker].loss_count //= 2
                     for share in cell.a, cell.b:  # The piece may overtake the worker's own report.
                         if share.holders.fetching & worker.bit:
                             self._shares.finish_fetch(worker, share)
                 elif is_used:
-                    self._tasks.count_piece(cell, 0.0, now)
+                    self.tasks.count_piece(cell, 0.0, now)
         if len(cell.latencies_s) >= cell.recovery_threshold:
-            self._tasks.end_cell(cell)
+            self.tasks.end_cell(cell)
 
     def close_cell(self, cell_id: int) -> None:
         """The shard has decoded the cell, and freed its pieces."""
         if cell := self.window.cells.get(cell_id):
-            self._tasks.end_cell(cell)
+            self.tasks.end_cell(cell)
             self.window.close_cell(cell)
 
     def abort_transfer(self, sharing_id: str, keys: Iterable[str], is_refused: bool) -> None:
@@ -212,13 +212,13 @@ class Scheduler:
 
     def _close_block(self, block: Block, is_lost: bool = False) -> None:
         for cell in block.cells:
-            self._tasks.end_cell(cell)
+            self.tasks.end_cell(cell)
         self.window.close_block(block, is_lost)
 
     def _reset_worker(self, worker: Worker) -> None:
         """Tiles and pieces in transit are lost with a connection."""
         for cell in self.window.collecting:
-            self._tasks.revoke_task(cell, worker)
+            self.tasks.revoke_task(cell, worker)
         self._shares.cancel_fetches(worker)
         self.window.may_open = True
 
@@ -227,5 +227,5 @@ class Scheduler:
         cells = [cell for cell in self.window.collecting if share in (cell.a, cell.b)]
         for cell in cells:
             for worker in self.fleet.iterate_workers(workers & cell.assigned):
-                self._tasks.revoke_task(cell, worker)
+                self.tasks.revoke_task(cell, worker)
         return bool(cells)

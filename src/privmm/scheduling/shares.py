@@ -65,7 +65,9 @@ class ShareTracker:
         self.downlinks[worker] = Downlink()
         self.free_links |= worker.bit
         for sharing_id in sharing_ids:
-            self._get_holders(sharing_id).held |= worker.bit
+            holders = self._get_holders(sharing_id)
+            holders.held |= worker.bit
+            holders.future |= worker.bit
 
     def remove_worker(self, worker: Worker) -> None:
         self.cancel_fetches(worker)
@@ -77,6 +79,7 @@ class ShareTracker:
         for set_id, group in list(self._holders.items()):
             for sharing_id, holders in list(group.items()):
                 holders.held &= others
+                holders.future &= others
                 holders.dropped &= others
                 holders.refused &= others
                 if not holders.held and sharing_id not in self._shares:
@@ -140,7 +143,7 @@ class ShareTracker:
         """Have `share` sent to those of `workers` that neither hold nor await it."""
         if workers := workers & ~share.holders.future:
             self.place_share(share)
-            share.holders.fetching |= workers
+            share.holders.future |= workers
             share.run = job.spec.run
             self.in_transit.add(share)
             self._orders[share] = job.spec.size_class, workers | self._orders.get(share, (0, 0))[1]
@@ -161,6 +164,7 @@ class ShareTracker:
         if share.holders.fetching & worker.bit:
             self._traffic[self._end_fetch(worker, share)].sent_bytes += share.spec.packed_bytes
         share.holders.held |= worker.bit
+        share.holders.future |= worker.bit
 
     def cancel_share(self, share: Share, workers: int) -> None:
         if workers := workers & share.holders.fetching:
@@ -183,6 +187,7 @@ class ShareTracker:
         if share := self._shares.get(sharing_id):
             self.cancel_share(share, worker.bit)
         holders.held &= ~worker.bit
+        holders.future &= ~worker.bit
         holders.dropped |= worker.bit
         downlink = self.downlinks[worker]
         downlink.loss_count += is_in_use
@@ -200,7 +205,7 @@ class ShareTracker:
         return self._holders.setdefault(get_set_id(sharing_id), {}).setdefault(sharing_id, Holders())
 
     def _end_fetch(self, worker: Worker, share: Share) -> str:
-        share.holders.fetching &= ~worker.bit
+        share.holders.future &= ~worker.bit
         if not share.holders.fetching:
             self.in_transit.discard(share)
         self._update_downlink(worker, share, -1)
@@ -213,7 +218,7 @@ class ShareTracker:
         downlink.size_bytes += sign * share.spec.packed_bytes
         downlink.stream_count += sign * len(share.segments)
         has_room = downlink.size_bytes <= FETCH_MEMORY_FRACTION * 0.75 * worker.status.memory_bytes and (
-            downlink.stream_count <= 1 + rate * len(self.downlinks) / SHARD_BYTES_PER_SECOND
+            downlink.stream_count <= rate * len(self.downlinks) / SHARD_BYTES_PER_SECOND
             or downlink.size_bytes < rate * _ORDER_LATENCY_S
         )
         self.free_links = self.free_links | worker.bit if has_room else self.free_links & ~worker.bit

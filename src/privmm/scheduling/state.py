@@ -14,15 +14,16 @@ class Holders:
     """Masks of workers, for one sharing."""
 
     held: int = 0
-    fetching: int = 0
+    future: int = 0
+    """Those that hold it or await it."""
     dropped: int = 0
     """Those that lost it since a job last finished with it. They get it again only if a cell needs them."""
     refused: int = 0
     """Those beyond its holder limit."""
 
     @property
-    def future(self) -> int:
-        return self.held | self.fetching
+    def fetching(self) -> int:
+        return self.future & ~self.held
 
 
 @dataclass(eq=False)
@@ -41,9 +42,12 @@ class Job:
     spec: JobSpec
     sequence: int
     pending: list[int]
-    """A heap of the blocks that have yet to open."""
+    """The blocks that have yet to open, in descending order."""
+    recovery_threshold: int
     blocks: dict[int, "Block"] = field(default_factory=dict)
     """By index: those that are open, or that await the consumer."""
+    reused: dict[tuple[int, int], list[Share]] = field(default_factory=dict)
+    """Caches `Window.list_reused_shares`."""
     last_opened_index: int = -1
 
     @property
@@ -67,7 +71,7 @@ class Block:
     cells: list["Cell"] = field(default_factory=list)
 
 
-class Timing(enum.IntEnum):
+class Timing(enum.Enum):
     TIMELY = 0
     LATE = 1
     """It counts, but an idle worker may race it."""
@@ -79,6 +83,9 @@ class Timing(enum.IntEnum):
 class Assignment:
     assigned_at: float
     expected_s: float
+    """At the fleet's full speed."""
+    shard_s: float
+    """A generous estimate of the wait for the shards."""
     service_s: float
     timing: Timing
 
@@ -91,10 +98,14 @@ class Cell:
     block: Block
     a: Share
     b: Share
-    on_demand: tuple[Share, ...]
-    """The shares that are sent with a task. The others are sent ahead of the tasks."""
+    reused: list[Share]
+    """The shares that are sent ahead of the tasks. The others are sent with a task."""
     size_bytes: int
+    operand_bytes: int
     recovery_threshold: int
+    missing_count: int
+    """The tasks that it lacks."""
+    late_count: int = 0
     is_ready: bool = False
     """Whether its shard takes pieces."""
     is_backlogged: bool = False
@@ -103,7 +114,6 @@ class Cell:
     """The workers that have, or have delivered, a task."""
     delivered: int = 0
     assignments: dict[Worker, Assignment] = field(default_factory=dict)
-    timing_counts: list[int] = field(default_factory=lambda: [0] * len(Timing))
     latencies_s: list[float] = field(default_factory=list)
     """Of the accepted pieces, in ascending order."""
     progressed_at: float = 0.0
@@ -114,19 +124,10 @@ class Cell:
         return self.block.job.get_priority(self.block.index)
 
     @property
-    def missing_count(self) -> int:
-        """The tasks that it lacks."""
-        return self.spare_count - self.timing_counts[Timing.LATE]
-
-    @property
     def spare_count(self) -> int:
-        """The tasks that it lacks, if the late ones are not counted either."""
-        return self.recovery_threshold - len(self.latencies_s) - self.timing_counts[Timing.TIMELY]
+        """The tasks that it lacks, if each late one is raced by two."""
+        return self.missing_count + 2 * self.late_count
 
-    @property
-    def reused(self) -> list[Share]:
-        return [share for share in (self.a, self.b) if share not in self.on_demand]
-
-    @property
-    def operand_bytes(self) -> int:
-        return self.a.spec.resident_bytes + self.b.spec.resident_bytes
+    def count_task(self, timing: Timing, count: int) -> None:
+        self.missing_count -= count * (timing is not Timing.OVERDUE)
+        self.late_count += count * (timing is Timing.LATE)

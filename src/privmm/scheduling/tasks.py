@@ -11,9 +11,9 @@ from privmm.scheduling.specs import count_task_macs, get_piece_size
 from privmm.scheduling.state import Assignment, Cell, Timing
 from privmm.scheduling.window import Window
 
-LATE_FACTOR = 1.5
-OVERDUE_FACTOR = 5.0
-"""Of a task's age, over `get_allowance`."""
+_LATE_FACTOR = 1.25
+_OVERDUE_FACTOR = 4.0
+"""See `TaskAssigner.get_deadlines`."""
 STALL_TIMEOUT_S = 2.0
 _MESSAGE_LATENCY_S = 0.02
 _EXPRESS_SPARE_FRACTION = 0.25
@@ -50,31 +50,39 @@ class TaskAssigner:
 
     def assign_tasks(self, now: float) -> None:
         """A worker with room gets the most urgent cell that lacks tasks, and whose reused shares it holds."""
-        cells = [cell for cell in self._window.collecting if cell.is_ready and cell.spare_count > 0]
+        cells = [cell for cell in self._window.collecting if cell.is_ready]
         for cell in cells:
             if cell.task.size_class == 0:
                 extra_count = 0 if cell.assigned else int(_EXPRESS_SPARE_FRACTION * cell.recovery_threshold)
                 a, b = cell.a.holders.held, cell.b.holders.held
                 self._assign_cell(cell, (a & b, a | b, -1), cell.spare_count + extra_count, now)
-            elif self._with_room and cell.missing_count > 0:
-                holders = self._with_room
+            elif cell.missing_count > 0 and (holders := self._with_room & ~cell.assigned):
                 for share in cell.reused:
-                    holders &= share.holders.future if cell.on_demand else share.holders.held
-                if holders & ~cell.assigned:
+                    holders &= share.holders.held if len(cell.reused) == 2 else share.holders.future
+                if holders:
                     self._assign_cell(cell, (holders & self._idle, holders), cell.missing_count, now)
-        # A worker that is still idle races a late task, or takes a task before it has the shares.
-        for cell in cells:
-            if self._idle & ~cell.assigned and cell.task.size_class and cell.spare_count > 0:
-                held = future = self._fleet.usable
+        for cell in cells if self._idle else ():
+            if cell.late_count and cell.spare_count > 0:
+                holders = self._idle
                 for share in cell.reused:
-                    held, future = held & share.holders.held, future & share.holders.future
-                self._assign_cell(cell, (held & self._idle,), cell.spare_count, now)
-                is_scarce = (
-                    future & ~self._fleet.overdue | cell.delivered
-                ).bit_count() < cell.recovery_threshold
-                self._assign_cell(
-                    cell, (self._idle & future, self._idle * is_scarce), cell.missing_count, now
-                )
+                    holders &= share.holders.held
+                self._assign_cell(cell, (holders,), cell.spare_count, now)
+            if cell.missing_count > 0 and (cell.block.job.spec.limit != "link" or cell is cells[0]):
+                self._assign_ahead_of_shares(cell, now)
+
+    def _assign_ahead_of_shares(self, cell: Cell, now: float) -> None:
+        """Give idle workers tasks whose shares they lack, which reveals those that never receive any."""
+        fleet, future = self._fleet, self._fleet.usable
+        # On slow links such a task displaces a worker that gets the shares sooner, so it is a last resort.
+        timeout_s = max(
+            STALL_TIMEOUT_S, _OVERDUE_FACTOR * cell.operand_bytes / fleet.pace.link_bytes_per_second
+        )
+        if cell.block.job.spec.limit == "link" and now < cell.progressed_at + timeout_s:
+            return
+        for share in cell.reused:
+            future &= share.holders.future
+        is_scarce = (future & ~fleet.overdue | cell.delivered).bit_count() < cell.recovery_threshold
+        self._assign_cell(cell, (self._idle & future, self._idle * is_scarce), cell.missing_count, now)
 
     def finish_task(self, cell: Cell, worker: Worker, is_used: bool, now: float) -> None:
         """Record a piece that passed its test. `is_used` is False if the cell has one from that point."""
@@ -82,7 +90,7 @@ class TaskAssigner:
         if worker in cell.assignments:
             assignment = self._end_task(cell, worker)
             latency_s = now - assignment.assigned_at
-            if latency_s < OVERDUE_FACTOR * get_allowance(cell, assignment):
+            if now < self.get_deadlines(cell, assignment)[1]:
                 self._fleet.overdue &= ~worker.bit if cell.task.size_class else -1
                 self._update_masks(worker)
         cell.assigned |= worker.bit
@@ -93,7 +101,8 @@ class TaskAssigner:
     def count_piece(self, cell: Cell, latency_s: float, now: float) -> None:
         bisect.insort(cell.latencies_s, latency_s)
         cell.progressed_at = now
-        if len(cell.latencies_s) == _get_sample_count(cell):
+        cell.missing_count -= 1
+        if len(cell.latencies_s) == self._get_quorum(cell):
             cell.check_at = now
 
     def revoke_task(self, cell: Cell, worker: Worker) -> None:
@@ -112,17 +121,36 @@ class TaskAssigner:
             for worker in list(cell.assignments):
                 self._end_task(cell, worker)
 
-    def check_cells(self, now: float) -> float:
-        """Mark late and overdue tasks, and report stalls. Return the time of the next check."""
+    def check_cells(self, now: float) -> None:
+        """Mark late and overdue tasks, and report stalls."""
         for cell in self._window.collecting:
             if cell.check_at <= now and cell.is_ready and not cell.is_backlogged:
                 self._check_tasks(cell, now)
                 self._check_supply(cell, now)
-        waiting = (cell for cell in self._window.collecting if cell.is_ready and not cell.is_backlogged)
-        return min((cell.check_at for cell in waiting), default=math.inf)
+
+    def get_check_time(self) -> float:
+        cells = self._window.collecting
+        return min([c.check_at for c in cells if c.is_ready and not c.is_backlogged], default=math.inf)
+
+    def get_deadlines(self, cell: Cell, assignment: Assignment) -> tuple[float, float]:
+        """Return when a task is late, and when it is overdue."""
+        quorum, latencies_s = self._get_quorum(cell), cell.latencies_s
+        overdue_s = _OVERDUE_FACTOR * max(
+            assignment.expected_s + assignment.shard_s, _get_median_latency(cell)
+        )
+        late_s = overdue_s
+        if len(latencies_s) >= quorum:
+            late_s = min(late_s, _LATE_FACTOR * max(assignment.expected_s, latencies_s[quorum - 1]))
+        return assignment.assigned_at + late_s, assignment.assigned_at + overdue_s
+
+    def _get_quorum(self, cell: Cell) -> int:
+        """Return how many pieces come even if a tenth of the fleet withholds its own."""
+        return max(cell.recovery_threshold - len(self._queues) // 10, cell.recovery_threshold // 2, 1)
 
     def _assign_cell(self, cell: Cell, preferences: tuple[int, ...], count: int, now: float) -> None:
         """Add `count` tasks that count, on workers from the masks in `preferences`."""
+        if count <= 0 or not any(preferred & ~cell.assigned for preferred in preferences):
+            return
         keys, is_express = [], cell.task.size_class == 0
         eligible = self._find_eligible_workers(cell) & ~(
             self._shares.paused & ~(cell.a.holders.held & cell.b.holders.held)
@@ -148,14 +176,14 @@ class TaskAssigner:
     def _add_task(self, cell: Cell, worker: Worker, timing: Timing, now: float) -> None:
         pace, shares, queue, task = self._fleet.pace, self._shares, self._queues[worker], cell.task
         piece_bytes = get_piece_size(task.a, task.b)
-        share_bytes = sum(share.spec.packed_bytes for share in cell.on_demand)
+        share_bytes = sum(share.spec.packed_bytes for share in (cell.a, cell.b) if share not in cell.reused)
         stages_s = (
             count_task_macs(task.a, task.b) / pace.macs_per_second / pace.get_thread_count(worker),
             piece_bytes / pace.link_bytes_per_second,
             share_bytes / pace.link_bytes_per_second,
         )
         shard_s = (piece_bytes + share_bytes) * cell.recovery_threshold / SHARD_BYTES_PER_SECOND
-        service_s, expected_s = max(stages_s), sum(stages_s) + shard_s + _MESSAGE_LATENCY_S
+        service_s, expected_s = max(stages_s), sum(stages_s) + _MESSAGE_LATENCY_S
         if task.size_class:
             # Enough tasks to stay busy for one task's latency, within half of the worker's memory.
             task_bytes = (
@@ -164,7 +192,11 @@ class TaskAssigner:
                 + task.b.resident_bytes / cell.a.geometry.partition.range_count
             )
             queue.depth = max(
-                2, min(math.ceil(expected_s / service_s), int(worker.status.memory_bytes / 2 / task_bytes))
+                2,
+                min(
+                    math.ceil((expected_s + shard_s) / service_s),
+                    int(worker.status.memory_bytes / 2 / task_bytes),
+                ),
             )
             queue.cells.add(cell)
             queue.service_s += service_s
@@ -175,17 +207,17 @@ class TaskAssigner:
             shares.order_share(cell.b, worker.bit, cell.block.job)
             if task.size_class:
                 expected_s += shares.downlinks[worker].size_bytes / pace.link_bytes_per_second
-                expected_s += shares.transit_bytes / len(self._fleet.live_shards) / SHARD_BYTES_PER_SECOND
+                shard_s += shares.transit_bytes / len(self._fleet.live_shards) / SHARD_BYTES_PER_SECOND
         cell.assigned |= worker.bit
-        cell.assignments[worker] = Assignment(now, expected_s, service_s, timing)
-        cell.timing_counts[timing] += 1
-        cell.check_at = min(cell.check_at, now + LATE_FACTOR * expected_s)
+        cell.assignments[worker] = Assignment(now, expected_s, shard_s, service_s, timing)
+        cell.count_task(timing, 1)
+        cell.check_at = min(cell.check_at, now + _LATE_FACTOR * expected_s)
         if timing is Timing.TIMELY:
             cell.progressed_at = now
 
     def _end_task(self, cell: Cell, worker: Worker) -> Assignment:
         assignment, queue = cell.assignments.pop(worker), self._queues[worker]
-        cell.timing_counts[assignment.timing] -= 1
+        cell.count_task(assignment.timing, -1)
         if cell in queue.cells:
             queue.cells.remove(cell)
             queue.service_s -= assignment.service_s
@@ -199,12 +231,9 @@ class TaskAssigner:
         self._with_room = self._with_room | bit if has_room else self._with_room & ~bit
 
     def _check_tasks(self, cell: Cell, now: float) -> None:
-        median_s = _get_median_latency(cell)
         cell.check_at = now + STALL_TIMEOUT_S / 4
         for worker, assignment in cell.assignments.items():
-            allowance_s = get_allowance(cell, assignment)
-            overdue_at = assignment.assigned_at + OVERDUE_FACTOR * allowance_s
-            late_at = assignment.assigned_at + LATE_FACTOR * allowance_s if median_s else overdue_at
+            late_at, overdue_at = self.get_deadlines(cell, assignment)
             if assignment.timing is Timing.OVERDUE:
                 continue
             if now >= overdue_at:
@@ -213,7 +242,7 @@ class TaskAssigner:
             if now >= late_at:
                 _set_timing(cell, assignment, Timing.LATE)
             next_at = overdue_at if now >= late_at else late_at
-            cell.check_at = min(cell.check_at, max(next_at, now + allowance_s / 8))
+            cell.check_at = min(cell.check_at, max(next_at, now + assignment.expected_s / 8))
 
     def _mark_overdue(self, cell: Cell, worker: Worker) -> None:
         """All of the worker's tasks are replaced, whatever its past speed."""
@@ -229,13 +258,9 @@ class TaskAssigner:
         if cell.missing_count <= (unassigned & self._find_eligible_workers(cell)).bit_count():
             return
         responsive_count = cell.recovery_threshold - cell.missing_count + unassigned.bit_count()
-        timeout_s = max(STALL_TIMEOUT_S, OVERDUE_FACTOR * _get_median_latency(cell))
+        timeout_s = max(STALL_TIMEOUT_S, _OVERDUE_FACTOR * _get_median_latency(cell))
         if responsive_count >= cell.recovery_threshold or now >= cell.progressed_at + timeout_s:
             self._outbox.report_stall(cell.block.job.spec.run, responsive_count)
-
-
-def get_allowance(cell: Cell, assignment: Assignment) -> float:
-    return max(assignment.expected_s, _get_median_latency(cell))
 
 
 def _get_sample_count(cell: Cell) -> int:
@@ -249,6 +274,6 @@ def _get_median_latency(cell: Cell) -> float:
 
 
 def _set_timing(cell: Cell, assignment: Assignment, timing: Timing) -> None:
-    cell.timing_counts[assignment.timing] -= 1
-    cell.timing_counts[timing] += 1
+    cell.count_task(assignment.timing, -1)
+    cell.count_task(timing, 1)
     assignment.timing = timing

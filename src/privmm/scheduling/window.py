@@ -3,6 +3,7 @@
 import bisect
 import heapq
 import itertools
+import operator
 from collections import Counter
 from collections.abc import Iterator
 
@@ -37,13 +38,27 @@ class Window:
         self.may_open = False
 
     def add_job(self, spec: JobSpec) -> None:
-        self.jobs[spec.run.run_id] = Job(spec, next(self._ids), sorted(spec.block_indexes))
+        pending = sorted(spec.block_indexes, reverse=True)
+        self.jobs[spec.run.run_id] = Job(spec, next(self._ids), pending, spec.layout.code.recovery_threshold)
         self.may_open = True
 
-    def list_waiting_jobs(self) -> list[Job]:
-        """Return the jobs with blocks that have yet to open, most urgent first."""
-        jobs = (job for job in self.jobs.values() if job.pending)
-        return sorted(jobs, key=lambda job: job.get_priority(job.pending[0]))
+    def iterate_pending_blocks(self) -> Iterator[tuple[Job, int]]:
+        """Yield the job and the index of each block that has yet to open, most urgent first."""
+        blocks = (zip(itertools.repeat(job), reversed(job.pending)) for job in self.jobs.values())
+        return heapq.merge(*blocks, key=lambda block: block[0].get_priority(block[1]))
+
+    def list_reused_shares(self, job: Job, block_index: int, part_index: int) -> list[Share]:
+        """Return the shares of a cell that other cells use too, and that are sent ahead of the tasks."""
+        if (block_index, part_index) not in job.reused:
+            spec, shares = job.spec, self.get_block_shares(job, block_index, part_index)
+            flags = (
+                spec.is_a_reused or spec.layout.b.range_count > 1,
+                spec.is_b_reused or spec.layout.a.range_count > 1,
+            )
+            job.reused[block_index, part_index] = (
+                [] if job.is_express else list(itertools.compress(shares, flags))
+            )
+        return job.reused[block_index, part_index]
 
     def get_block_shares(self, job: Job, block_index: int, part_index: int) -> tuple[Share, Share]:
         layout = job.spec.layout
@@ -61,7 +76,7 @@ class Window:
         class_counts = Counter(cell.task.size_class for cell in self.cells.values())
         for partial_block in list(self._partial_blocks):
             self._open_parts(partial_block, max_count, class_counts)
-        queue = [(job.get_priority(job.pending[0]), job) for job in self.list_waiting_jobs()]
+        queue = sorted((job.get_priority(job.pending[-1]), job) for job in self.jobs.values() if job.pending)
         consumer_count = len({job.spec.run.consumer_id for job in self.jobs.values()} - {None})
         capacity_bytes = sum(shard.capacity_bytes for shard in self._fleet.live_shards)
         while queue:
@@ -72,15 +87,15 @@ class Window:
                 and self._consumer_bytes[consumer_id]
                 > CONSUMER_MEMORY_FRACTION * capacity_bytes / consumer_count
                 # The consumer waits for a lost block, and for the rest of a row of blocks.
-                and job.pending[0] > job.last_opened_index
-                and job.pending[0] % job.spec.layout.b.range_count == 0
+                and job.pending[-1] > job.last_opened_index
+                and job.pending[-1] % job.spec.layout.b.range_count == 0
             ):
                 continue
             if not (block := self._open_block(job)):
                 return
             self._open_parts(block, max_count, class_counts)
             if job.pending:
-                heapq.heappush(queue, (job.get_priority(job.pending[0]), job))
+                heapq.heappush(queue, (job.get_priority(job.pending[-1]), job))
 
     def close_cell(self, cell: Cell) -> None:
         """Free the cell's buffers. Its tasks must have ended."""
@@ -98,7 +113,7 @@ class Window:
         self._reserve_block(block, -1)
         self._outbox.send_to_shard(block.shard.name, CloseBlock(block.id))
         if is_lost:
-            heapq.heappush(block.job.pending, block.index)
+            bisect.insort(block.job.pending, block.index, key=operator.neg)
         self.may_open = True
 
     def _reserve_block(self, block: Block, sign: int) -> None:
@@ -116,7 +131,7 @@ class Window:
                 yield shard
 
     def _open_block(self, job: Job) -> Block | None:
-        a, b = self.get_block_shares(job, job.pending[0], 0)
+        a, b = self.get_block_shares(job, job.pending[-1], 0)
         size_bytes = get_product_buffer_bytes(a.geometry.width, b.geometry.width)
         # The shard that holds the projection of `a` has a lead of one cell.
         home = a.segments[0].shard if a.segments else None
@@ -127,7 +142,7 @@ class Window:
         )
         if shard is None:
             return None
-        block = Block(next(self._ids), job, heapq.heappop(job.pending), shard, size_bytes)
+        block = Block(next(self._ids), job, job.pending.pop(), shard, size_bytes)
         self.blocks[block.id] = job.blocks[block.index] = block
         job.last_opened_index = max(job.last_opened_index, block.index)
         self._partial_blocks[block] = None
@@ -149,9 +164,10 @@ class Window:
 
     def _open_cell(self, block: Block, a: Share, b: Share) -> None:
         spec, shard = block.job.spec, block.shard
-        on_demand = tuple(share for share in (a, b) if not is_reused(block.job, share.spec.side))
+        reused = self.list_reused_shares(block.job, block.index, block.opened_part_count)
+        threshold, operand_bytes = block.job.recovery_threshold, a.spec.resident_bytes + b.spec.resident_bytes
         task = Task(next(self._ids), spec.size_class, shard.name, a.spec, b.spec)
-        cell = Cell(task, block, a, b, on_demand, _get_cell_size(a, b), spec.layout.code.recovery_threshold)
+        cell = Cell(task, block, a, b, reused, _get_cell_size(a, b), operand_bytes, threshold, threshold)
         if b.spec.resident_bytes >= _MIN_PRELOAD_BYTES and block.index == 0:
             self._outbox.send_to_workers(self._fleet.list_keys(b.holders.held), Preload(b.spec))
         self.cells[task.cell_id] = cell
@@ -160,18 +176,10 @@ class Window:
         block.opened_part_count += 1
         shard.reserved_bytes += cell.size_bytes
         shard.cell_count += 1
-        segments = [self._shares.place_share(s, shard if s in on_demand else None) for s in (a, b)]
+        segments = [self._shares.place_share(s, None if s in reused else shard) for s in (a, b)]
         self._outbox.send_to_shard(
             shard.name, OpenCell(task.cell_id, block.id, spec.size_class, spec.run, *segments)
         )
-
-
-def is_reused(job: Job, side: str) -> bool:
-    """Whether several cells use each share of `side`, so that it is sent ahead of their tasks."""
-    spec = job.spec
-    if side == "a":
-        return not job.is_express and (spec.is_a_reused or spec.layout.b.range_count > 1)
-    return not job.is_express and (spec.is_b_reused or spec.layout.a.range_count > 1)
 
 
 def _get_cell_size(a: Share, b: Share) -> int:

@@ -200,6 +200,7 @@ class SimulatedCluster:
         )
         layout, position = choice.layout, self._queue.get_position(run_id)
         codes.append(layout.code)
+        a, b = (right, left) if layout.a.transposed else (left, right)
         matrix_ids = [
             job.a_id if partition.is_left_factor else job.b_id for partition in (layout.a, layout.b)
         ]
@@ -210,8 +211,8 @@ class SimulatedCluster:
             position.size_class,
             position.get_group(choice.interleave_count),
             choice.estimate.limit,
-            use_counts[matrix_ids[0]] > 1,
-            use_counts[matrix_ids[1]] > 1,
+            a.reuse_count > 1 or layout.a in a.cached,
+            b.reuse_count > 1 or layout.b in b.cached,
             list(range(layout.block_count)),
         )
 

@@ -9,14 +9,13 @@ from privmm.scheduling.commands import Cancel, Forget, Task, WorkerCommand
 from privmm.scheduling.grants import MIN_GRANTED_BYTES
 from privmm.scheduling.share_cache import CachedShare, ShareCache
 from privmm.scheduling.specs import SegmentSpec, ShareSpec, WorkerStatus, count_task_macs, get_piece_size
-from privmm.scheduling.tasks import LATE_FACTOR, OVERDUE_FACTOR, get_allowance
 from privmm.testing.profile import STALL_FACTOR, falsify_status
-from privmm.testing.simulator.clock import Resource
+from privmm.testing.simulator.clock import MESSAGE_LATENCY_S, Resource
 
 if TYPE_CHECKING:
     from privmm.testing.simulator.cluster import SimulatedCluster
 
-TIMED_BEHAVIORS = {"stall_until_late": LATE_FACTOR, "stall_until_overdue": OVERDUE_FACTOR}
+TIMED_BEHAVIORS = ("stall_until_late", "stall_until_overdue")
 """They read the scheduler's state, and answer just before the deadline."""
 _HONEST_PIECE_COUNTS = {"late": 3, "replay": 1} | dict.fromkeys(
     ("random", "single_entry", "malformed", "coordinated"), 0
@@ -145,20 +144,26 @@ class SimulatedWorker:
             self._running = None
             self._pin_shares(self._queued.pop(task.cell_id), -1)
             if self.profile.behavior not in ("silent", "paused"):
-                self._clock.call_at(self._get_answer_time(task), self._offer_piece, task)
+                self._offer_piece(task)
             self._start_task()
 
     def _get_answer_time(self, task: Task) -> float:
-        factor, scheduler = TIMED_BEHAVIORS.get(self.profile.behavior), self._cluster.scheduler
+        scheduler = self._cluster.scheduler
         cell, worker = scheduler.window.cells.get(task.cell_id), scheduler.fleet.workers.get(self.key)
-        if not (factor and cell and worker and worker in cell.assignments):
+        if not (self.profile.behavior in TIMED_BEHAVIORS and cell and worker and worker in cell.assignments):
             return -math.inf
         assignment = cell.assignments[worker]
+        deadline = scheduler.tasks.get_deadlines(cell, assignment)[
+            TIMED_BEHAVIORS.index(self.profile.behavior)
+        ]
         upload_s = get_piece_size(task.a, task.b) / self.profile.link_bytes_per_second
-        return assignment.assigned_at + 0.95 * factor * get_allowance(cell, assignment) - upload_s
+        return deadline - 0.05 * (deadline - assignment.assigned_at) - upload_s
 
     def _offer_piece(self, task: Task) -> None:
-        if get_piece_size(task.a, task.b) < MIN_GRANTED_BYTES:
+        if (wait_s := self._get_answer_time(task) - self._clock.now) > MESSAGE_LATENCY_S:
+            # The deadline may move while it waits.
+            self._clock.call_at(self._clock.now + wait_s / 4 + MESSAGE_LATENCY_S, self._offer_piece, task)
+        elif get_piece_size(task.a, task.b) < MIN_GRANTED_BYTES:
             self.send_piece(task)
         else:
             self._clock.send_message(self._cluster.shards[task.shard].receive_offer, self, task)
