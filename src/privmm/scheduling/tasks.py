@@ -93,6 +93,7 @@ class TaskAssigner:
             if now < self.get_deadlines(cell, assignment)[1]:
                 self._fleet.overdue &= ~worker.bit if cell.task.size_class else -1
                 self._update_masks(worker)
+        worker.delivered_at = now
         cell.assigned |= worker.bit
         if is_used:
             cell.delivered |= worker.bit
@@ -245,22 +246,40 @@ class TaskAssigner:
             cell.check_at = min(cell.check_at, max(next_at, now + assignment.expected_s / 8))
 
     def _mark_overdue(self, cell: Cell, worker: Worker) -> None:
-        """All of the worker's tasks are replaced, whatever its past speed."""
-        for affected in self._queues[worker].cells if cell.task.size_class else [cell]:
+        """If others have served the cell, all of the worker's tasks are replaced, whatever its past speed.
+
+        If they have not, the cause may be a busy shard, which must not discredit the whole fleet.
+        """
+        is_at_fault = cell.task.size_class > 0 and _get_median_latency(cell) > 0
+        for affected in self._queues[worker].cells if is_at_fault else [cell]:
             _set_timing(affected, affected.assignments[worker], Timing.OVERDUE)
-        if cell.task.size_class:
+        if is_at_fault:
             self._fleet.overdue |= worker.bit
             self._update_masks(worker)
 
     def _check_supply(self, cell: Cell, now: float) -> None:
-        """Report a cell that needs more workers than answer, fit its shares, or may hold them."""
-        unassigned = self._fleet.usable & ~self._fleet.overdue & ~cell.assigned
+        """Report a cell that needs more workers than answer, fit its shares, or may hold them.
+
+        A new plan sends every share again, so a worker that delivers any piece counts, however late.
+        """
+        fleet = self._fleet
+        unassigned = fleet.usable & ~fleet.overdue & ~cell.assigned
         if cell.missing_count <= (unassigned & self._find_eligible_workers(cell)).bit_count():
             return
         responsive_count = cell.recovery_threshold - cell.missing_count + unassigned.bit_count()
-        timeout_s = max(STALL_TIMEOUT_S, _OVERDUE_FACTOR * _get_median_latency(cell))
-        if responsive_count >= cell.recovery_threshold or now >= cell.progressed_at + timeout_s:
-            self._outbox.report_stall(cell.block.job.spec.run, responsive_count)
+        if responsive_count < cell.recovery_threshold:
+            since = now - STALL_TIMEOUT_S
+            if fleet.usable.bit_count() >= cell.recovery_threshold and cell.latencies_s:
+                since = min(since, now - 2 * _OVERDUE_FACTOR * cell.latencies_s[-1])
+            delivering_count = sum(
+                worker.delivered_at > since for worker in fleet.iterate_workers(fleet.usable)
+            )
+            if cell.progressed_at > since or delivering_count >= cell.recovery_threshold:
+                return
+            # Workers that await a share from a busy shard say nothing of the fleet's size.
+            if not cell.latencies_s and fleet.usable.bit_count() >= cell.recovery_threshold:
+                responsive_count = 0
+        self._outbox.report_stall(cell.block.job.spec.run, responsive_count)
 
 
 def _get_sample_count(cell: Cell) -> int:
