@@ -8,6 +8,7 @@ import heapq
 import math
 from collections import Counter
 from collections.abc import Iterator
+from dataclasses import dataclass
 
 MIN_GRANTED_BYTES = 1 << 18
 """A smaller piece is sent without an offer."""
@@ -20,21 +21,26 @@ Transfer = tuple[int, str]
 """A cell's ID and a worker's key."""
 
 
+@dataclass(slots=True)
+class _Grant:
+    weight: float
+    expires_at: float
+    counted_until: float
+    """It takes up the window for one round, and until it expires once its first bytes have arrived."""
+
+
 class GrantWindow:
     def __init__(self) -> None:
         self._queue: list[tuple[int, Transfer]] = []
         self._offers: dict[Transfer, tuple[float, float]] = {}
         """The weight and the timeout of each."""
-        self._grants: dict[Transfer, tuple[float, float]] = {}
-        """The weight and the expiry of each."""
+        self._grants: dict[Transfer, _Grant] = {}
         self._laggards: set[str] = set()
         """Workers whose last grant expired. They take up none of the window."""
         self.waiting_counts = Counter[int]()
         """Offers by cell."""
-
-    @property
-    def next_expiry(self) -> float:
-        return min(at for _, at in self._grants.values()) if self._offers else math.inf
+        self.next_expiry = math.inf
+        """When `iterate_grants` may yield more, if no event comes first."""
 
     def add_offer(
         self, transfer: Transfer, size_class: int, size_bytes: int, link_bytes_per_second: float
@@ -46,6 +52,10 @@ class GrantWindow:
             self.waiting_counts[transfer[0]] += 1
             heapq.heappush(self._queue, (size_class, transfer))
 
+    def begin_transfer(self, transfer: Transfer) -> None:
+        if grant := self._grants.get(transfer):
+            grant.counted_until = grant.expires_at
+
     def finish_transfer(self, transfer: Transfer) -> None:
         if self._grants.pop(transfer, None):
             self._laggards.discard(transfer[1])
@@ -53,18 +63,22 @@ class GrantWindow:
     def close_cell(self, cell_id: int) -> None:
         self.waiting_counts.pop(cell_id, None)
         self._offers = {key: value for key, value in self._offers.items() if key[0] != cell_id}
-        self._grants = {key: value for key, value in self._grants.items() if key[0] != cell_id}
+        for transfer in [transfer for transfer in self._grants if transfer[0] == cell_id]:
+            del self._grants[transfer]
 
     def iterate_grants(self, now: float) -> Iterator[Transfer]:
         """Yield the offers to grant now, most urgent first."""
-        for transfer in [transfer for transfer, (_, at) in self._grants.items() if at <= now]:
+        for transfer in [transfer for transfer, grant in self._grants.items() if grant.expires_at <= now]:
             del self._grants[transfer]
             self._laggards.add(transfer[1])
-        used_bytes = sum(weight for weight, _ in self._grants.values())
+        counted = [grant for grant in self._grants.values() if grant.counted_until > now]
+        used_bytes = sum(grant.weight for grant in counted)
         while self._queue and used_bytes < _WINDOW_BYTES:
             if (transfer := heapq.heappop(self._queue)[1]) in self._offers:
                 weight, timeout_s = self._offers.pop(transfer)
-                self._grants[transfer] = weight, now + timeout_s
+                self._grants[transfer] = _Grant(weight, now + timeout_s, now + _ROUND_S)
+                counted.append(self._grants[transfer])
                 self.waiting_counts[transfer[0]] -= 1
                 used_bytes += weight
                 yield transfer
+        self.next_expiry = min(grant.counted_until for grant in counted) if self._offers else math.inf

@@ -68,6 +68,7 @@ class Collector:
 
     def begin_piece(self, session: WorkerSession, cell_id: int, size_bytes: int) -> memoryview | None:
         self._totals.received_bytes += size_bytes
+        self._grants.begin_transfer((cell_id, session.key))
         if not (cell := self.cells.get(cell_id)):
             return None
         if size_bytes != cell.piece_size_bytes:

@@ -23,7 +23,7 @@ class Clock:
         self.call_at(self.now + MESSAGE_LATENCY_S, function, *arguments)
 
     def add_jitter(self, duration_s: float) -> float:
-        return duration_s * self.random.uniform(1.0, 1.04)
+        return duration_s * self.random.uniform(1.0, 1.03)
 
     def run_until(self, is_done: Callable[[], bool], timeout_s: float) -> bool:
         deadline = self.now + timeout_s

@@ -20,7 +20,7 @@ class SimulatedShard:
         self.processor = Resource(self._clock)
         self.encoding_s = 0.0
         self._cells: dict[int, tuple[OpenCell, set[str]]] = {}
-        self._grants = GrantWindow()
+        self.grants = GrantWindow()
         self._grants_expire_at = math.inf
         self._waves: dict[SegmentSpec, set[str]] = {}
         self._is_encoding = False
@@ -39,14 +39,13 @@ class SimulatedShard:
             case CancelSegment(segment, keys):
                 self._waves.get(segment, set()).difference_update(keys)
 
-    def receive_offer(self, worker: SimulatedWorker, task: Task) -> None:
+    def receive_offer(self, worker: SimulatedWorker, task: Task, rate: float) -> None:
         if task.cell_id in self._cells:
-            rate = worker.get_status().link_bytes_per_second
-            self._grants.add_offer(
+            self.grants.add_offer(
                 (task.cell_id, worker.key), task.size_class, get_piece_size(task.a, task.b), rate
             )
             self._issue_grants()
-            if self._grants.waiting_counts[task.cell_id] == 1:
+            if self.grants.waiting_counts[task.cell_id] == 1:
                 self._report_pieces(task.cell_id, [])
 
     def receive_piece(self, worker: SimulatedWorker, task: Task, is_right: bool) -> None:
@@ -56,24 +55,27 @@ class SimulatedShard:
         self._clock.call_at(checked_at, self._check_piece, worker, task, is_right)
 
     def _issue_grants(self) -> None:
-        for cell_id, key in self._grants.iterate_grants(self._clock.now):
-            if task := self._cluster.workers[key].tasks.get(cell_id):
+        for cell_id, key in self.grants.iterate_grants(self._clock.now):
+            if not self._cluster.workers[key].is_connected:
+                self.grants.finish_transfer((cell_id, key))
+                self._clock.call_at(self._clock.now, self._issue_grants)
+            elif task := self._cluster.workers[key].tasks.get(cell_id):
                 self._clock.send_message(self._cluster.workers[key].send_piece, task)
-            if not self._grants.waiting_counts[cell_id]:
+            if not self.grants.waiting_counts[cell_id]:
                 self._report_pieces(cell_id, [])
-        if not self._clock.now < self._grants_expire_at <= self._grants.next_expiry:
-            self._grants_expire_at = self._grants.next_expiry
+        if not self._clock.now < self._grants_expire_at <= self.grants.next_expiry:
+            self._grants_expire_at = self.grants.next_expiry
             if self._grants_expire_at < math.inf:
                 self._clock.call_at(self._grants_expire_at, self._issue_grants)
 
     def _report_pieces(self, cell_id: int, keys: list[str]) -> None:
-        is_backlogged = self._grants.waiting_counts[cell_id] > 0
+        is_backlogged = self.grants.waiting_counts[cell_id] > 0
         self._cluster.notify(
             self._cluster.scheduler.record_pieces, cell_id, keys, [], is_backlogged, is_timed=True
         )
 
     def _check_piece(self, worker: SimulatedWorker, task: Task, is_right: bool) -> None:
-        self._grants.finish_transfer((task.cell_id, worker.key))
+        self.grants.finish_transfer((task.cell_id, worker.key))
         cluster, cell = self._cluster, self._cluster.scheduler.window.cells.get(task.cell_id)
         if cell and task.cell_id in self._cells and not is_right:
             cluster.exclude_worker(worker.key)
@@ -93,7 +95,7 @@ class SimulatedShard:
 
     def _close_cell(self, cell_id: int) -> None:
         del self._cells[cell_id]
-        self._grants.close_cell(cell_id)
+        self.grants.close_cell(cell_id)
 
     def _start_wave(self) -> None:
         while self._waves and not self._is_encoding:

@@ -60,6 +60,8 @@ class SimulatedWorker:
 
     def receive_command(self, command: WorkerCommand) -> None:
         match command:
+            case Task(cell_id, _, shard) if self.profile.behavior == "withhold":
+                self._clock.send_message(self._cluster.shards[shard].receive_offer, self, command, 1e15)
             case Task() if self.profile.behavior not in ("hoard", "refetch", "paused"):
                 self.tasks[command.cell_id] = self._queued[command.cell_id] = command
                 self._pin_shares(command, 1)
@@ -88,10 +90,9 @@ class SimulatedWorker:
             self._cluster.notify(scheduler.add_share, self.key, sharing_id)
 
     def send_piece(self, task: Task) -> None:
-        if self.profile.behavior != "withhold":
-            self._uploads.append(task)
-            if len(self._uploads) == 1:
-                self._start_upload()
+        self._uploads.append(task)
+        if len(self._uploads) == 1:
+            self._start_upload()
 
     # Actions of the ShareCache.
 
@@ -166,15 +167,16 @@ class SimulatedWorker:
         elif get_piece_size(task.a, task.b) < MIN_GRANTED_BYTES:
             self.send_piece(task)
         else:
-            self._clock.send_message(self._cluster.shards[task.shard].receive_offer, self, task)
+            rate = self.get_status().link_bytes_per_second
+            self._clock.send_message(self._cluster.shards[task.shard].receive_offer, self, task, rate)
 
     def _start_upload(self) -> None:
         while self._uploads and self._uploads[0].cell_id not in self.tasks:
             self._uploads.popleft()
-        if self._uploads:
-            duration_s = (
-                get_piece_size(self._uploads[0].a, self._uploads[0].b) / self.profile.link_bytes_per_second
-            )
+        if self._uploads and self.is_connected:
+            task = self._uploads[0]
+            self._cluster.shards[task.shard].grants.begin_transfer((task.cell_id, self.key))
+            duration_s = get_piece_size(task.a, task.b) / self.profile.link_bytes_per_second
             self._clock.call_at(self._clock.now + self._clock.add_jitter(duration_s), self._finish_upload)
 
     def _finish_upload(self) -> None:
