@@ -3,6 +3,8 @@
 Every run is a new process on the same cores, and the two sides alternate. The library is Arrow or NumPy. It
 reads the whole input into memory, or writes data that is already there. For S3 it uses s3fs, as privmm does,
 or with --native-s3 Arrow's own client. Outside the timed runs, every value is checked.
+
+The server (moto) copies a whole object for each range request, so it dominates the time of a large object.
 """
 
 import argparse
@@ -127,7 +129,7 @@ def run_case(name, url, kind, shape, arguments):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--size-gb", type=float, default=0.5, help="uncompressed size of each matrix")
+    parser.add_argument("--size-gb", type=float, default=0.1, help="uncompressed size of each matrix")
     parser.add_argument("--column-count", type=int, default=1500)
     parser.add_argument("--core-count", type=int, default=4)
     parser.add_argument("--repeat-count", type=int, default=3)

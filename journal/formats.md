@@ -112,3 +112,47 @@ with a pointer to `ignore_columns`: it could be a feature with a typing error.
 
 Integers are scaled by `fractional_bits` too. Treating an integer dtype as already fixed-point would make
 `1,2` in a CSV file mean something other than `1.0,2.0`.
+
+## Wrong scores from labels and layouts
+
+The first release gave wrong scores with exit status 0 on ordinary files. tests/client/test_misread_inputs.py holds 56
+examples, and 55 fail on that release.
+
+**Numeric labels.** Weights keyed by ICD codes were values, because the check compared integers as text, and only
+in the first column. Refusing every ID-less table of weights when the feature names are numbers would need no
+values, but refuses headerless weights for features named by year. The check now compares numbers, within the
+rounding step, in 32 columns, and also looks for the weights' IDs in the features' first row.
+
+**pandas' default names.** Giving a default frame the names `0, 1, ...` fixes its alignment, but adds a header to
+a CSV product that had none. Reordering whenever the weights' IDs are a permutation is wrong for an array. So
+default names align and are never written.
+
+**The delimiter** was the one with the largest proportion of numeric cells, which rewards splitting `0,5`. Counting
+lines with equal field counts picks the space for `John Smith,1` under a title. Counting the lines in which a
+number is split off, with the header as the tie-break, has neither fault.
+
+**Headers.** Requiring the first ID to have the shape of the second was tried and dropped: it refuses headerless
+UUIDs. The property test over 47 spellings found no wrong score in the new reader, and four needless refusals, all
+of numeric column names in R's or pandas' files. Unquoted numbers with no ID name above numeric IDs stay
+refused, because they are also a row with a missing value.
+
+**Minimum versions.** Resolving the lowest versions gave pandas 2.2.2 and zarr 3.0.8. pyarrow 18.0 failed only
+to iterate over zero row groups, so the reader avoids that call and the minimum stays.
+
+184 respellings of four samples found no silent misread.
+
+## URLs and partitions
+
+Arrow's own S3 client would need no new dependency, but its Python output stream has no abort, so a failed write
+would publish a partial object. fsspec commits or discards an upload, and Zarr already uses it. The local reader's
+16 KiB reads per column cannot go to S3, so whole row groups are fetched in 16 MiB ranges, one span ahead.
+
+Partition keys are not features by default. Either default fails loudly for features, but for weights an
+included `year=2020` would silently become a model.
+
+A comment line or a renamed column would tell a CSV's reader of its scale, and would break `pandas.read_csv` on
+existing outputs. The scale is in a file beside it.
+
+The first benchmark, at 0.5 GB, never finished its single-object case in 9 minutes: moto copies the whole object
+for each range request. Decoding 31 MB parts on four threads, each with four band threads, took 847 MiB and 1.86x
+`read_table` (load average 50), so only parts up to 8 MiB are now decoded side by side.

@@ -111,7 +111,7 @@ def open_partitions(directory: Location, options: ReadOptions, open_table: Table
                 first, table, [part.keys[key] for key in value_keys], converter, preferred_row_count
             )
             cell_count = math.inf if table.row_count is None else table.row_count * table.column_count
-            if cell_count * converter.dtype.itemsize <= READ_SIZE_BYTES:
+            if cell_count * converter.dtype.itemsize <= READ_SIZE_BYTES // 4:
                 return _OpenPart(table, list(blocks), ExitStack())
             return _OpenPart(table, resources.enter_context(closing(blocks)), resources.pop_all())
 
