@@ -304,7 +304,8 @@ class RemoteLocation(Location):
             with suppress(
                 PermissionError
             ):  # A credential may be allowed to write a prefix, and nothing else.
-                if not root.is_directory():
+                # s3fs 2024.10 has no info for an empty bucket.
+                if not (root.is_directory() or self.file_system.exists(root.path)):
                     raise FileNotFoundError(f"{root} does not exist. Create it first.")
         except OSError as error:
             raise InvalidInputError(f"Cannot write to {self}: {error}") from error
