@@ -166,6 +166,9 @@ class PlanInfo(Reply, frozen=True, kw_only=True):
     stripe_count: int
     transposed: bool
     reason: str
+    holder_count: int | None = None
+    """The identities that may hold its shares, on the side that has more. None once a side is deleted."""
+    holder_limit: int | None = None
 
 
 class JobStatus(JobInfo, frozen=True, kw_only=True):

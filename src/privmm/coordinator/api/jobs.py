@@ -11,8 +11,17 @@ from privmm.coordinator.api.reports import NodeReport, gather_reports
 from privmm.coordinator.api.rounding import compute_norm_bound
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
 from privmm.coordinator.control import job_records
+from privmm.coordinator.control.holders import count_holders
 from privmm.metadata.catalog import Catalog
-from privmm.metadata.records import Chunk, Counters, JobRecord, MatrixRecord, Plan, ResultRecord
+from privmm.metadata.records import (
+    Chunk,
+    Counters,
+    JobRecord,
+    MatrixRecord,
+    Plan,
+    ResultRecord,
+    SharingSetRecord,
+)
 from privmm.metadata.transactions import ConflictError, Transaction
 from privmm.protocol.api import JobInfo, JobState, JobStatus, PlanInfo, RunQuery, WaitReply, WaitRequest
 
@@ -40,8 +49,10 @@ def _end_unfinished_job(
     return job
 
 
-def _describe_plan(plan: Plan) -> PlanInfo:
+def _describe_plan(catalog: Catalog, plan: Plan) -> PlanInfo:
     code = plan.layout.code
+    a, b = (catalog.get(SharingSetRecord, key) for key in (plan.a_sharing_set_id, plan.b_sharing_set_id))
+    sharing_set = max(a, b, key=count_holders) if a and b else None
     return PlanInfo(
         splits=code.splits,
         recovery_threshold=code.recovery_threshold,
@@ -49,6 +60,8 @@ def _describe_plan(plan: Plan) -> PlanInfo:
         stripe_count=plan.layout.a.range_count,
         transposed=plan.layout.a.transposed,
         reason=plan.reason,
+        holder_count=count_holders(sharing_set) if sharing_set else None,
+        holder_limit=sharing_set.holder_limit if sharing_set else None,
     )
 
 
@@ -76,7 +89,7 @@ def describe_job(catalog: Catalog, job: JobRecord, reports: Sequence[NodeReport]
         collusion_threshold=max(job.plan.layout.code.a_mask_count, job.plan.layout.code.b_mask_count)
         if job.plan
         else None,
-        plan=_describe_plan(job.plan) if job.plan else None,
+        plan=_describe_plan(catalog, job.plan) if job.plan else None,
     )
 
 

@@ -13,7 +13,8 @@ from prometheus_client.registry import Collector
 from privmm.coordinator.api.operations import describe_cluster, describe_workers, read_cluster_status
 from privmm.coordinator.api.reports import NodeReport, create_local_report
 from privmm.coordinator.api.routing import ApiState, Call, RouteTable
-from privmm.metadata.records import CoordinatorRecord, RetirementRecord
+from privmm.coordinator.control.holders import count_holders
+from privmm.metadata.records import CoordinatorRecord, RetirementRecord, SharingSetRecord
 from privmm.protocol.authorization import IDENTITY_KEY
 from privmm.protocol.identity import CA_FILE_NAME, CERTIFICATE_FILE_NAME, Identity
 from privmm.protocol.operations_api import Health
@@ -35,11 +36,14 @@ class _ApiCollector(Collector):
         report = create_local_report(self._api.context)
         cluster, node = describe_cluster(self._api, [report]), report.coordinator
         coordinator_count = len(self._api.catalog.get_all(CoordinatorRecord))
+        sets = self._api.catalog.get_all(SharingSetRecord).values()
         for name, description, value in (
             ("coordinators", "Registered coordinators", coordinator_count),
             ("is_leader", "Whether this coordinator is the leader", node.is_leader),
             ("collusion_threshold", "Workers that may collude", cluster.collusion_threshold),
             ("matrices", "Stored matrices", cluster.matrix_count),
+            ("sharing_sets", "Live sets of sharings", len(sets)),
+            ("max_sharing_holders", "Most holders of one sharing", max(map(count_holders, sets), default=0)),
             ("under_replicated_chunks", "Chunks short of copies", cluster.replication.under_replicated_count),
             ("open_stripes", "Stripes in progress on this coordinator", node.open_stripe_count),
             ("disk_free_bytes", "Free space for the data directory", node.disk_free_bytes),

@@ -20,7 +20,9 @@ class Committer:
         self.has_blocks = asyncio.Event()
 
     def add_block(self, report: BlockReport) -> None:
-        if job := self._table.jobs.get(report.run.run_id):
+        """A stopped job may have been planned again without regard to this block, which is then dropped."""
+        if (job := self._table.started.get(report.run.run_id)) and job.run == report.run:
+            job.has_reported_block = True
             counters, job.uncommitted = job.uncommitted, Counters()
             result = ResultRecord(
                 run_id=report.run.run_id,
@@ -47,6 +49,7 @@ class Committer:
                 Counter[str](),
                 0,
             )
+            dropped_results: list[ResultRecord] = []
             for plan_id, result in self._blocks:
                 if group.is_full:
                     break
@@ -58,6 +61,7 @@ class Committer:
                     or name in names
                     or self._catalog.get(ResultRecord, name)
                 ):
+                    dropped_results.append(result)
                     continue
                 names.add(name)
                 group.expect(JobRecord, job.record.id)
@@ -73,3 +77,7 @@ class Committer:
             if await group.commit():
                 for _ in range(count):
                     self._blocks.popleft()
+                for result in dropped_results:  # Its traffic still counts, unless a retried commit stored it.
+                    stored = self._catalog.get(ResultRecord, job_records.get_result_name(result))
+                    if stored != result and (job := self._table.jobs.get(result.run_id)):
+                        job.uncommitted.add(result.counters)

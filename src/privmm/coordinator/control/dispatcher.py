@@ -22,7 +22,7 @@ from privmm.coordinator.control.streams import Streams
 from privmm.coordinator.control.write_group import WriteGroup
 from privmm.coordinator.telemetry import Telemetry, WorkerReport
 from privmm.errors import ClusterUnavailableError
-from privmm.metadata.access_records import get_policy
+from privmm.metadata.access_records import PolicyRecord, get_policy
 from privmm.metadata.records import (
     ExclusionRecord,
     JobRecord,
@@ -110,7 +110,9 @@ class Dispatcher:
                     self._table.requeue_job(job)
         elif record_type is MatrixRecord:
             self._sharings.observe_matrix(name)
-        if record_type in (JobRecord, SharingSetRecord, MatrixRecord):
+        elif record_type is PolicyRecord:
+            self._sharings.observe_policy()
+        if record_type in (JobRecord, SharingSetRecord, MatrixRecord, PolicyRecord):
             self._has_timers.set()
 
     def receive_report(self, report: messages.SchedulerReport) -> None:
@@ -128,7 +130,7 @@ class Dispatcher:
             case messages.FleetReport():
                 self._workers = {worker.name: worker for worker in report.workers}
                 self._planner.set_fleet(report)
-                self._starter.resume_short_jobs()
+                self._table.resume_jobs_for_fleet(self._planner.usable_count)
                 for job in list(self._table.started.values()):
                     plan = job.record.plan
                     if (
@@ -259,6 +261,11 @@ class Dispatcher:
         prefix = f"the deadline of {record.deadline_at - record.submitted_at:.6g} s passed"
         if cause := self._find_delay_cause(job) or record.retry_cause:
             return f"{prefix} with {cause}" if cause.startswith("too few") else f"{prefix} because {cause}"
+        if self.streams.has_unread_rows(job):
+            return f"{prefix} while its batch had yet to write the finished rows; raise deadline_s"
+        if entry_count := max(job.entry_count, self.streams.get_delivered_rows(job) * record.shape[2]):
+            fraction = entry_count / (record.shape[0] * record.shape[2])
+            return f"{prefix} when the job was {fraction:.0%} complete; raise deadline_s or add workers"
         if not job.has_progress and (not job.run or len(self._table.started) > 1):
             return f"{prefix} while the job was queued behind others; raise deadline_s or add workers"
         advice = "raise deadline_s or add workers"

@@ -4,10 +4,14 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from privmm.coordinator.messages import split_holder_ids
+from privmm.coordinator.messages import HOLDER_ID_BYTES, split_holder_ids
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import SharingSetRecord
 from privmm.metadata.transactions import Transaction, run_transaction
+
+
+def count_holders(record: SharingSetRecord) -> int:
+    return len(record.holder_ids) // HOLDER_ID_BYTES
 
 
 def count_eligible_workers(record: SharingSetRecord, holder_ids: set[bytes]) -> int:

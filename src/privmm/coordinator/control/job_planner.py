@@ -1,5 +1,6 @@
 """Turns a queued job and the state of the fleet into a Plan and its sharing sets."""
 
+import heapq
 import secrets
 import time
 from collections import OrderedDict
@@ -66,10 +67,12 @@ class JobPlanner:
         )
 
     def plan_job(
-        self, job: JobRecord, unsaved_sets: Sequence[SharingSetRecord]
+        self, job: JobRecord, unsaved_sets: Sequence[SharingSetRecord], has_reported_block: bool
     ) -> tuple[Plan, list[SharingSetRecord]]:
         """Return a plan and its new sharing sets. `unsaved_sets` are those of the same transaction."""
         now, (left, right), policy = time.time(), self._get_inputs(job), get_policy(self._catalog)
+        # A plan may have stalled for the very workers that a holder limit shuts out.
+        min_eligible_count = (1.0 if job.worker_limit else _MIN_ELIGIBLE_FRACTION) * len(self._holder_ids)
         sets = [
             record
             for record in (
@@ -79,8 +82,7 @@ class JobPlanner:
             )
             if record.matrix_id in (left.id, right.id)
             and record.expires_at - now > _MIN_REMAINING_LIFETIME * self._config.sharing_lifetime_s
-            and count_eligible_workers(record, self._holder_ids)
-            >= _MIN_ELIGIBLE_FRACTION * len(self._holder_ids)
+            and count_eligible_workers(record, self._holder_ids) >= min_eligible_count
         ]
 
         def build_factor(matrix: MatrixRecord, is_left: bool, use_count: int) -> planner.Factor:
@@ -102,7 +104,7 @@ class JobPlanner:
         if job.result_bits and job.shape[1] <= planner.MAX_BLOCK_INNER:
             prime_count = count_primes(min(bound, 1 << job.result_bits - 1))
         batch = job.batch_id or job.submitted_at, job.shape[1], prime_count, left.public, right.public
-        has_results = bool(job_records.list_results(self._catalog, job))
+        has_results = has_reported_block or bool(job_records.list_results(self._catalog, job))
         problem = planner.Problem(
             left=build_factor(left, True, job.a_use_count),
             right=build_factor(right, False, job.b_use_count),
@@ -113,8 +115,9 @@ class JobPlanner:
             previous=job.plan.layout if job.plan and has_results else None,
             min_stripe_count=1 if has_results else self._count_stripes_after_expiry(job.plan, now),
         )
-        choice = planner.plan_product(problem, self.summarize_fleet(job.worker_limit))
-        self._batch_codes[batch] = choice.layout.code
+        choice = planner.plan_product(problem, self._summarize_fleet_for_job(job))
+        if job.worker_limit is None:  # One job's stall sets no code for the rest of its batch.
+            self._batch_codes[batch] = choice.layout.code
         if len(self._batch_codes) > _MAX_BATCH_COUNT:
             self._batch_codes.popitem(last=False)
         new_sets: list[SharingSetRecord] = []
@@ -152,6 +155,15 @@ class JobPlanner:
             is_b_reused=b.reuse_count > 1 or choice.layout.b in b.cached,
         )
         return plan, new_sets
+
+    def _summarize_fleet_for_job(self, job: JobRecord) -> FleetSummary:
+        """After a stall, the plan must also fit the smallest of the workers that any plan needs."""
+        fleet = self.summarize_fleet(job.worker_limit)
+        if job.worker_limit is None or self._report is None:
+            return fleet
+        sizes = (worker.memory_bytes for worker in self._report.workers if worker.is_usable)
+        memory_bytes = min(fleet.worker_memory_bytes, *heapq.nlargest(self.get_min_worker_count(job), sizes))
+        return fleet._replace(worker_memory_bytes=memory_bytes)
 
     def _get_inputs(self, job: JobRecord) -> tuple[MatrixRecord, MatrixRecord]:
         matrices = self._catalog.get_all(MatrixRecord)

@@ -1,6 +1,7 @@
 """The leader's soft state of unfinished jobs: which are queued, deferred, or with the scheduler."""
 
 import asyncio
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -21,8 +22,11 @@ class ActiveJob:
     result_origins: set[tuple[int, int]] = field(default_factory=set)
     run: Run | None = None
     """What the scheduler has been given."""
+    has_reported_block: bool = False
+    """Whether a stored block has been reported. Its commit may still be in flight."""
     uncommitted: Counters = field(default_factory=Counters)
     delay_cause: str | None = None
+    hold_key: str | int = 0
     worker_limit: int | None = None
     """The workers that answered when its plan stalled. The next plan is for no more."""
 
@@ -45,13 +49,16 @@ class JobTable:
         self.jobs: dict[str, ActiveJob] = {}
         """By run ID."""
         self.started: dict[str, ActiveJob] = {}
-        self._held_jobs: dict[str, list[ActiveJob]] = {}
+        self.consumer_job_counts = Counter[str | None]()
+        self._held_jobs = defaultdict[str | int, set[ActiveJob]](set)
+        """By the ID of the consumer whose result space they await, or by the number of workers they need."""
         self.queue = JobQueue()
         self.may_start = asyncio.Event()
-        self.on_stop: Callable[[str], None] = lambda run_id: None
+        self.on_stop: Callable[[JobRecord], None] = lambda record: None
 
     def add_job(self, record: JobRecord) -> ActiveJob:
         job = self.jobs[record.run_id] = ActiveJob(record)
+        self.consumer_job_counts[record.consumer_id] += 1
         self.queue.add_job(
             record.run_id, record.shape, (record.a_id, record.b_id), record.submitted_at, record.consumer_id
         )
@@ -61,6 +68,11 @@ class JobTable:
     def remove_job(self, job: ActiveJob) -> None:
         self._stop_job(job)
         del self.jobs[job.record.run_id]
+        self.consumer_job_counts[job.record.consumer_id] -= 1
+        if not self.consumer_job_counts[job.record.consumer_id]:
+            del self.consumer_job_counts[job.record.consumer_id]
+        if job.hold_key in self._held_jobs:
+            self._held_jobs[job.hold_key].discard(job)
         self.queue.remove_job(job.record.run_id)
         self.may_start.set()
 
@@ -79,19 +91,23 @@ class JobTable:
         self.may_start.set()
         asyncio.get_running_loop().call_later(delay_s, self.requeue_job, job)
 
-    def hold_job(self, job: ActiveJob, cause: str) -> None:
-        """Keep the job until `resume_jobs` names its consumer. It still counts toward its lane."""
-        job.delay_cause = cause
-        self._held_jobs.setdefault(job.record.consumer_id or "", []).append(job)
+    def hold_job(self, job: ActiveJob, key: str | int) -> None:
+        """Keep the job until `resume_jobs` gets `key`: a consumer's ID, or the number of workers it needs."""
+        job.hold_key = key
+        self._held_jobs[key].add(job)
 
-    def resume_jobs(self, consumer_id: str) -> None:
-        for job in self._held_jobs.pop(consumer_id, ()):
+    def resume_jobs(self, key: str | int) -> None:
+        for job in self._held_jobs.pop(key, ()):
             self.requeue_job(job)
         self.may_start.set()
+
+    def resume_jobs_for_fleet(self, usable_count: int) -> None:
+        for count in [key for key in self._held_jobs if isinstance(key, int) and key <= usable_count]:
+            self.resume_jobs(count)
 
     def _stop_job(self, job: ActiveJob) -> None:
         if job.run:
             job.run = None
             del self.started[job.record.run_id]
             self.send_to_scheduler(StopJob(job.record.run_id))
-            self.on_stop(job.record.run_id)
+            self.on_stop(job.record)

@@ -33,15 +33,20 @@ class SharingIndex:
             self._matrix_ids[set_id] = record.matrix_id
             self._set_ids.setdefault(record.matrix_id, set()).add(set_id)
             heapq.heappush(self._expiries, (record.expires_at, set_id))
-            # A set of version 0.1.0 has no limit, because its holders were never recorded.
-            if not record.holder_limit or is_below_policy(record, get_policy(self._catalog)):
-                self.obsolete_ids.add(set_id)
+            if len(self._expiries) > 2 * len(self._matrix_ids) + 1024:
+                self._expiries = sorted(item for item in self._expiries if item[1] in self._matrix_ids)
+            self._review_set(record)
             self.observe_matrix(record.matrix_id)
         elif not record and (matrix_id := self._matrix_ids.pop(set_id, None)):
             self.obsolete_ids.discard(set_id)
             self._set_ids[matrix_id].remove(set_id)
             if not self._set_ids[matrix_id]:
                 del self._set_ids[matrix_id]
+
+    def observe_policy(self) -> None:
+        for record in self._catalog.get_all(SharingSetRecord).values():
+            if record.id in self._matrix_ids:
+                self._review_set(record)
 
     def observe_matrix(self, matrix_id: str) -> None:
         matrix = self._catalog.get(MatrixRecord, matrix_id)
@@ -62,3 +67,8 @@ class SharingIndex:
             if (set_id := heapq.heappop(self._expiries)[1]) in self._matrix_ids:
                 self.obsolete_ids.add(set_id)
         return self._expiries[0][0] if self._expiries else math.inf
+
+    def _review_set(self, record: SharingSetRecord) -> None:
+        # A set of version 0.1.0 has no limit, because its holders were never recorded.
+        if not record.holder_limit or is_below_policy(record, get_policy(self._catalog)):
+            self.obsolete_ids.add(record.id)

@@ -1,9 +1,10 @@
 """Plans the first queued jobs, stores their plans, and hands them to the scheduler."""
 
 import logging
+import math
 import secrets
 import shutil
-from collections import defaultdict
+import time
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -32,13 +33,7 @@ class JobStarter:
     def __init__(self, context: Context, table: JobTable, planner: JobPlanner, streams: Streams) -> None:
         self._context, self._catalog, self._table = context, context.catalog, table
         self._planner, self._streams = planner, streams
-        self._short_jobs = defaultdict[int, set[ActiveJob]](set)
-        """The jobs that wait for workers, by the number that they need."""
-
-    def resume_short_jobs(self) -> None:
-        for count in [count for count in self._short_jobs if count <= self._planner.usable_count]:
-            for job in self._short_jobs.pop(count):
-                self._table.requeue_job(job)
+        self._free_bytes, self._measured_at = 0, -math.inf
 
     async def start_jobs(self) -> None:
         """Start the jobs that one transaction holds."""
@@ -54,7 +49,7 @@ class JobStarter:
                     0 not in job.record.shape
                     and (count := self._planner.get_min_worker_count(job.record)) > self._planner.usable_count
                 ):
-                    self._short_jobs[count].add(job)
+                    table.hold_job(job, count)
                     continue
                 table.queue.set_running(run_id, True)
                 taken.append(job)
@@ -77,7 +72,7 @@ class JobStarter:
             group.put(record.id, job_records.build_ended_job(self._catalog, record, "succeeded"))
         elif not self._planner.is_plan_usable(record):
             try:
-                plan, sets = self._planner.plan_job(record, new_sets)
+                plan, sets = self._planner.plan_job(record, new_sets, job.has_reported_block)
                 sets = [await self._add_masks(item, record) for item in sets]
                 record = replace(record, state="running", plan=plan, worker_limit=None)
                 if WriteGroup.get_size([record, *sets]) > MAX_MANIFEST_BYTES - MAX_GROUP_BYTES:
@@ -131,9 +126,9 @@ class JobStarter:
             row = self._streams.get_delivered_rows(job)
             indexes = [index for index in indexes if plan.layout.get_block_region(index)[0][1] > row]
         elif not self._streams.reserve_space(record):
-            return self._table.hold_job(
-                job, "the products that its batch has yet to download fill the batch's result space"
-            )
+            # It still counts toward its lane, so that the jobs behind it are not planned.
+            job.delay_cause = "the products that its batch has yet to download fill the batch's result space"
+            return self._table.hold_job(job, record.consumer_id or "")
         job.run = Run(
             record.id,
             record.run_id,
@@ -174,18 +169,18 @@ class JobStarter:
         )
         if 2 * size_bytes < shutil.disk_usage(context.config.data_directory).free:
             return None
-        # Coordinators on one host may share a disk.
-        free_bytes = sum(
-            {
-                r.coordinator.endpoint.host: r.coordinator.disk_free_bytes
-                for r in await gather_reports(context)
-            }.values()
-        )
-        if size_bytes < free_bytes:
+        if time.monotonic() > self._measured_at + RETRY_DELAY_S:  # Each waiting job asks once in that time.
+            infos = [report.coordinator for report in await gather_reports(context)]
+            # Coordinators on one host may share a disk.
+            self._free_bytes = sum(
+                {i.endpoint.host: i.disk_free_bytes for i in infos if i.is_reachable}.values()
+            )
+            self._measured_at = time.monotonic()
+        if size_bytes < self._free_bytes:
             return None
         return (
-            f"the product needs {size_bytes} bytes of the coordinators' disks, and {free_bytes} are free: "
-            "delete matrices or jobs, or use a batch, which stores no product"
+            f"the product needs {size_bytes} bytes of the coordinators' disks, and {self._free_bytes} are "
+            "free: delete matrices or jobs, or use a batch, which stores no product"
         )
 
 

@@ -20,6 +20,7 @@ from privmm.scheduling.counters import Counters
 from privmm.scheduling.window import CONSUMER_MEMORY_FRACTION
 
 _MAX_BAND_BYTES = 1 << 30
+_LEASE_CHECK_INTERVAL_S = 1.0
 
 
 @dataclass
@@ -42,7 +43,8 @@ class Streams:
         self._table = table
         self._consumers: dict[str, _Consumer] = {}
         self._consumer_ids: dict[str, str] = {}
-        """By run ID, for the jobs that have blocks or stored products."""
+        """By run ID, for the jobs that have stored products."""
+        self._check_at = 0.0
         table.on_stop = self._forget_blocks
 
     def is_ready(self, job: ActiveJob) -> bool:
@@ -92,6 +94,13 @@ class Streams:
         consumer = self._consumers.get(job.record.consumer_id or "")
         return consumer.delivered_rows.get(job.record.run_id, 0) if consumer else 0
 
+    def has_unread_rows(self, job: ActiveJob) -> bool:
+        """Whether the job waits for its consumer: to read its next row, or to acknowledge the last."""
+        consumer, row = self._consumers.get(job.record.consumer_id or ""), self.get_delivered_rows(job)
+        blocks = consumer.blocks.get(job.record.run_id, {}).values() if consumer else ()
+        widths = (block.columns[1] - block.columns[0] for block in blocks if block.rows[0] <= row)
+        return row == job.record.shape[0] or sum(widths) == job.record.shape[2]
+
     def get_counters(self, run_id: str) -> Counters:
         return self._table.jobs[run_id].uncommitted if run_id in self._table.jobs else Counters()
 
@@ -105,9 +114,10 @@ class Streams:
             _announce_change(consumer)
 
     def remove_block(self, run_id: str, block_id: int) -> None:
-        for consumer in self._consumers.values():
-            if consumer.blocks.get(run_id, {}).pop(block_id, None):
-                _announce_change(consumer)
+        job = self._table.started.get(run_id)
+        consumer = self._consumers.get(job.record.consumer_id or "") if job else None
+        if consumer and consumer.blocks.get(run_id, {}).pop(block_id, None):
+            _announce_change(consumer)
 
     async def poll(self, consumer_id: str, poll: StreamPoll) -> StreamReply:
         consumer = self._get_consumer(consumer_id)
@@ -129,17 +139,22 @@ class Streams:
 
     def expire_leases(self) -> float:
         """Let the jobs of absent consumers go on as stored jobs. Return the seconds until the next check."""
+        now = time.monotonic()
+        if now < self._check_at:
+            return self._check_at - now
+        self._check_at = now + _LEASE_CHECK_INTERVAL_S
         for consumer_id, consumer in list(self._consumers.items()):
             consumer.delivered_rows = {
                 key: row for key, row in consumer.delivered_rows.items() if key in self._table.jobs
             }
-            if not consumer.has_lapsed and time.monotonic() > consumer.polled_at + CONSUMER_LEASE_S:
+            if not consumer.has_lapsed and now > consumer.polled_at + CONSUMER_LEASE_S:
                 self._restart_jobs(consumer_id, None)
-            elif consumer.has_lapsed and not consumer.stored_sizes and not self._table.jobs:
+            if consumer.has_lapsed and not (
+                consumer.stored_sizes or consumer_id in self._table.consumer_job_counts
+            ):
                 del self._consumers[consumer_id]
-        return (
-            1.0 if any(not consumer.has_lapsed for consumer in self._consumers.values()) else CONSUMER_LEASE_S
-        )
+        is_any_present = any(not consumer.has_lapsed for consumer in self._consumers.values())
+        return _LEASE_CHECK_INTERVAL_S if is_any_present else CONSUMER_LEASE_S
 
     def _get_consumer(self, consumer_id: str) -> _Consumer:
         if consumer_id not in self._consumers:
@@ -154,10 +169,10 @@ class Streams:
                 self._table.requeue_job(job)
         self._table.resume_jobs(consumer_id)
 
-    def _forget_blocks(self, run_id: str) -> None:
-        for consumer in self._consumers.values():
-            if consumer.blocks.pop(run_id, None):
-                _announce_change(consumer)
+    def _forget_blocks(self, record: JobRecord) -> None:
+        consumer = self._consumers.get(record.consumer_id or "")
+        if consumer and consumer.blocks.pop(record.run_id, None):
+            _announce_change(consumer)
 
     def _release_blocks(self, consumer: _Consumer, lost_ids: set[int]) -> None:
         for run_id, blocks in consumer.blocks.items():

@@ -46,7 +46,7 @@ class Supervisor:
         self._tasks: set[asyncio.Task[None]] = set()
         self._epoch = self._deposed_epoch = 0
         """The epoch that this coordinator leads or 0, and the last that it has tried to end."""
-        self._is_probing = False
+        self._probe: asyncio.Task[None] | None = None
         self._has_epoch_changed = asyncio.Event()
         self.dispatcher: Dispatcher | None = None
         """Exists while this coordinator leads."""
@@ -120,8 +120,14 @@ class Supervisor:
                 "leadership_started" if epoch else "leadership_ended", extra={"epoch": epoch or self._epoch}
             )
             self._epoch = epoch
-            self.dispatcher = Dispatcher(context, epoch, self._scheduler.send_message) if epoch else None
+            send_to_scheduler = functools.partial(self._send_to_scheduler, epoch)
+            self.dispatcher = Dispatcher(context, epoch, send_to_scheduler) if epoch else None
             self._has_epoch_changed.set()
+
+    def _send_to_scheduler(self, epoch: int, message: Message) -> None:
+        """A former epoch's dispatcher runs until it is cancelled, and must start no job in the new one."""
+        if epoch == self._epoch:
+            self._scheduler.send_message(message)
 
     def _initialize_child(self, child: Child) -> None:
         child.send_message(self._build_view())
@@ -136,9 +142,8 @@ class Supervisor:
         match message:
             case messages.ShardReport():
                 self._reports[child] = message
-                if message.silent_epoch not in (0, self._epoch) and not self._is_probing:
-                    self._is_probing = True
-                    self._start_task(lambda: self._probe_leader(message.silent_epoch))
+                if message.silent_epoch not in (0, self._epoch) and self._probe not in self._tasks:
+                    self._probe = self._start_task(lambda: self._probe_leader(message.silent_epoch))
             case messages.SchedulerIsolated(epoch):
                 self._depose_leader(epoch, "the workers do not reach its scheduler")
             case messages.OperandRequest():
@@ -169,7 +174,6 @@ class Supervisor:
                 probe.abort()
         except OSError:
             self._depose_leader(epoch, "its scheduler is silent")
-        self._is_probing = False
 
     def _depose_leader(self, epoch: int, cause: str) -> None:
         """Failover waits for no lease. A wrong decision costs the open cells, and one registration."""
@@ -193,7 +197,7 @@ class Supervisor:
         )
         send_reply(messages.OperandReply(request.request_id, operand))
 
-    def _start_task(self, step: Callable[[], Awaitable[None]]) -> None:
+    def _start_task(self, step: Callable[[], Awaitable[None]]) -> asyncio.Task[None]:
         async def retry_step() -> None:
             while True:
                 try:
@@ -204,3 +208,4 @@ class Supervisor:
 
         self._tasks.add(task := asyncio.create_task(retry_step()))
         task.add_done_callback(self._tasks.discard)
+        return task

@@ -1,6 +1,7 @@
 """One epoch of scheduling: a Scheduler, its connections, and its reports to the main process."""
 
 import asyncio
+import logging
 import math
 import secrets
 import time
@@ -20,6 +21,7 @@ _ADVANCE_INTERVAL_S = 0.002
 _SETTLE_TIMEOUT_S = 2.0
 _FLEET_REPORT_INTERVAL_S = 1.0
 _FLEET_REPORT_DELAY_S = 0.02
+_logger = logging.getLogger(__name__)
 
 
 class Term:
@@ -171,7 +173,11 @@ class Term:
         if self._is_closed:
             return
         self._advance_at, self._advanced_at = math.inf, time.monotonic()
-        wakeup_at = self._scheduler.advance(self._advanced_at)
+        try:
+            wakeup_at = self._scheduler.advance(self._advanced_at)
+        except Exception:  # No timer would follow. A new process rebuilds the state under a new epoch.
+            _logger.exception("scheduling_failed")
+            raise SystemExit(1) from None
         self._schedule_advance(max(wakeup_at, self._advanced_at + _ADVANCE_INTERVAL_S))
         fleet = self._scheduler.fleet
         state = fleet.usable, len(fleet.workers), len(fleet.live_shards)

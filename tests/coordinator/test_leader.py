@@ -1,0 +1,207 @@
+"""The leader's plans, commits, deadlines and soft state, by counts of its work and never by time."""
+
+import asyncio
+import gc
+import sys
+import time
+import weakref
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from privmm.chunks.streams import StreamPoll
+from privmm.coding.geometry import SharingGeometry
+from privmm.config import Policy
+from privmm.coordinator import messages
+from privmm.coordinator.control import job_records, streams
+from privmm.coordinator.control.holders import add_holders, count_holders
+from privmm.metadata.access_records import POLICY_KEY, PolicyRecord
+from privmm.metadata.records import JobRecord, ResultRecord, SharingSetRecord
+from privmm.scheduling.counters import Counters
+from privmm.scheduling.job_queue import MAX_RUNNING_JOB_COUNT
+from privmm.scheduling.specs import ShareSpec
+from tests.coordinator.leader import start_leader
+
+SHAPE = (3000, 1000, 500)
+POINTS = range(1, 31)
+
+
+@pytest.fixture
+async def leader(tmp_path):
+    async with start_leader(tmp_path) as leader:
+        leader.set_fleet(POINTS)
+        yield leader
+
+
+def get_task_bytes(layout):
+    return sum(
+        ShareSpec.from_geometry(SharingGeometry("", p, 0)).resident_bytes for p in (layout.a, layout.b)
+    )
+
+
+async def count_calls(awaitable):
+    """Return the Python calls and generator steps inside privmm, on this thread, until it is done."""
+    call_count = 0
+
+    def count_call(frame, event, argument):
+        nonlocal call_count
+        call_count += event == "call" and "/privmm/" in frame.f_code.co_filename
+
+    sys.setprofile(count_call)
+    try:
+        await awaitable
+    finally:
+        sys.setprofile(None)
+    return call_count
+
+
+async def test_commit_of_a_block_costs_the_same_however_many_the_job_has(leader):
+    async def commit_blocks(spec):
+        for index in spec.block_indexes:
+            leader.report_block(spec, index)
+            if index % 16 == 0:
+                await leader.wait_until(lambda: not leader.dispatcher._committer.list_pending_results())
+        await leader.wait_until(lambda: leader.get_job(spec.run.job_id).state == "succeeded")
+
+    leader.set_fleet(POINTS, shard_memory_bytes=1 << 20)
+    costs = {}
+    for row_count in (800_000, 8_000_000):
+        spec = await leader.start_job(await leader.create_inputs((row_count, 50, 50)))
+        costs[len(spec.block_indexes)] = await count_calls(commit_blocks(spec)) / len(spec.block_indexes)
+    assert max(costs) > 8 * min(costs) > 2000
+    assert costs[max(costs)] < 2 * costs[min(costs)]
+
+
+async def test_job_costs_the_same_behind_a_long_queue_that_has_passed_half_its_deadline(leader):
+    inputs = await leader.create_inputs((2, 2, 2))
+
+    async def finish_jobs(count):
+        for _ in range(count):
+            job = await leader.wait_until(lambda: next(iter(leader.dispatcher._table.started.values()), None))
+            leader.report_block(leader.list_specs(job.record.run_id)[0], 0)
+            await leader.wait_until(lambda: leader.get_job(job.record.id).is_terminal)  # noqa: B023
+
+    costs = []
+    for count in (500, 19_500):
+        await leader.submit_jobs(inputs, count, submitted_at=time.time() - 7200)
+        await leader.wait_until(lambda: all(timer[1] for timer in leader.dispatcher._timers))
+        costs.append(await count_calls(finish_jobs(100)))
+    assert costs[1] < 1.5 * costs[0]
+    assert len(leader.dispatcher._table.started) <= MAX_RUNNING_JOB_COUNT
+
+
+async def test_deadlines_of_a_long_queue_share_transactions_and_leave_nothing(leader):
+    leader.set_fleet([])
+    table, now = leader.dispatcher._table, time.time()
+    jobs = await leader.submit_jobs(await leader.create_inputs((2, 2, 2)), 5000, deadline_at=now + 3)
+    references = [weakref.ref(job) for job in table.jobs.values()]
+    await leader.wait_until(lambda: not table.jobs)
+    assert all("too few honest workers: 0 usable" in leader.get_job(job.id).error for job in jobs)
+    assert len({leader.catalog.get_revision(JobRecord, job.id) for job in jobs}) < len(jobs) / 50
+    gc.collect()
+    assert sum(reference() is not None for reference in references) <= 1  # A loop variable may hold one.
+
+
+async def test_plan_made_while_a_commit_is_in_flight_subdivides_its_block(leader):
+    """Otherwise the results of the two plans overlap or leave a gap, and the job never succeeds."""
+    leader.set_fleet(POINTS, shard_memory_bytes=16 << 20)
+    first = await leader.start_job(await leader.create_inputs((3001, 1000, 500)))
+    leader.report_block(first, 1)
+    await asyncio.sleep(0)
+    leader.set_fleet(POINTS, shard_memory_bytes=100 << 20)
+    second = await leader.stall_job(first, 7)
+    leader.report_block(first, 2)  # It was in flight from the scheduler.
+    for index in second.block_indexes:
+        leader.report_block(second, index)
+    await leader.wait_until(lambda: not leader.dispatcher._committer.list_pending_results())
+    coverage = np.zeros((3001, 500), int)
+    for result in leader.catalog.get_all(ResultRecord).values():
+        coverage[slice(*result.rows), slice(*result.columns)] += 1
+    assert (coverage == 1).all() and leader.get_job(first.run.job_id).state == "succeeded"
+
+
+async def test_traffic_of_a_dropped_block_still_counts(leader):
+    leader.set_fleet(POINTS, shard_memory_bytes=16 << 20)
+    spec = await leader.start_job(await leader.create_inputs(SHAPE))
+    for index in (0, 0, *spec.block_indexes[1:-1], spec.block_indexes[-1]):
+        traffic = {spec.run.run_id: Counters(rejected_piece_count=1)}
+        leader.dispatcher.receive_report(messages.TrafficReport(leader.epoch, traffic))
+        leader.report_block(spec, index)
+        await leader.wait_until(lambda: not leader.dispatcher._committer._blocks)
+    counters = job_records.sum_job_counters(leader.catalog, leader.get_job(spec.run.job_id), [])
+    assert counters.rejected_piece_count == len(spec.block_indexes) + 1
+
+
+async def test_stall_of_one_job_shrinks_no_other_plan(leader):
+    first = await leader.start_job(await leader.create_inputs(SHAPE), batch_id="batch")
+    assert (await leader.stall_job(first, 4)).layout.code.recovery_threshold <= 4
+    for batch_id in ("batch", None):
+        other = await leader.start_job(await leader.create_inputs(SHAPE), batch_id=batch_id)
+        assert other.layout.code == first.layout.code
+    assert first.layout.code.recovery_threshold > 4
+
+
+async def test_stalled_plan_gives_up_sharings_that_shut_out_a_needed_worker(tmp_path):
+    async with start_leader(tmp_path, collusion_threshold=10, max_holder_ratio=1) as leader:
+        leader.set_fleet(range(1, 22))
+        first = await leader.start_job(await leader.create_inputs(SHAPE))
+        leader.set_fleet(range(2, 23))
+        second = await leader.stall_job(first, 21)
+        assert not {first.run.a_set_id, first.run.b_set_id} & {second.run.a_set_id, second.run.b_set_id}
+
+
+async def test_stalled_plan_is_cut_for_the_smallest_worker_that_it_needs(tmp_path):
+    async with start_leader(tmp_path, collusion_threshold=5) as leader:
+        leader.set_fleet(range(1, 12), {1: 1 << 20})
+        first = await leader.start_job(await leader.create_inputs(SHAPE))
+        second = await leader.stall_job(first, 11)
+        assert get_task_bytes(second.layout) <= 1 << 20 < get_task_bytes(first.layout)
+
+
+async def test_concurrent_newcomers_stop_at_the_holder_limit(leader):
+    set_id = (await leader.start_job(await leader.create_inputs(SHAPE))).run.a_set_id
+    await asyncio.gather(*(add_holders(leader.catalog, set_id, [bytes([n]) * 8]) for n in range(20)))
+    record = leader.catalog.get(SharingSetRecord, set_id)
+    assert count_holders(record) == record.holder_limit == int(1.25 * len(POINTS))
+
+
+async def test_higher_threshold_replans_running_jobs_without_the_request_that_set_it(leader):
+    """The coordinator that stored the policy may crash before it deletes the weaker sharings."""
+    first = await leader.start_job(await leader.create_inputs(SHAPE))
+    await leader.catalog.transact({}, {POLICY_KEY: PolicyRecord(policy=Policy(collusion_threshold=3))})
+    code = (await leader.wait_for_start(first.run.run_id, 1)).layout.code
+    assert (code.a_mask_count, code.b_mask_count) == (3, 3)
+    assert leader.catalog.get(SharingSetRecord, first.run.a_set_id) is None
+
+
+async def test_deleted_sets_leave_the_index_behind_one_that_lives(leader):
+    spec = await leader.start_job(await leader.create_inputs(SHAPE))
+    record, index = leader.catalog.get(SharingSetRecord, spec.run.a_set_id), leader.dispatcher._sharings
+    for set_id in map(str, range(10_000)):
+        index.observe_set(set_id, replace(record, id=set_id, expires_at=record.expires_at + 1))
+        index.observe_set(set_id, None)
+    assert len(index._expiries) < 2000
+
+
+async def test_absent_consumers_are_forgotten_while_the_cluster_is_busy(leader, monkeypatch):
+    monkeypatch.setattr(streams, "CONSUMER_LEASE_S", 0.0)
+    directory = leader.dispatcher.streams
+    for consumer_id in map(str, range(100)):
+        await directory.poll(consumer_id, StreamPoll(session_id="session", delivered_rows={}))
+    await leader.start_job(await leader.create_inputs(SHAPE))
+    await leader.wait_until(lambda: not directory._consumers)
+
+
+@pytest.mark.parametrize(
+    ("consumer_id", "cause"),
+    [(None, r"% complete"), ("consumer", "its batch had yet to write the finished rows")],
+)
+async def test_timeout_of_a_job_that_makes_progress_blames_no_worker(leader, consumer_id, cause):
+    leader.set_fleet(POINTS, shard_memory_bytes=64 << 20)
+    await leader.dispatcher.streams.poll("consumer", StreamPoll(session_id="session", delivered_rows={}))
+    spec = await leader.start_job(await leader.create_inputs(SHAPE), deadline_s=3, consumer_id=consumer_id)
+    assert spec.run.consumer_id == consumer_id
+    leader.report_block(spec, 0)
+    error = await leader.wait_until(lambda: leader.get_job(spec.run.job_id).error)
+    assert cause in error and "too few" not in error
