@@ -1,8 +1,11 @@
 """Inputs, waits and fleet controls for tests on a LocalCluster."""
 
+import contextlib
+import json
 import time
 
 import numpy as np
+import psutil
 
 import privmm
 from privmm.testing import WorkerProfile
@@ -107,3 +110,42 @@ def start_slow_job(client, workers, seed, duration_s=3.0):
     assert wait_until(lambda: job.get_status().progress) < 1
     assert job.get_status().plan.stripe_count >= 8
     return job, expected
+
+
+def list_children(coordinator, kind):
+    """Return a coordinator's processes of the kind "shard", "scheduler" or "etcd"."""
+    return [
+        process
+        for process in psutil.Process(coordinator.pid).children()
+        if process.status() != psutil.STATUS_ZOMBIE
+        and (process.name() == kind or f"privmm.coordinator.{kind}" in process.cmdline())
+    ]
+
+
+def find_leader(cluster, client):
+    [name] = wait_until(lambda: [i.name for i in client.get_cluster_status().coordinators if i.is_leader][:1])
+    return next(node for node in cluster.coordinators if node.name == name)
+
+
+@contextlib.contextmanager
+def freeze_processes(processes):
+    for process in processes:
+        process.suspend()
+    try:
+        yield
+    finally:
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.resume()
+
+
+def list_events(node, event):
+    """Return the entries of a node's log that have this event."""
+    lines = node.log_path.read_text().splitlines()
+    return [json.loads(line) for line in lines if f'"event":"{event}"' in line]
+
+
+def patch_nodes(monkeypatch, directory, source):
+    """Have the processes of the next cluster run `source` as they start. They inherit sys.path."""
+    (directory / "sitecustomize.py").write_text(source)
+    monkeypatch.syspath_prepend(directory)

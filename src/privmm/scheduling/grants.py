@@ -45,7 +45,9 @@ class GrantWindow:
     def add_offer(
         self, transfer: Transfer, size_class: int, size_bytes: int, link_bytes_per_second: float
     ) -> None:
-        if transfer not in self._offers and transfer not in self._grants:
+        if self._grants.pop(transfer, None):  # The task was revoked as its grant came, and then given again.
+            self._laggards.add(transfer[1])
+        if transfer not in self._offers:
             weight = min(size_bytes, max(1.0, link_bytes_per_second * _ROUND_S))
             timeout_s = _TIMEOUT_FACTOR * _ROUND_S * size_bytes / weight
             self._offers[transfer] = 0 if transfer[1] in self._laggards else weight, timeout_s

@@ -223,9 +223,12 @@ class Scheduler:
         self.window.may_open = True
 
     def _revoke_tasks(self, share: Share, workers: int) -> bool:
-        """Return whether an open cell needs `share`."""
+        """Return whether `workers` were using `share`: an honest worker evicts every other share first."""
         cells = [cell for cell in self.window.collecting if share in (cell.a, cell.b)]
+        is_in_use = any(
+            workers & (cell.assigned & ~cell.delivered | share.holders.fetching) for cell in cells
+        )
         for cell in cells:
             for worker in self.fleet.iterate_workers(workers & cell.assigned):
                 self.tasks.revoke_task(cell, worker)
-        return bool(cells)
+        return is_in_use
