@@ -7,7 +7,7 @@ import pytest
 import privmm
 from privmm import ClusterUnavailableError, InvalidInputError, JobFailedError, PrivmmError
 from privmm.client import watcher
-from privmm.coordinator.api import submission
+from privmm.coordinator.api import queue_limits
 from privmm.metadata.records import Counters, JobRecord, MatrixRecord
 from tests.api.harness import wait_until
 
@@ -101,7 +101,7 @@ def test_grid_with_an_invalid_pair_submits_nothing(client, matrix):
 
 
 def test_full_queue_is_refused_without_retries(harness, client, matrix, monkeypatch):
-    monkeypatch.setattr(submission, "MAX_UNFINISHED_JOB_COUNT", 1)
+    monkeypatch.setattr(queue_limits, "MAX_UNFINISHED_JOB_COUNT", 1)
     job = client.submit(matrix, matrix)
     with pytest.raises(ClusterUnavailableError, match=r"^the queue is full"):
         client.submit(matrix, matrix)

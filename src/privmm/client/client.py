@@ -68,6 +68,11 @@ def _estimate_submit_time(pairs: Sequence[tuple[Matrix, Matrix]]) -> float:
     return _SUBMIT_TIME_PER_JOB_S * len(pairs) + read_time_s
 
 
+def _check_job_count(job_count: int) -> None:
+    if job_count > MAX_REQUEST_JOB_COUNT:
+        raise InvalidInputError(f"one call submits at most {MAX_REQUEST_JOB_COUNT} jobs, not {job_count}")
+
+
 def _check_use_count(count: int) -> int:
     if not isinstance(count, numbers.Integral) or count < 1:
         raise InvalidInputError(f"expected_use_counts must hold positive integers, not {count!r}")
@@ -193,6 +198,8 @@ class Client(ClusterOperations):
         result_bits: int | None = None,
     ) -> list[Job]:
         """Submit every pair, with `a_list` outermost. If one pair is invalid, none is submitted."""
+        a_list, b_list = list(a_list), list(b_list)
+        _check_job_count(len(a_list) * len(b_list))
         a_matrices, b_matrices = (
             [self._resolve_matrix(item) for item in items] for items in (a_list, b_list)
         )
@@ -223,10 +230,7 @@ class Client(ClusterOperations):
         """Submit the given pairs together, such as the part of a grid that is still missing."""
         deadline_s = check_duration("deadline_s", deadline_s)
         result_ttl_s = None if result_ttl_s is None else check_duration("result_ttl_s", result_ttl_s)
-        if len(pairs) > MAX_REQUEST_JOB_COUNT:
-            raise InvalidInputError(
-                f"one call submits at most {MAX_REQUEST_JOB_COUNT} jobs, not {len(pairs)}"
-            )
+        _check_job_count(len(pairs))
         if job_ids is None:
             prefix = secrets.token_hex(10)
             job_ids = [f"{prefix}-{index:04}" for index in range(len(pairs))]

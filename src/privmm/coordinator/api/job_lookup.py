@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Collection
 
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.queue_records import Reservation
 from privmm.metadata.records import JobRecord, JobState, Record
 
 
@@ -18,6 +19,10 @@ class JobLookup:
         """By matrix ID, over unfinished jobs."""
         self.expiry_times: dict[str, float] = {}
         """By job ID."""
+        self.submission_counts: Counter[float] = Counter()
+        """By `submitted_at`."""
+        self.reservations: dict[str, Reservation] = {}
+        """This coordinator's small submissions in progress, by the ID of their first job."""
         self._by_id: dict[str, JobRecord] = {}
         self._waiters: dict[asyncio.Event, Collection[str]] = {}
         for name, job in catalog.get_all(JobRecord).items():
@@ -67,6 +72,9 @@ class JobLookup:
 
     def _count_job(self, job: JobRecord, increment: int) -> None:
         self.state_counts[job.state] += increment
+        self.submission_counts[job.submitted_at] += increment
+        if not self.submission_counts[job.submitted_at]:
+            del self.submission_counts[job.submitted_at]
         for counts in (self.use_counts,) if job.is_terminal else (self.use_counts, self.pin_counts):
             for matrix_id in (job.a_id, job.b_id):
                 counts[matrix_id] += increment

@@ -10,16 +10,15 @@ from functools import partial
 import msgspec
 
 from privmm.coordinator.api.matrices import require_matrix
+from privmm.coordinator.api.queue_limits import check_job_limits, reserve_jobs
 from privmm.coordinator.api.rounding import MatrixPair, check_rounding, is_rounded
-from privmm.coordinator.api.routing import Call, LimitError, RouteTable, project_record
+from privmm.coordinator.api.routing import Call, RouteTable, project_record
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.records import JobRecord, MatrixNameRecord, MatrixRecord, Scaling
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import ConflictError, Transaction
 from privmm.protocol.api import (
-    MAX_JOB_COUNT,
     MAX_PRODUCT_BYTES,
-    MAX_UNFINISHED_JOB_COUNT,
     JobInfo,
     JobSpecification,
     SubmitRequest,
@@ -91,7 +90,7 @@ class _Submission:
     def __init__(self, call: Call, body: SubmitRequest) -> None:
         self._call = call
         self._body = body
-        self._submitted_at = time.time()
+        self.submitted_at = time.time()
         self._a_use_counts = Counter(job.a for job in body.jobs)
         self._b_use_counts = Counter(job.b for job in body.jobs)
         self._error_bounds: dict[tuple[str, str], float] | None = None
@@ -101,16 +100,9 @@ class _Submission:
         return [self._build_job(transaction, job_id, specification) for job_id, specification in batch]
 
     async def check_jobs(self, specifications: Sequence[NamedSpecification]) -> None:
+        check_job_limits(self._call.api, [job_id for job_id, _ in specifications])
         transaction = Transaction(self._call.api.catalog)
         self.build_jobs(specifications, transaction)
-        new_count, index = len(transaction.writes), self._call.api.jobs
-        if new_count and index.unfinished_count + new_count > MAX_UNFINISHED_JOB_COUNT:
-            raise LimitError(
-                f"the queue is full: its limit is {MAX_UNFINISHED_JOB_COUNT} unfinished jobs. "
-                "Wait for some, or cancel them"
-            )
-        if new_count and len(index.by_run_id) + new_count > MAX_JOB_COUNT:
-            raise LimitError(f"the cluster holds at most {MAX_JOB_COUNT} jobs: delete finished ones")
         pairs = [
             self._get_pair(transaction, job)
             for job in transaction.writes.values()
@@ -170,8 +162,8 @@ class _Submission:
             result_limit_bytes=consumer.result_limit_bytes if consumer else None,
             fractional_bits=a.fractional_bits + b.fractional_bits,
             error_bound=self._get_error_bound(a, b),
-            submitted_at=self._submitted_at,
-            deadline_at=self._submitted_at + self._body.deadline_s,
+            submitted_at=self.submitted_at,
+            deadline_at=self.submitted_at + self._body.deadline_s,
             result_ttl_s=self._body.result_ttl_s,
             a_use_count=max(self._a_use_counts[specification.a], self._get_expected_use_count(a)),
             b_use_count=max(self._b_use_counts[specification.b], self._get_expected_use_count(b_source)),
@@ -216,8 +208,9 @@ async def submit_jobs(call: Call, body: SubmitRequest) -> list[JobInfo]:
         await submission.check_jobs(specifications)
     batches = list(enumerate(_split_batches(specifications)))
     jobs: list[JobRecord] = []
-    for start in range(0, len(batches), CONCURRENT_TRANSACTION_COUNT):
-        group = batches[start : start + CONCURRENT_TRANSACTION_COUNT]
-        commits = [call.commit(partial(submission.build_jobs, batch), step) for step, batch in group]
-        jobs += [job for batch_jobs in await asyncio.gather(*commits) for job in batch_jobs]
+    async with reserve_jobs(call.api, [job_id for job_id, _ in specifications], submission.submitted_at):
+        for start in range(0, len(batches), CONCURRENT_TRANSACTION_COUNT):
+            group = batches[start : start + CONCURRENT_TRANSACTION_COUNT]
+            commits = [call.commit(partial(submission.build_jobs, batch), step) for step, batch in group]
+            jobs += [job for batch_jobs in await asyncio.gather(*commits) for job in batch_jobs]
     return project_record(jobs, list[JobInfo])
