@@ -27,6 +27,7 @@ from privmm.protocol.api import (
 
 _MIN_ROW_RANGE_COUNT = 12
 _MIN_CHUNK_BYTES = 1 << 20
+_MAX_NARROW_CHUNK_COUNT = 1024
 
 ChunkList = Annotated[tuple[Chunk, ...], msgspec.Meta(max_length=MAX_CHUNK_COUNT)]
 
@@ -135,6 +136,12 @@ def choose_chunk_shape(
         # A stripe reads whole chunks, so a chunk should not span many stripes.
         min_height = divide_up(_MIN_CHUNK_BYTES, width * item_size)
         height = min(height, max(min_height, divide_up(row_count, _MIN_ROW_RANGE_COUNT)))
+    if row_count and column_count > row_count:  # The stripes of a wide matrix may be ranges of columns.
+        range_count = min(
+            column_count * height * item_size // _MIN_CHUNK_BYTES,
+            _MAX_NARROW_CHUNK_COUNT // divide_up(row_count, height),
+        )
+        width = min(width, divide_up(column_count, max(1, range_count)))
     return height, width
 
 
