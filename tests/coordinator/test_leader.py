@@ -18,6 +18,7 @@ from privmm.coordinator.control import job_records, streams
 from privmm.coordinator.control.holders import add_holders, count_holders
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord
 from privmm.metadata.records import JobRecord, ResultRecord, SharingSetRecord
+from privmm.planning import planner
 from privmm.scheduling.counters import Counters
 from privmm.scheduling.job_queue import MAX_RUNNING_JOB_COUNT
 from privmm.scheduling.specs import ShareSpec
@@ -205,3 +206,16 @@ async def test_timeout_of_a_job_that_makes_progress_blames_no_worker(leader, con
     leader.report_block(spec, 0)
     error = await leader.wait_until(lambda: leader.get_job(spec.run.job_id).error)
     assert cause in error and "too few" not in error
+
+
+async def test_plan_for_a_consumer_is_not_transposed_for_a_small_gain(leader, monkeypatch):
+    """A transposed product must be stored. The patch makes each transposed plan a third cheaper."""
+    get_penalty = planner._get_penalty
+    monkeypatch.setattr(
+        planner, "_get_penalty", lambda c, problem: get_penalty(c, problem) / 1.5**c.transposed
+    )
+    monkeypatch.setattr(planner, "plan_product", planner.plan_product.__wrapped__)
+    await leader.dispatcher.streams.poll("consumer", StreamPoll(session_id="session", delivered_rows={}))
+    stored = await leader.start_job(await leader.create_inputs((2000, 500, 2000)))
+    streamed = await leader.start_job(await leader.create_inputs((2000, 500, 2000)), consumer_id="consumer")
+    assert stored.layout.a.transposed and streamed.run.consumer_id == "consumer"

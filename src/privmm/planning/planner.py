@@ -37,6 +37,7 @@ _MAX_PIECE_BYTES = 4 << 20
 _MAX_TILE_SIZE = 1 << 16
 _MAX_INTERLEAVE_COUNT = 6
 _TRANSPOSITION_PENALTY = 1.15
+_STREAM_TRANSPOSITION_PENALTY = 2.0  # A transposed product has no row order, so it must be stored.
 _CODE_CHANGE_PENALTY = 2.5  # A second code in a batch shares the other jobs' matrices twice.
 
 
@@ -62,6 +63,7 @@ class Problem(NamedTuple):
     previous: Layout | None = None
     """A layout with committed result blocks. The new layout subdivides its blocks."""
     min_stripe_count: int = 1
+    has_consumer: bool = False
 
     @property
     def job_count(self) -> int:
@@ -151,9 +153,8 @@ def _get_penalty(candidate: _Candidate, problem: Problem) -> float:
     a, b = problem.get_factors(candidate.transposed)
     change_count = bool(a.cached and not candidate.a_cached) + bool(b.cached and not candidate.b_cached)
     leaves_batch = problem.batch_code not in (None, candidate.workload.code)
-    return _TRANSPOSITION_PENALTY**candidate.transposed * _CODE_CHANGE_PENALTY ** max(
-        change_count, leaves_batch
-    )
+    penalty = _STREAM_TRANSPOSITION_PENALTY if problem.has_consumer else _TRANSPOSITION_PENALTY
+    return penalty**candidate.transposed * _CODE_CHANGE_PENALTY ** max(change_count, leaves_batch)
 
 
 def _iterate_codes(transposed: bool, problem: Problem, fleet: FleetSummary) -> Iterator[Code]:

@@ -113,7 +113,7 @@ class _Estimator:
                 f"an estimate needs the fleet that will run the batch: {self.fleet.usable_count} workers are "
                 f"usable, and a job needs {min_count}"
             )
-        return planner.Problem(factors[0], factors[1], inner_count, count_primes(bound))
+        return planner.Problem(factors[0], factors[1], inner_count, count_primes(bound), has_consumer=True)
 
 
 def estimate_batch(plan: BatchPlan, client: "Client") -> BatchEstimate:

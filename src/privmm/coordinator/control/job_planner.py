@@ -114,6 +114,7 @@ class JobPlanner:
             batch_code=self._batch_codes.get(batch),
             previous=job.plan.layout if job.plan and has_results else None,
             min_stripe_count=1 if has_results else self._count_stripes_after_expiry(job.plan, now),
+            has_consumer=job.consumer_id is not None,
         )
         choice = planner.plan_product(problem, self._summarize_fleet_for_job(job))
         if job.worker_limit is None:  # One job's stall sets no code for the rest of its batch.
