@@ -1,6 +1,6 @@
 """Run benchmarks.night on a local cluster, and divide the coordinators' CPU time among processes and stages.
 
-It takes night.py's options, and needs py-spy on PATH. Stages come from samples of the first coordinator's shards.
+It takes the options of night.py, and needs py-spy on PATH. The stages come from samples of three shards.
 """
 
 import collections
@@ -85,7 +85,8 @@ def main():
         stages, leaves = count_samples(Path(directory))
     count, shard_s = len(pairs), totals["shard user"] + totals["shard system"]
     print(
-        f"{elapsed_s:.1f} s; a job: {sent_bytes / count / 1e9:.3f} GB out, {received_bytes / count / 1e9:.3f} GB in"
+        f"{elapsed_s:.1f} s; a job: {sent_bytes / count / 1e9:.3f} GB out, "
+        f"{received_bytes / count / 1e9:.3f} GB in"
     )
     print(
         f"CPU-s a job: {cpu_s / count:.3f}, client {client_s / count:.3f};",
