@@ -24,7 +24,6 @@ class Worker:
     """Names one process of one identity."""
     index: int
     status: WorkerStatus
-    delivered_at: float = -math.inf
 
     @cached_property
     def bit(self) -> int:

@@ -49,6 +49,7 @@ class Job:
     reused: dict[tuple[int, int], list[Share]] = field(default_factory=dict)
     """Caches `Window.list_reused_shares`."""
     last_opened_index: int = -1
+    progressed_at: float = 0.0
 
     @property
     def is_express(self) -> bool:

@@ -15,6 +15,7 @@ _LATE_FACTOR = 1.25
 _OVERDUE_FACTOR = 4.0
 """See `TaskAssigner.get_deadlines`."""
 STALL_TIMEOUT_S = 2.0
+_TRANSFER_TIMEOUT_S = 30.0
 _MESSAGE_LATENCY_S = 0.02
 _EXPRESS_SPARE_FRACTION = 0.25
 
@@ -93,7 +94,6 @@ class TaskAssigner:
             if now < self.get_deadlines(cell, assignment)[1]:
                 self._fleet.overdue &= ~worker.bit if cell.task.size_class else -1
                 self._update_masks(worker)
-        worker.delivered_at = now
         cell.assigned |= worker.bit
         if is_used:
             cell.delivered |= worker.bit
@@ -101,7 +101,7 @@ class TaskAssigner:
 
     def count_piece(self, cell: Cell, latency_s: float, now: float) -> None:
         bisect.insort(cell.latencies_s, latency_s)
-        cell.progressed_at = now
+        cell.progressed_at = cell.block.job.progressed_at = now
         cell.missing_count -= 1
         if len(cell.latencies_s) == self._get_quorum(cell):
             cell.check_at = now
@@ -248,9 +248,10 @@ class TaskAssigner:
     def _mark_overdue(self, cell: Cell, worker: Worker) -> None:
         """If others have served the cell, all of the worker's tasks are replaced, whatever its past speed.
 
-        If they have not, the cause may be a busy shard, which must not discredit the whole fleet.
+        If they have not, or if a quarter of the fleet is overdue already, the cause is on the trusted side.
         """
         is_at_fault = cell.task.size_class > 0 and _get_median_latency(cell) > 0
+        is_at_fault &= 4 * self._fleet.overdue.bit_count() < len(self._queues)
         for affected in self._queues[worker].cells if is_at_fault else [cell]:
             _set_timing(affected, affected.assignments[worker], Timing.OVERDUE)
         if is_at_fault:
@@ -258,28 +259,32 @@ class TaskAssigner:
             self._update_masks(worker)
 
     def _check_supply(self, cell: Cell, now: float) -> None:
-        """Report a cell that needs more workers than answer, fit its shares, or may hold them.
+        """Report a cell that needs more workers than fit its shares, may hold them, or answer.
 
-        A new plan sends every share again, so a worker that delivers any piece counts, however late.
+        A new plan sends every share again, so a fleet that is only overloaded must never cause one.
         """
-        fleet = self._fleet
-        unassigned = fleet.usable & ~fleet.overdue & ~cell.assigned
-        if cell.missing_count <= (unassigned & self._find_eligible_workers(cell)).bit_count():
+        usable_count, run = self._fleet.usable.bit_count(), cell.block.job.spec.run
+        is_short = (self._find_eligible_workers(cell) | cell.delivered).bit_count() < cell.recovery_threshold
+        if cell.missing_count <= 0:
             return
-        responsive_count = cell.recovery_threshold - cell.missing_count + unassigned.bit_count()
-        if responsive_count < cell.recovery_threshold:
-            since = now - STALL_TIMEOUT_S
-            if fleet.usable.bit_count() >= cell.recovery_threshold and cell.latencies_s:
-                since = min(since, now - 2 * _OVERDUE_FACTOR * cell.latencies_s[-1])
-            delivering_count = sum(
-                worker.delivered_at > since for worker in fleet.iterate_workers(fleet.usable)
-            )
-            if cell.progressed_at > since or delivering_count >= cell.recovery_threshold:
-                return
-            # Workers that await a share from a busy shard say nothing of the fleet's size.
-            if not cell.latencies_s and fleet.usable.bit_count() >= cell.recovery_threshold:
-                responsive_count = 0
-        self._outbox.report_stall(cell.block.job.spec.run, responsive_count)
+        if is_short and (
+            usable_count >= cell.recovery_threshold or now > cell.progressed_at + STALL_TIMEOUT_S
+        ):
+            self._outbox.report_stall(run, usable_count)
+        elif not is_short and self._has_gone_quiet(cell, now):
+            self._outbox.report_stall(run, len(cell.latencies_s))
+
+    def _has_gone_quiet(self, cell: Cell, now: float) -> bool:
+        """Whether the workers that answer have long been idle on all codes of this cell's size."""
+        timeout_s = max([STALL_TIMEOUT_S, *(2 * _OVERDUE_FACTOR * s for s in cell.latencies_s[-1:])])
+        if cell.a.holders.fetching | cell.b.holders.fetching:
+            timeout_s = max(timeout_s, _TRANSFER_TIMEOUT_S)
+        return now > cell.progressed_at + timeout_s and all(
+            now > job.progressed_at + timeout_s
+            for job in self._window.jobs.values()
+            if job.spec.layout.code.recovery_threshold >= cell.recovery_threshold
+            and job.is_express == cell.block.job.is_express
+        )
 
 
 def _get_sample_count(cell: Cell) -> int:
