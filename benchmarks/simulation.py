@@ -9,7 +9,9 @@ import re
 from concurrent.futures import ProcessPoolExecutor
 
 from benchmarks.hostile_fleet.scenarios import CASES, SIMULATED_BEHAVIORS, simulate_case
-from privmm.testing.simulator.cluster import Settings
+from privmm.coding.parameters import Code
+from privmm.planning import planner
+from privmm.testing.simulator.cluster import PRIME_COUNT, Settings
 
 
 def get_case(options, name):
@@ -20,6 +22,9 @@ def get_case(options, name):
 def measure_run(options, key):
     name, behavior, seed = key
     settings = Settings(options.workers // 10, options.shards)
+    if options.splits:
+        code = Code(*options.splits, settings.collusion_threshold, settings.collusion_threshold, PRIME_COUNT)
+        planner._iterate_codes = lambda transposed, *_: [] if transposed else [code]
     duration_s, cluster = simulate_case(settings, options.workers, get_case(options, name), behavior, seed)
     layout, estimate, *_ = list(cluster.choices.values())[-1]
     return (
@@ -36,6 +41,7 @@ def main():
     parser.add_argument("--repeats", type=int, default=10)
     parser.add_argument("--workers", type=int, default=300, help="T is a tenth of this")
     parser.add_argument("--shards", type=int, default=12)
+    parser.add_argument("--splits", type=int, nargs=3, help="K, P and L, in place of the planner's choice")
     parser.add_argument("--processes", type=int)
     options = parser.parse_args()
     names, seeds = [name for name in CASES if re.search(options.cases, name)], range(options.repeats)
@@ -46,7 +52,7 @@ def main():
         case, healthy_s = get_case(options, name), [runs[name, "honest", seed][0] for seed in seeds]
         _, size_bytes, plan = runs[name, "honest", 0]
         line = f"{name}: {plan}, {max(healthy_s):.2f} s, {size_bytes / 1e6:.0f} MB"
-        if case.macs_per_second:
+        if case.macs_per_second and not case.large_percent:
             line += f", useful {case.mac_count / max(healthy_s) / options.workers / case.macs_per_second:.3f}"
         ratios = {
             item: max(runs[name, item, seed][0] for seed in seeds) / min(healthy_s)

@@ -12,6 +12,7 @@ from privmm.testing.simulator.cluster import PRIME_COUNT, SimulatedCluster, Simu
 from privmm.testing.simulator.worker import TIMED_BEHAVIORS, SimulatedProfile
 
 SLOWDOWN = 3
+LARGE_THREAD_COUNT = 8
 PROCESS_BEHAVIORS = (*typing.get_args(Behavior)[1:], "mix")
 SIMULATED_BEHAVIORS = (*PROCESS_BEHAVIORS, *TIMED_BEHAVIORS)
 UNTHROTTLED_MACS_PER_SECOND = 2e10
@@ -27,6 +28,8 @@ class Case(NamedTuple):
     macs_per_second: float | None = None
     link_bytes_per_second: float | None = None
     is_cached: bool = False
+    large_percent: int = 0
+    """This many workers in a hundred have LARGE_THREAD_COUNT cores, and `macs_per_second` is for one."""
 
     @property
     def mac_count(self):
@@ -53,6 +56,10 @@ _FULL_SIZE_CASES = {
     f"full/{rate}/cold": Case((200_000, 20_000, 4000), 2, 8, 3.3e10, rate * 1e6) for rate in (100, 10, 2)
 }
 """A shortened night, on links of 100, 10 and 2 MB/s."""
+_MIXED_CASES = {
+    f"mixed/{percent}/cold": Case((7920, 330, 54), 2, 4, macs_per_second=1.3e6, large_percent=percent)
+    for percent in (10, 25, 50, 75)
+}
 NIGHTS = {
     "cpu": Case((1620, 160, 32), 10, 40, macs_per_second=2e6),
     "link": Case((1620, 160, 32), 10, 40, link_bytes_per_second=1e5),
@@ -64,6 +71,7 @@ CASES = (
         for is_cached in (False, True)
     }
     | {f"{name}/night/cold": case for name, case in NIGHTS.items()}
+    | _MIXED_CASES
     | _FULL_SIZE_CASES
 )
 SWING_PERIOD_S = 6.0
@@ -99,11 +107,14 @@ def list_fleet(worker_count, behavior):
     return malicious + [(1, "honest")] * (worker_count - len(malicious) - len(slow)) + slow
 
 
-def build_profile(case, slowdown, behavior="honest"):
+def build_profile(case, slowdown, behavior="honest", index=0):
+    """The large workers are spread evenly over the indexes, and so over the kinds of `list_fleet`."""
+    thread_count = LARGE_THREAD_COUNT if index * case.large_percent % 100 < case.large_percent else 1
     return SimulatedProfile(
-        PRIME_COUNT * (case.macs_per_second or UNTHROTTLED_MACS_PER_SECOND) / slowdown,
+        thread_count * PRIME_COUNT * (case.macs_per_second or UNTHROTTLED_MACS_PER_SECOND) / slowdown,
         (case.link_bytes_per_second or UNTHROTTLED_BYTES_PER_SECOND) / slowdown,
         behavior,
+        thread_count,
     )
 
 
@@ -115,9 +126,8 @@ def build_jobs(case):
 
 def simulate_case(settings, worker_count, case, behavior, seed):
     """Return the time and the cluster. In a cached case, misbehavior starts after the warm-up."""
-    cluster = SimulatedCluster(
-        settings, [build_profile(case, *item) for item in list_fleet(worker_count, behavior)], seed
-    )
+    fleet = enumerate(list_fleet(worker_count, behavior))
+    cluster = SimulatedCluster(settings, [build_profile(case, *item, index) for index, item in fleet], seed)
     if case.is_cached:
         profiles = {worker: worker.profile for worker in cluster.workers.values()}
         for worker, profile in profiles.items():

@@ -49,7 +49,7 @@ def test_each_behavior_costs_at_most_2x(behavior):
     assert not liar_keys & cluster.scheduler.fleet.workers.keys()
 
 
-@pytest.mark.parametrize("name", [name for name in CASES if not name.startswith("full")])
+@pytest.mark.parametrize("name", [name for name in CASES if not name.startswith(("full", "mixed"))])
 def test_a_mix_costs_at_most_2x_in_each_case(name):
     assert simulate_small_case(name, "mix")[0] <= 2 * get_healthy_time(name)
 

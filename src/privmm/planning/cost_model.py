@@ -58,7 +58,7 @@ class Traffic(NamedTuple):
     """One side's shares in one job."""
 
     residue_count: float
-    """For a worker that holds them all, divided by the jobs that use them. 0 if they are cached."""
+    """For a worker that holds them all, divided by the jobs that use them. 0 if they are all sent."""
     coefficient_count: int
     cell_count: int
     """The cells of the batch that use each share."""
@@ -120,32 +120,22 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
             estimates.append(Estimate("trusted", usage[0] / shard_count, usage[0] / shard_count, *usage))
             continue
         usage = _estimate_trusted_usage(workload, fleet.usable_count)
-        limit: Limit = "link" if link_s[index, -1] > busy_s[index, 0, -1] else "compute"
+        # Where processors are the limit, every worker gets every reused share. A slow one must have the time.
+        reused_count = sum(side.residue_count for side in (workload.a, workload.b) if side.cell_count > 1)
+        transfer_s = max(link_s[index, -1], _SLOWDOWN * reused_count * s_per_residue)
+        limit: Limit = "link" if transfer_s > busy_s[index, 0, -1] else "compute"
         times_s = (max(time_s[index], usage[0] / shard_count) for time_s in (healthy_s, degraded_s))
         estimates.append(Estimate(limit, next(times_s), next(times_s), *usage))
     return estimates
 
 
-def choose_estimate(
-    estimates: Sequence[Estimate], penalties: Sequence[float], fleet: FleetSummary, job_count: int
-) -> int:
-    """Return the index of the least time, with prices on trusted CPU, bytes and a broken promise.
-
-    A costlier plan must be faster on the degraded fleet, so that none keeps the ratio by slowing the healthy.
-    """
-    costs = []
-    for index, (estimate, penalty) in enumerate(zip(estimates, penalties, strict=True)):
-        # Twice the bytes must save 7% of the time, however fast the links seem.
-        factor = penalty * math.pow(estimate.share_bytes + estimate.piece_bytes, 0.1)
-        price_s = estimate.trusted_cpu_s * _TRUSTED_CORE_PRICE / fleet.usable_count
-        excess_s = estimate.degraded_s - _MAX_DEGRADED_RATIO * estimate.healthy_s - _JOB_LATENCY_S / job_count
-        costs.append((factor * (estimate.healthy_s + price_s), factor * 8 * max(0.0, excess_s), index))
-    frontier, degraded_s = [], math.inf
-    for cost, excess_cost, index in sorted(costs):
-        if estimates[index].degraded_s < degraded_s:
-            degraded_s = estimates[index].degraded_s
-            frontier.append((cost + excess_cost, index))
-    return min(frontier)[1]
+def compute_cost(estimate: Estimate, fleet: FleetSummary, job_count: int) -> float:
+    """Return the figure to minimize: time, with prices on trusted CPU, bytes and a broken promise."""
+    allowed_s = _MAX_DEGRADED_RATIO * estimate.healthy_s + _JOB_LATENCY_S / job_count
+    price_s = estimate.trusted_cpu_s * _TRUSTED_CORE_PRICE / fleet.usable_count
+    cost_s = estimate.healthy_s + price_s + 8 * max(0.0, estimate.degraded_s - allowed_s)
+    # Twice the bytes must save 7% of the time, however fast the links seem.
+    return cost_s * math.pow(estimate.share_bytes + estimate.piece_bytes, 0.1)
 
 
 def _count_downloaded_residues(workload: Workload) -> NDArray[np.float64]:

@@ -14,7 +14,7 @@ from privmm.planning.cost_model import (
     FleetSummary,
     Traffic,
     Workload,
-    choose_estimate,
+    compute_cost,
     estimate_workloads,
 )
 
@@ -27,7 +27,7 @@ MAX_SHARING_COUNT = 1 << 15
 
 # A worker gives a cell one piece, so R must stay below the fleet's total speed over its top speed.
 # The first fraction keeps that true with a tenth of the fleet excluded and half of it slowed 3x.
-_RECOVERY_FRACTIONS = (0.57, 0.5, 0.45, 0.4, 0.3, 0.0)
+_RECOVERY_FRACTIONS = (0.57, 0.5, 0.45, 0.4, 0.35, 0.3, 0.0)
 _BATCH_CELL_COUNTS = (1, 48, 72)  # With many, a slow worker's last task is a small part of the time.
 _MIN_OPEN_CELL_COUNT = 16
 _MAX_BLOCK_WIDTH = 4096
@@ -108,11 +108,10 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
     ]
     if not candidates:
         raise _build_limit_error(fleet)
-    estimates = estimate_workloads([item.workload for item in candidates], fleet)
-    index = choose_estimate(
-        estimates, [_get_penalty(item, problem) for item in candidates], fleet, problem.job_count
+    best, estimate = min(
+        zip(candidates, estimate_workloads([item.workload for item in candidates], fleet), strict=True),
+        key=lambda pair: compute_cost(pair[1], fleet, problem.job_count) * _get_penalty(pair[0], problem),
     )
-    best, estimate = candidates[index], estimates[index]
     layout, code = _build_layout(best, problem), best.workload.code
     if not is_within_limits(layout.a.range_count, layout.b.range_count, layout.a.part_count):
         raise _build_limit_error(fleet)  # Subdividing `problem.previous` added ranges.
@@ -230,7 +229,9 @@ def _iterate_candidates(
     total_height = divide_up(a.width, rows)
     min_count = max(divide_up(total_height, max(1, int(max_block_height))), problem.min_stripe_count)
     stripe_counts: dict[int, Partition | None] = {}
-    for cell_count in (*_BATCH_CELL_COUNTS, fleet.shard_count):
+    # A small machine's task lasts longer than a large one's, so a mixed fleet may need more cells.
+    mixed_count = _BATCH_CELL_COUNTS[1] * fleet.thread_counts[-1] // fleet.thread_counts[0]
+    for cell_count in (*_BATCH_CELL_COUNTS, mixed_count, fleet.shard_count):
         count = max(min_count, divide_up(cell_count, problem.job_count * part_count * group_count))
         if count > fleet.shard_count:  # Each shard then collects the stripes whose projections it holds.
             count = fleet.shard_count * divide_up(count, fleet.shard_count)
@@ -241,8 +242,8 @@ def _iterate_candidates(
     for stripe_count, a_cached in stripe_counts.items():
         block_height = divide_up(total_height, stripe_count)
         row_residue_count = code.prime_count * block_inner * part_count
-        a_residue_count = 0 if a_cached else row_residue_count * stripe_count * block_height / a.reuse_count
-        b_residue_count = 0 if b_cached else row_residue_count * group_count * block_width / b.reuse_count
+        a_residue_count = row_residue_count * stripe_count * block_height * _get_cost_fraction(a, a_cached)
+        b_residue_count = row_residue_count * group_count * block_width * _get_cost_fraction(b, b_cached)
         workload = Workload(
             code,
             stripe_count * group_count * part_count,
@@ -253,6 +254,11 @@ def _iterate_candidates(
             Traffic(b_residue_count, columns * inner + b.mask_count, b.reuse_count * stripe_count),
         )
         yield _Candidate(workload, transposed, stripe_count, group_count, part_count, a_cached, b_cached)
+
+
+def _get_cost_fraction(factor: Factor, cached: Partition | None) -> float:
+    """The jobs of a batch pay equally for a sharing, which may be unsent, so that all get the same limit."""
+    return 0.0 if cached and factor.reuse_count == 1 else 1 / factor.reuse_count
 
 
 def _split_ranges(bounds: tuple[int, ...], count: int, alignment: int) -> tuple[int, ...]:

@@ -15,7 +15,8 @@ SHARD_BYTES_PER_SECOND = 5e8
 """The nominal rate at which one shard sends shares or receives pieces."""
 _DEFAULT_MACS_PER_SECOND = 5e10
 _DEFAULT_LINK_BYTES_PER_SECOND = 2.5e8
-_THREAD_QUANTILES = (0.15, 0.32, 0.5, 0.68, 0.85)
+_THREAD_QUANTILES = (0.11, 0.15, 0.25, 0.35, 0.45, 0.55, 0.65, 0.75, 0.85, 0.89)
+"""One for each tenth of the fleet. The outer two are out of the reach of a tenth that misreports."""
 
 
 @dataclass(eq=False)

@@ -11,6 +11,8 @@ import numpy as np
 from privmm.scheduling.fleet import Worker
 from privmm.scheduling.state import Job, Share
 
+_HALF_WEIGHT_INDEX = 256
+"""The cell this far ahead weighs half as much as the most urgent one."""
 _SCARCITY_EXPONENT = 8
 """A cell with h > R holders weighs (R / h) to this power, and any other cell 1."""
 _FIRST_SHARE_WEIGHT = 0.1
@@ -53,6 +55,7 @@ class Placement:
         is_barred = [(share.holders.dropped | share.holders.refused) & bit > 0 for share in self._shares]
         has_first, has_last = is_held[first], is_held[last] | (first == last)
         weights = np.minimum(self._thresholds / (self._holder_counts + 1), 1) ** _SCARCITY_EXPONENT
+        weights /= 1 + np.arange(len(weights)) / _HALF_WEIGHT_INDEX
         gains = np.bincount(first, weights * (has_last + _FIRST_SHARE_WEIGHT), len(is_held))
         gains += np.bincount(last, weights * (has_first + _FIRST_SHARE_WEIGHT), len(is_held))
         gains[is_held | is_barred | (2 * self._sizes > worker.status.memory_bytes)] = 0
