@@ -4,6 +4,8 @@ A worker gets the share that completes the most cells for each byte. A cell weig
 has, so that the slow workers' shares cover all cells between them.
 """
 
+import functools
+import operator
 from typing import NamedTuple
 
 import numpy as np
@@ -48,6 +50,10 @@ class Placement:
                 for _, shares in demands
             ]
         )
+
+    def find_candidates(self) -> int:
+        """Return the mask of the workers that lack a share."""
+        return ~functools.reduce(operator.and_, [share.holders.future for share in self._shares])
 
     def choose_share(self, worker: Worker) -> tuple[Share, Job] | None:
         first, last, bit = self._first, self._last, worker.bit

@@ -12,6 +12,7 @@ from privmm.scheduling.state import Cell, Job, Share
 from privmm.scheduling.window import Window
 
 _MAX_LOOKAHEAD_CELL_COUNT = 1024
+_LOOKAHEAD_CELLS_PER_CHANGE = 128
 _LOOKAHEAD_CACHE_FRACTION = 0.6
 
 
@@ -21,20 +22,24 @@ class Prefetcher:
         self._broadcasts: dict[Share, Job] | None = None
         """The shares that every worker gets, in order of first use."""
         self._placement: Placement | None = None
+        self._credit = 0
         self._satisfied = 0
         """The workers that hold or await the whole lookahead."""
 
-    def reset_lookahead(self) -> None:
-        self._broadcasts, self._satisfied = None, 0
+    def reset_lookahead(self, is_forced: bool) -> None:
+        """Unless `is_forced`, a long lookahead outlasts a few changes, which bounds the cost of each."""
+        self._satisfied, self._credit = 0, self._credit - _LOOKAHEAD_CELLS_PER_CHANGE
+        if is_forced or self._credit < 0:
+            self._broadcasts = None
 
     def order_shares(self) -> None:
         if not self._get_free_workers():
             return
         cells = [cell for cell in self._window.collecting if cell.reused]
-        self._add_holders([cell for cell in cells if cell.block.job.spec.limit != "link"])
+        self._add_holders([cell for cell in cells if cell.block.job.spec.limit == "trusted"])
         if self._get_free_workers() & ~self._satisfied:
             self._order_lookahead()
-        self._add_holders([cell for cell in cells if cell.block.job.spec.limit == "link"])
+        self._add_holders([cell for cell in cells if cell.block.job.spec.limit != "trusted"])
 
     def _get_free_workers(self) -> int:
         return self._fleet.usable & self._shares.free_links & ~self._shares.paused
@@ -52,8 +57,7 @@ class Prefetcher:
             if count <= 0:
                 continue
             workers &= fleet.find_fitting_workers(cell.operand_bytes) & ~(first.refused | last.refused)
-            dropped = first.dropped | last.dropped
-            recipients = workers & ~dropped if job.spec.limit == "compute" else 0
+            dropped, recipients = first.dropped | last.dropped, 0
             for preferred in ((first.future | last.future) & ~dropped, ~dropped, -1):
                 recipients |= fleet.take_workers(
                     workers & preferred & ~recipients, count - recipients.bit_count()
@@ -67,7 +71,7 @@ class Prefetcher:
         counted = fleet.usable & ~fleet.overdue
         if self._broadcasts is None or (self._placement and self._placement.counted != counted):
             demands = list(self._iterate_lookahead())
-            self._broadcasts = {}
+            self._broadcasts, self._credit = {}, len(demands)
             for job, reused in demands:
                 for share in reused if job.spec.limit == "compute" else ():
                     self._broadcasts.setdefault(share, job)
@@ -81,7 +85,8 @@ class Prefetcher:
                     share, recipients & fleet.find_fitting_workers(share.spec.resident_bytes), job
                 )
                 workers &= shares.free_links
-        while self._placement and (unsatisfied := workers & shares.free_links & ~self._satisfied):
+        candidates = workers & self._placement.find_candidates() if self._placement else 0
+        while self._placement and (unsatisfied := candidates & shares.free_links & ~self._satisfied):
             for worker in fleet.iterate_workers(unsatisfied):
                 if choice := self._placement.choose_share(worker):
                     shares.order_share(choice[0], worker.bit, choice[1])

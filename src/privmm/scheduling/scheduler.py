@@ -41,7 +41,7 @@ class Scheduler:
             self._update_membership()
         if self.window.may_open:
             self.window.open_cells()
-            self._prefetcher.reset_lookahead()
+            self._prefetcher.reset_lookahead(is_forced=False)
         wakeup_at = self._shares.resume_workers(now) if self._shares.paused else math.inf
         self.tasks.check_cells(now)
         self.tasks.assign_tasks(now)
@@ -55,6 +55,7 @@ class Scheduler:
         """Start a job, in place of any earlier plan of its run."""
         self.remove_job(spec.run.run_id)
         self.window.add_job(spec)
+        self._prefetcher.reset_lookahead(is_forced=True)
 
     def promote_job(self, run_id: str, size_class: int, group: tuple[int, ...]) -> None:
         if job := self.window.jobs.get(run_id):
@@ -67,6 +68,7 @@ class Scheduler:
             return
         for block in list(job.blocks.values()):
             self._close_block(block)
+        self._prefetcher.reset_lookahead(is_forced=True)
         self.window.may_open = True
         runs = [other.spec.run for other in self.window.jobs.values()]
         used_ids = {run.a_set_id for run in runs} | {run.b_set_id for run in runs}

@@ -146,7 +146,9 @@ class TaskAssigner:
 
     def _get_quorum(self, cell: Cell) -> int:
         """Return how many pieces come even if a tenth of the fleet withholds its own."""
-        return max(cell.recovery_threshold - len(self._queues) // 10, cell.recovery_threshold // 2, 1)
+        return max(
+            cell.recovery_threshold - math.ceil(len(self._queues) / 10), cell.recovery_threshold // 2, 1
+        )
 
     def _assign_cell(self, cell: Cell, preferences: tuple[int, ...], count: int, now: float) -> None:
         """Add `count` tasks that count, on workers from the masks in `preferences`."""

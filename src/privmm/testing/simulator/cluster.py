@@ -15,7 +15,7 @@ from privmm.scheduling.counters import Counters
 from privmm.scheduling.fleet import summarize_fleet
 from privmm.scheduling.job_queue import JobQueue
 from privmm.scheduling.scheduler import Scheduler
-from privmm.scheduling.specs import JobSpec, Run
+from privmm.scheduling.specs import JobSpec, Run, SegmentSpec
 from privmm.testing.simulator.clock import MESSAGE_LATENCY_S, Clock
 from privmm.testing.simulator.shard import SimulatedShard
 from privmm.testing.simulator.worker import SimulatedProfile, SimulatedWorker
@@ -41,7 +41,7 @@ class SimulatedCluster:
         self._settings, self.clock = settings, Clock(seed)
         self.scheduler = Scheduler(self)
         self.totals, self.used_mac_count, self.excluded_keys = Counters(), 0, set[str]()
-        self.task_count = 0
+        self.task_count, self.wave_counts = 0, Counter[SegmentSpec]()
         self.scheduler_cpu_s = 0.0
         """Real time, in the scheduler's own code."""
         self.choices: dict[str, Choice] = {}

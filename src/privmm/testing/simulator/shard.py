@@ -107,6 +107,7 @@ class SimulatedShard:
             duration_s += len(keys) * (S_PER_MESSAGE + size_bytes * S_PER_SHARE_BYTE)
             self._cluster.totals.sent_bytes += len(keys) * size_bytes
             self.encoding_s += duration_s
+            self._cluster.wave_counts[segment] += bool(keys)
             arrivals = [
                 (
                     worker,

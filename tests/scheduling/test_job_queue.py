@@ -1,0 +1,84 @@
+from privmm.scheduling.job_queue import MAX_RUNNING_JOB_COUNT, JobQueue, get_size_class
+
+LARGE, SMALL, TINY = (10_000, 1000, 100), (1000, 100, 100), (10, 10, 10)
+
+
+def add_jobs(queue, names, shape=LARGE, request="r", owner=None):
+    """A name's two letters are its A and its B."""
+    for name in names:
+        queue.add_job(name, shape, (name[0], name[1]), request, owner)
+
+
+def start_jobs(queue, is_lane_ready=lambda _: True):
+    started = []
+    for run_id in queue.iterate_startable_jobs(is_lane_ready):
+        queue.set_running(run_id, True)
+        started.append(run_id)
+    return started
+
+
+def test_only_jobs_with_little_work_and_small_matrices_are_express():
+    assert get_size_class(TINY) == 0
+    assert 0 < get_size_class((1, 1_000_000, 1)) <= get_size_class(SMALL) < get_size_class(LARGE)
+
+
+def test_jobs_with_the_same_larger_input_run_together():
+    for shape, expected in (LARGE, ["ax", "ay", "bx", "by"]), (LARGE[::-1], ["ax", "bx", "by", "ay"]):
+        queue = JobQueue()
+        add_jobs(queue, ["ax", "bx", "by", "ay"], shape)
+        assert start_jobs(queue) == expected
+
+
+def test_requests_with_the_same_input_take_turns():
+    queue = JobQueue()
+    add_jobs(queue, ["ax", "ay"], request="first")
+    add_jobs(queue, ["au", "av"], request="second")
+    assert start_jobs(queue) == ["ax", "au", "ay", "av"]
+
+
+def test_interleaved_jobs_have_one_group():
+    queue = JobQueue()
+    add_jobs(queue, ["ax", "ay", "az"])
+    first, second, third = (queue.get_position(name).get_group(2) for name in ("ax", "ay", "az"))
+    assert first == second < third
+
+
+def test_a_full_lane_delays_no_other_and_resumes_when_a_job_ends():
+    queue = JobQueue()
+    names = [f"ax{index}" for index in range(MAX_RUNNING_JOB_COUNT + 2)]
+    add_jobs(queue, names)
+    assert start_jobs(queue) == names[:-2]
+    add_jobs(queue, ["by"], owner="consumer")
+    add_jobs(queue, ["cz"], SMALL)
+    assert start_jobs(queue) == ["cz", "by"]
+    queue.remove_job(names[0])
+    assert start_jobs(queue) == [names[-2]]
+
+
+def test_a_lane_that_is_not_ready_keeps_its_jobs():
+    queue = JobQueue()
+    add_jobs(queue, ["ax"], owner="stalled")
+    add_jobs(queue, ["by"])
+    assert start_jobs(queue, lambda run_id: run_id != "ax") == ["by"]
+    assert start_jobs(queue) == ["ax"]
+
+
+def test_removed_and_suspended_jobs_do_not_start_and_a_requeued_one_starts_once():
+    queue = JobQueue()
+    add_jobs(queue, ["ax", "ay", "az"])
+    queue.remove_job("ax")
+    queue.suspend_job("ay")
+    queue.set_running("az", False)
+    assert start_jobs(queue) == ["az"]
+    queue.set_running("ay", False)
+    assert start_jobs(queue) == ["ay"]
+    assert "ax" not in queue
+
+
+def test_a_promoted_job_follows_only_express_jobs():
+    queue = JobQueue()
+    for name, shape in ("ax", SMALL), ("by", LARGE), ("cz", LARGE), ("dw", TINY):
+        add_jobs(queue, [name], shape)
+    queue.promote_job("cz")
+    assert sorted(["ax", "by", "cz", "dw"], key=queue.get_position) == ["dw", "cz", "ax", "by"]
+    assert sorted(start_jobs(queue)) == ["ax", "by", "cz", "dw"]

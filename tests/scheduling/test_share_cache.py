@@ -1,0 +1,112 @@
+import random
+
+import pytest
+
+from privmm.scheduling.share_cache import MAX_SHARE_COUNT, ShareCache
+
+
+class Store:
+    """Tracks what the cache's actions leave in memory and on disk."""
+
+    def __init__(self, memory_bytes, disk_bytes, files=None):
+        self.buffers, self.files, self.writes, self.losses = {}, dict(files or {}), [], []
+        self.cache = ShareCache(self, memory_bytes, disk_bytes, dict(self.files))
+
+    def write_share(self, share):
+        self.files[share.id] = share.size_bytes
+        self.writes.append(share)
+
+    def free_buffer(self, sharing_id):
+        del self.buffers[sharing_id]
+
+    def delete_file(self, sharing_id):
+        del self.files[sharing_id]
+
+    def report_loss(self, sharing_id):
+        self.losses.append(sharing_id)
+
+    def receive_shares(self, sharing_ids, size_bytes=10):
+        for sharing_id in sharing_ids:
+            self.cache.add_share(sharing_id, size_bytes).is_complete = True
+            self.buffers[sharing_id] = size_bytes
+            self.cache.write_back()
+
+    def finish_writes(self, is_written=True):
+        while self.writes:
+            self.cache.finish_write(self.writes.pop(0), is_written)
+
+
+def test_the_least_recently_used_share_that_is_not_pinned_is_evicted():
+    store = Store(30, 0)
+    store.receive_shares("abc")
+    store.cache.pin_share("a", 1)
+    for count in 1, -1:
+        store.cache.pin_share("b", count)
+    store.receive_shares("de")
+    assert store.losses == ["c", "b"]
+
+
+def test_a_share_is_written_back_before_its_memory_is_needed():
+    store = Store(40, 100)
+    store.receive_shares("ab")
+    assert not store.files
+    store.receive_shares("cd")
+    store.finish_writes()
+    store.receive_shares("e")
+    assert "a" not in store.buffers
+    assert not store.losses
+    assert sorted(store.cache.list_shares()) == list("abcde")
+
+
+def test_a_share_that_is_being_written_keeps_its_buffer():
+    store = Store(20, 10)
+    store.receive_shares("abc")
+    assert "a" in store.buffers
+
+
+def test_a_share_on_disk_is_evicted_first_then_one_of_the_same_size_and_a_partial_one_last():
+    store = Store(42, 9, {"disk": 9})
+    store.cache.add_share("partial", 10)
+    store.buffers["partial"] = 10
+    for sharing_id, size_bytes in ("other", 12), ("same", 10), ("disk", 9):
+        store.receive_shares([sharing_id], size_bytes)
+    store.receive_shares(["new"])
+    assert ("disk" not in store.buffers, store.losses) == (True, [])
+    store.cache.pin_share("new", 1)
+    store.receive_shares(["last"])
+    assert store.losses == ["same"]
+
+
+def test_a_failed_write_caps_the_disk_at_what_it_holds():
+    store = Store(10, 100, {"old": 20})
+    store.receive_shares("a")
+    store.finish_writes(is_written=False)
+    assert (store.cache.disk_bytes, store.files) == (20, {"old": 20})
+
+
+def test_files_beyond_a_smaller_budget_are_deleted_at_the_start():
+    assert Store(10, 20, dict.fromkeys("abc", 10)).files.keys() == {"b", "c"}
+
+
+def test_the_number_of_shares_is_bounded():
+    store = Store(1 << 30, 0)
+    store.receive_shares(map(str, range(MAX_SHARE_COUNT + 1)), 1)
+    assert store.losses == ["0"]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_budgets_hold_and_every_loss_is_reported(seed):
+    generator, store, held = random.Random(seed), Store(100, 150), set()
+    for index in range(300):
+        if held and generator.random() < 0.2:
+            sharing_id = generator.choice(sorted(held))
+            store.cache.discard_share(sharing_id)
+            held.remove(sharing_id)
+        else:
+            store.receive_shares([str(index)], generator.randint(1, 25))
+            held.add(str(index))
+        store.finish_writes()
+        held -= set(store.losses)
+        assert held == set(store.cache.list_shares()) == store.buffers.keys() | store.files.keys()
+        assert sum(store.buffers.values()) <= 100
+        assert sum(store.files.values()) <= 150

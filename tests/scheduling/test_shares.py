@@ -1,0 +1,216 @@
+"""Who gets which share, when, and from which shard. Each test is for one rule."""
+
+import collections
+
+from privmm.scheduling.commands import CancelSegment, Forget, OpenCell, SendSegment
+from tests.scheduling.harness import RECOVERY_THRESHOLD as R
+from tests.scheduling.harness import SHARE_BYTES, Harness, build_spec, list_sharing_ids
+
+
+def count_shards(harness, sharing_id):
+    commands = harness.list_commands(SendSegment)
+    return len({shard for shard, command in commands if command.segment.sharing_id == sharing_id})
+
+
+def add_grid(harness, a_count, b_count, **options):
+    for a in range(a_count):
+        for b in range(b_count):
+            spec = build_spec(f"j{a}.{b}", a=f"a{a}", b=f"b{b}", reused="ab", limit="link", **options)
+            harness.scheduler.add_job(spec)
+    harness.advance()
+
+
+def test_a_share_that_one_cell_uses_goes_only_with_its_tasks_and_from_its_shard():
+    harness = Harness(shard_count=5)
+    harness.add_job("j", 2)
+    for index, (shard, command) in enumerate(harness.list_commands(OpenCell)):
+        assert sorted(harness.list_recipients(f"ja-{index}")) == sorted(harness.list_assignees(index))
+        assert [segment.shard for segment in command.a_segments] == [shard]
+
+
+def test_every_worker_gets_each_reused_share_in_one_wave_if_processors_are_the_limit():
+    harness = Harness(link_bytes_per_second=5e7)
+    harness.add_job("j", 60, reused="a")
+    harness.deliver_shares()
+    commands = [command for _, command in harness.list_commands(SendSegment)]
+    assert len(commands) == 61
+    assert all(command.worker_keys == harness.keys for command in commands)
+
+
+def test_few_workers_get_a_reused_share_if_shards_are_the_limit():
+    harness = Harness()
+    harness.add_job("j", reused="ab", limit="trusted")
+    harness.deliver_shares()
+    assert harness.list_recipients("ja-0") == harness.list_recipients("jb-0") == harness.keys[: R + 1]
+
+
+def test_a_new_holder_is_one_that_has_the_other_share():
+    harness = Harness()
+    for index in range(R + 1):
+        harness.add_worker(f"holder{index}", ["jb-0"])
+    harness.add_job("j", reused="ab", limit="trusted")
+    assert harness.list_recipients("jb-0") == []
+
+
+def test_late_tasks_bring_more_holders():
+    harness = Harness()
+    harness.add_job("j", reused="ab", limit="trusted")
+    harness.deliver_shares()
+    harness.deliver_pieces(harness.keys[: R - 2])
+    harness.advance(2.0)
+    assert len(harness.list_recipients("ja-0")) >= R + 4
+
+
+def test_a_slow_link_carries_one_share_at_a_time():
+    harness = Harness(link_bytes_per_second=1e6)
+    harness.add_job("j", 40, reused="a", limit="link")
+    assert len(harness.list_ordered_shares("w0")) == 1
+
+
+def test_a_link_carries_as_many_shares_as_the_shards_need_to_fill_it():
+    harness = Harness(300, link_bytes_per_second=1e7)
+    harness.add_job("j", 40, reused="a", limit="link")
+    assert len(harness.list_ordered_shares("w0")) == 7
+
+
+def test_a_link_has_enough_small_shares_on_order_for_a_round_trip():
+    harness = Harness(link_bytes_per_second=1e6)
+    harness.add_job("j", 40, inner=10, reused="a", limit="link")
+    assert len(harness.list_ordered_shares("w0")) == 9
+
+
+def test_shares_in_transit_take_a_quarter_of_the_memory():
+    harness = Harness(memory_bytes=20 * SHARE_BYTES, disk_bytes=1 << 30)
+    harness.add_job("j", 40, reused="a", limit="link")
+    assert len(harness.list_ordered_shares("w0")) == 4
+
+
+def test_shares_are_sent_no_further_ahead_than_the_caches_reach():
+    harness = Harness(memory_bytes=200 * SHARE_BYTES)
+    harness.add_job("j", 200, reused="a")
+    harness.deliver_shares()
+    assert len(harness.list_ordered_shares("w0")) == 90
+
+
+def test_an_open_cell_gets_holders_beyond_the_reach_of_the_caches():
+    harness = Harness(memory_bytes=4 * SHARE_BYTES)
+    harness.add_job("j", reused="ab", limit="link")
+    assert len(harness.list_recipients("ja-0")) == R
+
+
+def test_a_new_job_gets_its_shares_at_once_beside_a_long_one():
+    harness = Harness(held=list_sharing_ids("long", 1000))
+    harness.add_job("long", 1000, reused="a", size_class=2)
+    harness.add_job("new", reused="ab")
+    assert harness.list_recipients("newa-0") == harness.keys
+
+
+def test_a_worker_on_a_slow_link_gets_the_share_that_completes_most_cells():
+    harness = Harness(0, link_bytes_per_second=1e6)
+    harness.add_worker("w", ["b0-0", "b1-0", "b2-0", "a3-0"])
+    add_grid(harness, 4, 4)
+    assert harness.list_ordered_shares("w") == ["a0-0"]
+
+
+def test_a_worker_on_a_slow_link_gets_the_share_that_few_hold():
+    harness = Harness(2 * R, held=["b0-0", "a0-0"], link_bytes_per_second=1e6)
+    harness.add_worker("w", ["b0-0"])
+    for key in harness.keys:
+        harness.add_worker(key, ["b0-0", "a0-0"], memory_bytes=1 << 20)
+    add_grid(harness, 2, 1)
+    assert harness.list_ordered_shares("w") == ["a1-0"]
+
+
+def test_workers_that_choose_together_spread_over_the_shares():
+    harness = Harness(4 * R, held=["b0-0"], link_bytes_per_second=1e6)
+    add_grid(harness, 4, 1)
+    counts = collections.Counter(sharing_id for _, sharing_id in harness.list_orders())
+    assert counts == {f"a{index}-0": R for index in range(4)}
+
+
+def test_a_near_cell_outweighs_two_distant_ones():
+    harness = Harness(1, held=["b0-0"], link_bytes_per_second=1e6)
+    harness.scheduler.add_job(build_spec("near", 500, b="b0", reused="ab", limit="link"))
+    for name in ("far1", "far2"):
+        harness.scheduler.add_job(build_spec(name, a="far", b="b0", reused="ab", limit="link", group=(1,)))
+    harness.advance()
+    assert harness.list_ordered_shares("w0") == ["neara-0"]
+
+
+def test_a_worker_without_shares_starts_with_the_one_that_most_cells_use():
+    harness = Harness(1, link_bytes_per_second=1e6)
+    add_grid(harness, 4, 1)
+    assert harness.list_ordered_shares("w0") == ["b0-0"]
+
+
+def test_an_evicted_share_is_sent_again_only_once_a_job_has_finished_with_it():
+    harness = Harness(held=list_sharing_ids("j"))
+    harness.add_job("j", reused="ab")
+    harness.scheduler.drop_share("w19", "jb-0", harness.now)
+    harness.add_job("k", 20, b="jb", reused="b")
+    assert "w19" not in harness.list_recipients("jb-0")
+    harness.scheduler.remove_job("j")
+    harness.advance()
+    assert "w19" in harness.list_recipients("jb-0")
+
+
+def lose_share(harness, count):
+    for _ in range(count):
+        harness.scheduler.drop_share("w0", "ja-0", harness.now)
+        harness.advance()
+
+
+def test_a_worker_that_loses_a_share_again_and_again_waits_for_it():
+    harness = Harness(R)
+    harness.add_job("j")
+    lose_share(harness, 10)
+    assert harness.list_recipients("ja-0").count("w0") == 3
+    harness.advance(0.5)
+    assert harness.list_recipients("ja-0").count("w0") == 4
+
+
+def test_verified_pieces_make_up_for_lost_shares():
+    harness = Harness(R)
+    harness.add_job("j", 2)
+    lose_share(harness, 2)
+    harness.deliver_pieces(["w0"], 1)
+    lose_share(harness, 1)
+    assert harness.list_recipients("ja-0").count("w0") == 4
+
+
+def test_a_share_of_b_is_spread_over_the_shards_if_it_takes_long_to_send():
+    for worker_count, shard_count in (20, 1), (300, 4):
+        harness = Harness(worker_count, shard_count=4)
+        harness.add_job("j", 2)
+        assert count_shards(harness, "jb-0") == shard_count
+
+
+def test_a_share_of_b_is_split_so_that_its_plaintext_fits():
+    harness = Harness(shard_count=4, shard_memory_bytes=3 << 20)
+    harness.add_job("j", 2)
+    assert count_shards(harness, "jb-0") == 2
+
+
+def test_another_shard_sends_what_a_lost_one_was_sending():
+    harness = Harness(shard_count=2)
+    harness.add_job("j", reused="ab")
+    lost, command = harness.list_commands(SendSegment)[0]
+    harness.commands.clear()
+    harness.scheduler.remove_shard(lost)
+    harness.advance()
+    assert harness.list_recipients(command.segment.sharing_id) == harness.keys
+    assert lost not in dict(harness.list_commands(SendSegment))
+
+
+def test_a_removed_job_stops_the_transfers_that_no_other_job_needs():
+    harness = Harness()
+    harness.add_job("j", reused="b")
+    harness.scheduler.remove_job("j")
+    assert {command.segment.sharing_id for _, command in harness.list_commands(CancelSegment)} == {"ja-0"}
+
+
+def test_only_the_holders_of_a_deleted_set_are_told_to_forget_it():
+    harness = Harness()
+    harness.add_worker("holder", ["old-0"])
+    harness.scheduler.forget_sets(["old"])
+    assert harness.list_commands(Forget) == [("holder", Forget(["old"]))]

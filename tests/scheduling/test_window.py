@@ -1,0 +1,163 @@
+"""Which cells open, and on which shard. Each test is for one rule."""
+
+from msgspec.structs import replace
+
+from privmm.scheduling.commands import OpenCell, Preload
+from privmm.scheduling.fleet import measure_pace, summarize_fleet
+from tests.scheduling.harness import STATUS, Harness
+
+FOUR_CELL_MEMORY_BYTES = 4_600_000
+"""A cell has 420 KB of pieces and a block of 198 KB."""
+
+
+def list_open_blocks(harness):
+    return sorted(
+        (block.job.spec.run.run_id, block.index) for block in harness.scheduler.window.blocks.values()
+    )
+
+
+def decode_cells(harness):
+    """Decode cells until none opens. Their blocks stay, as if they awaited a consumer."""
+    while cell_ids := list(harness.scheduler.window.cells):
+        for cell_id in cell_ids:
+            harness.scheduler.close_cell(cell_id)
+        harness.advance()
+
+
+def test_the_window_follows_from_the_memory_of_the_shards():
+    harness = Harness(shard_count=2, shard_memory_bytes=FOUR_CELL_MEMORY_BYTES)
+    harness.add_job("j", 100)
+    assert [shard for shard, _ in harness.list_commands(OpenCell)] == ["c/0", "c/1"] * 4
+
+
+def test_each_size_class_has_a_bounded_window():
+    harness = Harness(shard_count=2)
+    harness.add_job("large", 100, size_class=2)
+    harness.add_job("small", 100)
+    assert len(harness.cell_ids) == 2 * 52
+
+
+def test_a_cell_that_fits_no_shard_opens_alone():
+    harness = Harness(shard_memory_bytes=1 << 20)
+    harness.add_job("j", 5)
+    assert len(harness.cell_ids) == 1
+
+
+def test_a_small_job_opens_a_cell_on_a_shard_that_a_large_one_fills():
+    harness = Harness(shard_memory_bytes=4 * FOUR_CELL_MEMORY_BYTES)
+    harness.add_job("large", 100, size_class=2)
+    harness.add_job("small", 100)
+    assert ("small", 0) in list_open_blocks(harness)
+
+
+def test_jobs_of_one_group_advance_together_and_a_promoted_job_goes_first():
+    harness = Harness(0, shard_memory_bytes=FOUR_CELL_MEMORY_BYTES)
+    for name, group, stripes in ("a", (1,), 9), ("b", (1,), 9), ("c", (2,), 9), ("d", (3,), 1):
+        harness.add_job(name, stripes, group=group)
+    harness.scheduler.promote_job("d", 1, (0,))
+    harness.add_worker("w")
+    harness.advance()
+    assert list_open_blocks(harness) == [("a", 0), ("a", 1), ("b", 0), ("d", 0)]
+
+
+def test_a_stripe_returns_to_the_shard_that_has_its_projection():
+    harness = Harness(shard_count=4)
+    for name in "jk":
+        harness.add_job(name, 4, a="a", reused="a")
+    opened = harness.list_commands(OpenCell)
+    assert all(shard == command.a_segments[0].shard for shard, command in opened[4:])
+
+
+def test_successive_cells_open_on_different_coordinators():
+    harness = Harness(0, shard_count=0)
+    for name in ("c/0", "c/1", "d/0", "d/1"):
+        harness.scheduler.add_shard(name, 1 << 30)
+    harness.add_worker("w")
+    harness.add_job("j", 2)
+    assert [shard for shard, _ in harness.list_commands(OpenCell)] == ["c/0", "d/0"]
+
+
+def test_a_slow_consumer_stops_only_its_own_jobs():
+    harness = Harness(shard_memory_bytes=FOUR_CELL_MEMORY_BYTES)
+    harness.add_job("streamed", 100, consumer="c")
+    harness.add_job("stored", 1, group=(1,))
+    decode_cells(harness)
+    assert list_open_blocks(harness) == [("stored", 0), *(("streamed", index) for index in range(7))]
+
+
+def test_a_consumer_gets_whole_rows_of_blocks():
+    harness = Harness(shard_memory_bytes=FOUR_CELL_MEMORY_BYTES)
+    harness.add_job("j", 100, groups=5, consumer="c")
+    decode_cells(harness)
+    assert len(list_open_blocks(harness)) == 10
+
+
+def test_a_lost_block_is_computed_again_for_a_consumer_that_has_no_room():
+    harness = Harness(shard_memory_bytes=FOUR_CELL_MEMORY_BYTES)
+    harness.add_job("j", 100, groups=5, consumer="c")
+    decode_cells(harness)
+    harness.scheduler.release_block(min(harness.scheduler.window.blocks), is_lost=True)
+    harness.advance()
+    assert ("j", 0) in list_open_blocks(harness)
+
+
+def test_the_inner_parts_of_one_block_leave_room_for_other_blocks():
+    harness = Harness(shard_count=2)
+    harness.add_job("j", 2, parts=200)
+    assert [len(block.cells) for block in harness.scheduler.window.blocks.values()] == [26, 26]
+    decode_cells(harness)
+    assert len(harness.cell_ids) == 400
+
+
+def test_a_large_share_of_b_is_read_from_disk_ahead_of_its_tasks():
+    harness = Harness(held=["largeb-0", "smallb-0"])
+    harness.add_job("small", 2)
+    harness.add_job("large", 2, inner=50_000)
+    assert [(key, item.share.sharing_id) for key, item in harness.list_commands(Preload)] == [
+        (key, "largeb-0") for key in harness.keys
+    ]
+
+
+def test_a_shard_is_used_once_nearly_all_workers_reach_it_and_until_half_do_not():
+    harness = Harness()
+    scheduler = harness.scheduler
+    scheduler.add_shard("new/0", 1 << 30)
+    for keys, is_connected, live_count in (
+        (harness.keys[:17], True, 1),
+        (harness.keys[17:], True, 2),
+        (harness.keys[:10], False, 2),
+        (harness.keys[10:11], False, 1),
+    ):
+        for key in keys:
+            scheduler.set_link("new/0", key, is_connected)
+        harness.advance()
+        assert len(scheduler.fleet.live_shards) == live_count
+
+
+def test_an_idle_scheduler_asks_for_no_wakeup():
+    harness = Harness()
+    harness.add_job("j")
+    harness.scheduler.remove_job("j")
+    harness.advance()
+    assert harness.wakeup_at == float("inf")
+
+
+def test_a_tenth_that_misreports_cannot_set_the_pace():
+    slow = replace(STATUS, macs_per_second=1e7, link_bytes_per_second=3e8)
+    for liar in (
+        replace(STATUS, memory_bytes=0, macs_per_second=1.0, link_bytes_per_second=1.0),
+        replace(
+            STATUS, memory_bytes=1 << 50, thread_count=999, macs_per_second=1e15, link_bytes_per_second=1e15
+        ),
+    ):
+        assert measure_pace([liar] * 30 + [slow] * 150 + [STATUS] * 120) == measure_pace([STATUS])
+
+
+def test_a_few_workers_that_have_measured_cannot_set_the_pace():
+    unmeasured, liar = replace(STATUS, link_bytes_per_second=0.0), replace(STATUS, link_bytes_per_second=1e15)
+    assert measure_pace([liar] * 30 + [unmeasured] * 270) == measure_pace([unmeasured])
+
+
+def test_similar_fleets_have_one_summary():
+    paces = (measure_pace([replace(STATUS, macs_per_second=rate)]) for rate in (3.3e7, 3.5e7))
+    assert len({summarize_fleet(pace, 1, 0, 1, 1) for pace in paces}) == 1
