@@ -5,6 +5,7 @@ import gc
 import sys
 import time
 import weakref
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -134,13 +135,13 @@ async def test_traffic_of_a_dropped_block_still_counts(leader):
     assert counters.rejected_piece_count == len(spec.block_indexes) + 1
 
 
-async def test_stall_of_one_job_shrinks_no_other_plan(leader):
+async def test_stall_of_one_job_shrinks_no_other_plan(leader, monkeypatch):
     first = await leader.start_job(await leader.create_inputs(SHAPE), batch_id="batch")
-    assert (await leader.stall_job(first, 4)).layout.code.recovery_threshold <= 4
-    for batch_id in ("batch", None):
-        other = await leader.start_job(await leader.create_inputs(SHAPE), batch_id=batch_id)
-        assert other.layout.code == first.layout.code
-    assert first.layout.code.recovery_threshold > 4
+    assert (await leader.stall_job(first, 4)).layout.code != first.layout.code
+    monkeypatch.setattr(planner, "plan_product", Mock(wraps=planner.plan_product))
+    other = await leader.start_job(await leader.create_inputs(SHAPE), batch_id="batch")
+    problem, fleet = planner.plan_product.call_args.args
+    assert problem.batch_code == other.layout.code == first.layout.code and fleet.usable_count == len(POINTS)
 
 
 async def test_stalled_plan_gives_up_sharings_that_shut_out_a_needed_worker(tmp_path):
@@ -188,9 +189,10 @@ async def test_deleted_sets_leave_the_index_behind_one_that_lives(leader):
 async def test_absent_consumers_are_forgotten_while_the_cluster_is_busy(leader, monkeypatch):
     monkeypatch.setattr(streams, "CONSUMER_LEASE_S", 0.0)
     directory = leader.dispatcher.streams
+    await leader.start_job(await leader.create_inputs(SHAPE))
     for consumer_id in map(str, range(100)):
         await directory.poll(consumer_id, StreamPoll(session_id="session", delivered_rows={}))
-    await leader.start_job(await leader.create_inputs(SHAPE))
+    await leader.create_inputs(SHAPE)  # Any change wakes the leader's timers.
     await leader.wait_until(lambda: not directory._consumers)
 
 

@@ -117,7 +117,7 @@ class JobPlanner:
             has_consumer=job.consumer_id is not None,
         )
         choice = planner.plan_product(problem, self._summarize_fleet_for_job(job))
-        if job.worker_limit is None:  # One job's stall sets no code for the rest of its batch.
+        if (job.worker_limit or self.usable_count) >= self.usable_count:  # A stall sets no code for others.
             self._batch_codes[batch] = choice.layout.code
         if len(self._batch_codes) > _MAX_BATCH_COUNT:
             self._batch_codes.popitem(last=False)

@@ -6,6 +6,7 @@ import time
 from collections import OrderedDict
 from collections.abc import Callable, Collection
 from functools import cached_property
+from weakref import WeakValueDictionary
 
 from privmm.coding.sharing import Sharing
 from privmm.coordinator import messages
@@ -44,6 +45,8 @@ class OperandStore:
         self._request_ids = itertools.count()
         self._requests: dict[int, asyncio.Future[messages.Operand | None]] = {}
         self._loads = OrderedDict[str, asyncio.Task[LiveOperand]]()
+        self._operands = WeakValueDictionary[str, LiveOperand]()
+        """Also those that have left `_loads`, and that a transfer or a cell still uses."""
 
     def receive_reply(self, reply: messages.OperandReply) -> None:
         if not (future := self._requests.pop(reply.request_id)).done():
@@ -52,10 +55,13 @@ class OperandStore:
     def forget_sets(self, set_ids: Collection[str]) -> None:
         for load in filter(None, (self._loads.pop(set_id, None) for set_id in set_ids)):
             load.add_done_callback(_retire_operand)
+        for operand in filter(None, map(self._operands.get, set_ids)):
+            operand.is_retired = True
 
     async def get_operand(self, set_id: str) -> LiveOperand:
         async def load_operand() -> LiveOperand:
-            return LiveOperand(await self._request_operand(set_id, []))
+            operand = LiveOperand(await self._request_operand(set_id, []))
+            return self._operands.setdefault(set_id, operand)
 
         if set_id not in self._loads:
             self._loads[set_id] = asyncio.create_task(load_operand())
