@@ -16,6 +16,7 @@ import pytest
 
 from privmm import Client, InvalidInputError, LocalCluster
 from privmm.client.batch import matrices, plan, run
+from privmm.client.formats.locations import get_temporary_prefix
 from privmm.testing import WorkerProfile
 from tests.deploy.helpers import create_factors, wait_until
 
@@ -228,8 +229,11 @@ def test_killed_part_stalls_no_other_and_resumes(client, cluster, start_cli):
     finally:
         for worker in cluster.workers:
             worker.resume()
+    partial_path = Path("scores", f"{get_temporary_prefix('f0__w1.npy')}00.tmp")
+    partial_path.touch()
     for index in range(2):
         assert client.run_batch(*inputs, "scores", part=(index, 2), name="killed").computed_count == 10
+        assert partial_path.exists() == (index == 0)
     check_outputs("scores")
     assert client.list_matrices() == client.list_jobs() == []
 
@@ -311,6 +315,7 @@ def test_scaled_parts_survive_a_liar_a_lost_coordinator_and_a_killed_part(start_
         [batch] = client.list_batches()
         assert (batch.state, batch.succeeded_count) == ("succeeded", 48)
         assert client.list_jobs() == client.list_matrices() == []
+    assert not list(Path("scores").glob("*.tmp"))
     for a, b in itertools.product(features, weights):
         np.testing.assert_allclose(
             np.load(f"scores/{a}__{b}.npy"), features[a] @ weights[b], rtol=0, atol=1e-4

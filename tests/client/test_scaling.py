@@ -146,7 +146,7 @@ def test_public_matrix_shows_nothing_of_the_private_one(client):
         def read_input(product, blocks):
             matrix = client.get_matrix(product.job.info.a_id if side == "features" else product.job.info.b_id)
             assert matrix.public
-            integers.append(Pairer(client._connection)._create_operand(matrix).read_values(*matrix.shape))
+            integers.append(Pairer(client._connection).create_operand(matrix).read_values(*matrix.shape))
 
         options = {f"{side}_public": True, "as_float": True, "tolerance": float("inf")}
         client.run_batch({"a": features}, {"b": weights}, consumer=read_input, **options)

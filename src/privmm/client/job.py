@@ -8,7 +8,7 @@ from collections.abc import Generator, Iterable, Iterator
 from concurrent.futures import CancelledError, Future
 from contextlib import closing, suppress
 from functools import partial
-from typing import Any, cast
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,22 +28,6 @@ from privmm.protocol.api import JobInfo, JobState, JobStatus, WaitReply, WaitReq
 MAX_BLOCK_BYTES = 256 << 20
 PREFETCH_BLOCK_COUNT = 3
 MIN_TIMEOUT_S = 0.1
-
-
-class _ScaledBlock:
-    """Scores in real units, in the place of the integer block that `write_matrix` multiplies by one scale."""
-
-    def __init__(self, scores: NDArray[np.float64]) -> None:
-        self.shape, self._scores = scores.shape, scores
-
-    def __len__(self) -> int:
-        return len(self._scores)
-
-    def astype(self, *arguments: object, **options: object) -> "_ScaledBlock":
-        return self
-
-    def __mul__(self, scale: float) -> NDArray[np.float64]:
-        return self._scores
 
 
 class Job:
@@ -134,9 +118,7 @@ class Job:
             write_matrix(
                 path,
                 self.shape,
-                cast(Any, map(_ScaledBlock, self._scale_blocks(manifest, blocks)))
-                if self.info.is_scaled
-                else blocks,
+                self._scale_blocks(manifest, blocks) if as_float else blocks,
                 row_ids=labels.row_ids,
                 row_id_name=labels.row_id_name,
                 column_names=labels.column_names,

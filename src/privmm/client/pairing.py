@@ -42,7 +42,7 @@ class Pairer:
         is_positional = aligned_id == b.id and None not in (features, weights) and features != weights
         return JobSpecification(a.id, aligned_id, job_id, match_by_position=is_positional)
 
-    def _create_operand(self, matrix: Matrix) -> Operand:
+    def create_operand(self, matrix: Matrix) -> Operand:
         transport, (manifest, labels) = self._connection.transport, self._read_manifest(matrix)
         resolution = 2.0**-matrix.fractional_bits
 
@@ -63,7 +63,7 @@ class Pairer:
             feature_names = list(map(str, range(a.shape[1])))
         order = get_row_order(feature_names, self._read_labels(b).row_ids) if feature_names else None
         if order is None:
-            check_hidden_labels(self._create_operand(a), self._create_operand(b))
+            check_hidden_labels(self.create_operand(a), self.create_operand(b))
             return b.id
         # The name is a function of the pair, so that every client and every retry finds the same copy.
         digest = compute_digest(feature_names)

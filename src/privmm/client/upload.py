@@ -136,7 +136,7 @@ class UploadSource:
         return {
             "fractional_bits": self.source.fractional_bits,
             "max_rounding_error": float(self.source.max_rounding_error),
-            "underflow": self.source._converter.underflow,
+            "underflow": self.source.converter.underflow,
         }
 
 

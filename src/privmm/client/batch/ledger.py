@@ -117,5 +117,5 @@ def open_ledger(plan: BatchPlan) -> Iterator[Ledger]:
         directory.check_writable()
         yield Ledger(plan, *open_remote_store(directory, part))
         return
-    with open_local_store(directory.path, part) as store:
+    with open_local_store(directory.path, part, [product.output_name for product in plan.products]) as store:
         yield Ledger(plan, *store)

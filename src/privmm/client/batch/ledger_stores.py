@@ -10,12 +10,12 @@ import json
 import os
 import secrets
 import sqlite3
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from privmm.client.formats import Location
-from privmm.client.formats.locations import LocalLocation
+from privmm.client.formats.locations import LocalLocation, get_temporary_prefix
 from privmm.client.formats.parallel import map_in_threads
 from privmm.errors import InvalidInputError
 from privmm.private_files import lock_directory
@@ -77,15 +77,17 @@ def _lock_part(directory: Path, lock_path: Path) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def open_local_store(directory: Path, part: tuple[int, int]) -> Iterator[Store]:
-    """Lock the part. Without parts, also remove the partial files that a killed run left."""
+def open_local_store(directory: Path, part: tuple[int, int], output_names: Iterable[str]) -> Iterator[Store]:
+    """Lock the part, and remove the partial files that a killed run of it left."""
     path = directory / f"{_get_store_name(part)}.sqlite"
     with contextlib.ExitStack() as resources:
         if part[1] > 1:
             resources.enter_context(_lock_part(directory, path.with_suffix(".lock")))
         else:
             resources.callback(os.close, lock_directory(directory))
-            for partial_path in directory.glob(".privmm-*.tmp"):
+        prefixes = tuple(map(get_temporary_prefix, output_names))
+        for partial_path in directory.glob(".privmm-*.tmp"):
+            if part[1] == 1 or partial_path.name.startswith(prefixes):
                 partial_path.unlink()
 
         def store_entries(entries: Mapping[str, object]) -> None:

@@ -48,6 +48,10 @@ def get_row_order(
     advice = "Use the same names in both"
     if missing_names and not unused_ids:
         advice += ", or leave out a column that is no feature with id_column or ignore_columns"
+    if missing_names and len(missing_names) < len(feature_names):
+        advice += ". For a model of some features, set missing_weights='zero' in multiply or a batch"
+    if len(unused_ids) == 1:
+        advice += f". If {unused_ids[0]!r} is added to every score, name it as the intercept there"
     raise InvalidInputError(f"Feature names and weight row IDs differ; {'; '.join(problems)}. {advice}.")
 
 

@@ -36,6 +36,7 @@ def open_source(
     *,
     value_bits: int | None = None,
     fractional_bits: int | None = None,
+    converter: ValueConverter | None = None,
     **options: Unpack[ReadOptions],
 ) -> MatrixSource:
     """Open an array-like, a SciPy sparse matrix, a frame, an Arrow table, a path or a URL for one pass.
@@ -45,6 +46,7 @@ def open_source(
             dtype's width plus fractional_bits, capped at 64; it never depends on the values.
         fractional_bits: Every value, integers included, is multiplied by 2**fractional_bits and
             rounded, ties to even. With None, every value must be a whole number.
+        converter: Replaces the conversion to fixed point.
     """
     value_bits = _check_bit_count("value_bits", value_bits, 1, MAX_VALUE_BITS)
     fractional_bits = _check_bit_count("fractional_bits", fractional_bits, 0, MAX_FRACTIONAL_BITS)
@@ -69,7 +71,7 @@ def open_source(
         if fill_value:
             reader.dtype_bits = max(reader.dtype_bits, math.ceil(abs(fill_value)).bit_length() + 1)
         default_bits = min(reader.dtype_bits + (fractional_bits or 0), MAX_VALUE_BITS)
-        converter = ValueConverter(value_bits or default_bits, fractional_bits)
+        converter = converter or ValueConverter(value_bits or default_bits, fractional_bits)
         return MatrixSource(reader, converter, resources.pop_all())
 
 

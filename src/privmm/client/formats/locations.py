@@ -3,6 +3,7 @@
 Every method raises OSError on a failure of the file system, and none caches a listing.
 """
 
+import hashlib
 import os
 import posixpath
 import re
@@ -167,7 +168,7 @@ class LocalLocation(Location):
 
     @contextmanager
     def open_output(self) -> Iterator[BinaryIO]:
-        temporary_path = self.path.with_name(_create_temporary_name())
+        temporary_path = self.path.with_name(_create_temporary_name(self.name))
         try:
             with temporary_path.open("xb") as file:
                 if self.path.exists():
@@ -265,7 +266,7 @@ class RemoteLocation(Location):
 
     @contextmanager
     def open_output(self) -> Iterator[BinaryIO]:
-        temporary_path = posixpath.join(posixpath.dirname(self.path), _create_temporary_name())
+        temporary_path = posixpath.join(posixpath.dirname(self.path), _create_temporary_name(self.name))
         with self._make_request():
             if self._is_object_store:
                 file = self.file_system.open(self.path, "wb", autocommit=False)
@@ -339,5 +340,10 @@ def _create_status(location: Location, info: dict[str, Any]) -> FileStatus:
     return FileStatus(location, info["size"], (str(version).strip('"'),))
 
 
-def _create_temporary_name() -> str:
-    return f".privmm-{secrets.token_hex(8)}.tmp"
+def get_temporary_prefix(name: str) -> str:
+    """Return the start of the temporary names of the output `name`, so that its writer can clean up."""
+    return f".privmm-{hashlib.sha256(os.fsencode(name)).hexdigest()[:16]}"
+
+
+def _create_temporary_name(name: str) -> str:
+    return f"{get_temporary_prefix(name)}{secrets.token_hex(8)}.tmp"

@@ -42,8 +42,9 @@ def write_matrix(
 ) -> None:
     """Write int64 row blocks in the format of path's suffix. On any error, path is unchanged.
 
-    With as_float, values are divided by 2**fractional_bits and written as float64. A .npy file
-    holds no labels. A block is consumed before the next is requested, so its buffer may be reused.
+    With as_float, integers are divided by 2**fractional_bits, and float64 blocks are written as they are.
+    A .npy file holds no labels.
+    A block is consumed before the next is requested, so its buffer may be reused.
     cohort_name, model_name and error_bound (in the units of a score) go into the output's metadata.
     """
     location = parse_location(path)
@@ -53,9 +54,9 @@ def write_matrix(
         if labels is not None and len(labels) != count:
             raise InvalidInputError(f"{name} has {len(labels)} entries, but shape {shape} needs {count}.")
     dtype = np.dtype(np.float64 if as_float else np.int64)
-    value_blocks = _check_blocks(blocks, shape)
     if as_float:
-        value_blocks = (block * 2.0**-fractional_bits for block in value_blocks)
+        blocks = (block if block.dtype == dtype else block * 2.0**-fractional_bits for block in blocks)
+    value_blocks = _check_blocks(blocks, shape, dtype)
     suffix = get_suffix(location)
     provenance = Provenance(0 if as_float else fractional_bits, cohort_name, model_name, error_bound)
     with location.open_output() as file:
@@ -80,7 +81,9 @@ def write_matrix(
             get_metadata_location(location).delete_file()
 
 
-def _check_blocks(blocks: Iterable[NDArray[Any]], shape: tuple[int, int]) -> Iterator[NDArray[Any]]:
+def _check_blocks(
+    blocks: Iterable[NDArray[Any]], shape: tuple[int, int], dtype: np.dtype[Any]
+) -> Iterator[NDArray[Any]]:
     row_count = 0
     for block in blocks:
         if block.shape[1:] != shape[1:] or row_count + len(block) > shape[0]:
@@ -88,8 +91,8 @@ def _check_blocks(blocks: Iterable[NDArray[Any]], shape: tuple[int, int]) -> Ite
                 f"A block of shape {block.shape} at row {row_count} does not fit {shape}."
             )
         row_count += len(block)
-        yield block.astype(np.int64, order="C", casting="safe", copy=False)
+        yield block.astype(dtype, order="C", casting="safe", copy=False)
     if row_count != shape[0] and shape[1] != 0:
         raise InvalidInputError(f"The blocks hold {row_count} rows, but shape is {shape}.")
     if row_count != shape[0]:
-        yield np.empty((shape[0] - row_count, 0), np.int64)
+        yield np.empty((shape[0] - row_count, 0), dtype)

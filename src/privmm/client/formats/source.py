@@ -79,14 +79,14 @@ class MatrixSource:
         self.fractional_bits = converter.fractional_bits
         self.dtype = converter.dtype
         self._read_blocks = reader.read_blocks
-        self._converter = converter
+        self.converter = converter
         self._resources = resources
         self._is_consumed = False
 
     @property
     def max_rounding_error(self) -> float:
         """The largest absolute difference between a value and its fixed-point representation."""
-        return self._converter.max_rounding_error
+        return self.converter.max_rounding_error
 
     def iterate_blocks(self, row_count: int) -> Iterator[IntegerBlock]:
         """Yield C-contiguous blocks of row_count rows; the last may be shorter, and none has zero rows.
@@ -98,7 +98,7 @@ class MatrixSource:
         if self._is_consumed:
             raise RuntimeError("This MatrixSource is consumed or closed: call open_source again.")
         self._is_consumed = True
-        blocks = self._resources.enter_context(closing(self._read_blocks(self._converter, row_count)))
+        blocks = self._resources.enter_context(closing(self._read_blocks(self.converter, row_count)))
         total_row_count = 0
         with translate_read_errors(self.description):
             for block in regroup_rows(blocks, row_count):

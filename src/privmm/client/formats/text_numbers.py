@@ -81,13 +81,20 @@ def parse_cells(
     # Parsing is monotonic, so a float rounds as its text does unless it is a tie or too large.
     with np.errstate(over="ignore", invalid="ignore"):
         scaled = np.abs(values) * 2.0**converter.fractional_bits
-        inexact_indexes = np.flatnonzero((scaled >= _MAX_EXACT_FLOAT) | (scaled - np.floor(scaled) == 0.5))
+        is_tie = (scaled - np.floor(scaled) == 0.5) & (converter.dtype.kind != "f")
+        inexact_indexes = np.flatnonzero((scaled >= _MAX_EXACT_FLOAT) | is_tie)
     values = values.copy()
     values[inexact_indexes] = 0
     block = converter.convert_block(values.reshape(shape), locate)
     for index, text in zip(inexact_indexes.tolist(), numbers.take(inexact_indexes).to_pylist(), strict=True):
         row, column = divmod(index, shape[1])
         block[row, column] = converter.convert_scalar(Decimal(text), locate, row, column)
+    # With many fractional bits, every float may be on the grid although its text is not.
+    if converter.allows_rounding and not converter.max_rounding_error:
+        for index in np.flatnonzero((values != np.floor(values)) & (values != values.astype(np.float32))):
+            converter.convert_scalar(Decimal(numbers[index].as_py()), locate, *divmod(int(index), shape[1]))
+            if converter.max_rounding_error:
+                break
     return block
 
 

@@ -33,26 +33,24 @@ class Factor:
 
     def open_source(self, as_float: bool = False) -> MatrixSource:
         options = {name: value for name, value in self.options.items() if name != "public"}
-        source = open_source(self.source() if callable(self.source) else self.source, **options)
-        if as_float:
-            source._converter = FloatConverter()
-            source.dtype = source._converter.dtype
-        return source
+        source = self.source() if callable(self.source) else self.source
+        return open_source(source, converter=FloatConverter() if as_float else None, **options)
 
     def has_decimal_type(self) -> bool:
         """Return whether the input could hold decimals, whatever values it does hold."""
         if self.options.get("fill_missing") is not None:
             return True
-        with self.open_source(as_float=True) as source:
+        with self.open_source() as source:
             if source.value_bits < MAX_VALUE_BITS:
                 return False
+        with self.open_source(as_float=True) as source:
             if isinstance(self.source, str | os.PathLike | Location):
                 location = parse_location(self.source)
                 suffix = get_suffix(location)
                 if suffix in TEXT_SUFFIXES or (suffix != ".zarr" and location.is_directory()):
                     return True  # Text has no dtype, and a partitioned directory may hold text.
             next(source.iterate_blocks(1), None)
-            return cast(FloatConverter, source._converter).has_seen_decimal_dtype
+            return cast(FloatConverter, source.converter).has_seen_decimal_dtype
 
     def check_unchanged(self) -> None:
         """Raise InvalidInputError if the reads so far may have seen different versions of the input."""

@@ -179,7 +179,7 @@ class Preparer:
 
         def read_head() -> Operand:
             if isinstance(factor.source, Matrix):
-                return Pairer(self._connection)._create_operand(factor.source)
+                return Pairer(self._connection).create_operand(factor.source)
             with factor.open_source(self._is_scaled(factor)) as source:
                 if factor.side == "weights":
                     blocks = [block[:, :1].copy() for block in iterate_blocks(source)]
