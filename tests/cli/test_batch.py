@@ -144,7 +144,7 @@ def test_submissions_carry_the_remaining_use_counts(run_batch, client, monkeypat
 
 
 @pytest.mark.parametrize("error_type", [OSError, ClusterUnavailableError])
-def test_failed_download_ends_a_batch_that_waits_for_space(
+def test_failed_download_ends_a_batch_that_waits_for_its_window(
     run_cli, run_batch, client, monkeypatch, error_type
 ):
     def fail_download(*arguments, **options):
@@ -153,7 +153,7 @@ def test_failed_download_ends_a_batch_that_waits_for_space(
     monkeypatch.setattr(plan, "GROUP_BYTES", 1)
     with monkeypatch.context() as patch:
         patch.setattr(Job, "save", fail_download)
-        assert "planted failure" in run_cli(*BATCH, "--result-space", 2 * PRODUCT_BYTES, exit_code=1).stderr
+        assert "planted failure" in run_cli(*BATCH, "--window", 1, exit_code=1).stderr
     assert len(client.list_jobs()) == 2
     assert run_batch("--result-space", 1, "--window", 1) == (6, 0, 0)
     check_outputs()

@@ -27,6 +27,7 @@ ANALYST_PREFIXES = (
     "/v1/batches",
     "/v1/consumers",
     "/v1/runs",
+    "/v1/fleet",
 )
 CHUNK_ID = f"m-{'0' * 32}.{'0' * 24}"
 
