@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import math
 import signal
 import sys
 import tempfile
@@ -14,12 +15,12 @@ from typing import Any
 import click
 
 from audit.checks import check_history
-from audit.compound_faults import FAULTS
-from audit.failover import TARGET_GAP_S, measure_failovers, run_failovers
+from audit.failover import SCENARIOS, measure_failovers, run_failovers
 from audit.history import Event, History, read_events
 from audit.load import Load, LoadOptions
 from audit.network import enter_namespaces
 from audit.run import HISTORY_FILE_NAME, SHARE_DIRECTORY_NAME, FleetOptions, create_schedule, run_audit
+from audit.scheduling_faults import FAULTS
 from audit.shares import summarize_directory
 from privmm import PrivmmError
 from privmm.runtime import die_with_parent
@@ -88,6 +89,7 @@ def main() -> None:
 @click.option("--faults", default=len(FAULTS), type=_COUNT, help="How many faults to inject.")
 @click.option("--kind", "kinds", multiple=True, type=click.Choice(list(FAULTS)), help="Default: all.")
 @click.option("--min-duration-s", default=0.0, help="Hold each fault this long, to pass longer timeouts.")
+@click.option("--max-duration-s", default=math.inf, help="Shorten the longer faults.")
 def run_all(
     fleet: FleetOptions,
     options: LoadOptions,
@@ -95,6 +97,7 @@ def run_all(
     faults: int,
     kinds: Sequence[str],
     min_duration_s: float,
+    max_duration_s: float,
 ) -> None:
     """Start a cluster, inject faults under load, and check the record. This is the default command."""
     enter_namespaces()
@@ -103,7 +106,7 @@ def run_all(
         directory,
         fleet,
         options,
-        create_schedule(kinds or list(FAULTS), faults, min_duration_s, options.seed),
+        create_schedule(kinds or list(FAULTS), faults, (min_duration_s, max_duration_s), options.seed),
     )
     print_verdict(read_events([directory / HISTORY_FILE_NAME]), directory / SHARE_DIRECTORY_NAME)
 
@@ -160,25 +163,20 @@ def summarize_shares(directory: Path, follow: bool, exit_with_parent: bool) -> N
 @main.command("failover")
 @add_fleet_options
 @add_load_options(session_count=16)
-@click.option("--crashes", default=4, type=_COUNT)
+@click.option("--scenario", "scenarios", multiple=True, type=click.Choice(SCENARIOS), help="Default: all.")
 @click.option("--window-s", default=15.0, type=_POSITIVE)
-@click.option("--silent", is_flag=True, help="Stop without closing connections, as a power loss does.")
 def run_failover(
-    fleet: FleetOptions,
-    options: LoadOptions,
-    output: Path | None,
-    crashes: int,
-    window_s: float,
-    silent: bool,
+    fleet: FleetOptions, options: LoadOptions, output: Path | None, scenarios: Sequence[str], window_s: float
 ) -> None:
-    """Kill one of three coordinators at peak load, and report the gap in results and p99 latency."""
+    """Start outages at peak load, and report the gap in results and p99 latency."""
+    enter_namespaces()
     directory = create_output_directory(output)
-    run_failovers(directory, fleet, options, crashes, window_s, silent)
+    run_failovers(directory, fleet, options, scenarios or SCENARIOS, window_s)
     events = read_events([directory / HISTORY_FILE_NAME])
-    lines, gap_s = measure_failovers(events)
+    lines, has_met_targets = measure_failovers(events)
     click.echo("\n".join(lines))
     print_verdict(events, None)
-    sys.exit(gap_s > TARGET_GAP_S)
+    sys.exit(not has_met_targets)
 
 
 if __name__ == "__main__":

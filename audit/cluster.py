@@ -1,4 +1,4 @@
-"""LocalCluster's nodes, with a network namespace and a resizable tmpfs for each coordinator."""
+"""LocalCluster's nodes. The workers share a network namespace. Each coordinator has its own, and a tmpfs."""
 
 import contextlib
 import shutil
@@ -14,6 +14,7 @@ from privmm.deploy.local.supervisor import Supervisor
 from privmm.private_files import lock_directory
 
 DISK_SIZE = "size=50%"
+WORKER_HOST = "workers"
 _PORT = 7000
 _COORDINATOR_COUNT = 3
 
@@ -42,9 +43,11 @@ class AuditCluster:
         self.deployment = Deployment.create(directory, settings)
         self._lock_descriptor = lock_directory(directory)
         (directory / LOG_DIRECTORY).mkdir()
-        supervisor = self._create_supervisor("workers")
-        self.workers = [WorkerNode(supervisor, directory, f"worker-{index}") for index in range(worker_count)]
-        self.deployment.enroll_nodes("worker", {worker.name: None for worker in self.workers})
+        self.network.add_host(WORKER_HOST)
+        supervisor = self.network.call_on_host(WORKER_HOST, self._create_supervisor, WORKER_HOST)
+        workers = [WorkerNode(supervisor, directory, f"worker-{index}") for index in range(2 * worker_count)]
+        self.workers, self.spare_workers = workers[:worker_count], workers[worker_count:]
+        self.deployment.enroll_nodes("worker", {worker.name: None for worker in workers})
         for name in names:
             self._create_coordinator(name)
         for coordinator in self.coordinators:
@@ -74,7 +77,7 @@ class AuditCluster:
         self._write_configs()
 
     def _write_configs(self) -> None:
-        for node in (*self.coordinators, *self.workers):
+        for node in (*self.coordinators, *self.workers, *self.spare_workers):
             self._write_config(node)
         self.deployment.write_config("client", DEFAULT_CLIENT_NAME, self.profile_path.parent)
 

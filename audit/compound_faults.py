@@ -7,18 +7,16 @@ import os
 import secrets
 import shutil
 import signal
-import ssl
 import subprocess
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable
-from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
 from audit import disks
 from audit.faults import Fault
+from audit.raw_requests import connect_to_node, send_request
 from audit.session import LONG_DEADLINE_S, Session, describe_job
 from privmm import Job, Matrix
 from privmm.deploy.local.nodes import CoordinatorNode
@@ -43,13 +41,13 @@ class CompoundFault(Fault):
 
         def send_first_attempt(index: int) -> Any:
             with contextlib.closing(self._connect_to_api(other)) as connection:
-                _send_request(connection, *calls[index], {"Privmm-Request-Id": request_ids[index]})
+                send_request(connection, *calls[index], {"Privmm-Request-Id": request_ids[index]})
                 return _read_reply(connection)
 
         os.kill(self._node.pid, signal.SIGSTOP)
         try:
             for connection, call, request_id in zip(retries, calls, request_ids, strict=True):
-                _send_request(connection, *call, {"Privmm-Request-Id": request_id, "Privmm-Retry": "1"})
+                send_request(connection, *call, {"Privmm-Request-Id": request_id, "Privmm-Retry": "1"})
             request = {"id": job_id, "a": a.name, "b": b.name, "deadline_s": LONG_DEADLINE_S}
             with history.record_call("submit", **request) as event:
                 event.reply = describe_job(SimpleNamespace(**send_first_attempt(0)[0]))
@@ -101,7 +99,8 @@ class CompoundFault(Fault):
         time.sleep(_REPLICATION_DELAY_S)
         survivor.kill()
         for index in range(_ELECTION_COUNT + 1):
-            self._elect_member(*((missing, emptied) if index % 2 else (emptied, missing)))
+            target, other = (missing, emptied) if index % 2 else (emptied, missing)
+            self._monitor.elect_etcd_member(target, [other])
         for node in (missing, emptied):
             node.kill()
         shutil.rmtree(emptied.directory / "data" / "etcd")
@@ -133,40 +132,8 @@ class CompoundFault(Fault):
         return job
 
     def _connect_to_api(self, node: CoordinatorNode) -> http.client.HTTPSConnection:
-        return self._connect(
-            node, node.config.endpoint.port, self._monitor.client.config.credential_directory
-        )
-
-    def _connect(self, node: CoordinatorNode, port: int, credential: Path) -> http.client.HTTPSConnection:
-        context = ssl.create_default_context(cafile=credential / "ca.pem")
-        context.load_cert_chain(credential / "certificate.pem", credential / "key.pem")
-        connection = http.client.HTTPSConnection(
-            node.config.endpoint.host, port, timeout=self._load.options.timeout_s, context=context
-        )
-        connection.connect()
-        return connection
-
-    def _call_etcd(self, node: CoordinatorNode, path: str, body: object) -> Any:
-        port, credential = node.config.endpoint.etcd_client_port, node.directory / "etcd-credential"
-        with contextlib.closing(self._connect(node, port, credential)) as connection:
-            _send_request(connection, f"/v3/maintenance/{path}", body, {})
-            return json.loads(connection.getresponse().read())
-
-    def _elect_member(self, target: CoordinatorNode, other: CoordinatorNode) -> None:
-        def is_leader() -> bool:
-            status = self._call_etcd(target, "status", {})
-            if status.get("leader") == (member_id := status["header"]["member_id"]):
-                return True
-            self._call_etcd(other, "transfer-leadership", {"targetID": member_id})
-            return False
-
-        self._monitor.wait_until(is_leader, f"the election of {target.name}")
-
-
-def _send_request(
-    connection: http.client.HTTPSConnection, path: str, body: object, headers: dict[str, str]
-) -> None:
-    connection.request("POST", path, json.dumps(body), headers)
+        credential = self._monitor.client.config.credential_directory
+        return connect_to_node(node, node.config.endpoint.port, credential, self._load.options.timeout_s)
 
 
 def _read_reply(connection: http.client.HTTPSConnection) -> Any:
@@ -175,10 +142,3 @@ def _read_reply(connection: http.client.HTTPSConnection) -> Any:
     if response.status != http.HTTPStatus.OK:
         raise RuntimeError(f"a valid request got status {response.status}: {reply}")
     return reply
-
-
-FAULTS: dict[str, Callable[[CompoundFault], None]] = {
-    name: method
-    for name, method in (vars(Fault) | vars(CompoundFault)).items()
-    if callable(method) and not name.startswith("_")
-}

@@ -11,15 +11,15 @@ import msgspec
 import psutil
 
 from audit import disks
-from audit.cluster import AuditCluster
+from audit.cluster import WORKER_HOST, AuditCluster
 from audit.load import Load
 from audit.network import OUTSIDE
 from audit.observer import fetch_path
+from audit.outages import cut_links, find_children
 from audit.recovery import RecoveryMonitor
 from audit.session import LONG_DEADLINE_S
 from audit.worker_faults import WorkerFaults
 from privmm import Client
-from privmm.deploy.local.nodes import CoordinatorNode
 from privmm.protocol.identity import create_client_context
 
 _DURATIONS_S = (0.0, 0.5, 1.5, 3.0, 6.0, 12.0)
@@ -29,20 +29,11 @@ _FLIPPED_CHUNK_COUNT = 16
 _CHUNK_WAIT_S = 3.0
 
 
-def find_children(node: CoordinatorNode, word: str) -> list[psutil.Process]:
-    """Return the node's child processes whose first three arguments contain `word`."""
-    children = []
-    for child in psutil.Process(node.pid).children():
-        with contextlib.suppress(psutil.NoSuchProcess):
-            if any(argument.endswith(word) for argument in child.cmdline()[:3]):
-                children.append(child)
-    return children
-
-
 class ScheduledFault(NamedTuple):
     position: int
     name: str
     min_duration_s: float
+    max_duration_s: float
 
 
 class Fault:
@@ -60,7 +51,9 @@ class Fault:
         self._index, self._min_duration_s = entry.position, entry.min_duration_s
         self._random = random.Random(f"{load.options.seed}/fault/{entry.position}")
         self._node = self._random.choice(cluster.coordinators)
-        self._duration_s = max(entry.min_duration_s, *self._random.choices(_DURATIONS_S, _DURATION_WEIGHTS))
+        [duration_s] = self._random.choices(_DURATIONS_S, _DURATION_WEIGHTS)
+        self._duration_s = max(entry.min_duration_s, min(duration_s, entry.max_duration_s))
+        self._max_duration_s = entry.max_duration_s
         self.details: dict[str, Any] = {"coordinator": self._node.name, "duration_s": self._duration_s}
 
     def kill_coordinator(self) -> None:
@@ -198,18 +191,15 @@ class Fault:
         time.sleep(1.5)
 
     def _partition_node(self, *directions: str) -> None:
-        name, network = self._node.name, self._cluster.network
+        name, outside = self._node.name, [OUTSIDE, WORKER_HOST]
         peers = [node.name for node in self._cluster.coordinators if node is not self._node]
         others = self._random.choice(
-            [[*peers, OUTSIDE], peers, peers, [self._random.choice(peers)], [OUTSIDE]]
+            [[*peers, *outside], peers, peers, [self._random.choice(peers)], outside]
         )
         links = [(name, host) if way == "outbound" else (host, name) for host in others for way in directions]
         self.details["links"] = links
-        for link in links:
-            network.cut_link(*link)
-        time.sleep(self._duration_s + 1.0)
-        for link in links:
-            network.restore_link(*link)
+        with cut_links(self._cluster, links):
+            time.sleep(self._duration_s + 1.0)
 
     def _crash_with_disk(self, disk: str) -> None:
         self._node.kill()

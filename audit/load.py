@@ -1,6 +1,7 @@
-"""A seeded closed-loop load with mixed sizes and uneven reuse."""
+"""A seeded closed-loop load with mixed sizes and uneven reuse: stored jobs, and one user's batches."""
 
 import secrets
+import tempfile
 import threading
 import traceback
 from collections import deque
@@ -9,6 +10,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 
+from audit.batches import BatchUser
 from audit.history import History
 from audit.observer import Observer
 from audit.session import LONG_DEADLINE_S, Session, SessionTimeoutError
@@ -19,6 +21,7 @@ _RETAINED_JOB_COUNT = 12
 _ZERO_PROBABILITY = 0.25
 _SHORT_DEADLINE_S = 0.3
 _RETRY_TIMEOUT_S = 30.0
+_KILL_PROBABILITY = 0.25
 
 
 @dataclass(frozen=True)
@@ -125,23 +128,34 @@ class _User:
 class Load:
     """Runs while the context is open. On exit, each session reads back all that it has stored."""
 
-    def __init__(self, profile_path: Path, history: History, options: LoadOptions) -> None:
-        self.options = options
+    def __init__(
+        self,
+        profile_path: Path,
+        history: History,
+        options: LoadOptions,
+        kill_probability: float = _KILL_PROBABILITY,
+    ) -> None:
+        """`kill_probability` is that of a batch's consumer, in the batch's first run."""
+        self.options, self._profile_path = options, profile_path
+        self._batch_directory = tempfile.TemporaryDirectory(prefix="privmm-audit-batches-")
         self.has_failed = threading.Event()
         self.history, self._stop = history, threading.Event()
         self._prefix = f"audit-{secrets.token_hex(3)}"
         self._clients = [
             Client.from_file(profile_path, retry_timeout_s=min(_RETRY_TIMEOUT_S, options.timeout_s))
-            for _ in range(options.session_count)
+            for _ in range(options.session_count + 1)
         ]
         self._users = [
             _User(self.create_session(client, str(index)), options.scale)
-            for index, client in enumerate(self._clients)
+            for index, client in enumerate(self._clients[:-1])
         ]
         self._threads = [
             threading.Thread(target=self.run_guarded, args=(user.run_cycles, self._stop), daemon=True)
             for user in self._users
         ]
+        self._batch_user = self.create_batch_user(self.create_session(self._clients[-1], "batches"))
+        arguments = self._batch_user.run_cycles, self._stop, kill_probability
+        self._threads.append(threading.Thread(target=self.run_guarded, args=arguments, daemon=True))
         self._observer = Observer(profile_path, history)
 
     def __enter__(self) -> Self:
@@ -164,14 +178,19 @@ class Load:
         self._observer.close()
         for client in self._clients:
             client.close()
+        self._batch_directory.cleanup()
         self.history.record_fact("load_end", prefix=self._prefix)
 
     def create_session(self, client: Client, name: str) -> Session:
         seed = f"{self.options.seed}/{name}"
         return Session(client, self.history, f"{self._prefix}-{name}", seed, self.options.timeout_s)
 
+    def create_batch_user(self, session: Session) -> BatchUser:
+        directory = Path(self._batch_directory.name)
+        return BatchUser(session, self.history, self._profile_path, directory, self.options.scale)
+
     def get_cycle_counts(self) -> list[int]:
-        return [user.cycle_count for user in self._users]
+        return [user.cycle_count for user in self._users] + [self._batch_user.cycle_count]
 
     def run_guarded(self, function: Callable[..., None], *arguments: object) -> None:
         """Call `function`. After an exception, which the history gets, set `has_failed`."""

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 OUTSIDE = "outside"
-"""The host of the clients and the workers."""
+"""The host of the clients."""
 UNSHARE_COMMAND = ("unshare", "--user", "--map-root-user", "--net", "--mount")
 _NAMESPACE_VARIABLE = "PRIVMM_AUDIT_PARENT_NAMESPACE"
 _CLONE_NEWNET = 0x40000000

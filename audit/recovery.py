@@ -4,7 +4,10 @@ import time
 from collections.abc import Callable, Collection
 
 from audit.cluster import AuditCluster
+from audit.load import Load
+from audit.raw_requests import call_etcd
 from privmm import Client, ClusterUnavailableError
+from privmm.deploy.local.nodes import CoordinatorNode
 
 _POLL_INTERVAL_S = 0.05
 _STABLE_DURATION_S = 0.6
@@ -52,13 +55,47 @@ class RecoveryMonitor:
 
         self.wait_until(is_stable, "healthy coordinators and replication")
 
-    def wait_for_exclusions(self, names: Collection[str]) -> None:
-        def are_excluded() -> bool:
-            return set(names) <= {
-                info.name for info in self.client.list_workers() if info.state == "excluded"
-            }
+    def wait_for_progress(self, load: Load) -> None:
+        """Let every session finish its jobs, so that a later fault cannot hide a hung one."""
+        old_counts = load.get_cycle_counts()
+        self.wait_until(
+            lambda: load.has_failed.is_set() or all(map(int.__gt__, load.get_cycle_counts(), old_counts)),
+            "the jobs in flight",
+        )
 
-        self.wait_until(are_excluded, f"the exclusion of {sorted(names)}")
+    def find_leader(self) -> CoordinatorNode:
+        names: list[str] = []
+
+        def has_leader() -> bool:
+            names.extend(
+                info.name for info in self.client.get_cluster_status().coordinators if info.is_leader
+            )
+            return bool(names)
+
+        self.wait_until(has_leader, "a leader")
+        return next(node for node in self._cluster.coordinators if node.name == names[0])
+
+    def elect_etcd_member(self, target: CoordinatorNode, others: Collection[CoordinatorNode] = ()) -> None:
+        """`others` are the running members. The default is all."""
+
+        def is_leader() -> bool:
+            status = call_etcd(target, "status", {}, self.timeout_s)
+            if status.get("leader") == (member_id := status["header"]["member_id"]):
+                return True
+            for other in others or self._cluster.coordinators:
+                call_etcd(other, "transfer-leadership", {"targetID": member_id}, self.timeout_s)
+            return False
+
+        self.wait_until(is_leader, f"the election of {target.name}")
+
+    def wait_for_exclusions(self, names: Collection[str]) -> None:
+        self.wait_for_worker_state(names, "excluded")
+
+    def wait_for_worker_state(self, names: Collection[str], state: str) -> None:
+        def have_state() -> bool:
+            return set(names) <= {info.name for info in self.client.list_workers() if info.state == state}
+
+        self.wait_until(have_state, f"the state {state} of {sorted(names)}")
 
     def wait_for_workers(self, worker_count: int) -> None:
         def are_connected() -> bool:

@@ -14,17 +14,17 @@ from pathlib import Path
 
 from audit import disks
 from audit.cluster import AuditCluster
-from audit.compound_faults import FAULTS, CompoundFault
 from audit.faults import ScheduledFault
 from audit.history import History
 from audit.load import Load, LoadOptions
 from audit.recovery import RecoveryMonitor
+from audit.scheduling_faults import FAULTS, NON_COORDINATOR_KINDS, SchedulingFault
 from audit.worker_faults import WorkerFaults
 from privmm.deploy.local.nodes import LOG_DIRECTORY
 
 HISTORY_FILE_NAME = "history.jsonl"
 SHARE_DIRECTORY_NAME = "shares"
-_START_TIMEOUT_S = 600.0
+START_TIMEOUT_S = 600.0
 _UNHANDLED_EXCEPTION = re.compile(
     r'^Traceback.*\n(?:[^{\n].*\n)*|^.*"logger":"(?:asyncio|aiohttp\.server)".*"exception":.*', re.MULTILINE
 )
@@ -38,13 +38,13 @@ class FleetOptions:
 
 
 def create_schedule(
-    names: Sequence[str], fault_count: int, min_duration_s: float, seed: int
+    names: Sequence[str], fault_count: int, duration_limits_s: tuple[float, float], seed: int
 ) -> list[ScheduledFault]:
     """Return consecutive permutations of `names`, so that every kind occurs equally often."""
     generator = random.Random(f"{seed}/schedule")
     permutations = (generator.sample(names, len(names)) for _ in itertools.count())
     chosen = itertools.islice(itertools.chain.from_iterable(permutations), fault_count)
-    return [ScheduledFault(index, name, min_duration_s) for index, name in enumerate(chosen)]
+    return [ScheduledFault(index, name, *duration_limits_s) for index, name in enumerate(chosen)]
 
 
 def run_audit(
@@ -60,27 +60,28 @@ def run_audit(
             directory / "cluster", fleet.worker_count, fleet.collusion_threshold, fleet.shard_count
         ) as cluster,
     ):
-        workers = WorkerFaults(
-            cluster.workers, fleet.collusion_threshold, share_directory, history, options.seed
-        )
+        workers = WorkerFaults(cluster, fleet.collusion_threshold, share_directory, history, options.seed)
         for worker in cluster.workers:
             worker.start()
         try:
-            RecoveryMonitor(cluster, _START_TIMEOUT_S).wait_for_recovery()
+            RecoveryMonitor(cluster, START_TIMEOUT_S).wait_for_recovery()
             with Load(cluster.profile_path, history, options) as load:
                 load.run_guarded(_inject_faults, cluster, load, workers, history, schedule)
         finally:
-            _record_unhandled_exceptions(cluster.directory / LOG_DIRECTORY, history)
+            _record_logs(cluster.directory / LOG_DIRECTORY, history)
     shutil.rmtree(cluster.directory / "workers")
     for node_directory in (cluster.directory / "coordinators").glob("*.snapshot"):
         shutil.rmtree(node_directory)
 
 
-def _record_unhandled_exceptions(log_directory: Path, history: History) -> None:
+def _record_logs(log_directory: Path, history: History) -> None:
     """The fleet hides a node that an exception has broken, so the replies alone do not show it."""
     for path in sorted(log_directory.glob("*.log")):
-        for match in _UNHANDLED_EXCEPTION.finditer(path.read_text(errors="replace")):
+        text = path.read_text(errors="replace")
+        for match in _UNHANDLED_EXCEPTION.finditer(text):
             history.record_fact("exception", traceback=f"{path.name}: {match[0][-1500:]}")
+        if count := text.count('"is_streamed":true'):
+            history.record_fact("streamed_starts", count=count)
 
 
 @contextlib.contextmanager
@@ -109,30 +110,21 @@ def _inject_faults(
     schedule: Sequence[ScheduledFault],
 ) -> None:
     monitor, stop = RecoveryMonitor(cluster, load.options.timeout_s), threading.Event()
-
-    def wait_for_progress() -> None:
-        """Let every session finish its jobs, so that a later fault cannot hide a hung one."""
-        old_counts = load.get_cycle_counts()
-        monitor.wait_until(
-            lambda: load.has_failed.is_set() or all(map(int.__gt__, load.get_cycle_counts(), old_counts)),
-            "the jobs in flight",
-        )
-
-    wait_for_progress()
+    monitor.wait_for_progress(load)
     thread = threading.Thread(target=load.run_guarded, args=(workers.inject_faults, monitor, stop))
     thread.start()
     try:
         for entry in schedule:
             index, name = entry.position, entry.name
             _snapshot_new_disks(cluster, history, monitor)
-            fault = CompoundFault(cluster, load, monitor, workers, entry)
-            kind = "worker_fault" if name == "catch_liar" else "fault"
+            fault = SchedulingFault(cluster, load, monitor, workers, entry)
+            kind = "worker_fault" if name in NON_COORDINATOR_KINDS else "fault"
             with history.record_call(kind, name=name, details=fault.details) as event:
                 FAULTS[name](fault)
                 monitor.wait_for_recovery()
             with history.record_call("progress", name=name) as progress:
                 if not event.error:
-                    wait_for_progress()
+                    monitor.wait_for_progress(load)
             outcome = event.message or progress.message or f"{progress.end - event.start:.1f} s"
             print(f"fault {index + 1}/{len(schedule)} {name} {fault.details}: {outcome}", file=sys.stderr)
             if event.error or progress.error or load.has_failed.is_set():

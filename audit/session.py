@@ -31,7 +31,7 @@ class Session:
 
     def __init__(self, client: Client, history: History, name: str, seed: str, timeout_s: float) -> None:
         self.random = random.Random(seed)
-        self._client, self._history, self._timeout_s = client, history, timeout_s
+        self.client, self._history, self.timeout_s = client, history, timeout_s
         self._names = (f"{name}-{index}" for index in itertools.count())
 
     def upload_matrix(self, shape: tuple[int, int], is_zero: bool = False, progress: Any = False) -> Matrix:
@@ -43,10 +43,10 @@ class Session:
         def upload(event: Event) -> None:
             # An attempt without an answer may have taken its name.
             event.request["name"] = f"{name}.{next(attempt_indexes)}"
-            matrices.append(self._client.upload(values, name=event.request["name"], progress=progress))
+            matrices.append(self.client.upload(values, name=event.request["name"], progress=progress))
             event.reply = {"id": matrices[0].id}
 
-        self._require_success(self._repeat_call("upload", upload, spec=msgspec.to_builtins(spec)))
+        self._require_success(self.repeat_call("upload", upload, spec=msgspec.to_builtins(spec)))
         return matrices[0]
 
     def submit_job(self, a: Matrix, b: Matrix, deadline_s: float, job_id: str | None) -> Job:
@@ -54,11 +54,11 @@ class Session:
         jobs: list[Job] = []
 
         def submit(event: Event) -> None:
-            jobs.append(self._client.submit(a, b, deadline_s=deadline_s, job_id=job_id))
+            jobs.append(self.client.submit(a, b, deadline_s=deadline_s, job_id=job_id))
             event.reply = describe_job(jobs[0].info)
 
         request = {"id": job_id, "a": a.name, "b": b.name, "deadline_s": deadline_s}
-        self._require_success(self._repeat_call("submit", submit, **request))
+        self._require_success(self.repeat_call("submit", submit, **request))
         return jobs[0]
 
     def create_job_id(self) -> str:
@@ -77,29 +77,29 @@ class Session:
         """Wait for the job through a new handle, which has no cached state."""
 
         def read(event: Event) -> None:
-            job = self._client.get_job(job_id)
+            job = self.client.get_job(job_id)
             try:
                 digest = compute_digest(job.result(timeout=_WAIT_TIMEOUT_S))
                 event.reply = {"digest": digest}
             finally:
                 event.reply = (event.reply or {}) | describe_job(job.info)
 
-        self._repeat_call("result", read, id=job_id)
+        self.repeat_call("result", read, id=job_id)
 
     def list_records(self) -> None:
         with self._history.record_call("list_jobs") as event:
-            event.reply = [describe_job(job.info) for job in self._client.list_jobs()]
+            event.reply = [describe_job(job.info) for job in self.client.list_jobs()]
         with self._history.record_call("list_matrices") as event:
-            event.reply = {matrix.name: matrix.id for matrix in self._client.list_matrices()}
+            event.reply = {matrix.name: matrix.id for matrix in self.client.list_matrices()}
 
     def delete_job(self, job: Job) -> None:
-        self._repeat_call("delete_job", lambda _: self._client.delete(job), id=job.id)
+        self.repeat_call("delete_job", lambda _: self.client.delete(job), id=job.id)
 
     def delete_matrix(self, matrix: Matrix) -> None:
-        self._repeat_call("delete_matrix", lambda _: self._client.delete(matrix), name=matrix.name)
+        self.repeat_call("delete_matrix", lambda _: self.client.delete(matrix), name=matrix.name)
 
-    def _repeat_call(self, kind: str, call: Callable[[Event], None], **request: Any) -> Event:
-        deadline = time.monotonic() + self._timeout_s
+    def repeat_call(self, kind: str, call: Callable[[Event], None], **request: Any) -> Event:
+        deadline = time.monotonic() + self.timeout_s
         while True:
             with self._history.record_call(kind, **request) as event:
                 call(event)
@@ -107,7 +107,7 @@ class Session:
                 return event
             if time.monotonic() > deadline:
                 self._history.record_fact("timeout", call=kind, cause=event.message, **event.request)
-                raise SessionTimeoutError(f"{kind} had no answer for timeout_s={self._timeout_s:g}")
+                raise SessionTimeoutError(f"{kind} had no answer for timeout_s={self.timeout_s:g}")
             time.sleep(_RETRY_DELAY_S)
 
     @staticmethod

@@ -1,10 +1,12 @@
 """Workers that lie, slow down and vanish, concurrently with the coordinators' faults."""
 
+import contextlib
 import random
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterator
 from pathlib import Path
 
+from audit.cluster import AuditCluster
 from audit.history import History
 from audit.recovery import RecoveryMonitor
 from privmm import Client
@@ -13,6 +15,8 @@ from privmm.testing import WorkerProfile
 from privmm.testing.profile import Behavior
 
 _LIES: tuple[Behavior, ...] = ("random", "single_entry", "late", "replay", "malformed")
+_MAX_HOLDER_RATIO = 1.25
+"""The documented default."""
 _SLOW_MACS_PER_SECOND = 2e8
 _SLOW_LINK_BYTES_PER_SECOND = 10e6
 
@@ -22,13 +26,17 @@ class WorkerFaults:
 
     def __init__(
         self,
-        workers: Sequence[WorkerNode],
+        cluster: AuditCluster,
         threshold: int,
         share_directory: Path,
         history: History,
         seed: int,
     ) -> None:
         self._random, self._history = random.Random(f"{seed}/workers"), history
+        workers, self._spares, self._share_directory = cluster.workers, cluster.spare_workers, share_directory
+        self._lock = threading.Lock()
+        """Held for each fault."""
+        history.record_fact("fleet", max_holder_count=int(_MAX_HOLDER_RATIO * len(workers)))
         shuffled = self._random.sample(workers, len(workers))
         liar_count = max(1, len(workers) // 10)
         self.liars, self._honest = shuffled[:liar_count], shuffled[liar_count:]
@@ -58,7 +66,7 @@ class WorkerFaults:
             max_count = len(self._honest) // 2 if name == "slow" else self._max_absent_count
             nodes = self._random.sample(self._honest, self._random.randint(min(1, max_count), max_count))
             duration_s = self._random.uniform(1, 4)
-            with self._history.record_call("worker_fault", name=name, worker_count=len(nodes)):
+            with self._lock, self._history.record_call("worker_fault", name=name, worker_count=len(nodes)):
                 if name == "lie":
                     self.reinstate_liar(monitor.client, self._random)
                     continue
@@ -67,6 +75,40 @@ class WorkerFaults:
                 stop.wait(duration_s)
                 for node in nodes:
                     self._end_fault(node, name)
+
+    @contextlib.contextmanager
+    def log_all_shares(self) -> Iterator[None]:
+        """Suspend the other faults, while all honest and spare workers log their shares."""
+        nodes, directories = [*self._honest, *self._spares], self._log_directories
+        with self._lock:
+            self._log_directories = {node.name: self._share_directory / node.name for node in nodes}
+            for node in nodes:
+                self._set_profile(node, "honest")
+            yield
+            self._log_directories = directories
+            for node in nodes:
+                self._set_profile(node, "honest")
+
+    def iterate_replacements(self, monitor: RecoveryMonitor) -> Iterator[None]:
+        """Yield with none, half and all of the honest workers replaced. The fleet never grows."""
+
+        def swap_workers(old_nodes: list[WorkerNode], new_nodes: list[WorkerNode]) -> None:
+            for node in old_nodes:
+                node.kill(wait=False)
+            for node in old_nodes:
+                node.wait_for_exit()
+            monitor.wait_for_worker_state([node.name for node in old_nodes], "offline")
+            for node in new_nodes:
+                node.start()
+            monitor.wait_for_worker_state([node.name for node in new_nodes], "active")
+
+        spares, middle = self._spares[: len(self._honest)], len(self._honest) // 2
+        monitor.wait_for_worker_state([node.name for node in self._honest], "active")
+        yield
+        for wave in (slice(middle), slice(middle, None)):
+            swap_workers(self._honest[wave], spares[wave])
+            yield
+        swap_workers(spares, self._honest)
 
     def _begin_fault(self, node: WorkerNode, name: str) -> None:
         match name:

@@ -3,11 +3,12 @@
 from collections.abc import Sequence
 from pathlib import Path
 
+from audit.checks.batches import check_batches
 from audit.checks.completion import check_completion
 from audit.checks.exclusions import check_exclusions
 from audit.checks.jobs import check_jobs
 from audit.checks.matrices import check_matrices
-from audit.checks.privacy import check_shares
+from audit.checks.privacy import check_holders, check_shares
 from audit.checks.report import Report
 from audit.history import Event, select_events
 from audit.shares import read_summaries
@@ -15,8 +16,10 @@ from audit.shares import read_summaries
 
 def check_history(events: Sequence[Event], share_directory: Path | None) -> Report:
     report = Report()
-    for check in (check_completion, check_jobs, check_matrices, check_exclusions):
+    for check in (check_completion, check_jobs, check_matrices, check_batches, check_exclusions):
         check(events, report)
     if share_directory and (starts := select_events(events, "load_start")):
         check_shares(read_summaries(share_directory), starts[0].request["collusion_threshold"], report)
+        for fleet in select_events(events, "fleet"):
+            check_holders(read_summaries(share_directory), fleet.request["max_holder_count"], report)
     return report

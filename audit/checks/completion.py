@@ -10,6 +10,7 @@ from audit.history import Event, select_events
 
 _ALLOWED_ERRORS = {
     "result": ("TimeoutError", "JobFailedError", "CancelledError"),
+    "batch_run": ("Killed",),
     "fault": (),
     "snapshot": (),
     "worker_fault": (),
@@ -40,6 +41,10 @@ def check_completion(events: Sequence[Event], report: Report) -> None:
     for event in faults:
         if (ids := event.request.get("details", {}).get("served_corrupt_ids")) is not None:
             report.require("exact", not ids, f"corrupt chunks were served: {ids}")
+        if (names := event.request.get("details", {}).get("stale_worker_names")) is not None:
+            report.require("fenced", not names, f"a replaced scheduler kept the workers {names}")
+    starts = select_events(events, "streamed_starts")
+    report.figures["starts of streamed jobs"] = sum(event.request["count"] for event in starts)
     report.figures["events"] = dict(counts)
     report.figures["errors"] = dict(Counter(f"{e.kind}/{e.error}" for e in events if e.error))
     for kind in ("fault", "worker_fault"):

@@ -75,6 +75,18 @@ def check_shares(messages: Iterable[tuple[str, ShareSummary]], threshold: int, r
     }
 
 
+def check_holders(
+    messages: Iterable[tuple[str, ShareSummary]], max_holder_count: int, report: Report
+) -> None:
+    holders: dict[str, set[str]] = defaultdict(set)
+    for worker, share in messages:
+        holders[share.sharing_id].add(worker)
+    for sharing_id, workers in holders.items():
+        message = f"sharing {sharing_id} has {len(workers)} holders, above {max_holder_count}"
+        report.require("holders", len(workers) <= max_holder_count, message)
+    report.figures["most logged holders of a sharing"] = max(map(len, holders.values()), default=0)
+
+
 def _check_tile(shares: Sequence[ShareSummary], threshold: int, report: Report) -> bool:
     """Return whether T + 1 shares are dependent. They must then be evaluations at their workers' points."""
     vectors, prime = _stack_samples(shares[: threshold + 1]), shares[0].prime

@@ -9,9 +9,12 @@ PROMISES = {
     "unique": "No retry creates a second job or matrix.",
     "exact": "Every delivered product is exact, and no corrupt chunk is served.",
     "monotonic": "A terminal state never changes.",
+    "resumable": "A batch's rerun does only what is missing, counts every output, and leaves nothing behind.",
+    "fenced": "No worker stays with a scheduler that another has replaced.",
     "honest": "No honest worker is excluded.",
     "excluded": "A liar is excluded on every coordinator within a second, until it is reinstated.",
     "one_point": "A worker sees one point of a sharing.",
+    "holders": "No sharing has more holders than max_holder_ratio times the fleet.",
     "masked": "The shares of T workers are canonical, uniform and of full rank: no mask is reused.",
 }
 _MAX_PRINTED_COUNT = 5

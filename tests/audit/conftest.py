@@ -15,7 +15,7 @@ def run_audit(tmp_path):
     """Return a function that runs `python -m audit`. Every process of the run first executes `patch`."""
 
     def run(*arguments, patch=None):
-        if arguments[0] == "run" and subprocess.run([*UNSHARE_COMMAND, "true"]).returncode:
+        if arguments[0] in ("run", "failover") and subprocess.run([*UNSHARE_COMMAND, "true"]).returncode:
             pytest.skip("this machine does not permit user namespaces")
         environment = dict(os.environ)
         if patch:

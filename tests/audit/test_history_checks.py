@@ -82,6 +82,7 @@ LATE_ADMISSION = {"admitted": create_admission(0, 3.2)}
         ("unique", {"matrices": create_event("list_matrices", 4, {"p-a": "1", "p-b": "3"})}),
         ("exact", {"x": create_event("result", 5, describe_job("succeeded") | {"digest": "0"}, id="job")}),
         ("exact", {"x": create_event("fault", 5, details={"served_corrupt_ids": ["chunk"]})}),
+        ("fenced", {"x": create_event("fault", 5, details={"stale_worker_names": ["worker"]})}),
         ("monotonic", {"x": create_event("status", 5, describe_job("running"))}),
         ("monotonic", {"x": create_event("cancel", 5, describe_job("cancelled"), id="job")}),
         ("honest", {"x": create_event("list_workers", 9.5, {"liar": 2.0, "worker": 9.3})}),

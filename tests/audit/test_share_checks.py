@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from audit.checks.privacy import check_shares
+from audit.checks.privacy import check_holders, check_shares
 from audit.checks.report import Report
 from audit.shares import SAMPLE_LENGTH, ShareSummary
 
@@ -85,3 +85,10 @@ def test_share_at_another_point_is_reported():
     messages = create_messages(masks)
     messages[0] = (messages[0][0], msgspec.structs.replace(create_share(0, masks[0], 6), point=POINTS[0]))
     assert set(check_messages(messages).violations) == {"one_point"}
+
+
+@pytest.mark.parametrize(("max_holder_count", "promises"), [(4, set()), (3, {"holders"})])
+def test_holders_beyond_the_limit_are_reported(max_holder_count, promises):
+    report = Report()
+    check_holders(2 * create_messages(create_masks()), max_holder_count, report)
+    assert set(report.violations) == promises

@@ -1,0 +1,163 @@
+"""One user's streamed batches. Every run is recorded with the files that it left, and none is judged here."""
+
+import contextlib
+import itertools
+import json
+import random
+import select
+import shutil
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from audit.history import Event, History
+from audit.matrices import MatrixSpec, compute_digest
+from audit.session import Session, SessionTimeoutError
+from privmm import Client, InvalidInputError
+
+_SHAPES = (
+    ((1, 7, 100), 61, (1, 13, 100)),
+    ((601, 3000), 512, (32, 97)),
+    ((5003, 12007), 256, (128, 301)),
+)
+"""The row counts, the inner dimension and the column counts of each family."""
+_SHAPE_WEIGHTS = (2, 5, 2)
+_ZERO_PROBABILITY = 0.25
+_POLL_INTERVAL_S = 0.01
+
+Interruption = Callable[[subprocess.Popen[bytes]], None]
+
+
+class BatchUser:
+    """Not thread-safe. A batch is run again until a run returns its summary."""
+
+    def __init__(
+        self, session: Session, history: History, profile_path: Path, directory: Path, scale: float
+    ) -> None:
+        self.cycle_count = 0
+        self._session, self._random, self._history = session, session.random, history
+        self._profile_path, self._directory, self._scale = profile_path, directory, scale
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def close(self) -> None:
+        if self._process:
+            with self._process:
+                self._process.kill()
+            self._process = None
+
+    def run_cycles(self, stop: threading.Event, kill_probability: float) -> None:
+        with contextlib.closing(self):
+            while not stop.is_set():
+                is_killed = self._random.random() < kill_probability
+                [shapes] = self._random.choices(_SHAPES, _SHAPE_WEIGHTS)
+                self._run_batch(shapes, subprocess.Popen.kill if is_killed else None)
+                self.cycle_count += 1
+
+    def run_interrupted_batch(self, interrupt: Interruption) -> None:
+        with contextlib.closing(self):
+            self._run_batch(_SHAPES[-1], interrupt)
+
+    def _run_batch(self, shapes: Any, interrupt: Interruption | None) -> None:
+        directory = self._directory / self._session.create_job_id()
+        outputs = self._write_inputs(directory, *shapes)
+        self._history.record_fact("batch", name=directory.name, outputs=outputs)
+        trigger = self._random.choice(["*.tmp", "*.tmp", "*.npy", ".privmm-batch-*"])
+        for attempt_index in itertools.count():
+            with self._history.record_call("batch_run", name=directory.name) as event:
+                self._run_consumer(event, directory, None if attempt_index else interrupt, trigger)
+            self._record_state(directory)
+            if event.error not in ("Killed", "ClusterUnavailableError"):
+                break
+        shutil.rmtree(directory)
+
+    def _write_inputs(
+        self, directory: Path, row_counts: tuple[int, ...], inner: int, column_counts: tuple[int, ...]
+    ) -> dict[str, Any]:
+        """Return the specs of each output's factors."""
+        sides: list[dict[str, MatrixSpec]] = []
+        for side, widths in (("features", row_counts), ("weights", column_counts)):
+            (directory / side).mkdir(parents=True)
+            sides.append({})
+            for index in range(self._random.randint(2, 3)):
+                shape = [max(1, round(n * self._scale)) for n in (self._random.choice(widths), inner)]
+                spec = sides[-1][f"{side[0]}{index}"] = _draw_spec(
+                    self._random, shape if side == "features" else shape[::-1]
+                )
+                np.save(directory / side / f"{side[0]}{index}.npy", spec.generate_values())
+        pairs = itertools.product(sides[0].items(), sides[1].items())
+        return {f"{a[0]}__{b[0]}.npy": msgspec.to_builtins([a[1], b[1]]) for a, b in pairs}
+
+    def _run_consumer(
+        self, event: Event, directory: Path, interrupt: Interruption | None, trigger: str
+    ) -> None:
+        """Call `interrupt` once a file of the output directory matches `trigger`."""
+        command = [sys.executable, "-m", "audit.consumer", str(self._profile_path)]
+        process = self._process = self._process or subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
+        assert process.stdin
+        assert process.stdout
+        process.stdin.write(f"{directory}\n".encode())
+        deadline = time.monotonic() + self._session.timeout_s
+        while not select.select([process.stdout], [], [], _POLL_INTERVAL_S)[0]:
+            if interrupt and any((directory / "output").glob(trigger)):
+                event.request["trigger"] = trigger
+                interrupt(process)
+                interrupt, deadline = None, time.monotonic() + self._session.timeout_s
+            if time.monotonic() > deadline:
+                self._history.record_fact("timeout", call="batch_run", cause="no summary", **event.request)
+                raise SessionTimeoutError(f"batch {directory.name} did not end within timeout_s")
+        line = process.stdout.readline()
+        answer = json.loads(line) if line.endswith(b"\n") else {}
+        event.reply, event.error = answer.get("summary"), answer.get("error")
+        event.message = answer.get("message", "")
+        if not answer:
+            event.error = "Killed" if "trigger" in event.request and process.wait() < 0 else "Crashed"
+        if "trigger" in event.request or not answer:
+            self.close()
+
+    def _record_state(self, directory: Path) -> None:
+        """Record the output directory, and what the cluster holds of the batch, while no consumer runs."""
+        files = {}
+        for path in (directory / "output").glob("[!.]*"):
+            try:
+                digest = compute_digest(np.load(path))
+            except (ValueError, EOFError) as error:
+                digest = f"an unreadable file ({error})"
+            files[path.name] = {"digest": digest, "written_at": path.stat().st_mtime}
+        partial_names = [path.name for path in (directory / "output").glob("*.tmp")]
+        self._session.repeat_call(
+            "batch_state",
+            lambda event: setattr(event, "reply", _describe_batch(self._session.client, directory.name)),
+            name=directory.name,
+            files=files,
+            partial_names=partial_names,
+        )
+
+
+def _draw_spec(generator: random.Random, shape: list[int]) -> MatrixSpec:
+    seed, dtype = generator.getrandbits(63), generator.choice(["int8", "int16"])
+    return MatrixSpec(seed, (shape[0], shape[1]), dtype, generator.random() < _ZERO_PROBABILITY)
+
+
+def _describe_batch(client: Client, name: str) -> dict[str, Any] | None:
+    """A job's `digest` is that of its stored product, if it has succeeded and has one."""
+    if not (info := next((info for info in client.list_batches() if info.name == name), None)):
+        return None
+    prefix, jobs = f"batch-{info.id}-", {}
+    for job in client.list_jobs():
+        if job.id.startswith(prefix):
+            entry = {"state": job.info.state, "digest": None}
+            jobs[job.id.removeprefix(prefix).rpartition("-")[0] + ".npy"] = entry
+            if job.info.state == "succeeded":
+                with contextlib.suppress(InvalidInputError):
+                    entry["digest"] = compute_digest(job.result())
+    matrix_names = [matrix.name for matrix in client.list_matrices() if matrix.name.startswith(prefix)]
+    return {"state": info.state, "count": info.succeeded_count, "jobs": jobs, "matrices": matrix_names}
