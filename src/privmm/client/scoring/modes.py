@@ -60,6 +60,11 @@ class Mode:
             return self._scoring.result_bits
         return self._get_capacity_bits(features, weights, inner_count)
 
+    def get_min_value_bits(self, factor: Factor) -> int:
+        """An input that other values would have had scaled keeps that width, and so the same primes."""
+        may_scale = self._has_decimals and self._scoring.result_bits is None and factor.declared_bits is None
+        return self._scoring.precision_bits if may_scale else 1
+
     def _get_capacity_bits(self, features: Factor, weights: Factor, inner_count: int) -> int | None:
         """Return the width that the primes of the scaled product hold, or None if they hold any int64."""
         bits = sum(factor.declared_bits or self._scoring.precision_bits for factor in (features, weights))

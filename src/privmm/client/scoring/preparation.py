@@ -106,11 +106,14 @@ class Preparer:
         ):
             check_hidden_labels(self._get_head(features), self._get_head(weights))
 
-    def open_input(self, factor: Factor, features: Factor) -> contextlib.AbstractContextManager[UploadSource]:
+    @contextlib.contextmanager
+    def open_input(self, factor: Factor, features: Factor) -> Iterator[UploadSource]:
         """Open `features` itself, or weights that are to be multiplied with it."""
-        return (
+        with (
             self._open_features(factor) if factor.side == "features" else self._open_weights(factor, features)
-        )
+        ) as source:
+            source.value_bits = max(source.value_bits, self.mode.get_min_value_bits(factor))
+            yield source
 
     @contextlib.contextmanager
     def _open_features(self, features: Factor) -> Iterator[UploadSource]:

@@ -95,7 +95,9 @@ class JobPlanner:
             queued_count = self._sharings.use_counts[matrix.id]
             shift = max(0, queued_count.bit_length() - 3)
             reuse_count = max(use_count, queued_count >> shift << shift)
-            width, item_size = matrix.shape[0 if is_left else 1], get_item_size(matrix.value_bits)
+            width = matrix.shape[0 if is_left else 1]
+            # Decimals have 24 bits if scaled and 64 if whole, and a plan must not show workers which.
+            item_size = get_item_size(64 if matrix.value_bits > 16 else matrix.value_bits)
             return planner.Factor(width, item_size, self._get_mask_count(matrix), reuse_count, tuple(cached))
 
         bound = job.shape[1] << left.value_bits + right.value_bits - 2
