@@ -1,6 +1,7 @@
 import functools
 import http.server
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -170,3 +171,13 @@ def test_http_and_file_urls(tmp_path, monkeypatch):
             assert "secret" not in str(error.value)
         finally:
             server.shutdown()
+
+
+def test_threads_keep_their_own_position_in_a_remote_file():
+    """Arrow measures a file by seeking to its end, without the lock that guards its reads."""
+    data = bytes(range(100))
+    window = parquet_sources._Window(remote_files.RemoteFile(len(data), None, None), 0, data)
+    window.seek(10)
+    with ThreadPoolExecutor(1) as executor:
+        assert executor.submit(window.seek, 0, 2).result() == 100
+    assert window.read(2) == data[10:12]

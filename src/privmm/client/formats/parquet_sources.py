@@ -1,6 +1,7 @@
 """The bytes of a Parquet file's row groups, from a local or a remote file."""
 
 import io
+import threading
 from collections.abc import Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
@@ -44,21 +45,22 @@ class _Window(io.RawIOBase):
 
     def __init__(self, file: RemoteFile, start: int, data: bytes | bytearray) -> None:
         self._file, self._start, self._data = file, start, memoryview(data)
-        self._position = 0
+        self._positions: dict[int, int] = {}
+        """By thread. A reader that opens the file seeks to its end while others are between seek and read."""
 
     def readable(self) -> bool:
         return True
 
     def tell(self) -> int:
-        return self._position
+        return self._positions.get(threading.get_ident(), 0)
 
     def seek(self, offset: int, whence: int = 0) -> int:
-        self._position = offset + (0, self._position, self._file.size_bytes)[whence]
-        return self._position
+        self._positions[threading.get_ident()] = offset + (0, self.tell(), self._file.size_bytes)[whence]
+        return self.tell()
 
     def read_buffer(self, size_bytes: int) -> Any:
-        start, stop = self._position, min(self._position + size_bytes, self._file.size_bytes)
-        self._position = stop
+        start = self.tell()
+        stop = self.seek(min(start + size_bytes, self._file.size_bytes))
         if self._start <= start and stop <= self._start + len(self._data):
             return self._data[start - self._start : stop - self._start]
         return self._file.fetch_range(start, stop)
