@@ -175,12 +175,12 @@ def test_work_leaves_a_coordinator_that_is_cut_off_from_the_workers_alone(tmp_pa
 
 
 def test_tall_narrow_product_stays_within_the_shards_memory():
-    """The product of 30,000,000 x 2 x 3 is scaled down by 8, as is the budget of 512 MiB."""
-    memory_bytes = 64 << 20
+    """The product of 30,000,000 x 2 x 3 and the budget of 512 MiB are scaled down."""
+    memory_bytes = 128 << 20
     with start_cluster(3, 1, shard_memory_bytes=memory_bytes) as cluster:
         client, [shard] = cluster.connect(), list_children(cluster.coordinators[0], "shard")
         run_job(client, 0, (1000, 2, 3))
-        a, b, expected = draw_inputs(0, 3_750_000, 2, 3)
+        a, b, expected = draw_inputs(0, 12_000_000, 2, 3)
         a, b = client.upload(a), client.upload(b)
         initial_bytes = shard.memory_info().rss
         job = client.submit(a, b)

@@ -11,6 +11,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from privmm.client.batch import plan as batch_plan
 from privmm.testing import WorkerProfile
 from tests.cluster.support import (
     SMALL_SHARD_MEMORY_BYTES,
@@ -152,6 +153,31 @@ def test_slow_consumer_slows_only_its_own_part(cluster, client):
         finally:
             may_continue.set()
         assert slow_part.result() == 1
+
+
+def test_wide_window_reads_the_blocks_of_its_last_cohort_first(cluster, client, monkeypatch):
+    """The last job is of a smaller size class, so it runs first, and it fills the memory for consumers."""
+    monkeypatch.setattr(batch_plan, "GROUP_BYTES", 1)
+    (a, b, expected), (tall_a, tall_b, tall_expected) = (
+        draw_inputs(0, 330, 330, 330),
+        draw_inputs(1, 80_000, 2, 2),
+    )
+    features = {f"a{index:02}": a.copy() for index in range(40)} | {"tall": tall_a}
+    pairs = [(name, "tall" if name == "tall" else "b") for name in features]
+
+    def check_product(product, blocks):
+        assert np.array_equal(
+            np.concatenate(list(blocks)), expected if product.weights == "b" else tall_expected
+        )
+
+    initial_count = len(client.list_jobs())
+    set_profiles(cluster.workers, macs_per_second=1e5)
+    with ThreadPoolExecutor(1) as executor:
+        options = {"pairs": pairs, "window": len(pairs), "consumer": check_product, "deadline_s": TIMEOUT_S}
+        batch = executor.submit(client.run_batch, features, {"b": b, "tall": tall_b}, **options)
+        wait_until(lambda: any(job.shape == (80_000, 2) for job in client.list_jobs()[initial_count:]))
+        restart_workers(cluster)
+        assert (batch.result().succeeded_count, batch.result().failures) == (len(pairs), {})
 
 
 def test_replan_in_mid_stream_continues_at_the_next_row():

@@ -18,7 +18,7 @@ from privmm.coordinator import messages
 from privmm.coordinator.control import job_records, streams
 from privmm.coordinator.control.holders import add_holders, count_holders
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord
-from privmm.metadata.records import JobRecord, ResultRecord, SharingSetRecord
+from privmm.metadata.records import JobRecord, MatrixRecord, ResultRecord, SharingSetRecord
 from privmm.planning import planner
 from privmm.scheduling.counters import Counters
 from privmm.scheduling.job_queue import MAX_RUNNING_JOB_COUNT
@@ -103,6 +103,24 @@ async def test_deadlines_of_a_long_queue_share_transactions_and_leave_nothing(le
     assert len({leader.catalog.get_revision(JobRecord, job.id) for job in jobs}) < len(jobs) / 50
     gc.collect()
     assert sum(reference() is not None for reference in references) <= 1  # A loop variable may hold one.
+
+
+async def test_deletion_of_a_cached_matrix_costs_the_same_however_many_there_are(leader):
+    spec = await leader.start_job(await leader.create_inputs(SHAPE))
+    sharing_set = leader.catalog.get(SharingSetRecord, spec.run.a_set_id)
+    matrix, costs = leader.catalog.get(MatrixRecord, sharing_set.matrix_id), []
+
+    async def delete_matrices(ids):
+        await leader.write_records([replace(matrix, id=key, is_deleted=True) for key in ids])
+        await leader.wait_until(lambda: len(leader.catalog.get_all(SharingSetRecord)) == 2)
+
+    for count in (500, 10_000):
+        ids = [f"{count}-{index}" for index in range(count)]
+        await leader.write_records([replace(matrix, id=key) for key in ids])
+        await leader.write_records([replace(sharing_set, id=key, matrix_id=key) for key in ids])
+        costs.append(await count_calls(delete_matrices(ids)) / count)
+    assert costs[1] < 1.5 * costs[0]
+    assert len(leader.list_specs(spec.run.run_id)) == 1
 
 
 async def test_plan_made_while_a_commit_is_in_flight_subdivides_its_block(leader):

@@ -9,7 +9,7 @@ from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from privmm.chunks.manifests import Matrix
-from privmm.client.batch.budget import JobBudget
+from privmm.client.batch.budget import MAX_HELD_JOB_COUNT, JobBudget
 from privmm.client.batch.delivery import Delivery, deliver_product
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger import Ledger
@@ -27,10 +27,7 @@ if TYPE_CHECKING:
     from privmm.client.client import Client
 
 _UPLOAD_THREAD_COUNT = 2
-_COLLECTION_THREAD_COUNT = 32
 _MAX_UPLOAD_ATTEMPT_COUNT = 3
-_MAX_STREAM_COUNT = 256
-"""Every job with a block gets a thread, because an unread block can keep another from being computed."""
 
 
 def _wait_for_all(futures: Iterable[Future[None]]) -> None:
@@ -70,13 +67,14 @@ class BatchRunner:
         self._budget = JobBudget()
         self._consumer = Consumer(f"{ledger.batch_id}-{plan.part_index}", result_limit_bytes)
         self._stream = BlockStream(client._connection, client.config, self._consumer.id)
-        self._streams = ThreadPoolExecutor(_MAX_STREAM_COUNT)
+        self._streams = ThreadPoolExecutor(MAX_HELD_JOB_COUNT)
+        """No job with a block waits for a thread, because that block can keep another from being computed."""
         self._report_delivery = report_delivery
         self._use_counts: Counter[Input] = Counter()
         """The products of each input that are not yet submitted, with those of the other parts."""
         self._slots: dict[Product, tuple[Slot, Slot]] = {}
         self._submission_lock = threading.Lock()
-        self._collections = ThreadPoolExecutor(_COLLECTION_THREAD_COUNT)
+        self._collections = ThreadPoolExecutor(MAX_HELD_JOB_COUNT)
         self._downloads = ThreadPoolExecutor(plan.options.download_count)
 
     def run(self, products: Sequence[Product]) -> None:

@@ -88,9 +88,10 @@ class SegmentStore:
 
     def get_projector(self, segment: Segment) -> Projector:
         sharing, tiles = segment.sharing, segment.tiles
+        vector_bytes = 2 * sharing.code.prime_count * REPETITION_COUNT * sharing.block_width
         return self._projectors.get_or_create(
             (sharing.set_id, (sharing.index, tiles)),
-            get_projection_size(sharing, tiles),
+            get_projection_size(sharing, tiles) + vector_bytes,
             lambda: Projector(sharing, tiles, CheckSecret.from_sharing(sharing)),
         )
 
