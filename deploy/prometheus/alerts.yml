@@ -7,11 +7,30 @@ groups:
         for: 2m
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped. Stop no other coordinator."
-      - alert: PrivmmTooFewWorkers
-        expr: max(privmm_workers{state="active"}) < 2 * max(privmm_collusion_threshold) + 1 and max(privmm_jobs{state=~"queued|running"}) > 0
+      - alert: PrivmmNoJobCanRun
+        expr: max(privmm_can_run_jobs) == 0 and max(privmm_backlog_macs) > 0
         for: 5m
         annotations:
-          summary: "Jobs wait, and fewer than 2T + 1 workers are active."
+          summary: "Work waits, and no job can run. privmm cluster status names the cause."
+      - alert: PrivmmBacklogLong
+        expr: max(privmm_backlog_seconds) > 12 * 3600
+        for: 15m
+        annotations:
+          summary: "At the present speed, the backlog outlasts the default deadline of 12 hours. Add workers."
+      - alert: PrivmmBatchFailed
+        expr: time() - max(privmm_last_batch_failure_timestamp_seconds) < 3600
+        annotations:
+          summary: "Products of a batch failed in the last hour. privmm batch status gives the causes."
+      - alert: PrivmmShardCutOff
+        expr: 2 * privmm_shard_workers < privmm_usable_workers
+        for: 5m
+        annotations:
+          summary: "Most workers do not reach a shard of {{ $labels.instance }}. Check its ports."
+      - alert: PrivmmSharingHoldersExceedFleet
+        expr: max(privmm_max_sharing_holders) > 1.2 * max(privmm_usable_workers) and max(privmm_full_sharing_sets) > 0 and max(privmm_backlog_macs) > 0
+        for: 15m
+        annotations:
+          summary: "A sharing has reached its holder limit, and many holders are gone. They still count toward T, and new workers cannot use it."
       - alert: PrivmmUnderReplicated
         expr: max(privmm_under_replicated_chunks) > 0
         for: 15m
@@ -32,7 +51,7 @@ groups:
         annotations:
           summary: "An active worker's certificate expires within 4 hours. Run privmm worker reconcile."
       - alert: PrivmmMixedVersions
-        expr: count(count by (version) (privmm_build_info)) > 1
+        expr: count(count by (version, worker_protocol) (privmm_build_info)) > 1
         for: 15m
         annotations:
           summary: "The coordinators run different versions."

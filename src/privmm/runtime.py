@@ -30,6 +30,8 @@ class _JsonFormatter(logging.Formatter):
             "event": record.getMessage(),
             **{key: value for key, value in vars(record).items() if key not in _STANDARD_FIELDS},
         }
+        if record.name.partition(".")[0] not in ("privmm", "__main__"):
+            fields |= {"event": "library_message", "message": fields["event"]}
         if record.exc_info:
             fields["exception"] = self.formatException(record.exc_info)
         return msgspec.json.encode(fields, enc_hook=str).decode()

@@ -234,6 +234,13 @@ class Harness:
         """Store the first `row_count` rows of the product, and set the job's state."""
         self.run(self._finish_job(job_id, state, row_count, fields))
 
+    def set_job_state(self, job_id, state, **fields):
+        """Store no product."""
+        finished_at = None if state in ("queued", "running") else time.time()
+        job = self.get_records(JobRecord)[job_id]
+        job = msgspec.structs.replace(job, state=state, finished_at=finished_at, **fields)
+        self.run(self.catalog.transact({}, {(JobRecord, job_id): job}))
+
     async def _start(self):
         store = SqliteStore(self.directory / "metadata.sqlite")
         self._resources.push_async_callback(store.close)

@@ -1,6 +1,8 @@
 import json
 import logging
+import re
 import time
+from pathlib import Path
 
 import pandas as pd
 import pytest
@@ -8,14 +10,24 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from privmm import InvalidInputError
 from privmm.coding.parameters import Code, Partition
+from privmm.config import Endpoint
 from privmm.coordinator.control import exclusions
 from privmm.coordinator.telemetry import WorkerReport
-from privmm.metadata.records import ExclusionRecord, SharingSetRecord, WorkerRecord
+from privmm.metadata.records import ExclusionRecord, SeenCoordinatorRecord, SharingSetRecord, WorkerRecord
 from tests.api.harness import wait_until
+from tests.deploy.helpers import send_request
 
 
 def connect_workers(node, count):
     node.telemetry.workers = {f"w{i}": WorkerReport(f"w{i}", i + 1, 1, 1) for i in range(count)}
+    node.telemetry.min_shard_worker_count = count
+
+
+def read_metrics(harness, node_index=0):
+    port = harness.nodes[node_index].config.endpoint.port
+    _, body = send_request(harness.credential_directory, port, "GET", "/metrics")
+    families = text_string_to_metric_families(body.decode())
+    return {(item.name, *item.labels.values()): item.value for family in families for item in family.samples}
 
 
 def test_worker_states_agree_on_every_coordinator(replicated_harness):
@@ -49,6 +61,16 @@ def test_exclusion_is_idempotent_and_audited(harness, client):
     ]
     with pytest.raises(InvalidInputError, match="no worker named 'w9'"):
         client.exclude_worker("w9")
+
+
+def test_revocation_by_serial_names_its_worker_and_keeps_its_exclusion(harness, client):
+    connect_workers(harness.nodes[0], 1)
+    harness.nodes[0].telemetry.workers["w0"].serial = "abc"
+    client.exclude_worker("w0")
+    client.revoke_certificate("ABC")
+    connect_workers(harness.nodes[0], 0)
+    assert client.list_workers()[0].is_revoked and client.list_audit_events()[-1].subject == "w0"
+    assert client.forget_workers() == []  # It may have another certificate.
 
 
 def test_retirement_leaves_two_coordinators(replicated_harness):
@@ -88,13 +110,49 @@ def test_metrics_are_in_the_prometheus_format(harness, client):
     harness.nodes[0].telemetry.totals.rejected_piece_count = 5
     matrix = client.upload([[1]])
     client.submit_grid([matrix] * 3, [matrix])[0].cancel()
-    families = text_string_to_metric_families(harness.send_request("GET", "/metrics")[1].decode())
-    samples = {
-        (item.name, *item.labels.values()): item.value for family in families for item in family.samples
-    }
+    samples = read_metrics(harness)
     assert samples["privmm_jobs", "queued"] == 2 and samples["privmm_jobs", "cancelled"] == 1
     assert samples["privmm_workers", "active"] == 3
     assert samples["privmm_rejected_pieces_total",] == 5
+
+
+def test_every_coordinator_reports_the_leaders_workers_and_backlog(replicated_harness):
+    leader, client = replicated_harness.nodes[0], replicated_harness.connect()
+    connect_workers(leader, 4)
+    leader.telemetry.workers["w3"].is_usable = False
+    job = client.submit(client.upload([[1, 1]] * 10), client.upload([[1] * 5] * 2))
+    replicated_harness.set_job_state(job.id, "running")
+    leader.telemetry.delivered_rows[job.info.run_id] = 4
+    for index in range(3):
+        wait_until(lambda index=index: read_metrics(replicated_harness, index)["privmm_backlog_macs",] == 60)
+        samples = read_metrics(replicated_harness, index)
+        assert (samples["privmm_workers", "active"], samples["privmm_usable_workers",]) == (4, 3)
+        assert (samples["privmm_can_run_jobs",], samples["privmm_computing_jobs",]) == (1, 1)
+        expected_s = 60 / samples["privmm_speed_macs_per_second",]
+        assert samples["privmm_backlog_seconds",] == pytest.approx(expected_s)
+    leader.mode = "crashed"
+    samples = read_metrics(replicated_harness, 1)
+    assert samples["privmm_can_run_jobs",] == 0 and ("privmm_workers", "offline") not in samples
+    status = replicated_harness.connect(replicated_harness.nodes[1:]).get_cluster_status()
+    assert not status.can_run_jobs and status.problems[0].startswith("no leader answers")
+
+
+def test_alert_rules_use_only_exported_metrics(harness):
+    connect_workers(harness.nodes[0], 3)
+    rules = (Path(__file__).parents[2] / "deploy/prometheus/alerts.yml").read_text()
+    names = set(re.findall(r"privmm_\w+", rules))
+    assert len(names) > 10 and names <= {key[0] for key in read_metrics(harness)}
+
+
+def test_dead_coordinator_is_listed_until_it_is_retired(replicated_harness):
+    client = replicated_harness.connect()
+    seen = SeenCoordinatorRecord(endpoint=Endpoint("127.0.0.1", 1))
+    replicated_harness.run(replicated_harness.catalog.transact({}, {(SeenCoordinatorRecord, "c3"): seen}))
+    status = client.get_cluster_status()
+    assert replicated_harness.get_records(SeenCoordinatorRecord).keys() == {"c0", "c1", "c2", "c3"}
+    assert not status.coordinators[3].is_reachable and "coordinator c3 is unreachable" in status.problems
+    client.retire_coordinator("c3")
+    assert [node.name for node in client.get_cluster_status().coordinators] == ["c0", "c1", "c2"]
 
 
 def test_no_value_row_id_or_key_reaches_an_operator(harness, client, caplog):

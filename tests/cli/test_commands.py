@@ -130,6 +130,9 @@ def test_exclusion_shrinks_the_fleet_and_its_reason_cannot_control_the_terminal(
     for listing in (run_cli("worker", "list"), run_cli("cluster", "audit")):
         assert r"[bold]\x1b]0;title\x07" in listing.stdout
     assert "needs 3" in run_cli("multiply", "a.npy", "b.npy", "-o", "c.npy", exit_code=1).stderr
+    status = run_cli("cluster", "status", exit_code=1).stdout
+    assert status.startswith("No job can run\n  2 workers") and "excluded: worker-0, worker-1" in status
+    assert not json.loads(run_cli("cluster", "status", "--json", exit_code=1).stdout)["can_run_jobs"]
     options = ["--wait-for-workers", "--deadline-s", 0.5]
     assert "failed" in run_cli("multiply", "a.npy", "b.npy", "-o", "c.npy", *options, exit_code=1).stderr
     for name in ("worker-0", "worker-1"):

@@ -30,7 +30,7 @@ def test_recover_restores_service_without_a_lost_member(run_cli, replicated_clus
         job_id = client.submit(client.upload(a), client.upload(b)).id
     destroyed.kill()
     restarted.restart()
-    wait_until(lambda: "etcd has no quorum" in restarted.log_path.read_text())
+    wait_until(lambda: "etcd_quorum_lost" in restarted.log_path.read_text())
     profile_path = replicated_cluster.profile_path
     with Client.from_file(profile_path, retry_timeout_s=2) as client, pytest.raises(ClusterUnavailableError):
         client.list_jobs()

@@ -90,7 +90,7 @@ async def test_stale_disk_and_lagging_member_lose_no_acknowledged_write(cluster,
     await cluster.start_nodes([holder])
     await stale.wait_until_ready()
     await assert_stored(store, acknowledged)
-    assert "recovering etcd" in holder.log_path.read_text()
+    assert "etcd_recovery_started" in holder.log_path.read_text()
 
 
 async def test_recovery_keeps_a_write_beyond_the_recorded_commit_index(cluster):
@@ -230,7 +230,7 @@ async def test_retired_member_is_removed_once_its_replacement_votes(cluster):
         cluster.nodes.append(remaining[-1])
         await cluster.start_nodes(remaining[-1:])
         await wait_until(lambda: has_voters(cluster, remaining))
-        await wait_until(lambda: "retired etcd member is removed" in retired.log_path.read_text())
+        await wait_until(lambda: "etcd_member_removed" in retired.log_path.read_text())
         # A cold start now needs the replacement and not the retired member, with unchanged configurations.
         await asyncio.sleep(1)
         await asyncio.gather(*(node.kill() for node in cluster.nodes))

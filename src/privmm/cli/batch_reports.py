@@ -1,9 +1,7 @@
 """The text of a batch's estimate, summary and failures."""
 
-import datetime
-
 from privmm.cli.inputs import add_flag_hint, report_fixed_point
-from privmm.cli.output import format_size, print_line
+from privmm.cli.output import format_duration, format_size, print_line
 from privmm.client.batch.estimate import BatchEstimate
 from privmm.client.batch.plan import BatchPlan
 from privmm.client.batch.reporting import group_failures
@@ -11,10 +9,6 @@ from privmm.client.batch.summary import BatchSummary
 
 _SIDES = ["features", "weights"]
 _LOCAL_IS_CHEAPER = "Multiplying locally is cheaper for this batch."
-
-
-def _format_duration(duration_s: float) -> str:
-    return f"{duration_s:.2g} s" if duration_s < 60 else str(datetime.timedelta(seconds=round(duration_s)))
 
 
 def print_estimate(estimate: BatchEstimate) -> None:
@@ -27,14 +21,14 @@ def print_estimate(estimate: BatchEstimate) -> None:
     for description, count in estimate.plans.items():
         print_line(f"{count} of {description}.")
     print_line(
-        f"Estimated time: {_format_duration(estimate.elapsed_s)}. "
+        f"Estimated time: {format_duration(estimate.elapsed_s)}. "
         f"Upload {format_size(estimate.uploaded_bytes)}, "
         f"download {format_size(estimate.downloaded_bytes)}, and exchange "
         f"{format_size(estimate.sent_bytes + estimate.received_bytes)} with workers."
     )
     print_line(
         f"Trusted CPU: at least {estimate.trusted_cpu_s:.3g} s. Multiplying locally takes about "
-        f"{estimate.local_cpu_s:.3g} CPU-seconds, or {_format_duration(estimate.local_elapsed_s)} on the "
+        f"{estimate.local_cpu_s:.3g} CPU-seconds, or {format_duration(estimate.local_elapsed_s)} on the "
         f"coordinators' {estimate.coordinator_core_count} cores."
     )
     if estimate.local_cpu_s < estimate.trusted_cpu_s:

@@ -161,41 +161,16 @@ def stop_cluster(directory: Path) -> None:
 @json_option
 @pass_client
 def show_status(client: "Client", as_json: bool) -> None:
-    """Show coordinators, workers, jobs and replication."""
-    status = client.get_cluster_status()
+    """Show the problems, batches, coordinators, workers and jobs. Exit with 1 if no job could run."""
+    from privmm.cli.cluster_status import print_overview
+
+    overview = client.get_overview(phase="waiting")
     if as_json:
-        print_json(status)
-        return
-    columns = {
-        "COORDINATOR": lambda info: info.name,
-        "ADDRESS": lambda info: f"{info.endpoint.host}:{info.endpoint.port}",
-        "STATE": lambda info: (
-            "unreachable" if not info.is_reachable else "retiring" if info.is_retiring else "up"
-        ),
-        "SHARDS": lambda info: info.shard_count,
-        "WORKERS": lambda info: info.connected_worker_count,
-        "LOAD": lambda info: f"{info.load_average:.1f}/{info.cpu_count}",
-        "FREE DISK": lambda info: format_size(info.disk_free_bytes),
-        "CHUNKS": lambda info: status.replication.chunks_by_holder.get(info.name, 0),
-    }
-    print_records(status.coordinators, columns, as_json=False)
-    for label, counts in (("Workers", status.worker_counts), ("Jobs", status.job_counts)):
-        print_line(f"{label}: {', '.join(f'{count} {state}' for state, count in counts.items())}")
-    print_line(
-        f"Collusion threshold: {status.collusion_threshold}; "
-        f"a private job needs {2 * status.collusion_threshold + 1} active workers"
-    )
-    print_line(
-        f"Matrices: {status.matrix_count}; chunks: {status.replication.chunk_count}, "
-        f"{status.replication.under_replicated_count} under-replicated"
-    )
-    if status.is_restoring:
-        print_line("A restore is unfinished, so no job runs. If it has ended, repeat it.")
-    if names := status.replication.unavailable_etcd_members:
-        print_line(f"etcd members that are stopped or rejoining: {', '.join(names)}")
-    print_line(
-        f"Replication: {'healthy' if status.replication.is_healthy else 'degraded; stop no coordinator'}"
-    )
+        print_json(overview.cluster)
+    else:
+        print_overview(overview)
+    if not overview.cluster.can_run_jobs:
+        raise click.exceptions.Exit(1)
 
 
 @group.command("policy")

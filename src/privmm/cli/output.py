@@ -6,7 +6,7 @@ from typing import Any
 
 import click
 
-_SIZE_UNITS = ("B", "kB", "MB", "GB", "TB")
+_UNIT_PREFIXES = ("", "k", "M", "G", "T")
 
 
 def escape_text(text: str) -> str:
@@ -56,9 +56,17 @@ def format_time(timestamp: float) -> str:
     return f"{datetime.datetime.fromtimestamp(timestamp, datetime.UTC):%Y-%m-%d %H:%M:%S}Z"
 
 
+def format_duration(duration_s: float) -> str:
+    return f"{duration_s:.2g} s" if duration_s < 60 else str(datetime.timedelta(seconds=round(duration_s)))
+
+
+def format_quantity(value: float, unit: str) -> str:
+    exponent = min(len(_UNIT_PREFIXES) - 1, (len(str(int(value))) - 1) // 3)
+    return f"{value / 1000**exponent:.1f} {_UNIT_PREFIXES[exponent]}{unit}"
+
+
 def format_size(size_bytes: float) -> str:
-    exponent = min(len(_SIZE_UNITS) - 1, (len(str(int(size_bytes))) - 1) // 3)
-    return f"{size_bytes / 1000**exponent:.1f} {_SIZE_UNITS[exponent]}"
+    return format_quantity(size_bytes, "B")
 
 
 def format_shape(shape: Sequence[int]) -> str:

@@ -99,10 +99,11 @@ def exclude_worker(client: "Client", name: str, reason: str) -> None:
 
 @group.command("reinstate")
 @click.argument("name")
+@click.option("--reason", default="", help="Text for the audit trail.")
 @pass_client
-def reinstate_worker(client: "Client", name: str) -> None:
+def reinstate_worker(client: "Client", name: str, reason: str) -> None:
     """End a worker's exclusion."""
-    client.reinstate_worker(name)
+    client.reinstate_worker(name, reason)
     print_line(f"{name} is reinstated.")
 
 

@@ -21,6 +21,7 @@ from privmm.protocol.operations_api import (
     ForgetRequest,
     Overview,
     PolicyChange,
+    ReinstateRequest,
     RenewalRequest,
     RetirementStatus,
     Revocation,
@@ -61,8 +62,9 @@ class ClusterOperations:
         path = create_path("workers", check_name("name", name), "exclude")
         self._connection.request("POST", path, None, ExcludeRequest(reason))
 
-    def reinstate_worker(self, name: str) -> None:
-        self._connection.request("POST", create_path("workers", check_name("name", name), "reinstate"), None)
+    def reinstate_worker(self, name: str, reason: str = "") -> None:
+        path = create_path("workers", check_name("name", name), "reinstate")
+        self._connection.request("POST", path, None, ReinstateRequest(reason))
 
     def revoke_certificate(self, serial: str) -> None:
         self._connection.request(
@@ -108,9 +110,17 @@ class ClusterOperations:
     def get_cluster_status(self) -> ClusterStatus:
         return self._connection.request("GET", create_path("cluster"), ClusterStatus)
 
-    def get_overview(self) -> Overview:
-        """Return the cluster status, the workers, and up to 100 job statuses and audit events."""
-        return self._connection.request("GET", create_path("overview"), Overview)
+    def get_overview(self, *, timeout_s: float | None = None, **query: object) -> Overview:
+        """Return the cluster status, the workers, up to 100 audit events and one page of jobs.
+
+        `query` holds fields of OverviewQuery. `timeout_s` replaces the client's `retry_timeout_s`.
+        """
+        fields = {name: str(value) for name, value in query.items() if value is not None}
+        return self._connection.run(
+            self._connection.transport.request(
+                "GET", create_path("overview"), Overview, query=fields, timeout_s=timeout_s
+            )
+        )
 
     def list_audit_events(self) -> list[AuditEvent]:
         return self._connection.request("GET", create_path("audit"), list[AuditEvent])

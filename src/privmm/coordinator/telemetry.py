@@ -20,6 +20,7 @@ class WorkerReport(msgspec.Struct):
     is_usable: bool = True
     """Whether it reaches every live shard, and takes tasks."""
     certificate_expires_at: float = 0.0
+    serial: str = ""
 
 
 class Telemetry(msgspec.Struct):

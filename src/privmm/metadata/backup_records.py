@@ -35,6 +35,7 @@ EXCLUDED_TYPES: tuple[type[Record], ...] = (
     records.SharingSetRecord,
     # The coordinators, which a restore replaces.
     records.CoordinatorRecord,
+    records.SeenCoordinatorRecord,
     records.InventoryRecord,
     records.RetirementRecord,
     access_records.AdmissionRecord,

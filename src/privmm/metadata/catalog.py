@@ -158,7 +158,7 @@ class Catalog:
                 async for entries in self.store.watch(self._revision):
                     self._apply_entries(entries, entries[-1].revision)
             except PrivmmError as error:
-                logger.warning("metadata watch interrupted", extra={"error": str(error)})
+                logger.warning("metadata_watch_interrupted", extra={"error": str(error)})
             is_snapshot_needed = True
             await asyncio.sleep(RELOAD_DELAY_S)
 
@@ -189,7 +189,7 @@ class Catalog:
                 try:
                     callback(record_type, name, record)
                 except Exception:
-                    logger.exception("catalog subscriber failed")
+                    logger.exception("catalog_subscriber_failed")
         self._changed.set()
         self._changed.clear()
 

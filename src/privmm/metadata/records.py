@@ -219,6 +219,13 @@ class CoordinatorRecord(Record, frozen=True, kw_only=True):
     """A retiring coordinator serves its chunks, and takes no new chunks or stripes."""
 
 
+class SeenCoordinatorRecord(Record, frozen=True, kw_only=True):
+    """A coordinator that has registered before, named by its name. It outlives the lease."""
+
+    PREFIX = "seen-coordinators/"
+    endpoint: Endpoint
+
+
 class ExclusionRecord(Record, frozen=True, kw_only=True):
     """Named by `worker_name`."""
 
@@ -268,6 +275,8 @@ class WorkerRecord(Record, frozen=True, kw_only=True):
     PREFIX = "workers/"
     point: int
     seen_at: float
+    serial: str = ""
+    """Of its last certificate. It gives a name to a revocation that has only a serial."""
 
 
 class AuditRecord(Record, frozen=True, kw_only=True):

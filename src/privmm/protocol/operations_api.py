@@ -5,8 +5,9 @@ from typing import Annotated, Literal
 import msgspec
 
 from privmm.config import CollusionThreshold, Endpoint, HolderRatio
-from privmm.protocol.api import JobState, JobStatus, Reply, Request
+from privmm.protocol.api import JobState, Reply, Request
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
+from privmm.protocol.status_api import BatchRow, JobPhase, JobRow, Workload
 
 HOLD_LIFETIME_S = 300.0
 MAX_RESTORE_ENTRY_COUNT = 120
@@ -18,6 +19,10 @@ WorkerName = Annotated[str, msgspec.Meta(max_length=63)]
 
 class ExcludeRequest(Request, frozen=True):
     reason: Annotated[str, msgspec.Meta(max_length=1000)] = "excluded by an operator"
+
+
+class ReinstateRequest(Request, frozen=True):
+    reason: Annotated[str, msgspec.Meta(max_length=1000)] = ""
 
 
 class Revocation(Request, frozen=True):
@@ -85,6 +90,8 @@ class WorkerInfo(Reply, frozen=True, kw_only=True):
     evidence: str | None = None
     job_id: str | None = None
     is_revoked: bool = False
+    is_usable: bool = False
+    """Whether it takes tasks. An active worker does not while it shuts down, or cannot reach a shard."""
     certificate_expires_at: float | None = None
     """Known while the worker is connected."""
 
@@ -106,7 +113,7 @@ class AuditEvent(Reply, frozen=True, kw_only=True):
 
 
 class CoordinatorInfo(Reply, frozen=True, kw_only=True):
-    """A registered coordinator. The measurements are 0 unless `is_reachable`."""
+    """A coordinator that has served, and is not retired. The measurements are 0 unless `is_reachable`."""
 
     name: str
     endpoint: Endpoint
@@ -114,6 +121,7 @@ class CoordinatorInfo(Reply, frozen=True, kw_only=True):
     is_retiring: bool
     is_reachable: bool = False
     is_leader: bool = False
+    version: str = ""
     load_average: float = 0.0
     cpu_count: int = 0
     disk_free_bytes: int = 0
@@ -162,6 +170,18 @@ class ClusterStatus(Reply, frozen=True, kw_only=True):
     matrix_count: int
     is_restoring: bool = False
     """Whether a restore is unfinished. No coordinator leads then, so no worker is active."""
+    can_run_jobs: bool = False
+    """Whether a leader answers, and has the workers that a private job needs."""
+    problems: list[str] = msgspec.field(default_factory=list)
+    """Of the cluster itself. One that stops all jobs is first."""
+    batch_problems: list[str] = msgspec.field(default_factory=list)
+    """The listed batches that had failures or were interrupted in the last day."""
+    usable_worker_count: int = 0
+    """Workers that share a point count as one."""
+    phase_counts: dict[JobPhase, int] = msgspec.field(default_factory=dict)
+    workload: Workload = Workload()
+    batches: list[BatchRow] = msgspec.field(default_factory=list)
+    """The running batches, and then the five that ended last."""
 
 
 class Overview(Reply, frozen=True, kw_only=True):
@@ -170,7 +190,9 @@ class Overview(Reply, frozen=True, kw_only=True):
     generated_at: float
     cluster: ClusterStatus
     workers: list[WorkerInfo]
-    jobs: list[JobStatus]
+    jobs: list[JobRow]
+    matching_job_count: int
+    """The jobs that the query selects, of which `jobs` is one page."""
     audit_events: list[AuditEvent]
 
 

@@ -10,18 +10,18 @@ from contextlib import contextmanager, suppress
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib.resources import files
+from pathlib import PurePath
+from urllib.parse import parse_qsl
 
 import msgspec
 
 from privmm.client.client import Client
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.protocol.api import ErrorReply
+from privmm.protocol.status_api import OverviewQuery
 
-_ASSETS = {
-    "": ("index.html", "text/html; charset=utf-8"),
-    "page.css": ("page.css", "text/css"),
-    "page.js": ("page.js", "text/javascript"),
-}
+_OVERVIEW_TIMEOUT_S = 8.0
+_CONTENT_TYPES = {".html": "text/html; charset=utf-8", ".css": "text/css", ".js": "text/javascript"}
 _HEADERS = {
     "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'; base-uri 'none'",
     "X-Content-Type-Options": "nosniff",
@@ -34,13 +34,16 @@ def _create_response(client: Client, token: str, path: str) -> tuple[int, str, b
     given_token, separator, resource = path.removeprefix("/").partition("/")
     if not (secrets.compare_digest(given_token.encode(), token.encode()) and separator):
         return HTTPStatus.FORBIDDEN, "text/plain", b"Open the complete URL that privmm printed."
-    if resource in _ASSETS:
-        file_name, content_type = _ASSETS[resource]
-        return HTTPStatus.OK, content_type, (files(__package__) / "static" / file_name).read_bytes()
-    if resource != "overview":
+    name, _, query_text = resource.partition("?")
+    for file in (files(__package__) / "static").iterdir():
+        if file.name == (name or "index.html"):
+            return HTTPStatus.OK, _CONTENT_TYPES[PurePath(file.name).suffix], file.read_bytes()
+    if name != "overview":
         return HTTPStatus.NOT_FOUND, "text/plain", b"No such resource."
+    query = {key: value for key, value in parse_qsl(query_text) if key in OverviewQuery.__struct_fields__}
     try:
-        return HTTPStatus.OK, "application/json", msgspec.json.encode(client.get_overview())
+        overview = client.get_overview(timeout_s=_OVERVIEW_TIMEOUT_S, **query)
+        return HTTPStatus.OK, "application/json", msgspec.json.encode(overview)
     except PrivmmError as error:
         return HTTPStatus.SERVICE_UNAVAILABLE, "application/json", msgspec.json.encode(ErrorReply(str(error)))
 

@@ -17,11 +17,13 @@ from privmm.coordinator.api import (
     monitoring,
     npy_streams,
     operations,
+    overview,
     policy,
     reports,
     retirements,
     submission,
 )
+from privmm.coordinator.api.event_log import EventLog
 from privmm.coordinator.api.housekeeping import run_housekeeping
 from privmm.coordinator.api.openapi import create_description
 from privmm.coordinator.api.routing import ApiState, Call, LimitError, NotFoundError, RouteTable
@@ -49,6 +51,7 @@ ROUTES = RouteTable(
         submission,
         jobs,
         operations,
+        overview,
         policy,
         credentials,
         backups,
@@ -67,7 +70,7 @@ async def get_openapi_description(call: Call) -> dict[str, Any]:
 
 
 def create_api_application(context: Context) -> web.Application:
-    api = ApiState(context)
+    api, event_log = ApiState(context), EventLog(context.catalog, context.config.name)
 
     @web.middleware
     async def translate_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -84,7 +87,13 @@ def create_api_application(context: Context) -> web.Application:
         return response
 
     async def run_background_tasks(application: web.Application) -> AsyncIterator[None]:
-        coroutines = (run_housekeeping(api), api.access_state.run(), credentials.run_credential_sweeps(api))
+        coroutines = (
+            run_housekeeping(api),
+            api.access_state.run(),
+            credentials.run_credential_sweeps(api),
+            api.workload.run(),
+            event_log.run(),
+        )
         tasks = list(map(asyncio.create_task, coroutines))
         yield
         for task in tasks:

@@ -1,12 +1,13 @@
-"""The reports of the clients that run batches, and the status that they add up to."""
+"""The reports of the clients that run batches."""
 
 import time
 from typing import cast
 
 import msgspec
 
+from privmm.coordinator.api.batch_status import describe_batch, is_running
 from privmm.coordinator.api.reports import gather_reports
-from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
+from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
 from privmm.errors import InvalidInputError
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.catalog import Catalog
@@ -15,64 +16,14 @@ from privmm.metadata.transactions import Transaction, run_transaction
 from privmm.planning.cost_model import FleetSummary
 from privmm.protocol.batch_api import (
     MAX_BATCH_COUNT,
-    MAX_EXAMPLE_COUNT,
-    PART_LEASE_S,
     BatchInfo,
-    BatchState,
     BatchStatus,
-    FailureCause,
     PartReport,
-    PartStatus,
 )
 from privmm.scheduling.fleet import measure_pace, summarize_fleet
 from privmm.scheduling.specs import WorkerStatus
 
 routes = RouteTable()
-
-
-def is_running(part: BatchPartRecord) -> bool:
-    return part.progress.state == "running" and time.time() < part.updated_at + PART_LEASE_S
-
-
-def _describe_part(record: BatchPartRecord) -> PartStatus:
-    part = project_record(record, PartStatus)
-    if record.progress.state == "running" and not is_running(record):
-        progress = msgspec.structs.replace(part.progress, state="interrupted", claimed_keys=[])
-        return msgspec.structs.replace(part, progress=progress)
-    return part
-
-
-def _merge_failures(parts: list[PartStatus]) -> list[FailureCause]:
-    failures: dict[str, FailureCause] = {}
-    for part in parts:
-        for item in part.progress.failures:
-            total = failures.get(item.cause, FailureCause(item.cause, 0, []))
-            names = (total.names + item.names)[:MAX_EXAMPLE_COUNT]
-            failures[item.cause] = FailureCause(item.cause, total.count + item.count, names)
-    return list(failures.values())
-
-
-def describe_batch(catalog: Catalog, batch: BatchRecord) -> BatchStatus:
-    records = catalog.get_group(BatchPartRecord, batch.id).values()
-    parts = sorted(map(_describe_part, records), key=lambda part: part.index)
-    states = [part.progress.state for part in parts]
-    failed_count = sum(part.progress.failed_count for part in parts)
-    state: BatchState = "running" if "running" in states else "incomplete"
-    if states.count("finished") == batch.part_count:
-        state = "failed" if failed_count else "succeeded"
-    return BatchStatus(
-        id=batch.id,
-        name=batch.name,
-        state=state,
-        part_count=batch.part_count,
-        product_count=batch.product_count,
-        succeeded_count=sum(part.progress.succeeded_count for part in parts),
-        failed_count=failed_count,
-        failures=_merge_failures(parts),
-        started_at=min(part.started_at for part in parts),
-        updated_at=max(part.updated_at for part in parts),
-        parts=parts,
-    )
 
 
 def _store_report(transaction: Transaction, batch_id: str, report: PartReport) -> None:

@@ -1,4 +1,4 @@
-"""Background tasks of the API: expiry, deferred deletion, and the list of seen workers."""
+"""Background tasks of the API: expiry, deferred deletion, and the list of seen workers and coordinators."""
 
 import asyncio
 import logging
@@ -16,10 +16,13 @@ from privmm.metadata.attempts import HORIZON_NAME, HorizonRecord, parse_deadline
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.records import (
     AuditRecord,
+    CoordinatorRecord,
     ExclusionRecord,
     JobRecord,
     MatrixRecord,
+    Record,
     RequestRecord,
+    SeenCoordinatorRecord,
     WorkerRecord,
 )
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
@@ -44,7 +47,7 @@ async def run_housekeeping(api: ApiState) -> None:
     while True:
         await asyncio.sleep(MIN_INTERVAL_S)
         try:
-            await record_seen_workers(api.catalog, api.context.get_telemetry())
+            await record_seen_nodes(api.catalog, api.context.get_telemetry())
             if api.context.membership.is_leader:
                 await remove_obsolete_records(api)
                 if time.monotonic() > swept_at + REQUEST_SWEEP_INTERVAL_S:
@@ -66,13 +69,19 @@ def _get_sleep_duration(api: ApiState) -> float:
     return max(0.0, min(IDLE_INTERVAL_S, next_expiry_at - time.time()))
 
 
-async def record_seen_workers(catalog: Catalog, telemetry: Telemetry) -> None:
+async def record_seen_nodes(catalog: Catalog, telemetry: Telemetry) -> None:
     now = time.time()
-    writes: list[tuple[RecordKey, WorkerRecord]] = [
-        ((WorkerRecord, name), WorkerRecord(point=report.point, seen_at=now))
+    writes: list[tuple[RecordKey, Record]] = [
+        ((WorkerRecord, name), WorkerRecord(point=report.point, seen_at=now, serial=report.serial))
         for name, report in telemetry.workers.items()
-        if (record := catalog.get(WorkerRecord, name)) is None or record.seen_at + WORKER_REFRESH_S < now
+        if (record := catalog.get(WorkerRecord, name)) is None
+        or record.seen_at + WORKER_REFRESH_S < now
+        or record.serial != report.serial
     ]
+    for name, coordinator in catalog.get_all(CoordinatorRecord).items():
+        seen = SeenCoordinatorRecord(endpoint=coordinator.endpoint)
+        if catalog.get(SeenCoordinatorRecord, name) != seen:
+            writes.append(((SeenCoordinatorRecord, name), seen))
     for start in range(0, len(writes), MAX_TRANSACTION_OPERATIONS):
         await catalog.transact({}, dict(writes[start : start + MAX_TRANSACTION_OPERATIONS]))
 

@@ -70,13 +70,7 @@ def describe_job(catalog: Catalog, job: JobRecord, reports: Sequence[NodeReport]
     counters = job_records.sum_job_counters(
         catalog, job, [item.uncommitted.get(job.run_id) for item in telemetries]
     )
-    entry_count = job.shape[2] * sum(item.delivered_rows.get(job.run_id, 0) for item in telemetries)
-    entry_count = max(entry_count, job_records.count_entries(job_records.list_results(catalog, job)))
-    progress = (
-        float(job.state == "succeeded")
-        if job.is_terminal
-        else entry_count / max(1, job.shape[0] * job.shape[2])
-    )
+    delivered_row_count = sum(item.delivered_rows.get(job.run_id, 0) for item in telemetries)
     causes = (item.delay_causes.get(job.run_id) for item in telemetries if not job.is_terminal)
     a, b = catalog.get(MatrixRecord, job.a_id), catalog.get(MatrixRecord, job.b_id)
     if job.error_bound is None and a and b:
@@ -84,7 +78,7 @@ def describe_job(catalog: Catalog, job: JobRecord, reports: Sequence[NodeReport]
     return JobStatus(
         **msgspec.structs.asdict(project_record(job, JobInfo)),
         **msgspec.structs.asdict(counters),
-        progress=progress,
+        progress=job_records.compute_progress(catalog, job, delivered_row_count),
         delay_cause=next(filter(None, causes), None),
         collusion_threshold=max(job.plan.layout.code.a_mask_count, job.plan.layout.code.b_mask_count)
         if job.plan

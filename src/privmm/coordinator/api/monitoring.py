@@ -1,8 +1,10 @@
 """The health check and Prometheus metrics. They expose counts only."""
 
+import asyncio
 import contextlib
-from collections.abc import Iterator
-from importlib.metadata import version
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from typing import Any, get_args
 
 from aiohttp import web
 from cryptography import x509
@@ -10,33 +12,58 @@ from prometheus_client import CONTENT_TYPE_LATEST, PROCESS_COLLECTOR, Metric, ge
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily
 from prometheus_client.registry import Collector
 
-from privmm.coordinator.api.operations import describe_cluster, describe_workers, read_cluster_status
-from privmm.coordinator.api.reports import NodeReport, create_local_report
+from privmm.coordinator.api.batch_status import describe_batch
+from privmm.coordinator.api.cluster_status import (
+    describe_cluster,
+    describe_workers,
+    find_outage,
+    read_cluster_status,
+)
+from privmm.coordinator.api.reports import (
+    VERSION,
+    NodeReport,
+    create_local_report,
+    fetch_leader_report,
+    fetch_workload,
+)
 from privmm.coordinator.api.routing import ApiState, Call, RouteTable
 from privmm.coordinator.control.holders import count_holders
-from privmm.metadata.records import CoordinatorRecord, RetirementRecord, SharingSetRecord
+from privmm.metadata.batch_records import BatchRecord
+from privmm.metadata.records import CoordinatorRecord, SharingSetRecord
 from privmm.protocol.authorization import IDENTITY_KEY
+from privmm.protocol.batch_api import BatchState
 from privmm.protocol.identity import CA_FILE_NAME, CERTIFICATE_FILE_NAME, Identity
-from privmm.protocol.operations_api import Health
-
-LOW_DISK_FRACTION = 0.05
-_VERSION = version("privmm")
+from privmm.protocol.messages import PROTOCOL_VERSION
+from privmm.protocol.operations_api import ClusterStatus, Health
+from privmm.protocol.status_api import Workload
 
 routes = RouteTable()
 
 
-class _ApiCollector(Collector):
-    """Reads only this coordinator's memory, so that a scrape works without a quorum."""
+def _create_state_gauge(name: str, counts: Mapping[Any, int]) -> Metric:
+    gauge = GaugeMetricFamily(f"privmm_{name}", f"Number of {name} by state", labels=["state"])
+    for state, count in counts.items():
+        gauge.add_metric([state], count)
+    return gauge
 
-    def __init__(self, api: ApiState, scraper: Identity) -> None:
+
+class _ApiCollector(Collector):
+    """Reads no metadata but the mirror, so that a scrape works without a quorum."""
+
+    def __init__(
+        self, api: ApiState, scraper: Identity, leader: NodeReport | None, workload: Workload
+    ) -> None:
+        self._leader_reports = [leader] if leader else []
+        self._workload = workload
         self._api = api
         self._scraper = scraper
 
     def collect(self) -> Iterator[Metric]:
         report = create_local_report(self._api.context)
-        cluster, node = describe_cluster(self._api, [report]), report.coordinator
+        cluster, node = describe_cluster(self._api, self._leader_reports), report.coordinator
         coordinator_count = len(self._api.catalog.get_all(CoordinatorRecord))
         sets = self._api.catalog.get_all(SharingSetRecord).values()
+        full_set_count = sum(0 < item.holder_limit <= count_holders(item) for item in sets)
         for name, description, value in (
             ("coordinators", "Registered coordinators", coordinator_count),
             ("is_leader", "Whether this coordinator is the leader", node.is_leader),
@@ -44,17 +71,16 @@ class _ApiCollector(Collector):
             ("matrices", "Stored matrices", cluster.matrix_count),
             ("sharing_sets", "Live sets of sharings", len(sets)),
             ("max_sharing_holders", "Most holders of one sharing", max(map(count_holders, sets), default=0)),
+            ("full_sharing_sets", "Sets that admit no further holder", full_set_count),
             ("under_replicated_chunks", "Chunks short of copies", cluster.replication.under_replicated_count),
             ("open_stripes", "Stripes in progress on this coordinator", node.open_stripe_count),
             ("disk_free_bytes", "Free space for the data directory", node.disk_free_bytes),
+            ("shard_workers", "Workers on its shard that has the fewest", node.min_shard_worker_count),
             ("disk_size_bytes", "Size of the data directory's file system", node.disk_total_bytes),
         ):
             yield GaugeMetricFamily(f"privmm_{name}", description, value)
-        for name, counts in (("jobs", cluster.job_counts), ("workers", cluster.worker_counts)):
-            gauge = GaugeMetricFamily(f"privmm_{name}", f"Number of {name} by state", labels=["state"])
-            for state, count in counts.items():
-                gauge.add_metric([state], count)
-            yield gauge
+        yield _create_state_gauge("jobs", cluster.job_counts)
+        yield from self._collect_work(cluster)
         totals = report.telemetry.totals
         for name, description, value in (
             ("sent_bytes", "Bytes sent to workers", totals.sent_bytes),
@@ -67,14 +93,42 @@ class _ApiCollector(Collector):
         for status, count in self._api.response_counts.items():
             responses.add_metric([str(status)], count)
         yield responses
-        yield InfoMetricFamily("privmm_build", "The version of this coordinator", {"version": _VERSION})
-        yield self._collect_expiries(report)
+        versions = {"version": VERSION, "worker_protocol": str(PROTOCOL_VERSION)}
+        yield InfoMetricFamily("privmm_build", "The versions of this coordinator", versions)
+        yield self._collect_expiries()
         yield from PROCESS_COLLECTOR.collect()
 
-    def _collect_expiries(self, report: NodeReport) -> Metric:
+    def _collect_work(self, cluster: ClusterStatus) -> Iterator[Metric]:
+        """What only the leader knows is absent while none answers, because a count of 0 would be false."""
+        catalog, workload = self._api.catalog, self._workload
+        batches = [describe_batch(catalog, batch) for batch in catalog.get_all(BatchRecord).values()]
+        state_counts = Counter(batch.state for batch in batches)
+        yield _create_state_gauge("batches", {state: state_counts[state] for state in get_args(BatchState)})
+        failed_at = max((batch.updated_at for batch in batches if batch.failed_count), default=0.0)
+        gauges = [
+            ("can_run_jobs", "Whether a private job could run", float(find_outage(cluster) is None)),
+            ("backlog_seconds", "The unfinished work at the present speed", workload.backlog_s),
+            ("backlog_macs", "Multiply-adds of the unfinished work", workload.backlog_macs),
+            ("speed_macs_per_second", "The present speed, or 0 if unknown", workload.macs_per_second or 0.0),
+            ("last_batch_failure_timestamp_seconds", "The last report of a batch with failures", failed_at),
+        ]
+        if self._leader_reports:
+            yield _create_state_gauge("workers", cluster.worker_counts)
+            gauges += [
+                (
+                    "usable_workers",
+                    "Distinct points of the workers that take tasks",
+                    cluster.usable_worker_count,
+                ),
+                ("computing_jobs", "Running jobs with an accepted piece", cluster.phase_counts["computing"]),
+            ]
+        for name, description, value in gauges:
+            yield GaugeMetricFamily(f"privmm_{name}", description, value)
+
+    def _collect_expiries(self) -> Metric:
         """The role "client" is the scraper's own certificate, and "worker" the earliest of an active one."""
         config = self._api.context.config
-        workers = describe_workers(self._api.catalog, [report])
+        workers = describe_workers(self._api.catalog, self._leader_reports)
         expiries = {"client": self._scraper.expires_at}
         paths = {
             "coordinator": config.credential_directory / CERTIFICATE_FILE_NAME,
@@ -99,7 +153,8 @@ class _ApiCollector(Collector):
 @routes.add("GET", "/metrics", role="monitor", reply_media_type="text/plain")
 async def get_metrics(call: Call) -> web.Response:
     """Return this coordinator's metrics in the Prometheus text format."""
-    body = generate_latest(_ApiCollector(call.api, call.request[IDENTITY_KEY]))
+    leader, workload = await asyncio.gather(fetch_leader_report(call.api.context), fetch_workload(call.api))
+    body = generate_latest(_ApiCollector(call.api, call.request[IDENTITY_KEY], leader, workload))
     return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
 
@@ -107,29 +162,4 @@ async def get_metrics(call: Call) -> web.Response:
 async def get_health(call: Call) -> Health:
     """Answer 200 if this coordinator reaches the metadata store, with any problems; otherwise 503."""
     cluster, _ = await read_cluster_status(call.api)
-    problems = []
-    active_count, required_count = cluster.worker_counts["active"], 2 * cluster.collusion_threshold + 1
-    if active_count < required_count:
-        problems.append(f"{active_count} workers are active, and a private job needs {required_count}")
-    if cluster.replication.under_replicated_count:
-        problems.append(f"{cluster.replication.under_replicated_count} chunks are under-replicated")
-    reachable_names = {node.name for node in cluster.coordinators if node.is_reachable}
-    etcd = call.api.context.config.etcd
-    expected_names = {node.name for node in cluster.coordinators} | set(etcd.members if etcd else ())
-    expected_names -= call.api.catalog.get_all(RetirementRecord).keys()
-    problems += [f"coordinator {name} is unreachable" for name in sorted(expected_names - reachable_names)]
-    problems += [
-        f"the etcd member of {name} is stopped or rejoining"
-        for name in cluster.replication.unavailable_etcd_members
-        if name in reachable_names
-    ]
-    problems += [
-        f"coordinator {node.name} has only {node.disk_free_bytes} bytes of free disk space"
-        for node in cluster.coordinators
-        if node.disk_free_bytes < LOW_DISK_FRACTION * node.disk_total_bytes
-    ]
-    if cluster.is_restoring:
-        problems.append("a restore is unfinished, so no job runs")
-    if error := call.api.access_state.error:
-        problems.append(f"revocations would not survive the loss of the metadata store: {error}")
-    return Health(status="degraded" if problems else "ok", problems=problems)
+    return Health(status="degraded" if cluster.problems else "ok", problems=cluster.problems)

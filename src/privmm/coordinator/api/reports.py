@@ -4,22 +4,27 @@ import asyncio
 import contextlib
 import os
 import shutil
+from importlib.metadata import version
 
 import aiohttp
 import msgspec
 import psutil
 from yarl import URL
 
-from privmm.coordinator.api.routing import Call, RouteTable
+from privmm.coordinator.api.routing import ApiState, Call, RouteTable, TargetT, project_record
 from privmm.coordinator.context import Context
+from privmm.coordinator.control.membership import find_leader
 from privmm.coordinator.telemetry import Telemetry
 from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 from privmm.protocol.api import Reply
 from privmm.protocol.operations_api import CoordinatorInfo
+from privmm.protocol.status_api import Workload, WorkloadQuery
 
 PEER_TIMEOUT_S = 0.75
 REPORT_PATH = "/v1/report"
+WORKLOAD_PATH = "/v1/workload"
+VERSION = version("privmm")
 
 routes = RouteTable()
 
@@ -49,6 +54,7 @@ def create_local_report(context: Context) -> NodeReport:
         is_retiring=registration is not None and registration.is_retiring,
         is_reachable=True,
         is_leader=context.membership.is_leader,
+        version=VERSION,
         load_average=os.getloadavg()[0],
         cpu_count=os.cpu_count() or 1,
         disk_free_bytes=disk.free,
@@ -80,16 +86,46 @@ async def find_unavailable_members(context: Context) -> list[str]:
     return sorted(name for name in names if not is_available[name])
 
 
+async def fetch_leader_report(context: Context) -> NodeReport | None:
+    """Return None if no leader answers."""
+    leader, _ = find_leader(context.catalog)
+    report = await _fetch_report(context, leader) if leader else None
+    return report if report and report.coordinator.is_leader else None
+
+
+async def fetch_workload(api: ApiState, history_s: float = 0.0) -> Workload:
+    """Prefer the leader's, because only it knows the progress of streamed jobs."""
+    leader, _ = find_leader(api.catalog)
+    if leader and leader.name != api.context.config.name:
+        path = URL(WORKLOAD_PATH).with_query(history_s=history_s)
+        if workload := await _fetch_reply(api.context, leader, path, Workload):
+            return workload
+    return api.workload.describe_workload(history_s)
+
+
 async def _fetch_report(context: Context, record: CoordinatorRecord) -> NodeReport:
     if record.name == context.config.name:
         return create_local_report(context)
-    url = URL.build(scheme="https", host=record.endpoint.host, port=record.endpoint.port, path=REPORT_PATH)
+    report = await _fetch_reply(context, record, URL(REPORT_PATH), NodeReport)
+    return report or NodeReport(project_record(record, CoordinatorInfo), Telemetry())
+
+
+async def _fetch_reply(
+    context: Context, peer: CoordinatorRecord, path: URL, reply_type: type[TargetT]
+) -> TargetT | None:
+    url = URL.build(scheme="https", host=peer.endpoint.host, port=peer.endpoint.port).join(path)
     try:
         async with asyncio.timeout(PEER_TIMEOUT_S), context.chunks.session.get(url) as response:
             response.raise_for_status()
-            return msgspec.json.decode(await response.read(), type=NodeReport)
+            return msgspec.json.decode(await response.read(), type=reply_type)
     except (aiohttp.ClientError, OSError):
-        return NodeReport(msgspec.convert(record, CoordinatorInfo, from_attributes=True), Telemetry())
+        return None
+
+
+@routes.add("GET", WORKLOAD_PATH)
+async def get_workload(call: Call, query: WorkloadQuery) -> Workload:
+    """Report the speed, backlog and throughput as this coordinator has measured them."""
+    return call.api.workload.describe_workload(query.history_s)
 
 
 @routes.add("GET", REPORT_PATH)

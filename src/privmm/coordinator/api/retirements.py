@@ -3,13 +3,13 @@
 import time
 
 from privmm.config import MINIMUM_VOTER_COUNT_AFTER_RETIREMENT
-from privmm.coordinator.api.operations import read_reports
+from privmm.coordinator.api.cluster_status import read_reports
 from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteTable
 from privmm.coordinator.control import exclusions
 from privmm.coordinator.control.maintenance import get_replication_status
 from privmm.metadata.access_records import ErasureRecord
 from privmm.metadata.etcd.store import EtcdStore
-from privmm.metadata.records import CoordinatorRecord, RetirementRecord
+from privmm.metadata.records import CoordinatorRecord, RetirementRecord, SeenCoordinatorRecord
 from privmm.metadata.transactions import ConflictError, Transaction
 from privmm.protocol.operations_api import RetirementStatus
 
@@ -62,7 +62,7 @@ async def retire_coordinator(call: Call, name: str) -> None:
         if transaction.get(RetirementRecord, name):
             return
         live_names = call.api.catalog.get_all(CoordinatorRecord).keys()
-        if name not in live_names and name not in host_names:
+        if name not in live_names | host_names | call.api.catalog.get_all(SeenCoordinatorRecord).keys():
             raise NotFoundError(f"no live coordinator is named {name!r}: use one of {sorted(live_names)}")
         if sum(transaction.get(RetirementRecord, other) is None for other in live_names - {name}) < 2:
             raise ConflictError(f"two other coordinators must remain to retire {name!r}: add one first")

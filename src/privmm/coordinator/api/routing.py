@@ -12,6 +12,7 @@ import msgspec
 from aiohttp import web
 
 from privmm.coordinator.api.job_lookup import JobLookup
+from privmm.coordinator.api.workload import WorkloadMeter
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.revocations import AccessStateWriter
 from privmm.errors import ClusterUnavailableError, InvalidInputError
@@ -41,6 +42,7 @@ class ApiState:
         self.context = context
         self.catalog = context.catalog
         self.jobs = JobLookup(context.catalog)
+        self.workload = WorkloadMeter(context.catalog, context.get_telemetry)
         self.access_state = AccessStateWriter(context.config, context.catalog)
         self.response_counts: Counter[int] = Counter()
         self.stream_slots = asyncio.Semaphore(MAX_STREAM_COUNT)

@@ -146,10 +146,6 @@ class Dispatcher:
         job = self._table.jobs.get(run_id)
         is_same_run = record is not None and record.run_id == run_id
         if job and not (record and is_same_run and not record.is_terminal):
-            _logger.info(
-                "job_ended",
-                extra={"run_id": run_id, "state": record.state if record and is_same_run else "deleted"},
-            )
             self._table.remove_job(job)
             self._stalls.pop(run_id, None)
             for matrix_id in (job.record.a_id, job.record.b_id):

@@ -37,10 +37,12 @@ async def exclude_worker(
     await run_transaction(catalog, build, attempt)
 
 
-async def reinstate_worker(catalog: Catalog, name: str, actor: str, attempt: Attempt | None = None) -> None:
+async def reinstate_worker(
+    catalog: Catalog, name: str, actor: str, attempt: Attempt | None = None, reason: str = ""
+) -> None:
     def build(transaction: Transaction) -> None:
         if transaction.get(ExclusionRecord, name) is not None:
             transaction.delete(ExclusionRecord, name)
-            append_audit_record(transaction, "reinstate", name, actor)
+            append_audit_record(transaction, "reinstate", name, actor, reason)
 
     await run_transaction(catalog, build, attempt)

@@ -33,6 +33,14 @@ def count_entries(results: Iterable[ResultRecord]) -> int:
     return sum((r.rows[1] - r.rows[0]) * (r.columns[1] - r.columns[0]) for r in results)
 
 
+def compute_progress(catalog: Catalog, job: JobRecord, delivered_row_count: int) -> float:
+    """Return the fraction of the product that is stored, or that its consumer has read."""
+    if job.is_terminal:
+        return float(job.state == "succeeded")
+    entry_count = max(job.shape[2] * delivered_row_count, count_entries(list_results(catalog, job)))
+    return entry_count / max(1, job.shape[0] * job.shape[2])
+
+
 def list_unfinished_blocks(catalog: Catalog, job: JobRecord) -> list[int]:
     """A block is finished if it lies in a result, which may be a larger block of an earlier plan."""
     assert job.plan

@@ -45,6 +45,7 @@ class WorkerLinks:
                 worker.status.thread_count,
                 bool(fleet.usable & worker.bit),
                 session.identity.expires_at,
+                session.identity.serial,
             )
             for worker in fleet.workers.values()
             for session in [self.table.active[worker.key]]

@@ -94,7 +94,7 @@ class Collector:
         if not self._sessions.is_excluded(name):
             evidence = f"a piece that it returned {fault}"
             _logger.warning(
-                "worker_excluded", extra={"worker": name, "job_id": run.job_id, "evidence": evidence}
+                "piece_rejected", extra={"worker": name, "run_id": run.run_id, "evidence": evidence}
             )
             record = ExclusionRecord(
                 worker_name=name, excluded_at=time.time(), evidence=evidence, job_id=run.job_id

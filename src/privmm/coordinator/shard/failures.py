@@ -36,7 +36,7 @@ def describe_failure(run: Run, error: Exception) -> PlanFailed:
     is_expected = isinstance(error, PrivmmError)
     cause = str(error) if is_expected else f"a shard raised {type(error).__name__}; its log has the traceback"
     _logger.warning(
-        "plan_failed", exc_info=None if is_expected else error, extra={"job_id": run.job_id, "cause": cause}
+        "plan_failed", exc_info=None if is_expected else error, extra={"run_id": run.run_id, "cause": cause}
     )
     if isinstance(error, ClusterUnavailableError):
         return PlanFailed(run, cause, "retry")

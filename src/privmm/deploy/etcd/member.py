@@ -83,7 +83,7 @@ async def open_etcd_store(config: CoordinatorConfig, etcd: EtcdConfig) -> AsyncI
                 await store.get_revision()
                 break
             except ClusterUnavailableError as error:
-                logger.warning("waiting for the metadata store", extra={"error": str(error)})
+                logger.warning("metadata_unavailable", extra={"error": str(error)})
         if etcd.external_urls:
             await check_external_versions(gateway, urls)
         yield store
@@ -124,15 +124,15 @@ class HostedMember:
                     elif (joined := await self._join_quorum(stack, start)) is not None:
                         process = joined
                     else:
-                        logger.info("the retired etcd member is removed")
+                        logger.info("etcd_member_removed")
                         self.has_started.set()
                         return
                     self.has_started.set()
                     await self._supervise_voter(process)
             except (PrivmmError, OSError) as error:
-                logger.warning("the etcd member is not running", extra={"error": str(error)})
+                logger.warning("etcd_member_stopped", extra={"error": str(error)})
             except Exception:
-                logger.exception("the etcd supervisor failed")
+                logger.exception("etcd_supervisor_failed")
             await asyncio.sleep(self._restart_delay_s)
             self._restart_delay_s = min(2 * self._restart_delay_s, MAXIMUM_RESTART_DELAY_S)
 
@@ -140,12 +140,12 @@ class HostedMember:
         """Start as the only voter. Clients stay away until a second member has joined."""
         options = [f"--initial-cluster={self._config.name}={self._peer_url}"]
         if seed.data_directory is None:
-            logger.info("creating the etcd cluster")
+            logger.info("etcd_cluster_created")
             await asyncio.to_thread(self.directory.delete_data_directories, None)
             path = await asyncio.to_thread(self.directory.create_data_directory)
             options.append(f"--initial-cluster-token={secrets.token_hex(8)}")
         else:
-            logger.warning("recovering etcd from this member's log")
+            logger.warning("etcd_recovery_started")
             path = seed.data_directory
             await asyncio.to_thread(self.directory.release_reserve)
             await asyncio.to_thread(commit_log, path)
@@ -203,7 +203,7 @@ class HostedMember:
             await self._promote_learner(process, remote, member_id)
         await asyncio.to_thread(self.directory.mark_voter, path)
         await asyncio.to_thread(self.directory.delete_data_directories, path)
-        logger.info("the etcd member has joined")
+        logger.info("etcd_member_joined")
         return process
 
     async def _wait_until_serving(self, process: EtcdProcess, quorum_url: str | None) -> str:

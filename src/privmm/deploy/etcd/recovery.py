@@ -155,7 +155,7 @@ class StartElection:
                     return
             if now > warned_at + WARNING_INTERVAL_S:
                 warned_at = now
-                logger.warning("etcd has no quorum", extra={"missing_members": self._missing_names})
+                logger.warning("etcd_quorum_lost", extra={"missing_members": self._missing_names})
             await asyncio.sleep(POLL_INTERVAL_S)
 
     def _defer_to(self, state: WaitingState) -> None:

@@ -1,0 +1,94 @@
+// The sections about batches, throughput and jobs. Each function returns the nodes of its section.
+
+import { createElement, createTable } from "./dom.js";
+import { capitalize, formatCount, formatDuration, formatPercent, formatQuantity, formatTime, shortenName } from "./format.js";
+
+const PHASES = ["computing", "waiting", "failed", "succeeded", "cancelled"];
+
+function describePace(batch) {
+  if (batch.state !== "running") return `took ${formatDuration(batch.updated_at - batch.started_at)}, until ${formatTime(batch.updated_at)}`;
+  const { products_per_hour: rate, remaining_s: remainingS } = batch.estimate;
+  if (!rate) return "time left unknown";
+  const endTime = formatTime(batch.updated_at + remainingS, remainingS > 12 * 3600);
+  return `${formatCount(Number(rate.toPrecision(3)))} products an hour · about ${formatDuration(remainingS)} left, until ${endTime}`;
+}
+
+function createFailure({ cause, count, names }) {
+  const suffix = count > names.length ? ` and ${formatCount(count - names.length)} more` : "";
+  return createElement("li", { "data-key": cause },
+    createElement("span", { class: "failed" }, `${formatCount(count)} failed: ${cause}`),
+    createElement("small", {}, names.join(", ") + suffix));
+}
+
+function createBatch(batch) {
+  const { progress } = batch.estimate;
+  const failedFraction = Math.min(1, batch.failed_count / Math.max(1, batch.product_count));
+  const createSegment = (name, start, width) => createElement("rect", { class: name, x: start, width: Math.max(0, width), height: 1 });
+  return createElement("article", { "data-key": batch.id },
+    createElement("div", { class: "heading" },
+      createElement("h3", {}, createElement("span", { class: `badge ${batch.state}` }, batch.state), " ", batch.name, " ", createElement("small", {}, batch.id)),
+      createElement("strong", {}, formatPercent(progress))),
+    createElement("svg", { class: "bar", viewBox: "0 0 1 1", preserveAspectRatio: "none", "aria-hidden": "true" },
+      createSegment(batch.state === "running" ? "running" : "succeeded", 0, progress - failedFraction),
+      createSegment("failed", progress - failedFraction, failedFraction)),
+    createElement("div", { class: "heading" },
+      createElement("span", {}, `${formatCount(batch.succeeded_count)} of ${formatCount(batch.product_count)} succeeded, ${formatCount(batch.failed_count)} failed`),
+      createElement("span", { class: batch.state === "running" ? "pace" : "muted" }, describePace(batch))),
+    batch.state === "incomplete" && createElement("p", { class: "incomplete" }, "A part was interrupted or has not started. Run the same command again to continue."),
+    batch.failures.length > 0 && createElement("ul", { class: "scroll" }, batch.failures.map(createFailure)));
+}
+
+export function createBatches(batches) {
+  return batches.length ? batches.map(createBatch) : [createElement("p", { class: "muted" }, "No batch has run.")];
+}
+
+export function createThroughput(history) {
+  const peak = Math.max(0, ...history.map((item) => item.macs_per_second));
+  if (!peak) return [createElement("p", { class: "muted" }, "No work has finished in this period.")];
+  const magnitude = 10 ** Math.floor(Math.log10(peak));
+  const top = magnitude * [1, 2, 4, 6, 8, 10].find((factor) => factor * magnitude >= peak);
+  const [startS, endS] = [history[0].started_at, history.at(-1).ended_at];
+  const createBar = (item) => createElement("rect",
+    { x: item.started_at - startS, width: 0.85 * (item.ended_at - item.started_at), y: 1 - item.macs_per_second / top, height: item.macs_per_second / top },
+    createElement("title", {}, `${formatQuantity(item.macs_per_second, "MAC/s")} at ${formatTime(item.ended_at, false)}`));
+  const createAxis = (name, labels) => createElement("div", { class: name }, labels.map((text) => createElement("span", {}, text)));
+  return [createElement("figure", {},
+    createAxis("y-axis", [formatQuantity(top, "MAC/s"), formatQuantity(top / 2, "MAC/s"), "0"]),
+    createElement("svg", { viewBox: `0 0 ${endS - startS} 1`, preserveAspectRatio: "none", role: "img", "aria-label": `Peak: ${formatQuantity(peak, "MAC/s")}` }, history.map(createBar)),
+    createAxis("x-axis", [formatTime(startS, false), formatTime(endS, false)]))];
+}
+
+function describeJob(job) {
+  if (job.error) return createElement("span", { class: "failed" }, job.error);
+  if (job.delay_cause) return createElement("span", { class: "incomplete" }, job.delay_cause);
+  if (job.phase === "waiting") return job.state === "running" ? "Planned; no piece yet" : "Queued";
+  const rejections = job.rejected_piece_count ? `, ${formatCount(job.rejected_piece_count)} rejected` : "";
+  const threshold = job.plan ? `, T = ${job.collusion_threshold}` : "";
+  return createElement("span", { title: job.plan?.reason },
+    `${formatCount(job.accepted_piece_count)} pieces${rejections}, ${formatQuantity(job.sent_bytes + job.received_bytes, "B")}${threshold}`);
+}
+
+export function createJobs({ cluster, jobs, matching_job_count: matchCount }, { phase, offset, limit }) {
+  const counts = cluster.phase_counts;
+  const createFilter = (value, text, count) => createElement("button",
+    { "data-phase": value, "aria-pressed": String(value === phase), class: value === "failed" && count > 0 && "failed" }, `${text} ${formatCount(count)}`);
+  const createPageButton = (text, target) => createElement("button", { "data-offset": Math.max(0, target), disabled: (target <= -limit || target >= matchCount) && "" }, text);
+  const rows = jobs.map((job) => [
+    job.run_id,
+    createElement("span", { class: `badge ${job.phase}` }, job.phase),
+    [createElement("span", {}, `${shortenName(job.a_name)} × ${shortenName(job.b_name)}`),
+      createElement("small", { title: `Job ${job.id}, run ${job.run_id}` }, job.batch_id ? `batch ${job.batch_id}` : job.id)],
+    job.shape.map(formatCount).join(" × "),
+    job.phase === "computing" && [createElement("progress", { value: job.progress }), formatPercent(job.progress)],
+    describeJob(job),
+  ]);
+  return [
+    createElement("nav", {},
+      createFilter("", "All", Object.values(counts).reduce((sum, count) => sum + count, 0)),
+      PHASES.map((value) => createFilter(value, capitalize(value), counts[value]))),
+    createTable(["State", "Job", "Shape", "Progress", "Details"], rows, "No job matches."),
+    createElement("nav", { class: "pages", hidden: matchCount <= limit && "" },
+      createElement("span", {}, `${formatCount(offset + 1)}–${formatCount(offset + jobs.length)} of ${formatCount(matchCount)}`),
+      createPageButton("Previous", offset - limit), createPageButton("Next", offset + limit)),
+  ];
+}

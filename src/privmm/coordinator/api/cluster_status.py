@@ -1,0 +1,231 @@
+"""The state and the problems of the cluster. `/health`, the metrics, the page and the CLI share them."""
+
+import asyncio
+import heapq
+import time
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from typing import get_args
+
+from msgspec.structs import asdict, replace
+
+from privmm.coordinator.api.batch_status import describe_batch, is_running
+from privmm.coordinator.api.housekeeping import record_seen_nodes
+from privmm.coordinator.api.matrices import list_visible_matrices
+from privmm.coordinator.api.reports import (
+    NodeReport,
+    fetch_workload,
+    find_unavailable_members,
+    gather_reports,
+)
+from privmm.coordinator.api.routing import ApiState, project_record
+from privmm.coordinator.control.maintenance import get_replication_status
+from privmm.metadata.access_records import RenewalRecord, RevokedIdentityRecord, get_policy
+from privmm.metadata.backup_records import is_restoring
+from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import (
+    ExclusionRecord,
+    ResultRecord,
+    RetirementRecord,
+    RevocationRecord,
+    SeenCoordinatorRecord,
+    WorkerRecord,
+)
+from privmm.protocol.api import JobState
+from privmm.protocol.batch_api import BatchInfo
+from privmm.protocol.operations_api import (
+    ClusterStatus,
+    CoordinatorInfo,
+    ReplicationInfo,
+    WorkerInfo,
+    WorkerState,
+)
+from privmm.protocol.status_api import BatchEstimate, BatchRow, Workload
+
+LOW_DISK_FRACTION = 0.05
+_ENDED_BATCH_COUNT = 5
+_BATCH_PROBLEM_LIFETIME_S = 24 * 3600.0
+
+
+def find_revoked_workers(catalog: Catalog) -> set[str]:
+    """Return those that are revoked by name. One that is revoked by serial may have other certificates."""
+    revocations = (record.revocation for record in catalog.get_all(RevokedIdentityRecord).values())
+    return {item.name for item in revocations if item.role == "worker"}
+
+
+def describe_workers(catalog: Catalog, reports: Sequence[NodeReport]) -> list[WorkerInfo]:
+    seen, excluded = catalog.get_all(WorkerRecord), catalog.get_all(ExclusionRecord)
+    connected = {name for report in reports for name in report.telemetry.workers}
+    revoked_names = find_revoked_workers(catalog)
+    revoked_names.update(name for name, item in seen.items() if catalog.get(RevocationRecord, item.serial))
+    workers = []
+    for name in sorted(connected | seen.keys() | excluded.keys(), key=lambda name: (len(name), name)):
+        samples = [report.telemetry.workers[name] for report in reports if name in report.telemetry.workers]
+        exclusion, renewal = excluded.get(name), catalog.get(RenewalRecord, name)
+        # An open connection keeps the certificate from before a renewal.
+        expires_at = max((sample.certificate_expires_at for sample in samples), default=0.0)
+        workers.append(
+            WorkerInfo(
+                name=name,
+                state="excluded" if exclusion else "active" if samples else "offline",
+                point=samples[0].point if samples else seen[name].point if name in seen else 0,
+                macs_per_second=max((sample.macs_per_second for sample in samples), default=0.0),
+                link_bytes_per_second=max((sample.link_bytes_per_second for sample in samples), default=0.0),
+                accepted_piece_count=sum(sample.accepted_piece_count for sample in samples),
+                excluded_at=exclusion.excluded_at if exclusion else None,
+                evidence=exclusion.evidence if exclusion else None,
+                job_id=exclusion.job_id if exclusion else None,
+                is_revoked=name in revoked_names,
+                is_usable=not exclusion and any(sample.is_usable for sample in samples),
+                certificate_expires_at=max(expires_at, renewal.certified_until if renewal else 0.0)
+                if expires_at
+                else None,
+            )
+        )
+    return workers
+
+
+def find_computing_runs(api: ApiState, reports: Sequence[NodeReport]) -> set[str]:
+    """Return the running jobs that have an accepted piece. The other running ones only have a plan."""
+    counters = (item for report in reports for item in report.telemetry.uncommitted.items())
+    run_ids = {run_id for run_id, item in counters if item.accepted_piece_count}
+    run_ids.update(run_id for report in reports for run_id in report.telemetry.delivered_rows)
+    return {
+        run_id
+        for run_id in api.workload.running_jobs
+        if run_id in run_ids or api.catalog.get_group(ResultRecord, run_id)
+    }
+
+
+def _list_coordinators(api: ApiState, reports: Sequence[NodeReport]) -> list[CoordinatorInfo]:
+    """A dead coordinator has no registration, and so no report. It is listed until it is retired."""
+    etcd, catalog = api.context.config.etcd, api.catalog
+    endpoints = dict(etcd.members if etcd else {})
+    endpoints |= {name: seen.endpoint for name, seen in catalog.get_all(SeenCoordinatorRecord).items()}
+    coordinators = {
+        name: CoordinatorInfo(name=name, endpoint=endpoint, shard_count=0, is_retiring=False)
+        for name, endpoint in endpoints.items()
+        if catalog.get(RetirementRecord, name) is None
+    } | {report.coordinator.name: report.coordinator for report in reports}
+    return [coordinators[name] for name in sorted(coordinators)]
+
+
+def describe_cluster(api: ApiState, reports: Sequence[NodeReport]) -> ClusterStatus:
+    """Return the counts, without the problems and the workload. Only the leader's report has the workers."""
+    workers, job_counts = describe_workers(api.catalog, reports), api.jobs.state_counts
+    worker_counts = Counter(worker.state for worker in workers)
+    computing_count = len(find_computing_runs(api, reports))
+    return ClusterStatus(
+        collusion_threshold=get_policy(api.catalog).collusion_threshold,
+        coordinators=_list_coordinators(api, reports),
+        replication=project_record(get_replication_status(api.context), ReplicationInfo),
+        worker_counts={state: worker_counts[state] for state in get_args(WorkerState)},
+        usable_worker_count=len({worker.point for worker in workers if worker.is_usable}),
+        job_counts={state: job_counts[state] for state in get_args(JobState)},
+        phase_counts={
+            "computing": computing_count,
+            "waiting": api.jobs.unfinished_count - computing_count,
+            "failed": job_counts["failed"],
+            "succeeded": job_counts["succeeded"],
+            "cancelled": job_counts["cancelled"],
+        },
+        is_restoring=is_restoring(api.catalog),
+        matrix_count=len(list_visible_matrices(api.catalog)),
+    )
+
+
+def find_outage(status: ClusterStatus) -> str | None:
+    """Return why no private job could run now, if none could."""
+    if status.is_restoring:
+        return "a restore is unfinished, so no job runs: if `privmm cluster restore` has ended, repeat it"
+    if not any(node.is_leader for node in status.coordinators):
+        return "no leader answers, so no job starts and the workers' states are unknown"
+    active_count, required_count = status.worker_counts["active"], 2 * status.collusion_threshold + 1
+    if status.usable_worker_count >= required_count:
+        return None
+    if active_count < required_count:
+        return f"{active_count} workers are active, and a private job needs {required_count}"
+    return (
+        f"{status.usable_worker_count} of {active_count} active workers are usable, and a private job needs "
+        f"{required_count}: check that the workers reach every shard's port"
+    )
+
+
+def _find_problems(api: ApiState, status: ClusterStatus) -> Iterator[str]:
+    for node in status.coordinators:
+        if not node.is_reachable:
+            if api.catalog.get(RetirementRecord, node.name) is None:
+                yield f"coordinator {node.name} is unreachable"
+            continue
+        if node.name in status.replication.unavailable_etcd_members:
+            yield f"the etcd member of {node.name} is stopped or rejoining"
+        if node.disk_free_bytes < LOW_DISK_FRACTION * node.disk_total_bytes:
+            yield f"coordinator {node.name} has only {node.disk_free_bytes} bytes of free disk space"
+        if not node.is_retiring and 2 * node.min_shard_worker_count < status.usable_worker_count:
+            yield f"a shard of {node.name} has only {node.min_shard_worker_count} of the workers"
+    if count := status.replication.under_replicated_count:
+        yield f"{count} chunks are under-replicated"
+    if len(versions := {node.version for node in status.coordinators if node.is_reachable}) > 1:
+        yield f"the coordinators run different versions: {', '.join(sorted(versions))}"
+    if error := api.access_state.error:
+        yield f"revocations would not survive the loss of the metadata store: {error}"
+
+
+def _list_batches(catalog: Catalog, workload: Workload) -> list[BatchRow]:
+    parts = [(name.partition("/")[0], part) for name, part in catalog.get_all(BatchPartRecord).items()]
+    running_ids = {batch_id for batch_id, part in parts if is_running(part)}
+    parts.sort(key=lambda item: item[1].updated_at)
+    end_times = {batch_id: part.updated_at for batch_id, part in parts if batch_id not in running_ids}
+    batch_ids = sorted(running_ids) + heapq.nlargest(_ENDED_BATCH_COUNT, end_times, end_times.__getitem__)
+    rows = []
+    for record in filter(None, (catalog.get(BatchRecord, batch_id) for batch_id in batch_ids)):
+        batch = project_record(describe_batch(catalog, record), BatchInfo)
+        progress = min(1.0, (batch.succeeded_count + batch.failed_count) / max(1, batch.product_count))
+        estimate = workload.batches.get(batch.id) if batch.state == "running" else None
+        estimate = replace(estimate, progress=max(progress, estimate.progress)) if estimate else None
+        rows.append(BatchRow(**asdict(batch), estimate=estimate or BatchEstimate(progress)))
+    return rows
+
+
+def _find_batch_problems(batches: Sequence[BatchRow]) -> Iterator[str]:
+    for batch in batches:
+        if batch.updated_at < time.time() - _BATCH_PROBLEM_LIFETIME_S:
+            continue
+        if batch.failed_count:
+            yield f"batch {batch.name}: {batch.failed_count} failed, of {batch.product_count} products"
+        elif batch.state == "incomplete":
+            yield f"batch {batch.name} stopped at {batch.succeeded_count} of {batch.product_count} products"
+
+
+async def read_reports(api: ApiState) -> list[NodeReport]:
+    """Gather the reports, and store their nodes first: a node that was listed once stays listed."""
+    await api.catalog.synchronize()
+    reports = await gather_reports(api.context)
+    for report in reports:
+        await record_seen_nodes(api.catalog, report.telemetry)
+    return reports
+
+
+async def read_cluster_status(
+    api: ApiState, history_s: float = 0.0
+) -> tuple[ClusterStatus, list[NodeReport]]:
+    reports, member_names, workload = await asyncio.gather(
+        read_reports(api), find_unavailable_members(api.context), fetch_workload(api, history_s)
+    )
+    status = describe_cluster(api, reports)
+    is_healthy = status.replication.is_healthy and not member_names
+    replication = replace(status.replication, is_healthy=is_healthy, unavailable_etcd_members=member_names)
+    status, outage = replace(status, replication=replication), find_outage(status)
+    if outage:  # The recent rates then predict nothing.
+        estimates = {key: BatchEstimate(item.progress) for key, item in workload.batches.items()}
+        workload = replace(workload, macs_per_second=None, batches=estimates)
+    batches = _list_batches(api.catalog, workload)
+    return replace(
+        status,
+        can_run_jobs=outage is None,
+        problems=[*filter(None, [outage]), *_find_problems(api, status)],
+        batch_problems=list(_find_batch_problems(batches)),
+        workload=workload,
+        batches=batches,
+    ), reports

@@ -1,0 +1,59 @@
+"""JSON replies about the progress of the cluster's work. A MAC is one multiply-add of a plain product."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from privmm.protocol.api import MAX_NAME_LENGTH, JobStatus, Reply, Request
+from privmm.protocol.batch_api import BatchInfo
+
+MAX_HISTORY_S = 24 * 3600.0
+MAX_PAGE_SIZE = 100
+
+JobPhase = Literal["computing", "failed", "waiting", "succeeded", "cancelled"]
+"""In the order of display. A job is "waiting" until its first piece is accepted, even if it has a plan."""
+
+
+class WorkloadQuery(Request, frozen=True):
+    history_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_HISTORY_S)] = 0.0
+
+
+class OverviewQuery(WorkloadQuery, frozen=True):
+    phase: JobPhase | None = None
+    search: Annotated[str, msgspec.Meta(max_length=MAX_NAME_LENGTH)] = ""
+    """Selects the jobs whose ID, run ID, batch ID, input names or error hold this text, in any case."""
+    offset: Annotated[int, msgspec.Meta(ge=0)] = 0
+    limit: Annotated[int, msgspec.Meta(ge=0, le=MAX_PAGE_SIZE)] = MAX_PAGE_SIZE
+
+
+class ThroughputInterval(Reply, frozen=True):
+    started_at: float
+    ended_at: float
+    macs_per_second: float
+
+
+class BatchEstimate(Reply, frozen=True):
+    progress: float
+    """From 0 to 1. It counts failed products, and the finished parts of unfinished ones."""
+    products_per_hour: float | None = None
+    remaining_s: float | None = None
+
+
+class Workload(Reply, frozen=True, kw_only=True):
+    macs_per_second: float | None = None
+    """The present speed, over the time in which there was work. None until some of it has finished."""
+    backlog_macs: float = 0.0
+    """Of unfinished jobs, and of the products that running batches have yet to submit."""
+    backlog_s: float = 0.0
+    """The backlog at the present speed. Without a speed, the time for which it has waited."""
+    batches: dict[str, BatchEstimate] = msgspec.field(default_factory=dict)
+    """By ID, for the running batches."""
+    history: list[ThroughputInterval] = msgspec.field(default_factory=list)
+
+
+class BatchRow(BatchInfo, frozen=True, kw_only=True):
+    estimate: BatchEstimate
+
+
+class JobRow(JobStatus, frozen=True, kw_only=True):
+    phase: JobPhase
