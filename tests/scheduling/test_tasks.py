@@ -97,11 +97,14 @@ def test_late_spare_tasks_are_raced_by_two_each(straggling):
     assert len(straggling.list_assignees()) == R + 2 + 4
 
 
-def test_no_task_is_late_until_all_but_a_tenth_of_the_fleet_has_answered():
-    harness = start_cached_job()
+@pytest.mark.parametrize(("limit", "is_raced"), [("trusted", False), ("link", True)])
+def test_no_task_is_late_until_all_but_a_tenth_of_the_fleet_has_answered_or_half_on_slow_links(
+    limit, is_raced
+):
+    harness = start_cached_job(limit=limit)
     harness.deliver_pieces(harness.keys[: R - 3])
     harness.advance(3.0)
-    assert len(harness.list_assignees()) == R
+    assert (len(harness.list_assignees()) > R) == is_raced
 
 
 def test_no_task_is_late_while_the_others_were_as_slow():
@@ -226,8 +229,26 @@ def test_a_stall_is_reported_if_too_few_workers_on_slow_links_take_their_shares(
     harness.add_job("j", reused="ab", limit="link")
     harness.deliver_shares(harness.keys[:5])
     harness.deliver_pieces(harness.keys[:5])
-    harness.advance(30.0)
+    harness.advance(29.0)
+    assert not harness.stalls
+    harness.advance(5.0)
     assert harness.stalls[-1] == 5
+
+
+def test_no_stall_is_reported_before_a_slow_link_can_have_carried_the_shares():
+    harness = Harness(R + 1, link_bytes_per_second=1e4)
+    harness.add_job("j", reused="ab", limit="link")
+    harness.advance(400.0)
+    assert not harness.stalls
+
+
+def test_at_most_a_quarter_of_the_fleet_is_overdue():
+    harness = start_cached_job(stripes=3)
+    harness.advance(1.0)
+    for index in range(3):
+        harness.deliver_pieces(harness.list_assignees(index)[:3], index)
+    harness.advance(3.2)
+    assert harness.scheduler.fleet.overdue.bit_count() == 5
 
 
 def test_a_task_brings_its_shares_if_no_link_has_room_for_them():

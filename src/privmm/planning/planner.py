@@ -28,7 +28,7 @@ MAX_SHARING_COUNT = 1 << 15
 # A worker gives a cell one piece, so R must stay below the fleet's total speed over its top speed.
 # The first fraction keeps that true with a tenth of the fleet excluded and half of it slowed 3x.
 _RECOVERY_FRACTIONS = (0.57, 0.5, 0.45, 0.4, 0.35, 0.3, 0.0)
-_BATCH_CELL_COUNTS = (1, 48, 72)  # With many, a slow worker's last task is a small part of the time.
+_BATCH_CELL_COUNT = 72  # With many, a slow worker's last task is a small part of the time.
 _MIN_OPEN_CELL_COUNT = 16
 _MAX_BLOCK_WIDTH = 4096
 MAX_BLOCK_INNER = 1 << 15
@@ -230,8 +230,10 @@ def _iterate_candidates(
     min_count = max(divide_up(total_height, max(1, int(max_block_height))), problem.min_stripe_count)
     stripe_counts: dict[int, Partition | None] = {}
     # A small machine's task lasts longer than a large one's, so a mixed fleet may need more cells.
-    mixed_count = _BATCH_CELL_COUNTS[1] * fleet.thread_counts[-1] // fleet.thread_counts[0]
-    for cell_count in (*_BATCH_CELL_COUNTS, mixed_count, fleet.shard_count):
+    mixed_count = _BATCH_CELL_COUNT * fleet.thread_counts[-1] // fleet.thread_counts[0]
+    # One cell a shard saves too few messages to be worth a longer tail, unless the shards are few.
+    few_count = fleet.shard_count if 2 * fleet.shard_count < _BATCH_CELL_COUNT else 1
+    for cell_count in (1, few_count, max(_BATCH_CELL_COUNT, fleet.shard_count), mixed_count):
         count = max(min_count, divide_up(cell_count, problem.job_count * part_count * group_count))
         if count > fleet.shard_count:  # Each shard then collects the stripes whose projections it holds.
             count = fleet.shard_count * divide_up(count, fleet.shard_count)

@@ -63,7 +63,7 @@ class Pace(NamedTuple):
 
 def measure_pace(statuses: Sequence[WorkerStatus]) -> Pace:
     def get_quantile(values: list[float], fraction: float, default: float) -> float:
-        """`values` are those that have been measured. If they are few, a tenth of the fleet could set them."""
+        """`values` have been measured. If they are few, a tenth of the fleet could set the quantile."""
         return sorted(values)[int(fraction * len(values))] if 3 * len(values) > len(statuses) else default
 
     speeds = [item.macs_per_second / item.thread_count for item in statuses if item.macs_per_second >= 1]

@@ -145,10 +145,15 @@ class TaskAssigner:
         return assignment.assigned_at + late_s, assignment.assigned_at + overdue_s
 
     def _get_quorum(self, cell: Cell) -> int:
-        """Return how many pieces come even if a tenth of the fleet withholds its own."""
-        return max(
-            cell.recovery_threshold - math.ceil(len(self._queues) / 10), cell.recovery_threshold // 2, 1
+        """Return how many pieces must come before a task is late: all but those of a tenth of the fleet.
+
+        Half are enough if links are the limit, because the shards then have time for spare pieces.
+        """
+        threshold = cell.recovery_threshold
+        excused_count = (
+            threshold if cell.block.job.spec.limit == "link" else math.ceil(len(self._queues) / 10)
         )
+        return max(threshold - excused_count, math.ceil(threshold / 2))
 
     def _assign_cell(self, cell: Cell, preferences: tuple[int, ...], count: int, now: float) -> None:
         """Add `count` tasks that count, on workers from the masks in `preferences`."""
@@ -280,7 +285,8 @@ class TaskAssigner:
         """Whether the workers that answer have long been idle on all codes of this cell's size."""
         timeout_s = max([STALL_TIMEOUT_S, *(2 * _OVERDUE_FACTOR * s for s in cell.latencies_s[-1:])])
         if cell.a.holders.fetching | cell.b.holders.fetching:
-            timeout_s = max(timeout_s, _TRANSFER_TIMEOUT_S)
+            download_s = cell.operand_bytes / self._fleet.pace.link_bytes_per_second
+            timeout_s = max(timeout_s, _TRANSFER_TIMEOUT_S, 2 * _OVERDUE_FACTOR * download_s)
         return now > cell.progressed_at + timeout_s and all(
             now > job.progressed_at + timeout_s
             for job in self._window.jobs.values()
