@@ -39,12 +39,12 @@ def test_smaller_classes_and_older_cells_go_first():
     assert begin_transfers(window, 0.0) == list("cba")
 
 
-def test_a_repeated_offer_is_granted_once():
+def test_a_repeated_offer_is_granted_again_only_after_the_first_grant():
     window = GrantWindow()
     offer_pieces(window, "aa")
     assert begin_transfers(window, 0.0) == ["a"]
     offer_pieces(window, "a")
-    assert begin_transfers(window, 0.0) == []
+    assert begin_transfers(window, 0.0) == ["a"]
     assert (window.waiting_counts[1], window.next_expiry) == (0, math.inf)
 
 
@@ -78,3 +78,5 @@ def test_a_closed_cell_frees_the_window_and_drops_its_offers():
     offer_pieces(window, "f", cell_id=2)
     window.close_cell(1)
     assert begin_transfers(window, 0.0) == ["f"]
+    offer_pieces(window, "abcdg", cell_id=2)
+    assert begin_transfers(window, 0.0) == list("abcdg")

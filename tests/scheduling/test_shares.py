@@ -52,6 +52,20 @@ def test_a_new_holder_is_one_that_has_the_other_share():
     assert harness.list_recipients("jb-0") == []
 
 
+def test_a_late_holder_within_the_margin_sends_no_share():
+    harness = Harness()
+    for index in range(R + 4):
+        harness.add_worker(f"holder{index}", ["ja-0", "jb-0"])
+    harness.add_job("j", reused="ab", limit="trusted")
+    harness.deliver_pieces(harness.list_assignees()[1:])
+    harness.advance(1.4)
+    harness.deliver_pieces(harness.list_assignees()[-1:])
+    for key in harness.list_assignees()[1:4]:
+        harness.scheduler.remove_worker(key)
+    harness.add_job("k", a="ja", b="jb", reused="ab", limit="trusted")
+    assert harness.list_recipients("ja-0") == []
+
+
 def test_late_tasks_bring_more_holders():
     harness = Harness()
     harness.add_job("j", reused="ab", limit="trusted")
@@ -59,6 +73,19 @@ def test_late_tasks_bring_more_holders():
     harness.deliver_pieces(harness.keys[: R - 2])
     harness.advance(2.0)
     assert len(harness.list_recipients("ja-0")) >= R + 4
+
+
+def test_holders_that_are_late_elsewhere_do_not_count():
+    harness = Harness()
+    for index in range(R + 2):
+        harness.add_worker(f"holder{index}", ["ja-0", "jb-0"])
+    for name in "jk":
+        harness.add_job(name, a="ja", b="jb", reused="ab", limit="trusted")
+    silent_keys = set(harness.list_assignees(0)) ^ set(harness.list_assignees(1))
+    for index in 0, 1:
+        harness.deliver_pieces(sorted(set(harness.list_assignees(index)) - silent_keys), index)
+    harness.advance(2.0)
+    assert len(harness.list_recipients("ja-0")) == 5
 
 
 def test_a_slow_link_carries_one_share_at_a_time():

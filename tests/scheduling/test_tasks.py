@@ -92,6 +92,32 @@ def test_a_late_task_is_raced_by_two_idle_holders(straggling):
     assert straggling.list_cancelled() == ["w6", "w7"]
 
 
+@pytest.mark.parametrize(("limit", "spare_count"), [("compute", 0), ("trusted", 2)])
+def test_a_busy_worker_races_only_if_shards_are_the_limit(limit, spare_count):
+    harness = start_cached_job(stripes=2, worker_count=2 * R, limit=limit)
+    harness.deliver_pieces(harness.list_assignees()[1:])
+    harness.advance(1.4)
+    assert len(harness.list_assignees()) == R + spare_count
+
+
+def test_a_worker_that_was_late_races_only_if_no_other_is_idle():
+    harness = start_cached_job(worker_count=R + 3)
+    harness.advance(1.0)
+    harness.deliver_pieces(harness.keys[: R - 1])
+    harness.advance(0.4)
+    harness.deliver_pieces(["w7"])
+    for key in "w8", "w9":
+        harness.scheduler.remove_worker(key)
+    for key in "new0", "new1":
+        harness.add_worker(key, list_sharing_ids("j"))
+    harness.add_job("k", a="ja", b="jb", reused="ab")
+    harness.advance(1.0)
+    harness.deliver_pieces(harness.list_assignees(1)[1:], 1)
+    harness.advance(0.4)
+    assert len(harness.list_assignees(1)) == R + 2
+    assert "w6" not in harness.list_assignees(1)
+
+
 def test_late_spare_tasks_are_raced_by_two_each(straggling):
     straggling.advance(1.8)
     assert len(straggling.list_assignees()) == R + 2 + 4
@@ -231,7 +257,7 @@ def test_a_stall_is_reported_if_too_few_workers_on_slow_links_take_their_shares(
     harness.deliver_pieces(harness.keys[:5])
     harness.advance(29.0)
     assert not harness.stalls
-    harness.advance(5.0)
+    harness.advance(10.0)
     assert harness.stalls[-1] == 5
 
 

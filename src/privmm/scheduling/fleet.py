@@ -106,6 +106,8 @@ class Fleet:
         """The workers that reach every live shard, and are not draining."""
         self.overdue = 0
         """The workers that count for nothing until they deliver a piece in time."""
+        self.late = 0
+        """The workers that have had a late task since their last piece."""
         self.pace = measure_pace([])
         self._slots: list[Worker | None] = []
         self._fitting: dict[int, int] = {}
@@ -124,6 +126,7 @@ class Fleet:
         self._slots[worker.index] = None
         self.usable &= ~worker.bit
         self.overdue &= ~worker.bit
+        self.late &= ~worker.bit
         for shard in self.shards.values():
             shard.workers &= ~worker.bit
 

@@ -36,7 +36,7 @@ class GrantWindow:
         """The weight and the timeout of each."""
         self._grants: dict[Transfer, _Grant] = {}
         self._laggards: set[str] = set()
-        """Workers whose last grant expired. They take up none of the window."""
+        """Workers whose last grant expired, or outlasted its cell. They take up none of the window."""
         self.waiting_counts = Counter[int]()
         """Offers by cell."""
         self.next_expiry = math.inf
@@ -67,6 +67,7 @@ class GrantWindow:
         self._offers = {key: value for key, value in self._offers.items() if key[0] != cell_id}
         for transfer in [transfer for transfer in self._grants if transfer[0] == cell_id]:
             del self._grants[transfer]
+            self._laggards.add(transfer[1])
 
     def iterate_grants(self, now: float) -> Iterator[Transfer]:
         """Yield the offers to grant now, most urgent first."""

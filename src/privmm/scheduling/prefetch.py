@@ -52,9 +52,12 @@ class Prefetcher:
             holders = first.future & last.future
             if not (workers := free & ~(holders | cell.assigned | fleet.overdue)):
                 continue
+            holders &= fleet.usable & ~(fleet.overdue | cell.assigned)
+            # A late worker is often raced before it is overdue, so no cell may depend on one.
+            if (holders & ~fleet.late).bit_count() < cell.spare_count:
+                holders &= ~fleet.late
             count = math.ceil(cell.spare_count * (HOLDER_MARGIN if job.spec.limit == "trusted" else 1))
-            count -= (holders & fleet.usable & ~fleet.overdue & ~cell.assigned).bit_count()
-            if count <= 0:
+            if (count := count - holders.bit_count()) <= 0:
                 continue
             workers &= fleet.find_fitting_workers(cell.operand_bytes) & ~(first.refused | last.refused)
             dropped, recipients = first.dropped | last.dropped, 0

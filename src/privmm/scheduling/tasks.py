@@ -62,13 +62,19 @@ class TaskAssigner:
                     holders &= share.holders.held if len(cell.reused) == 2 else share.holders.future
                 if holders:
                     self._assign_cell(cell, (holders & self._idle, holders), cell.missing_count, now)
-        for cell in cells if self._idle else ():
+        for cell in cells:
             if cell.late_count and cell.spare_count > 0:
-                holders = self._idle
+                # If the shards are the limit, a race takes the time of a busy worker from no other cell.
+                holders = self._with_room & ~self._fleet.late if cell.block.job.spec.limit == "trusted" else 0
+                holders |= self._idle
                 for share in cell.reused:
                     holders &= share.holders.held
-                self._assign_cell(cell, (holders,), cell.spare_count, now)
-            if cell.missing_count > 0 and (cell.block.job.spec.limit != "link" or cell is cells[0]):
+                self._assign_cell(cell, (holders & ~self._fleet.late, holders), cell.spare_count, now)
+            if (
+                cell.missing_count > 0
+                and self._idle
+                and (cell.block.job.spec.limit != "link" or cell is cells[0])
+            ):
                 self._assign_ahead_of_shares(cell, now)
 
     def _assign_ahead_of_shares(self, cell: Cell, now: float) -> None:
@@ -94,6 +100,7 @@ class TaskAssigner:
             if now < self.get_deadlines(cell, assignment)[1]:
                 self._fleet.overdue &= ~worker.bit if cell.task.size_class else -1
                 self._update_masks(worker)
+        self._fleet.late &= ~worker.bit
         cell.assigned |= worker.bit
         if is_used:
             cell.delivered |= worker.bit
@@ -249,6 +256,7 @@ class TaskAssigner:
                 continue
             if now >= late_at:
                 _set_timing(cell, assignment, Timing.LATE)
+                self._fleet.late |= worker.bit
             next_at = overdue_at if now >= late_at else late_at
             cell.check_at = min(cell.check_at, max(next_at, now + assignment.expected_s / 8))
 

@@ -1,6 +1,7 @@
 """A simulated shard. Its processor serves pieces first, and encodes in the time that they leave."""
 
 import math
+from collections import Counter
 from typing import TYPE_CHECKING
 
 from privmm.planning.cost_model import S_PER_COEFFICIENT, S_PER_MESSAGE, S_PER_PIECE_BYTE, S_PER_SHARE_BYTE
@@ -13,6 +14,8 @@ from privmm.testing.simulator.worker import SimulatedWorker
 if TYPE_CHECKING:
     from privmm.testing.simulator.cluster import SimulatedCluster
 
+_REPORT_DELAY_S = 0.003
+
 
 class SimulatedShard:
     def __init__(self, cluster: "SimulatedCluster") -> None:
@@ -24,6 +27,7 @@ class SimulatedShard:
         self._grants_expire_at = math.inf
         self._waves: dict[SegmentSpec, set[str]] = {}
         self._is_encoding = False
+        self._unchecked_counts = Counter[int]()
 
     def receive_command(self, command: ShardCommand) -> None:
         match command:
@@ -52,6 +56,9 @@ class SimulatedShard:
         size_bytes = get_piece_size(task.a, task.b)
         self._cluster.totals.received_bytes += size_bytes
         checked_at = self.processor.reserve_time(S_PER_MESSAGE + size_bytes * S_PER_PIECE_BYTE / 2)
+        self._unchecked_counts[task.cell_id] += 1
+        if self._unchecked_counts[task.cell_id] == 1 and checked_at > self._clock.now + _REPORT_DELAY_S:
+            self._report_pieces(task.cell_id, [])
         self._clock.call_at(checked_at, self._check_piece, worker, task, is_right)
 
     def _issue_grants(self) -> None:
@@ -69,16 +76,18 @@ class SimulatedShard:
                 self._clock.call_at(self._grants_expire_at, self._issue_grants)
 
     def _report_pieces(self, cell_id: int, keys: list[str]) -> None:
-        is_backlogged = self.grants.waiting_counts[cell_id] > 0
+        is_backlogged = self.grants.waiting_counts[cell_id] + self._unchecked_counts[cell_id] > 0
         self._cluster.notify(
             self._cluster.scheduler.record_pieces, cell_id, keys, [], is_backlogged, is_timed=True
         )
 
     def _check_piece(self, worker: SimulatedWorker, task: Task, is_right: bool) -> None:
         self.grants.finish_transfer((task.cell_id, worker.key))
+        self._unchecked_counts[task.cell_id] -= 1
         cluster, cell = self._cluster, self._cluster.scheduler.window.cells.get(task.cell_id)
         if cell and task.cell_id in self._cells and not is_right:
             cluster.exclude_worker(worker.key)
+            self._report_pieces(task.cell_id, [])
         elif cell and task.cell_id in self._cells:
             keys = self._cells[task.cell_id][1]
             keys.add(worker.key)
