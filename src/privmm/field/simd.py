@@ -212,3 +212,22 @@ def define_intrinsic(emit: Callable[..., Value | None]) -> Callable[..., int]:
         return types.int64(types.StarArgTuple.from_types([types.int64] * len(arguments))), generate_code
 
     return cast(Callable[..., int], intrinsic(type_call))
+
+
+def define_outlined_intrinsic(emit: Callable[..., None]) -> Callable[..., int]:
+    """Like define_intrinsic, as a function that is never inlined, for a loop that needs every register.
+
+    Inlined, it would share them with the vector constants that LLVM hoists out of the surrounding code.
+    """
+
+    def emit_call(*arguments: Value) -> None:
+        builder, signature = arguments[0].builder, ir.FunctionType(ir.VoidType(), [INT64] * len(arguments))
+        function = ir.Function(builder.module, signature, builder.module.get_unique_name(emit.__name__))
+        function.linkage = "internal"
+        function.attributes.add("noinline")
+        body = ir.IRBuilder(function.append_basic_block())
+        emit(*(Value(body, node) for node in function.args))
+        body.ret_void()
+        builder.call(function, [argument.node for argument in arguments])
+
+    return define_intrinsic(emit_call)

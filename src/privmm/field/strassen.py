@@ -32,6 +32,7 @@ from privmm.field.simd import (
     Value,
     Variable,
     define_intrinsic,
+    define_outlined_intrinsic,
     emit_loop,
     emit_switch,
 )
@@ -167,7 +168,7 @@ def _compute_column_corrections(target: Value, records: Value, pair_count: Value
         (target + vector * VECTOR_SIZE).store(total.value)
 
 
-@define_intrinsic
+@define_outlined_intrinsic
 def _multiply_term(
     target: Value,
     left: Value,

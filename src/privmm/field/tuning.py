@@ -29,7 +29,7 @@ class Tuning(NamedTuple):
 
 
 # AMD cores have two vector pipes that add but cannot multiply. Without VNNI, the accumulation fills them.
-AMD_VNNI_TUNING = Tuning(0, 5, 4, 3, 40, 256)
+AMD_VNNI_TUNING = Tuning(0, 5, 4, 3, 64, 256)
 AVX512_TUNING = Tuning(1, 6, 4, 0, 192, 512)
 DEFAULT_TUNING = Tuning(2, 6, 1, 0, 32, 128)
 
