@@ -4,6 +4,9 @@ All figures are from one core of a shared AMD EPYC (Zen 5) virtual machine, with
 `benchmarks/kernel.py` unless a table says otherwise. Other processes were running. The same call varies by
 up to 30% between runs, so only alternated comparisons are meaningful.
 
+This is the first design. `kernel-strassen.md` and `kernel-stages.md` record what replaced its task kernel, its AVX2
+tile and its CRT.
+
 ## Problem
 
 Worker tasks, encoding, checks and decoding are all matrix products modulo 12-bit primes, with very different
@@ -98,6 +101,12 @@ bits of soundness.
 Numba invalidates a cached function only when its own file changes, and not when an intrinsic that it inlines
 does. So each kernel's name carries a hash of the package's source and of the CPU. Its first compilation takes a
 file lock, and later loads take none.
+
+Numba neither syncs nor checks its cache files. A truncated one raised an unpickling error at every start, and so did a
+read-only install with no home directory. Catching the error would not have been enough: a file with a zeroed page
+still unpickles, and holds wrong machine code. So the lock file now holds a SHA-256 of the kernel's files, which is
+checked before loading. Without a usable directory the process compiles in memory. A fallback to `/tmp` was rejected,
+because another user could put code there.
 
 Numba's first compilation or load imports SciPy's BLAS if SciPy is installed. That started 31 more threads in a
 process that is about to fork, so the import is blocked while Numba initialises.
