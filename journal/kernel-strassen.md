@@ -62,10 +62,11 @@ gave only 1.01-1.12, and two levels 1.15-1.2 at 104-154 rows and 1.26-1.43 at 30
 | 185 x 2,000 x 200 | 28.5, 30.3, 30.7 | 39.3, 38.8, 40.8 | |
 | 120 x 20,000 x 100 | 22.1, 26.7, 27.7 | 31.0, 36.1, 36.8 | |
 
-Eight threads give 87-101% of eight processes. These runs came before the inner loop got its own function.
+Eight threads give 87-101% of eight processes. These runs came before the inner loop got its own function. Three more
+after that, on a slower host, gave 1.27-1.42x the release at 154 rows and 1.44-1.58x at 308.
 
 In one run of three, two of the two-level prototypes ran at 0.93x on all cores. Those processes were forked from one
-parent and shared its addresses. The cause was not found, and the final kernel did not show it in six runs.
+parent and shared its addresses. The cause was not found, and the final kernel did not show it in nine runs.
 
 ## VNNI, each change alone
 
