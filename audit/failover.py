@@ -60,6 +60,7 @@ def run_failovers(
                 node = leader if role == "leader" else followers[0]
                 with history.record_call("fault", name=scenario, window_s=window_s) as event:
                     with OUTAGES[outage](cluster, node):
+                        event.request["in_effect_at"] = time.time()
                         time.sleep(window_s)
                     event.request["load_average"] = os.getloadavg()[0]
                     monitor.wait_for_recovery()
@@ -105,7 +106,10 @@ def measure_failovers(events: Sequence[Event]) -> tuple[list[str], bool]:
     lines, has_met_targets = [f"{'outage':32}{names}  load"], True
     for baseline, fault in zip(*(select_events(events, kind) for kind in ("baseline", "fault")), strict=True):
         before = measure_window(baseline.start, baseline.end, all_latencies[0])
-        during = measure_window(fault.start, fault.start + fault.request["window_s"], all_latencies[1])
+        # An outage begins at an unknown time while it is set up, so each figure is the worse of two starts.
+        end = fault.request["in_effect_at"] + fault.request["window_s"]
+        early = measure_window(fault.start, end, [])
+        during = list(map(max, early, measure_window(fault.request["in_effect_at"], end, all_latencies[1])))
         name = fault.request["name"]
         has_met_targets &= (is_met := during[0] <= get_target_gap(name))
         cells = "".join(f"{first:8.1f} {second:5.1f}" for first, second in zip(before, during, strict=True))
