@@ -47,8 +47,12 @@ class Mode:
         self._has_decimals = scoring.allows_scaling and (
             scoring.has_precision_bits or any(map(_has_decimal_type, free_factors))
         )
+        # Workers can decode a public input, so its scaling must not depend on the private values.
+        is_visible = scoring.result_bits is None and any(factor.options["public"] for factor in free_factors)
         self.is_scaled = self._has_decimals and (
-            scoring.has_precision_bits or not self._are_products_exact(features, weights, free_factors)
+            scoring.has_precision_bits
+            or is_visible
+            or not self._are_products_exact(features, weights, free_factors)
         )
         if self.is_scaled and scoring.result_bits is not None:
             raise InvalidInputError(
