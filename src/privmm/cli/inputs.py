@@ -23,7 +23,17 @@ _SCORING_FLAGS = {
     "intercept": "--intercept NAME",
     "missing_weights": "--missing-weights zero",
 }
-_UNTYPED_OPTIONS = ("header", "id_column", "ignore_columns", "skip_rows", "skip_empty_rows")
+_UNTYPED_OPTIONS = (
+    "header",
+    "id_column",
+    "ignore_columns",
+    "skip_rows",
+    "skip_empty_rows",
+    "raw_values",
+    "column_names",
+    "row_ids",
+    "partition_columns",
+)
 
 
 class PathOrUrlType(click.Path):

@@ -6,7 +6,7 @@ import math
 import os
 import re
 import secrets
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from functools import cached_property
 from typing import Any
 
@@ -66,7 +66,16 @@ class Input(Factor):
 
     def _describe_options(self) -> list[tuple[str, object]]:
         """An option that names a file of labels counts with that file's content."""
-        options: list[tuple[str, object]] = sorted(self.options.items())
+        # The repr of a long array or index omits its middle.
+        options: list[tuple[str, object]] = sorted(
+            (
+                name,
+                list(value)
+                if isinstance(value, Collection) and not isinstance(value, str | Mapping | tuple)
+                else value,
+            )
+            for name, value in self.options.items()
+        )
         for name in ("column_names", "row_ids"):
             if isinstance(value := self.options.get(name), str | os.PathLike):
                 location = parse_location(value)

@@ -40,7 +40,9 @@ def get_dtype_bits(dtype: np.dtype[Any]) -> int:
 
 
 def create_missing_value_error(location: str) -> InvalidInputError:
-    return InvalidInputError(f"{location}: missing value. Fill in the value or remove the row.")
+    return InvalidInputError(
+        f"{location}: missing value. Fill in the value, remove the row, or set fill_missing."
+    )
 
 
 class ValueConverter:
