@@ -6,8 +6,8 @@ from unittest.mock import Mock
 import pytest
 
 from privmm.coordinator import messages
-from privmm.coordinator.messages import MAX_MISSED_HEARTBEAT_COUNT
 from privmm.coordinator.scheduler.shards import ShardLinks
+from privmm.coordinator.silence import MIN_MISSED_HEARTBEAT_COUNT, SilenceLimit
 from privmm.scheduling.scheduler import Scheduler
 from privmm.scheduling.specs import WorkerStatus
 
@@ -64,8 +64,8 @@ class Fleet:
 )
 def test_isolation_needs_a_lasting_silence_that_a_peer_lacks(worker_count, faults, expected):
     fleet = Fleet(worker_count)
-    verdicts = fleet.run_checks(2 * MAX_MISSED_HEARTBEAT_COUNT, reaches_scheduler=False, **faults)
-    assert not any(verdicts[:MAX_MISSED_HEARTBEAT_COUNT])
+    verdicts = fleet.run_checks(2 * MIN_MISSED_HEARTBEAT_COUNT, reaches_scheduler=False, **faults)
+    assert not any(verdicts[:MIN_MISSED_HEARTBEAT_COUNT])
     assert verdicts[-1] == expected
     assert fleet.run_checks(1) == [False]
 
@@ -73,7 +73,7 @@ def test_isolation_needs_a_lasting_silence_that_a_peer_lacks(worker_count, fault
 @pytest.mark.parametrize("fault", ["cut_off", "frozen"])
 def test_shard_that_is_cut_off_or_frozen_takes_no_cells_until_it_recovers(fault):
     fleet = Fleet()
-    fleet.run_checks(MAX_MISSED_HEARTBEAT_COUNT - 1, **{fault: "b"})
+    fleet.run_checks(MIN_MISSED_HEARTBEAT_COUNT - 1, **{fault: "b"})
     assert fleet.list_live_coordinators() == "abc"
     fleet.run_checks(2, **{fault: "b"})
     assert fleet.list_live_coordinators() == "ac"
@@ -95,3 +95,27 @@ def test_shard_of_another_epoch_is_refused():
     fleet.links.receive_event(connection, messages.ShardHello("d/0", EPOCH + 1, 1 << 30))
     connection.abort.assert_called()
     assert "d/0" not in fleet.scheduler.fleet.shards
+
+
+def test_silence_limit_grows_with_the_open_work_unless_the_lease_has_expired():
+    fleet = Fleet()
+    fleet.links.registered_names = set("abc")
+    fleet.scheduler.fleet.shards["a/0"].reserved_bytes = 20 << 30
+    fleet.run_checks(19, frozen="b")
+    assert fleet.list_live_coordinators() == "abc"
+    fleet.run_checks(2, frozen="b")
+    assert fleet.list_live_coordinators() == "ac"
+    fleet.links.registered_names = set("ab")
+    fleet.run_checks(MIN_MISSED_HEARTBEAT_COUNT + 1, frozen="c")
+    assert fleet.list_live_coordinators() == "ab"
+
+
+def test_silence_limit_outlasts_the_start_of_an_epoch_and_returns_to_its_minimum():
+    silence = SilenceLimit()
+    silence.record_work(1 << 40)
+    for _ in range(10):
+        silence.record_work(0)
+    assert 5 < silence.timeout_s < 12
+    for _ in range(30):
+        silence.record_work(0)
+    assert silence.interval_count == MIN_MISSED_HEARTBEAT_COUNT

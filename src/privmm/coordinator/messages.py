@@ -21,9 +21,6 @@ from privmm.scheduling.counters import Counters
 from privmm.scheduling.fleet import Pace
 from privmm.scheduling.specs import JobSpec, Run
 
-HEARTBEAT_INTERVAL_S = 0.4
-MAX_MISSED_HEARTBEAT_COUNT = 4
-"""Silence is counted in the listener's own intervals, so that its own pause is not another's silence."""
 HOLDER_ID_BYTES = 8
 
 # From a main process to its children.
@@ -204,6 +201,11 @@ class SchedulerIsolated(Message, frozen=True):
     epoch: int
 
 
+class SchedulerHeartbeat(Message, frozen=True):
+    open_bytes: int
+    """The open cells and the shares in transit, over all shards."""
+
+
 MainMessage = (
     ClusterView | SetsDeleted | Heartbeat | OperandReply | StartJob | PromoteJob | StopJob | ReleaseBlock
 )
@@ -228,7 +230,7 @@ ShardEvent = (
     | BlockFinished
     | TransferAborted
 )
-SchedulerMessage = ShardCommand | Heartbeat | Probe
+SchedulerMessage = ShardCommand | SchedulerHeartbeat | Probe
 
 
 class TrustedConnection(Connection[Any]):

@@ -133,6 +133,10 @@ class Scheduler:
 
     # Shards.
 
+    def get_open_bytes(self) -> int:
+        """Return the size of the work that a new scheduler would start again."""
+        return self._shares.transit_bytes + sum(shard.reserved_bytes for shard in self.fleet.shards.values())
+
     def add_shard(self, name: str, memory_bytes: int) -> None:
         self.remove_shard(name)
         self.fleet.shards[name] = Shard(name, memory_bytes)

@@ -19,6 +19,8 @@ from privmm.scheduling.state import Holders, Job, Share
 
 _ORDER_LATENCY_S = 0.05
 """A downlink has at least this much data on order. It is also the least work worth a segment."""
+_MAX_SEGMENT_S = 10.0
+"""A longer segment would leave other shards idle, and hold its plaintext's memory for too long."""
 _FREE_LOSS_COUNT = 2
 
 
@@ -105,9 +107,9 @@ class ShareTracker:
         """Return the share's segments. One of side b is spread over the shards, because all cells need it."""
         if not share.segments:
             shards, geometry, spec = self._fleet.live_shards, share.geometry, share.spec
-            count = 1
+            send_s = spec.packed_bytes * self._fleet.usable.bit_count() / SHARD_BYTES_PER_SECOND
+            count = min(int(send_s / _MAX_SEGMENT_S) + 1, len(shards), spec.tile_count)
             if spec.side == "b":
-                send_s = spec.packed_bytes * self._fleet.usable.bit_count() / SHARD_BYTES_PER_SECOND
                 source_bytes = 8 * geometry.width * (geometry.inner_range[1] - geometry.inner_range[0])
                 limit_bytes = int(SOURCE_MEMORY_FRACTION * shards[0].memory_bytes)
                 count = min(

@@ -134,7 +134,7 @@ class Window:
         a, b = self.get_block_shares(job, job.pending[-1], 0)
         size_bytes = get_product_buffer_bytes(a.geometry.width, b.geometry.width)
         # The shard that holds the projection of `a` has a lead of one cell.
-        home = a.segments[0].shard if a.segments else None
+        home = a.segments[0].shard if len(a.segments) == 1 else None
         shard = min(
             self._iterate_shards(size_bytes + _get_cell_size(a, b), job.spec.size_class),
             key=lambda shard: (shard.cell_count - 1.5 * (shard.name == home), shard.reserved_bytes),

@@ -13,6 +13,7 @@ import msgspec
 
 from privmm.config import CoordinatorConfig
 from privmm.coordinator import messages
+from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.errors import PrivmmError
 from privmm.protocol.messages import Heartbeat
 from privmm.runtime import HEAP_ENVIRONMENT
@@ -85,12 +86,12 @@ class Child:
             self.on_start()
             while (
                 not connection.closed.is_set()
-                and connection.missed_heartbeat_count * messages.HEARTBEAT_INTERVAL_S
+                and connection.missed_heartbeat_count * HEARTBEAT_INTERVAL_S
                 < (_SILENCE_TIMEOUTS_S[self._kind] if self.is_ready.is_set() else _START_TIMEOUT_S)
             ):
                 connection.missed_heartbeat_count += 1
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(connection.closed.wait(), messages.HEARTBEAT_INTERVAL_S)
+                    await asyncio.wait_for(connection.closed.wait(), HEARTBEAT_INTERVAL_S)
             with contextlib.suppress(subprocess.TimeoutExpired):
                 await asyncio.to_thread(process.wait, 1 if connection.closed.is_set() else 0)
         finally:

@@ -14,6 +14,7 @@ from privmm.coordinator.control.exclusions import exclude_worker
 from privmm.coordinator.control.holders import add_holders
 from privmm.coordinator.control.membership import find_leader
 from privmm.coordinator.control.streams import Streams
+from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.backup_records import RestoreRecord
@@ -167,7 +168,7 @@ class Supervisor:
             if leader and epoch == current_epoch:
                 address = leader.endpoint.host, leader.endpoint.get_scheduler_port(leader.shard_count)
                 context = create_transport_context(self._context.config.credential_directory)
-                async with asyncio.timeout(messages.HEARTBEAT_INTERVAL_S):
+                async with asyncio.timeout(HEARTBEAT_INTERVAL_S):
                     probe = await open_tls_connection(
                         lambda: messages.TrustedConnection(Heartbeat, lambda _: None), *address, context
                     )

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from privmm.config import CoordinatorConfig
 from privmm.coordinator import messages
 from privmm.coordinator.scheduler.term import Term
+from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.errors import PrivmmError
 from privmm.protocol.identity import Identity, create_transport_context, get_peer_identity
 from privmm.protocol.messages import Heartbeat
@@ -55,9 +56,9 @@ class SchedulerProcess:
             self._main.send_message(Heartbeat())
             self._main.missed_heartbeat_count += 1
             # Without its main process, the scheduler gets no jobs. Its silence ends its epoch.
-            if self._term and self._main.missed_heartbeat_count <= messages.MAX_MISSED_HEARTBEAT_COUNT:
+            if self._term and self._main.missed_heartbeat_count <= self._term.silence.interval_count:
                 self._term.check_peers()
-            await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     def _receive_message(self, message: messages.MainMessage) -> None:
         if isinstance(message, messages.ClusterView):

@@ -5,10 +5,10 @@ import time
 from collections.abc import Callable
 
 from privmm.coordinator import messages
-from privmm.coordinator.messages import HEARTBEAT_INTERVAL_S, MAX_MISSED_HEARTBEAT_COUNT
 from privmm.coordinator.scheduler.workers import WorkerLinks
+from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S, MIN_MISSED_HEARTBEAT_COUNT, SilenceLimit
 from privmm.protocol.identity import Identity
-from privmm.protocol.messages import Heartbeat, Probe
+from privmm.protocol.messages import Probe
 from privmm.scheduling.commands import Message
 from privmm.scheduling.scheduler import Scheduler
 
@@ -42,6 +42,9 @@ class ShardLinks:
         self._epoch, self._scheduler, self._workers, self._on_event = epoch, scheduler, workers, on_event
         self.connections: dict[str, ShardConnection] = {}
         self._failed_probe_count = 0
+        self.silence = SilenceLimit()
+        self.registered_names: set[str] = set()
+        """The coordinators that hold a lease."""
 
     def send_message(self, name: str, message: Message) -> None:
         if connection := self.connections.get(name):
@@ -73,19 +76,22 @@ class ShardLinks:
     def check_shards(self) -> None:
         """Move the work of a shard that is silent or cut off from the workers, if another can take it."""
         fleet = self._scheduler.fleet
+        open_bytes = self._scheduler.get_open_bytes()
+        self.silence.record_work(open_bytes)
         do_workers_answer = time.monotonic() < self._workers.table.received_at + _SUSPICION_S
         for name, connection in self.connections.items():
             shard = fleet.shards[name]
-            connection.send_message(Heartbeat())
+            connection.send_message(messages.SchedulerHeartbeat(open_bytes))
             connection.missed_heartbeat_count += 1
             if connection.worker_silence_s > _SUSPICION_S and (shard.cell_count or not shard.is_responsive):
                 self._workers.table.probe_workers(name)
                 connection.failed_probe_count += do_workers_answer
             else:
                 connection.failed_probe_count = 0
+            is_registered = connection.identity.name in self.registered_names
+            max_count = self.silence.interval_count if is_registered else MIN_MISSED_HEARTBEAT_COUNT
             is_responsive = fleet.live_shards in ([], [shard]) or (
-                max(connection.missed_heartbeat_count - 1, connection.failed_probe_count)
-                < MAX_MISSED_HEARTBEAT_COUNT
+                max(connection.missed_heartbeat_count - 1, connection.failed_probe_count) < max_count
             )
             if is_responsive != shard.is_responsive:
                 _logger.warning(
@@ -111,4 +117,4 @@ class ShardLinks:
             for witness in witnesses:
                 witness.send_message(Probe())
         self._failed_probe_count += any(witness.worker_silence_s < _SUSPICION_S for witness in witnesses)
-        return self._failed_probe_count > MAX_MISSED_HEARTBEAT_COUNT
+        return self._failed_probe_count > self.silence.interval_count

@@ -32,6 +32,7 @@ class Term:
         self._scheduler = Scheduler(self, secrets.randbits(30) << 32)
         self._workers = WorkerLinks(self._scheduler, self._request_advance)
         self._shards = ShardLinks(epoch, self._scheduler, self._workers, self._receive_from_shard)
+        self.silence = self._shards.silence
         self._held_runs: dict[int, str] = {}
         """The run ID of each block that awaits its consumer."""
         self._timer: asyncio.Handle | None = None
@@ -70,6 +71,7 @@ class Term:
         match message:
             case messages.ClusterView(coordinators):
                 self._workers.table.set_view(message)
+                self._shards.registered_names = {item.name for item in coordinators}
                 self._expected_shard_count = sum(
                     item.shard_count for item in coordinators if not item.is_retiring
                 )

@@ -19,6 +19,7 @@ from privmm.coordinator.shard.failures import describe_failure
 from privmm.coordinator.shard.operands import OperandStore
 from privmm.coordinator.shard.scheduler_link import SchedulerLink
 from privmm.coordinator.shard.segments import PROJECTION_ROUTE, SegmentStore
+from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.protocol import messages as worker_messages
 from privmm.protocol.connection import encode_frame
 from privmm.protocol.identity import create_transport_context
@@ -44,7 +45,9 @@ class Shard:
         self._chunks = ChunkReplicator(config)
         self._sessions = SessionTable(self, worker_messages.DataReport)
         self._operands = OperandStore(self._main.send_message)
-        self._segments = SegmentStore(self._chunks, self._operands, self._name, config.shard_memory_bytes)
+        self._segments = SegmentStore(
+            self._chunks, self._operands, self._name, config.shard_memory_bytes, self._link.silence
+        )
         send_event = self._link.send_event
         self._distributor = Distributor(
             self._sessions, self._operands, self._segments, self._totals, send_event, self._report_failure
@@ -196,8 +199,8 @@ class Shard:
         while True:
             self._main.missed_heartbeat_count += 1
             # Without its main process, a shard gets no keys. Its silence moves its work to others.
-            if self._main.missed_heartbeat_count <= messages.MAX_MISSED_HEARTBEAT_COUNT:
+            if self._main.missed_heartbeat_count <= self._link.silence.interval_count:
                 self._link.send_event(messages.ShardHeartbeat(time.monotonic() - self._sessions.received_at))
             self._link.count_interval()
             self._send_report()
-            await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)

@@ -6,6 +6,7 @@ from typing import Protocol
 
 from privmm.config import CoordinatorConfig
 from privmm.coordinator import messages
+from privmm.coordinator.silence import SilenceLimit
 from privmm.errors import PrivmmError
 from privmm.protocol.identity import create_transport_context, get_peer_identity
 from privmm.protocol.messages import Address
@@ -36,6 +37,7 @@ class SchedulerLink:
         self._has_changed = asyncio.Event()
         self._connection: messages.TrustedConnection | None = None
         self._silent_count = 0
+        self.silence = SilenceLimit()
 
     @property
     def is_serving(self) -> bool:
@@ -44,9 +46,7 @@ class SchedulerLink:
 
     @property
     def silent_epoch(self) -> int:
-        return (
-            self._epoch if self._address and self._silent_count > messages.MAX_MISSED_HEARTBEAT_COUNT else 0
-        )
+        return self._epoch if self._address and self._silent_count > self.silence.interval_count else 0
 
     def count_interval(self) -> None:
         self._silent_count += 1
@@ -78,6 +78,8 @@ class SchedulerLink:
         def receive_command(command: messages.SchedulerMessage) -> None:
             if self._connection:
                 self._silent_count = 0
+                if isinstance(command, messages.SchedulerHeartbeat):
+                    self.silence.record_work(command.open_bytes)
                 self._listener.receive_command(command)
 
         async with asyncio.timeout(_CONNECT_TIMEOUT_S):

@@ -32,13 +32,15 @@ from privmm.coding.verification import (
 from privmm.coordinator.shard.failures import retry_while_unavailable
 from privmm.coordinator.shard.memory import LruCache, MemoryBudget, TaskCache
 from privmm.coordinator.shard.operands import LiveOperand, OperandStore
+from privmm.coordinator.silence import SilenceLimit
 from privmm.coordinator.stored_masks import get_mask_rows
 from privmm.field.integer_check import CHECK_DTYPE, CHECK_WIDTH
 from privmm.planning.memory import PROJECTION_MEMORY_FRACTION, SOURCE_MEMORY_FRACTION
 from privmm.scheduling.specs import SegmentSpec
 
 PROJECTION_ROUTE = r"/internal/projections/{sharing_id}/{first:\d+}/{stop:\d+}"
-_PEER_TIMEOUT_S = 2.5
+_PEER_TIMEOUT_FACTOR = 1.5
+"""Times the silence limit, so that a frozen owner's segments have moved by then."""
 _PEER_REQUEST_COUNT = 16
 _SMALL_SOURCE_BYTES = 1 << 20
 _logger = logging.getLogger(__name__)
@@ -69,9 +71,15 @@ class Segment:
 
 class SegmentStore:
     def __init__(
-        self, chunks: ChunkReplicator, operands: OperandStore, shard_name: str, memory_bytes: int
+        self,
+        chunks: ChunkReplicator,
+        operands: OperandStore,
+        shard_name: str,
+        memory_bytes: int,
+        silence: SilenceLimit,
     ) -> None:
         self._chunks, self._operands, self._shard_name = chunks, operands, shard_name
+        self._silence = silence
         self.source_budget = MemoryBudget(int(SOURCE_MEMORY_FRACTION * memory_bytes))
         self._projectors = LruCache[Projector](int(PROJECTION_MEMORY_FRACTION * memory_bytes / 2))
         self._projections = TaskCache[Projection](int(PROJECTION_MEMORY_FRACTION * memory_bytes / 2))
@@ -163,8 +171,9 @@ class SegmentStore:
             url = self.shard_urls[spec.shard].with_path(
                 f"/internal/projections/{spec.sharing_id}/{spec.first_tile}/{spec.stop_tile}"
             )
+            timeout_s = _PEER_TIMEOUT_FACTOR * self._silence.timeout_s
             try:
-                async with asyncio.timeout(_PEER_TIMEOUT_S), self._chunks.session.get(url) as response:
+                async with asyncio.timeout(timeout_s), self._chunks.session.get(url) as response:
                     response.raise_for_status()
                     return _parse_projection(segment, await response.read())
             except (aiohttp.ClientError, OSError) as error:
