@@ -90,7 +90,9 @@ def measure_failovers(events: Sequence[Event]) -> tuple[list[str], bool]:
     runs = select_events(events, "batch_run")
     all_latencies: tuple[list[float], list[float]] = [], []
 
-    def measure_window(start: float, end: float, latencies: list[float]) -> list[float]:
+    def measure_window(
+        jobs: Sequence[tuple[float, float]], start: float, end: float, latencies: list[float]
+    ) -> list[float]:
         latencies += (own := [last - first for first, last in jobs if first < end and last > start])
         return [
             _find_longest_gap([last for first, last in jobs if start <= first], start, end),
@@ -105,11 +107,14 @@ def measure_failovers(events: Sequence[Event]) -> tuple[list[str], bool]:
     names = "".join(f"{name:>14}" for name in ("gap_s", "stream_gap_s", "drain_s", "p99_s"))
     lines, has_met_targets = [f"{'outage':32}{names}  load"], True
     for baseline, fault in zip(*(select_events(events, kind) for kind in ("baseline", "fault")), strict=True):
-        before = measure_window(baseline.start, baseline.end, all_latencies[0])
+        unaffected_jobs = [job for job in jobs if job[1] < fault.start]
+        before = measure_window(unaffected_jobs, baseline.start, baseline.end, all_latencies[0])
         # An outage begins at an unknown time while it is set up, so each figure is the worse of two starts.
         end = fault.request["in_effect_at"] + fault.request["window_s"]
-        early = measure_window(fault.start, end, [])
-        during = list(map(max, early, measure_window(fault.request["in_effect_at"], end, all_latencies[1])))
+        early = measure_window(jobs, fault.start, end, [])
+        during = list(
+            map(max, early, measure_window(jobs, fault.request["in_effect_at"], end, all_latencies[1]))
+        )
         name = fault.request["name"]
         has_met_targets &= (is_met := during[0] <= get_target_gap(name))
         cells = "".join(f"{first:8.1f} {second:5.1f}" for first, second in zip(before, during, strict=True))
