@@ -44,14 +44,15 @@ class SchedulingFault(CompoundFault):
         peer_links = list_links(node, [peer.name for peer in self._cluster.coordinators])
         with contextlib.ExitStack() as stack:
             with OUTAGES["pause_coordinator"](self._cluster, node):
-                self._monitor.wait_until(lambda: self._monitor.find_leader() is not node, "a takeover")
+                # Before the takeover, or its news would wait in the node's socket buffers.
                 if self.details.setdefault("is_cut_off", self._random.random() < 0.7):
                     stack.enter_context(cut_links(self._cluster, peer_links))
-            self._monitor.wait_for_progress(self._load)
+                self._monitor.wait_until(lambda: self._monitor.find_leader() is not node, "a takeover")
             deadline = time.monotonic() + min(_FENCING_TIMEOUT_S, self._monitor.timeout_s)
             while (names := self._list_scheduled_workers(node)) and time.monotonic() < deadline:
                 time.sleep(0.1)
             self.details["stale_worker_names"] = names
+            self._monitor.wait_for_progress(self._load)
 
     def kill_consumer(self) -> None:
         """Run the batch again at once, or after its jobs have gone on as stored jobs."""

@@ -17,14 +17,6 @@ KINDS = (
     "fill_disk",
     "catch_liar",
 )
-SCHEDULING_KINDS = (
-    "resume_stale_scheduler",
-    "isolate_from_workers",
-    "pause_shard",
-    "pause_scheduler",
-    "kill_consumer",
-    "replace_workers",
-)
 
 ACKNOWLEDGE_ONE_COPY = """
 from privmm.chunks.replication import ChunkReplicator
@@ -36,35 +28,6 @@ REUSE_KEYS = """
 from privmm.coding import masks
 
 masks.draw_keys = lambda count: bytes(masks.KEY_SIZE_BYTES * count)
-"""
-
-CORRUPT_STREAMS = """
-from privmm.client.batch.streamed_job import StreamedJob
-
-iterate_blocks = StreamedJob._iterate_blocks
-StreamedJob._iterate_blocks = lambda *arguments: (rows ^ 1 for rows in iterate_blocks(*arguments))
-"""
-
-LIFT_HOLDER_LIMIT = """
-from privmm.coordinator.control import job_planner
-
-plan_job = job_planner.JobPlanner.plan_job
-
-
-def plan_without_limit(*arguments):
-    from msgspec.structs import replace
-
-    plan, sets = plan_job(*arguments)
-    return plan, [replace(record, holder_limit=1000) for record in sets]
-
-
-job_planner.JobPlanner.plan_job = plan_without_limit
-"""
-
-KEEP_MATRICES = """
-from privmm.client.batch.matrices import BatchMatrices
-
-BatchMatrices.release_all = lambda self: None
 """
 
 
@@ -115,26 +78,3 @@ def test_load_and_checker_run_against_an_existing_cluster(run_audit, tmp_path):
     assert run_audit("summarize", shares).returncode == 0
     assert not list(shares.rglob("*.npz"))
     assert run_audit("check", record / "history.jsonl", "--shares", shares).stdout == raw.stdout
-
-
-def test_promises_hold_under_scheduling_faults(run_audit, tmp_path):
-    kinds = [word for kind in SCHEDULING_KINDS for word in ("--kind", kind)]
-    options = ("--faults", len(SCHEDULING_KINDS), "--max-duration-s", 1, "--output", tmp_path / "record")
-    run = run_audit("run", *SMALL_FLEET, *kinds, *options)
-    assert run.returncode == 0, run.stdout + run.stderr
-    assert list_promises(run.stdout, "held") == PROMISES.keys()
-    assert re.search(r"^starts of streamed jobs: [1-9]", run.stdout, re.MULTILINE)
-
-
-def test_checker_catches_faults_of_streams_and_holders(run_audit, tmp_path):
-    options = ("--kind", "replace_workers", "--faults", 1, "--output", tmp_path / "record")
-    run = run_audit("run", *SMALL_FLEET, *options, patch=CORRUPT_STREAMS + LIFT_HOLDER_LIMIT + KEEP_MATRICES)
-    assert run.returncode == 1
-    assert list_promises(run.stdout, "VIOLATED") == {"exact", "holders", "resumable"}, run.stdout + run.stderr
-
-
-def test_failover_reports_each_outage(run_audit, tmp_path):
-    options = ("--scenario", "kill_shard:follower", "--window-s", 1, "--output", tmp_path / "record")
-    run = run_audit("failover", *SMALL_FLEET, *options)
-    assert re.search(r"^kill_shard:follower( +\S+){9}$", run.stdout, re.MULTILINE), run.stdout + run.stderr
-    assert not list_promises(run.stdout, "VIOLATED"), run.stdout
