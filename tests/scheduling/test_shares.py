@@ -2,7 +2,7 @@
 
 import collections
 
-from privmm.scheduling.commands import CancelSegment, Forget, OpenCell, SendSegment
+from privmm.scheduling.commands import CancelSegment, Forget, OpenCell, PlaceSegments, SendSegment
 from tests.scheduling.harness import RECOVERY_THRESHOLD as R
 from tests.scheduling.harness import SHARE_BYTES, Harness, build_spec, list_sharing_ids
 
@@ -241,3 +241,23 @@ def test_only_the_holders_of_a_deleted_set_are_told_to_forget_it():
     harness.add_worker("holder", ["old-0"])
     harness.scheduler.forget_sets(["old"])
     assert harness.list_commands(Forget) == [("holder", Forget(["old"]))]
+
+
+def test_a_large_share_of_side_a_is_split_so_that_few_shares_in_transit_use_all_shards():
+    harness = Harness(300, shard_count=8, shard_memory_bytes=1 << 33, memory_bytes=1 << 33)
+    harness.add_job("j", inner=400_000, reused="ab")
+    assert count_shards(harness, "ja-0") > 1
+
+
+def test_a_backlogged_shard_gets_no_segment_and_open_cells_learn_the_new_owners():
+    harness = Harness(300, shard_count=8, shard_memory_bytes=1 << 33, memory_bytes=1 << 33)
+    harness.scheduler.fleet.shards["c/3"].queued_bytes = 1 << 40
+    harness.add_job("j", inner=400_000, reused="ab")
+    sent = {command.segment for _, command in harness.list_commands(SendSegment)}
+    assert {segment.shard for segment in sent} == {f"c/{index}" for index in range(8)} - {"c/3"}
+    ((cell_shard, cell),) = harness.list_commands(OpenCell)
+    owners = {side[0].sharing_id: side for side in (cell.a_segments, cell.b_segments)}
+    for shard, command in harness.list_commands(PlaceSegments):
+        if shard == cell_shard:
+            owners[command.segments[0].sharing_id] = command.segments
+    assert {segment for side in owners.values() for segment in side} == sent

@@ -114,6 +114,7 @@ class ShardHello(Message, frozen=True):
 class ShardHeartbeat(Message, frozen=True):
     worker_silence_s: float
     """Since a byte last came from any worker."""
+    queued_bytes: int = 0
 
 
 class LinkChanged(Message, frozen=True):

@@ -63,13 +63,19 @@ class SendSegment(Message, frozen=True):
     size_class: int
 
 
+class PlaceSegments(Message, frozen=True):
+    """Replaces a sharing's segments in the cells that are already open."""
+
+    segments: list[SegmentSpec]
+
+
 class CancelSegment(Message, frozen=True):
     segment: SegmentSpec
     worker_keys: list[str]
 
 
 WorkerCommand = Task | Cancel | Preload | Forget
-ShardCommand = OpenCell | CloseBlock | SendSegment | CancelSegment
+ShardCommand = OpenCell | CloseBlock | SendSegment | PlaceSegments | CancelSegment
 
 
 class Outbox(Protocol):

@@ -41,6 +41,8 @@ class Shard:
     is_responsive: bool = True
     reserved_bytes: int = 0
     cell_count: int = 0
+    queued_bytes: int = 0
+    """The shares that it has yet to send: its last report, and the orders since."""
 
     @property
     def capacity_bytes(self) -> float:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from privmm.coding.geometry import SharingGeometry, get_set_id
 from privmm.coding.parameters import Side, divide_up
 from privmm.planning.memory import FETCH_MEMORY_FRACTION, SOURCE_MEMORY_FRACTION
-from privmm.scheduling.commands import CancelSegment, Forget, Outbox, SendSegment
+from privmm.scheduling.commands import CancelSegment, Forget, Outbox, PlaceSegments, SendSegment
 from privmm.scheduling.counters import Counters
 from privmm.scheduling.fleet import SHARD_BYTES_PER_SECOND, Fleet, Shard, Worker
 from privmm.scheduling.specs import SegmentSpec, ShareSpec
@@ -21,6 +21,7 @@ _ORDER_LATENCY_S = 0.05
 """A downlink has at least this much data on order. It is also the least work worth a segment."""
 _MAX_SEGMENT_S = 10.0
 """A longer segment would leave other shards idle, and hold its plaintext's memory for too long."""
+_MAX_IMBALANCE_BYTES = SHARD_BYTES_PER_SECOND / 2
 _FREE_LOSS_COUNT = 2
 
 
@@ -145,6 +146,8 @@ class ShareTracker:
         """Have `share` sent to those of `workers` that neither hold nor await it."""
         if workers := workers & ~share.holders.future:
             self.place_share(share)
+            if share.run is None and len(share.segments) > 1:
+                self._balance_segments(share, workers.bit_count())
             share.holders.future |= workers
             share.run = job.spec.run
             self.in_transit.add(share)
@@ -202,6 +205,20 @@ class ShareTracker:
         self._paused_until = {worker: at for worker, at in self._paused_until.items() if at > now}
         self.paused = sum(worker.bit for worker in self._paused_until)
         return min(self._paused_until.values(), default=float("inf"))
+
+    def _balance_segments(self, share: Share, recipient_count: int) -> None:
+        """Before a share's first tile, move its segments from backlogged shards to the least loaded."""
+        shards, placed = self._fleet.shards, list(share.segments)
+        size_bytes = share.spec.packed_bytes * recipient_count // len(placed)
+        for index, segment in enumerate(placed):
+            shard, target = shards[segment.shard], min(self._fleet.live_shards, key=lambda s: s.queued_bytes)
+            if shard.queued_bytes > target.queued_bytes + _MAX_IMBALANCE_BYTES:
+                shard, placed[index] = target, replace(segment, shard=target.name)
+            shard.queued_bytes += size_bytes
+        if placed != share.segments:
+            share.segments = placed
+            for name in shards:
+                self._outbox.send_to_shard(name, PlaceSegments(placed))
 
     def _get_holders(self, sharing_id: str) -> Holders:
         return self._holders.setdefault(get_set_id(sharing_id), {}).setdefault(sharing_id, Holders())

@@ -66,7 +66,8 @@ class ShardLinks:
                 self._scheduler.add_shard(name, memory_bytes)
             case _ if not connection.name:
                 connection.abort()
-            case messages.ShardHeartbeat(worker_silence_s):
+            case messages.ShardHeartbeat(worker_silence_s, queued_bytes):
+                self._scheduler.fleet.shards[connection.name].queued_bytes = queued_bytes
                 connection.worker_silence_s = worker_silence_s
                 return
             case messages.LinkChanged(key, is_connected):

@@ -23,7 +23,7 @@ from privmm.coordinator.shard.segments import Segment, SegmentStore
 from privmm.errors import PrivmmError
 from privmm.metadata.records import Chunk
 from privmm.scheduling.commands import Message, OpenCell
-from privmm.scheduling.specs import Run, ShareSpec, get_piece_size
+from privmm.scheduling.specs import Run, SegmentSpec, ShareSpec, get_piece_size
 
 HELD_CHUNK_ROUTE = "/held/{chunk_id}"
 
@@ -49,6 +49,8 @@ class BlockRunner:
         self._send_event, self._report_failure = send_event, report_failure
         self._data_address = data_address
         self._blocks: dict[int, _Block] = {}
+        self._placements: dict[int, list[list[SegmentSpec]]] = {}
+        """By cell ID: the segments of both sides."""
         self._inquiries: set[asyncio.Task[None]] = set()
         self._held_frames: dict[str, Frame] = {}
         """By chunk ID: the only copies of the blocks that await their consumers."""
@@ -57,6 +59,12 @@ class BlockRunner:
         block = self._blocks.setdefault(command.block_id, _Block(BlockProduct(command.run)))
         block.tasks.add(task := asyncio.create_task(self._run_cell(command, block)))
         task.add_done_callback(block.tasks.discard)
+        self._placements[command.cell_id] = [command.a_segments, command.b_segments]
+        task.add_done_callback(lambda _: self._placements.pop(command.cell_id))
+
+    def place_segments(self, segments: list[SegmentSpec]) -> None:
+        for sides in self._placements.values():
+            sides[:] = [segments if side[0].sharing_id == segments[0].sharing_id else side for side in sides]
 
     def close_block(self, block_id: int) -> None:
         if block := self._blocks.pop(block_id, None):
@@ -89,7 +97,7 @@ class BlockRunner:
 
     async def _add_part(self, command: OpenCell, block: _Block) -> bool:
         """Return whether the cell completed its block."""
-        specs = command.a_segments, command.b_segments
+        specs = self._placements[command.cell_id]
         a, b = await asyncio.gather(*(self._segments.get_segment(side[0]) for side in specs))
         piece_size_bytes = get_piece_size(*(ShareSpec.from_geometry(side.sharing) for side in (a, b)))
         cell = CellPieces(

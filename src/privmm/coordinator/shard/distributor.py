@@ -47,6 +47,7 @@ class _Transfer:
     awaited_tiles: dict[WorkerSession, int] = field(default_factory=dict)
     """Bit n is set if the recipient awaits the segment's tile n."""
     cursor: int = 0
+    tile_size_bytes: int = 0
     wakeup: asyncio.Event = field(default_factory=asyncio.Event)
     task: asyncio.Task[None] | None = None
 
@@ -103,6 +104,12 @@ class Distributor:
                 transfer.awaited_tiles.pop(session, None)
             transfer.wakeup.set()
 
+    def get_queued_bytes(self) -> int:
+        return sum(
+            transfer.tile_size_bytes * sum(map(int.bit_count, transfer.awaited_tiles.values()))
+            for transfer in self._transfers.values()
+        )
+
     def cancel_transfers(self) -> None:
         for transfer in self._transfers.values():
             transfer.awaited_tiles.clear()
@@ -121,6 +128,7 @@ class Distributor:
         command = transfer.command
         try:
             segment = await self._segments.get_segment(command.segment)
+            transfer.tile_size_bytes = segment.sharing.packed_tile_size_bytes
             while await self._wait_for_link(transfer, None):
                 async with self._segments.open_source(segment, command.size_class) as source:
                     await self._send_tiles(transfer, segment, source)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -22,11 +23,12 @@ class ProductRangeError(InvalidInputError):
 
 async def retry_while_unavailable(attempt: Callable[[], Awaitable[ResultT]]) -> ResultT:
     """Outlast a failover of the chunk store. After that, the job gives its buffers to others."""
-    deadline = time.monotonic() + _RETRY_TIMEOUT_S
+    deadline = math.inf
     while True:
         try:
             return await attempt()
         except ClusterUnavailableError:
+            deadline = min(deadline, time.monotonic() + _RETRY_TIMEOUT_S)
             if time.monotonic() > deadline:
                 raise
             await asyncio.sleep(_RETRY_DELAY_S)

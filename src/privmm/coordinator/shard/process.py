@@ -107,6 +107,8 @@ class Shard:
                 self._blocks.close_block(block_id)
             case commands.SendSegment():
                 self._distributor.send_segment(command)
+            case commands.PlaceSegments(segments):
+                self._blocks.place_segments(segments)
             case commands.CancelSegment():
                 self._distributor.cancel_segment(command)
             case worker_messages.Probe():
@@ -200,7 +202,11 @@ class Shard:
             self._main.missed_heartbeat_count += 1
             # Without its main process, a shard gets no keys. Its silence moves its work to others.
             if self._main.missed_heartbeat_count <= self._link.silence.interval_count:
-                self._link.send_event(messages.ShardHeartbeat(time.monotonic() - self._sessions.received_at))
+                self._link.send_event(
+                    messages.ShardHeartbeat(
+                        time.monotonic() - self._sessions.received_at, self._distributor.get_queued_bytes()
+                    )
+                )
             self._link.count_interval()
             self._send_report()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
