@@ -93,7 +93,7 @@ def measure_many_blocks():
     """The main process's CPU time for jobs with many result blocks."""
     with start_cluster(3, 1, shard_memory_bytes=1 << 20) as cluster:
         client, process, costs_s = cluster.connect(), psutil.Process(cluster.coordinators[0].pid), {}
-        for row_count in (120_000, 480_000):
+        for row_count in (1_280_000, 5_120_000):
             a, b, expected = upload_product(client, (row_count, 2, 4))
             initial_s = sum(process.cpu_times()[:2])
             job = client.submit(a, b)

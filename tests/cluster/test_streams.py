@@ -253,3 +253,12 @@ def test_stream_survives_a_fault_of_the_leader(replicated_cluster, kind, fault):
         assert len(list_events(leader, "shard_exited")) - exit_count == ((kind, fault) == ("shard", "killed"))
     cluster.wait_until_ready()
     assert not any("Traceback" in node.log_path.read_text() for node in cluster.coordinators)
+
+
+def test_jobs_finish_while_any_etcd_member_is_frozen(replicated_cluster):
+    """Freezing a follower moves no leadership, so one of the turns freezes etcd's leader."""
+    with replicated_cluster.connect() as client:
+        for seed, node in enumerate(replicated_cluster.coordinators):
+            with freeze_processes(list_children(node, "etcd")):
+                run_job(client, seed, (600, 300, 100))
+            replicated_cluster.wait_until_ready()

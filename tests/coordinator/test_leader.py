@@ -1,7 +1,6 @@
 """The leader's plans, commits, deadlines and soft state, by counts of its work and never by time."""
 
 import asyncio
-import gc
 import sys
 import time
 import weakref
@@ -101,8 +100,8 @@ async def test_deadlines_of_a_long_queue_share_transactions_and_leave_nothing(le
     await leader.wait_until(lambda: not table.jobs)
     assert all("too few honest workers: 0 usable" in leader.get_job(job.id).error for job in jobs)
     assert len({leader.catalog.get_revision(JobRecord, job.id) for job in jobs}) < len(jobs) / 50
-    gc.collect()
-    assert sum(reference() is not None for reference in references) <= 1  # A loop variable may hold one.
+    # The last commit holds its jobs until it returns, and a loop variable may hold one.
+    await leader.wait_until(lambda: sum(reference() is not None for reference in references) <= 1)
 
 
 async def test_deletion_of_a_cached_matrix_costs_the_same_however_many_there_are(leader):
