@@ -88,7 +88,7 @@ if "privmm.coordinator.scheduler" in sys.orig_argv:
 
     def drop_and_log(self, *arguments, drop_share=ShareTracker.drop_share):
         drop_share(self, *arguments)
-        logging.warning("worker_paused" if self.paused else "share_dropped")
+        logging.getLogger("privmm").warning("worker_paused" if self.paused else "share_dropped")
 
     ShareTracker.drop_share = drop_and_log
 """
