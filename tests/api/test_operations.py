@@ -13,6 +13,7 @@ from privmm.coding.parameters import Code, Partition
 from privmm.config import Endpoint
 from privmm.coordinator.control import exclusions
 from privmm.coordinator.telemetry import WorkerReport
+from privmm.metadata.batch_records import BatchRecord
 from privmm.metadata.records import ExclusionRecord, SeenCoordinatorRecord, SharingSetRecord, WorkerRecord
 from tests.api.harness import wait_until
 from tests.deploy.helpers import send_request
@@ -135,6 +136,13 @@ def test_every_coordinator_reports_the_leaders_workers_and_backlog(replicated_ha
     assert samples["privmm_can_run_jobs",] == 0 and ("privmm_workers", "offline") not in samples
     status = replicated_harness.connect(replicated_harness.nodes[1:]).get_cluster_status()
     assert not status.can_run_jobs and status.problems[0].startswith("no leader answers")
+
+
+def test_metrics_work_between_the_restores_of_a_batch_and_of_its_parts(harness, client):
+    batch = BatchRecord(id="b", name="night", part_count=1, product_count=1)
+    harness.run(harness.catalog.transact({}, {(BatchRecord, "b"): batch}))
+    assert client.get_cluster_status().batches == []
+    assert read_metrics(harness)["privmm_batches", "incomplete"] == 1
 
 
 def test_alert_rules_use_only_exported_metrics(harness):

@@ -48,6 +48,7 @@ def test_logs_have_one_line_for_each_event_and_no_user_data(run_cli):
         run_cli("credential", "revoke", "worker", revoked.name, "-d", "cluster")
         for worker in (killed, revoked):
             wait_until(lambda worker=worker: find_events("worker_disconnected", worker=worker.name))
+        wait_until(lambda: client.get_cluster_status().usable_worker_count == 2)
         matrix = client.upload(pd.DataFrame({"secret_age": [VALUE]}), name="secret_matrix")
         job = client.submit(matrix, client.upload([[1]]), job_id="secret_job", deadline_s=0.1)
         with pytest.raises(privmm.JobFailedError):

@@ -126,6 +126,7 @@ def test_page_stays_usable_with_300_workers_and_400_jobs(harness, client, page, 
             page.get_by_role("button", name="Next").click()
     assert run_ids == {job.info.run_id for job in jobs}
     expect(page.get_by_role("button", name="Next")).to_be_disabled()
+    assert client.get_overview(offset=2, limit=0).matching_job_count == 400
     page.get_by_role("button", name="Failed 4").click()
     expect(rows).to_have_count(4)
     page.get_by_role("searchbox").fill("RESULTS_9")

@@ -39,6 +39,7 @@ def _merge_failures(parts: list[PartStatus]) -> list[FailureCause]:
 
 
 def describe_batch(catalog: Catalog, batch: BatchRecord) -> BatchStatus:
+    """During a restore, a batch may have no part yet."""
     records = catalog.get_group(BatchPartRecord, batch.id).values()
     parts = sorted(map(_describe_part, records), key=lambda part: part.index)
     states = [part.progress.state for part in parts]
@@ -55,8 +56,8 @@ def describe_batch(catalog: Catalog, batch: BatchRecord) -> BatchStatus:
         succeeded_count=sum(part.progress.succeeded_count for part in parts),
         failed_count=failed_count,
         failures=_merge_failures(parts),
-        started_at=min(part.started_at for part in parts),
-        updated_at=max(part.updated_at for part in parts),
+        started_at=min((part.started_at for part in parts), default=0.0),
+        updated_at=max((part.updated_at for part in parts), default=0.0),
         parts=parts,
     )
 

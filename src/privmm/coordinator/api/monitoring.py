@@ -59,7 +59,11 @@ class _ApiCollector(Collector):
         self._scraper = scraper
 
     def collect(self) -> Iterator[Metric]:
-        report = create_local_report(self._api.context)
+        context = self._api.context
+        local_reports = (
+            item for item in self._leader_reports if item.coordinator.name == context.config.name
+        )
+        report = next(local_reports, None) or create_local_report(context)
         cluster, node = describe_cluster(self._api, self._leader_reports), report.coordinator
         coordinator_count = len(self._api.catalog.get_all(CoordinatorRecord))
         sets = self._api.catalog.get_all(SharingSetRecord).values()

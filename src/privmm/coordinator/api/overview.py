@@ -1,8 +1,8 @@
 """What `privmm cluster status` and the status page show."""
 
-import heapq
 import time
-from collections.abc import Container
+from collections.abc import Collection, Container, Iterable
+from operator import attrgetter
 from typing import get_args
 
 from msgspec.structs import asdict
@@ -16,15 +16,19 @@ from privmm.protocol.authorization import IDENTITY_KEY, has_role
 from privmm.protocol.operations_api import ClusterStatus, Overview
 from privmm.protocol.status_api import MAX_PAGE_SIZE, JobPhase, JobRow, OverviewQuery
 
-_PHASE_RANKS = {phase: rank for rank, phase in enumerate(get_args(JobPhase))}
-
 routes = RouteTable()
 
 
-def _get_phase(job: JobRecord, computing_run_ids: Container[str]) -> JobPhase:
-    if job.state == "queued" or job.state == "running":
-        return "computing" if job.run_id in computing_run_ids else "waiting"
-    return job.state
+def _list_jobs(
+    jobs: Iterable[JobRecord], phase: JobPhase, computing_run_ids: Container[str]
+) -> list[JobRecord]:
+    """Return unfinished jobs oldest first, and ended ones newest first."""
+    if phase not in ("computing", "waiting"):
+        ended = [job for job in jobs if job.state == phase]
+        return sorted(ended, key=lambda job: job.finished_at or 0.0, reverse=True)
+    unfinished = [job for job in jobs if job.state in ("queued", "running")]
+    selected = [job for job in unfinished if (job.run_id in computing_run_ids) == (phase == "computing")]
+    return sorted(selected, key=attrgetter("submitted_at"))
 
 
 def _join_searchable_text(job: JobRecord) -> str:
@@ -43,24 +47,27 @@ async def get_cluster_status(call: Call) -> ClusterStatus:
 async def get_overview(call: Call, query: OverviewQuery) -> Overview:
     """Return the content of the status page, with one page of jobs and, for an operator, audit events."""
     catalog, (status, reports) = call.api.catalog, await read_cluster_status(call.api, query.history_s)
-    run_ids, search = find_computing_runs(call.api, reports), query.search.casefold()
-    matches = [
-        (phase, job)
-        for job in catalog.get_all(JobRecord).values()
-        if query.phase in ((phase := _get_phase(job, run_ids)), None)
-        and (not search or search in _join_searchable_text(job))
-    ]
-    page = heapq.nsmallest(
-        query.offset + query.limit,
-        matches,
-        key=lambda item: (_PHASE_RANKS[item[0]], -(item[1].finished_at or 0.0), item[1].submitted_at),
-    )[query.offset :]
+    jobs: Collection[JobRecord] = catalog.get_all(JobRecord).values()
+    if search := query.search.casefold():
+        jobs = [job for job in jobs if search in _join_searchable_text(job)]
+    run_ids, match_count, rows = find_computing_runs(call.api, reports), 0, list[JobRow]()
+    for phase in [query.phase] if query.phase else get_args(JobPhase):
+        start, end = (max(0, query.offset + size - match_count) for size in (0, query.limit))
+        count = status.phase_counts[phase]
+        if count and (search or start < min(end, count)):  # A scan of 100,000 jobs takes tens of ms.
+            matches = _list_jobs(jobs, phase, run_ids)
+            rows += [
+                JobRow(**asdict(describe_job(catalog, job, reports)), phase=phase)
+                for job in matches[start:end]
+            ]
+            count = len(matches)
+        match_count += count
     is_operator = has_role(call.request[IDENTITY_KEY], "operator")
     return Overview(
         generated_at=time.time(),
         cluster=status,
         workers=describe_workers(catalog, reports),
-        jobs=[JobRow(**asdict(describe_job(catalog, job, reports)), phase=phase) for phase, job in page],
-        matching_job_count=len(matches),
+        jobs=rows,
+        matching_job_count=match_count,
         audit_events=get_audit_events(catalog, MAX_PAGE_SIZE) if is_operator else [],
     )
