@@ -71,8 +71,15 @@ async def fetch_uncommitted_counters(call: Call, run_id: str) -> Counters:
 @routes.add("POST", "/v1/consumers/{consumer_id}", role="analyst")
 async def poll_blocks(call: Call, consumer_id: str, body: StreamPoll) -> StreamReply:
     """Renew a consumer's lease, free the blocks that it has read, and list those that await it."""
-    path = call.request.rel_url.raw_path
-    return await _ask_leader(call, lambda streams: streams.poll(consumer_id, body), StreamReply, "POST", path)
+
+    async def answer(streams: StreamDirectory) -> StreamReply:
+        reply = await streams.poll(consumer_id, body)
+        if reply.version == body.version:
+            # A replaced leader that is cut off has no news either. Its reply would keep the consumer here.
+            await call.api.catalog.synchronize()
+        return reply
+
+    return await _ask_leader(call, answer, StreamReply, "POST", call.request.rel_url.raw_path)
 
 
 @routes.add("GET", "/v1/runs/{run_id}/counters", role="analyst")
