@@ -73,6 +73,9 @@ OUTAGES: dict[str, Outage] = {
         cluster, list_links(node, [OUTSIDE, WORKER_HOST, *(peer.name for peer in cluster.coordinators)])
     ),
     "isolate_from_workers": lambda cluster, node: cut_links(cluster, list_links(node, [WORKER_HOST])),
+    "isolate_from_peers": lambda cluster, node: cut_links(
+        cluster, list_links(node, [peer.name for peer in cluster.coordinators])
+    ),
     "kill_shard": lambda _, node: _signal_child(node, ".shard", signal.SIGKILL),
     "pause_shard": lambda _, node: _signal_child(node, ".shard", signal.SIGSTOP),
     "kill_scheduler": lambda _, node: _signal_child(node, ".scheduler", signal.SIGKILL),

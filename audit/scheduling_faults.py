@@ -10,7 +10,7 @@ from collections.abc import Callable
 from audit.compound_faults import CompoundFault
 from audit.faults import Fault
 from audit.observer import fetch_path
-from audit.outages import OUTAGES, cut_links, list_links
+from audit.outages import OUTAGES
 from audit.session import LONG_DEADLINE_S
 from privmm.chunks.streams import CONSUMER_LEASE_S
 from privmm.deploy.local.nodes import CoordinatorNode
@@ -29,6 +29,9 @@ class SchedulingFault(CompoundFault):
     def isolate_from_workers(self) -> None:
         self._hold_outage("isolate_from_workers", self._choose_node())
 
+    def isolate_from_peers(self) -> None:
+        self._hold_outage("isolate_from_peers", self._choose_node())
+
     def pause_shard(self) -> None:
         self._hold_outage("pause_shard", self._node)
 
@@ -41,12 +44,11 @@ class SchedulingFault(CompoundFault):
     def resume_stale_scheduler(self) -> None:
         """Pause the leader until another leads. Resume it without its peers, so that it cannot learn that."""
         node = self._choose_node(1.0)
-        peer_links = list_links(node, [peer.name for peer in self._cluster.coordinators])
         with contextlib.ExitStack() as stack:
             with OUTAGES["pause_coordinator"](self._cluster, node):
                 # Before the takeover, or its news would wait in the node's socket buffers.
                 if self.details.setdefault("is_cut_off", self._random.random() < 0.7):
-                    stack.enter_context(cut_links(self._cluster, peer_links))
+                    stack.enter_context(OUTAGES["isolate_from_peers"](self._cluster, node))
                 self._monitor.wait_until(lambda: self._monitor.find_leader() is not node, "a takeover")
             deadline = time.monotonic() + min(_FENCING_TIMEOUT_S, self._monitor.timeout_s)
             while (names := self._list_scheduled_workers(node)) and time.monotonic() < deadline:
