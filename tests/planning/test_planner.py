@@ -106,6 +106,16 @@ def test_product_is_exact_when_half_of_it_is_planned_again(seed):
     assert np.array_equal(product, multiply_exactly(left, right))
 
 
+@pytest.mark.parametrize(("link_bytes_per_second", "limit"), [(1e8, "compute"), (1.2e7, "link")])
+def test_the_jobs_of_a_batch_have_one_limit_and_it_allows_for_a_slow_worker(link_bytes_per_second, limit):
+    """At 12 MB/s a worker's pieces take less time than its arithmetic, but a slow one's shares take more."""
+    problem = Problem(Factor(200_000, 2, 30, 40), Factor(4000, 2, 30, 10), 20_000, 4)
+    fleet = FleetSummary(300, 0, 1.3e11, link_bytes_per_second, 5 << 29, 24, 2 << 30)
+    first = plan_product(problem, fleet)
+    later = plan_product(add_cached_partitions(problem, first.layout), fleet)
+    assert first.estimate.limit == later.estimate.limit == limit
+
+
 def test_full_size_plan_leaves_slack_and_reuses_its_sharings():
     problem = Problem(Factor(200_000, 2, 30, 40), Factor(4000, 2, 30, 10), 20_000, 4)
     fleet = FleetSummary(300, 0, 1e11, 2.5e8, 5 << 29, 48, 2 << 30)

@@ -66,6 +66,23 @@ def test_a_late_holder_within_the_margin_sends_no_share():
     assert harness.list_recipients("ja-0") == []
 
 
+def test_a_new_holder_is_not_one_that_has_evicted_the_share():
+    harness = Harness()
+    harness.add_job("j", reused="ab", limit="trusted")
+    harness.deliver_shares()
+    harness.scheduler.remove_job("j")
+    harness.scheduler.drop_share("w0", "ja-0", harness.now)
+    harness.add_job("j", reused="ab", limit="trusted")
+    assert harness.list_recipients("ja-0") == harness.keys[: R + 2]
+
+
+def test_a_piece_that_overtakes_the_report_of_its_shares_ends_their_transfer():
+    harness = Harness()
+    harness.add_job("j")
+    harness.deliver_pieces(["w0"])
+    assert harness.scheduler.traffic["j"].sent_bytes == 2 * SHARE_BYTES
+
+
 def test_late_tasks_bring_more_holders():
     harness = Harness()
     harness.add_job("j", reused="ab", limit="trusted")
@@ -162,6 +179,14 @@ def test_a_near_cell_outweighs_two_distant_ones():
         harness.scheduler.add_job(build_spec(name, a="far", b="b0", reused="ab", limit="link", group=(1,)))
     harness.advance()
     assert harness.list_ordered_shares("w0") == ["neara-0"]
+
+
+def test_of_two_equally_useful_shares_the_smaller_goes_first():
+    harness = Harness(1, held=["largeb-0", "smallb-0"], link_bytes_per_second=1e6)
+    for name, inner in ("large", 2000), ("small", 1000):
+        harness.scheduler.add_job(build_spec(name, inner=inner, reused="ab", limit="link"))
+    harness.advance()
+    assert harness.list_ordered_shares("w0") == ["smalla-0"]
 
 
 def test_a_worker_without_shares_starts_with_the_one_that_most_cells_use():

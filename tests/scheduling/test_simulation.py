@@ -68,9 +68,9 @@ def test_a_healthy_fleet_gets_almost_no_spare_task_when_shards_are_the_limit(mes
     assert cluster.task_count <= 1.02 * cluster.totals.accepted_piece_count
 
 
-def test_a_swinging_fleet_uses_nine_tenths_of_its_capacity():
+def test_a_swinging_fleet_uses_nearly_all_of_its_capacity():
     case = NIGHTS["cpu"]._replace(a_count=5).scale_rates(4)
-    assert simulate_swings(SMALL, case, Swings(WORKER_COUNT, 0), 0)[1] >= 0.9
+    assert simulate_swings(SMALL, case, Swings(WORKER_COUNT, 0), 0)[1] >= 0.95
 
 
 def test_a_third_of_the_fleet_vanishes_and_returns_empty():
@@ -101,6 +101,28 @@ def test_all_shards_stay_busy_when_they_are_the_limit():
     duration_s = cluster.run_jobs([SimulatedJob("a", "b", (100_000, 4000, 2000))])
     busy_s = sum(shard.processor.busy_s + shard.encoding_s for shard in cluster.shards.values())
     assert busy_s >= 0.7 * len(cluster.shards) * duration_s
+
+
+@pytest.mark.parametrize("name", ["mixed/25/cold", "mixed/50/cold"])
+def test_a_fleet_of_small_and_large_machines_keeps_the_promise_and_uses_the_large_ones(name):
+    assert simulate_small_case(name, "random")[0] <= 2 * get_healthy_time(name)
+    small_case = get_small_case(name)._replace(large_percent=0)
+    assert get_healthy_time(name) <= 0.8 * simulate_case(SMALL, WORKER_COUNT, small_case, "honest", 0)[0]
+
+
+def test_workers_that_withhold_granted_pieces_cost_at_most_2x():
+    name = "trusted/job/cached"
+    assert simulate_case(Settings(), 300, CASES[name], "withhold", 0)[0] <= (
+        2 * simulate_case(Settings(), 300, CASES[name], "honest", 0)[0]
+    )
+
+
+def test_each_share_of_a_full_size_batch_goes_out_in_one_wave_on_fast_links():
+    case = CASES["full/100/cold"]._replace(b_count=3, link_bytes_per_second=4e8).scale_rates(2)
+    cluster = SimulatedCluster(SMALL._replace(shard_count=24), [build_profile(case, 1)] * WORKER_COUNT)
+    cluster.run_jobs(build_jobs(case._replace(shape=(40_000, 20_000, 4000))))
+    assert {choice.estimate.limit for choice in cluster.choices.values()} == {"compute"}
+    assert set(cluster.wave_counts.values()) == {1}
 
 
 def test_one_seed_gives_one_result():

@@ -52,14 +52,10 @@ def test_a_lost_worker_is_replaced_at_once():
 
 
 def test_idle_workers_come_before_busy_ones():
-    harness = start_cached_job(worker_count=2 * R)
-    harness.deliver_pieces(harness.keys[:1])
-    for name in "kl":
-        harness.add_job(name)
-    assert set(harness.list_assignees(1)) == set(harness.keys[R:])
+    harness = start_cached_job(stripes=2, worker_count=2 * R)
     harness.deliver_pieces(harness.keys[-3:], 1)
-    harness.add_job("m")
-    assert set(harness.keys[-3:]) <= set(harness.list_assignees(3))
+    harness.add_job("k")
+    assert harness.list_assignees(2)[:3] == harness.keys[-3:]
 
 
 def test_successive_cells_go_to_different_workers():
@@ -284,10 +280,11 @@ def test_a_task_brings_its_shares_if_no_link_has_room_for_them():
     assert len(harness.list_recipients("smalla-0")) == R
 
 
-def test_an_express_cell_gets_extra_tasks_on_holders_however_busy():
-    harness = Harness(2 * R)
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_an_express_cell_gets_extra_tasks_on_the_holders_of_most_shares_however_busy(is_cached):
+    harness = Harness(2 * R, held=["tinyb-0"] * is_cached)
     for index in range(R + 1):
-        harness.add_worker(f"holder{index}", list_sharing_ids("tiny"))
+        harness.add_worker(f"holder{index}", ["tinyb-0", *["tinya-0"] * is_cached])
     harness.add_job("large", 40)
     harness.add_job("tiny", size_class=0)
     assert sorted(harness.list_assignees(-1)) == [f"holder{index}" for index in range(R + 1)]

@@ -43,7 +43,7 @@ class SimulatedCluster:
         self.totals, self.used_mac_count, self.excluded_keys = Counters(), 0, set[str]()
         self.task_count, self.wave_counts = 0, Counter[SegmentSpec]()
         self.scheduler_cpu_s = 0.0
-        """Real time, in the scheduler's own code."""
+        """Real CPU time, in the scheduler's own code."""
         self.choices: dict[str, Choice] = {}
         self.finish_times: dict[str, float] = {}
         self._queue, self._run_ids = JobQueue(), map(str, itertools.count())
@@ -133,9 +133,9 @@ class SimulatedCluster:
             self.notify(self._replan_job, run, responsive_count)
 
     def _deliver_event(self, event: Callable[..., None], arguments: tuple[Any, ...], is_timed: bool) -> None:
-        started_at = time.perf_counter()
+        started_at = time.thread_time()
         event(*arguments, *[self.clock.now] * is_timed)
-        self.scheduler_cpu_s += time.perf_counter() - started_at
+        self.scheduler_cpu_s += time.thread_time() - started_at
         self._schedule_advance(self.clock.now + 2 * MESSAGE_LATENCY_S)
 
     def _schedule_advance(self, time_s: float) -> None:
@@ -145,9 +145,9 @@ class SimulatedCluster:
 
     def _advance_scheduler(self, time_s: float) -> None:
         if time_s == self._advance_at:
-            self._advance_at, started_at = math.inf, time.perf_counter()
+            self._advance_at, started_at = math.inf, time.thread_time()
             wakeup_at = self.scheduler.advance(self.clock.now)
-            self.scheduler_cpu_s += time.perf_counter() - started_at
+            self.scheduler_cpu_s += time.thread_time() - started_at
             self._schedule_advance(wakeup_at)
 
     def _replan_job(self, run: Run, responsive_count: int) -> None:
