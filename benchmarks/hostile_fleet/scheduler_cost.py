@@ -14,13 +14,15 @@ def main():
     parser.add_argument("--workers", type=int, default=3000, help="T is a tenth of this")
     parser.add_argument("--shards", type=int, default=24)
     parser.add_argument("--tasks", type=int, default=200_000, help="to skip, and then as many to measure")
-    parser.add_argument("--a-counts", type=int, nargs="+", default=[2, 10, 100], help="each times 40 Bs")
+    parser.add_argument("--nights", type=int, nargs="+", default=[1, 20], help="queued at once")
     options = parser.parse_args()
-    for a_count in options.a_counts:
-        case = CASES["full/100/cold"]._replace(a_count=a_count, b_count=40)
+    for night_count in options.nights:
+        case = CASES["full/100/cold"]._replace(a_count=10, b_count=40)
         settings = Settings(options.workers // 10, options.shards)
         cluster = SimulatedCluster(settings, [build_profile(case, 1)] * options.workers)
-        cluster.submit_jobs(build_jobs(case))
+        for night in range(night_count):
+            jobs = build_jobs(case)
+            cluster.submit_jobs([job._replace(a_id=f"{job.a_id}.{night}") for job in jobs])
         samples = []
         for stop in options.tasks, 2 * options.tasks:
             while cluster.task_count < stop:
@@ -29,7 +31,7 @@ def main():
         duration_s, cpu_s, task_count = (last - first for first, last in zip(*samples, strict=True))
         layout, estimate, *_ = cluster.choices["0"]
         print(
-            f"{40 * a_count} jobs, {layout.code.splits} x {layout.block_count}, {estimate.limit}: "
+            f"{400 * night_count} jobs, {layout.code.splits} x {layout.block_count}, {estimate.limit}: "
             f"{task_count / duration_s:.0f} tasks/s, {cpu_s / duration_s:.2f} cores, "
             f"{1e6 * cpu_s / task_count:.0f} us a task",
             flush=True,
