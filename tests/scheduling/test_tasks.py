@@ -264,6 +264,17 @@ def test_no_stall_is_reported_before_a_slow_link_can_have_carried_the_shares():
     assert not harness.stalls
 
 
+def test_no_stall_is_reported_while_slow_links_carry_the_shares_of_other_cells():
+    harness = Harness(2, held=["otherb-0"], link_bytes_per_second=1e4)
+    harness.add_job("other", reused="ab", limit="link", group=(1,))
+    for index in range(R - 2):
+        harness.add_worker(f"holder{index}", list_sharing_ids("j"))
+    harness.add_job("j", reused="ab", limit="link")
+    harness.deliver_pieces(harness.list_assignees(1), 1)
+    harness.advance(100.0)
+    assert not harness.stalls
+
+
 def test_at_most_a_quarter_of_the_fleet_is_overdue():
     harness = start_cached_job(stripes=3)
     harness.advance(1.0)

@@ -292,7 +292,9 @@ class TaskAssigner:
     def _has_gone_quiet(self, cell: Cell, now: float) -> bool:
         """Whether the workers that answer have long been idle on all codes of this cell's size."""
         timeout_s = max([STALL_TIMEOUT_S, *(2 * _OVERDUE_FACTOR * s for s in cell.latencies_s[-1:])])
-        if cell.a.holders.fetching | cell.b.holders.fetching:
+        # On slow links, the workers that the cell needs may be downloading the shares of other cells.
+        is_waiting = cell.block.job.spec.limit == "link" and bool(self._shares.in_transit)
+        if is_waiting or cell.a.holders.fetching | cell.b.holders.fetching:
             download_s = cell.operand_bytes / self._fleet.pace.link_bytes_per_second
             timeout_s = max(timeout_s, _TRANSFER_TIMEOUT_S, 2 * _OVERDUE_FACTOR * download_s)
         return now > cell.progressed_at + timeout_s and all(
