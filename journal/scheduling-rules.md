@@ -43,6 +43,10 @@ The first row is the worst of eleven behaviors, and the others of two or three.
 - **Two bugs in the plan's limit.** It compared only full-speed times, so the night at 10 MB/s counted as limited by CPU, and
   every slow worker was sent everything: 2.12. And a batch's later jobs counted their sharings as sent, which flipped their
   limit back, also from "trusted". With both fixed, that case gives 1.95, and 1.83 once near cells weigh more.
+- **A stall that was none.** At 2 MB/s the fast workers wait minutes for the slow ones' next B. The scheduler took that for a
+  silent fleet and planned again: 4.78 for the shortened night. With shares in transit it now waits longer: 2.11.
+- That night still misses. Its window of 96 cells is one job, so the fast workers wait whenever the slow ones lack the next B.
+  Earlier, R = 135 gave 1.76 to 1.88, but was slower on both fleets. A window that spans several Bs is untried.
 
 ## Shards as the limit
 
@@ -96,7 +100,7 @@ The aim of less code is **missed**.
 | `scheduling/` and `planning/` | lines | named numbers | other literals but 0, 1 and 2 |
 |---|---|---|---|
 | first design | 1,595 | 62 | 42 |
-| now | @LINES@ | @NAMED@ | @INLINE@ |
+| now | 2,606 | 70 | 53 |
 
 The packages now also hold what the first design kept in the coordinator and the worker, or lacked: the window of cells,
 shard membership, the placement of segments, inbound flow control, the disk cache and the commands. Those were not counted
@@ -104,16 +108,30 @@ on the old side.
 
 ## The scheduler's cost, and 30,000 workers
 
-Sets of workers are integer masks, so one `advance` costs a few operations for each open cell, and a task about 40 us.
+Sets of workers are integer masks, so one `advance` costs a few operations for each open cell, and a task 45 to 65 us.
 The queue is outside the scheduler, which sees at most 64 jobs a lane. A lookahead of 1,024 cells is rebuilt once in eight
 changes of the window, so that its cost for each change is bounded.
 
-One process serves about 12,000 tasks a second on half a core. 30,000 workers would need 150,000, and the field has only
+One process serves about 9,000 tasks a second on half a core. 30,000 workers would need about 90,000, and the field has only
 about 4,000 points, so no cell can use more workers than that. The way there is ten pools of 3,000 workers, each with its
 own scheduler and its own shards, and each cohort's A given to one pool. Nothing is shared but the job queue and the
 metadata. Masks stay valid with one T for the cluster, since workers of different pools that have the same point see the
 same share. Pools also bound the connections: every worker connects to every shard of its pool only. Within a pool, longer
 tasks help most: a message for several cells would cut the rate by as many times. None of this is built.
+
+## Against the first design, on a healthy fleet
+
+| seconds, first design and now | new shares | cached |
+|---|---|---|
+| CPU, one job | 3.33, 3.29 | 3.29, 3.23 |
+| CPU, 8 jobs | 4.67, **4.70** | 4.64, **4.66** |
+| CPU, 400 jobs | 17.84, 17.78 | |
+| links, one job | 3.80, 3.58 | 2.10, 2.02 |
+| links, 8 jobs | 5.65, 4.80 | 2.66, 2.58 |
+| links, 64 jobs | 9.45, 6.60 | 4.66, 4.58 |
+| links, 400 jobs | 26.88, 15.52 | |
+
+The two bold figures are 0.5% slower. The cause is not known. The two simulators are different programs.
 
 ## The simulator
 
