@@ -1,4 +1,5 @@
 import asyncio
+import socket
 import subprocess
 import sys
 import time
@@ -12,6 +13,7 @@ from privmm.chunks import routing as chunk_routing
 from privmm.chunks import server as data_server
 from privmm.chunks.concurrency import FrameLimiter
 from privmm.chunks.format import MAX_FRAME_BYTES, create_chunk_id, encode_frame
+from privmm.config import Endpoint
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.protocol.identity import create_client_context, load_identity
 from tests.chunks.chunk_cluster import HOST, ChunkCluster, create_record, wait_until
@@ -104,6 +106,19 @@ async def test_requests_move_to_another_coordinator(cluster, fault):
     )
     assert all(set(chunk.holders) == {"c0", "c2"} for chunk in chunks + [item.chunk for item in receipts])
     assert all(np.array_equal(region, VALUES) for region in regions)
+
+
+async def test_upload_leaves_a_coordinator_that_reaches_no_peer(cluster, monkeypatch):
+    monkeypatch.setattr(chunk_routing, "BUSY_HEDGE_DELAY_S", 3600)
+    isolated, *peers = cluster.nodes
+    with socket.create_server((HOST, 0)) as silent:
+        endpoint = Endpoint(HOST, silent.getsockname()[1] - Endpoint(HOST, 0).get_data_port(0))
+        records = [msgspec.structs.replace(create_record(node.config), endpoint=endpoint) for node in peers]
+        isolated.replicator.set_coordinators(records)
+        cluster.client.router.peers[isolated.name].chosen_at = -2  # The first choice.
+        async with asyncio.timeout(30):
+            await cluster.client.upload_chunk("matrix", VALUES, 0, 0, 16)
+    assert isolated.list_files()
 
 
 async def test_full_disks(cluster):

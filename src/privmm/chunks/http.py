@@ -85,11 +85,12 @@ async def send_request(
     size_bytes: int,
     query: Mapping[str, int] | None = None,
     frame: Frame | None = None,
+    needs_peers: bool = False,
 ) -> AsyncIterator[aiohttp.ClientResponse]:
     """Yield the successful response of a data port, or raise the error that it reports."""
     url = attempt.peer.choose_url(path, size_bytes)
     body = None if frame is None else FramePayload(frame, attempt.record_progress)
-    probe = asyncio.create_task(_probe_shard(session, attempt, url.with_path("/ping")))
+    probe = asyncio.create_task(_probe_shard(session, attempt, url.with_path("/ping"), needs_peers))
     try:
         async with session.request(method, url, params=query, data=body, timeout=_NO_TIMEOUT) as response:
             await check_response(response)
@@ -98,14 +99,18 @@ async def send_request(
         probe.cancel()
 
 
-async def _probe_shard(session: aiohttp.ClientSession, attempt: Attempt, url: URL) -> None:
-    """While the attempt makes no progress, record whether its shard is alive. Any response proves that."""
+async def _probe_shard(session: aiohttp.ClientSession, attempt: Attempt, url: URL, needs_peers: bool) -> None:
+    """While the attempt makes no progress, record whether its shard is alive.
+
+    Any response proves that. If the request `needs_peers`, the shard must also reach them.
+    """
     while not attempt.is_hedged:
         await asyncio.sleep(PROBE_INTERVAL_S)
         if time.monotonic() - attempt.progressed_at > PROBE_INTERVAL_S / 2:
             with contextlib.suppress(OSError, aiohttp.ClientError):
-                async with session.get(url, timeout=_NO_TIMEOUT):
-                    attempt.probed_at = time.monotonic()
+                async with session.get(url, timeout=_NO_TIMEOUT) as response:
+                    if response.ok or not needs_peers:
+                        attempt.probed_at = time.monotonic()
 
 
 async def check_response(response: aiohttp.ClientResponse) -> None:

@@ -72,6 +72,8 @@ class ChunkRouter:
         """`local` is the calling coordinator, whose disk is usable whether or not it is registered."""
         self._local = local
         self.peers: dict[str, Peer] = {}
+        self.blocked_requests: set[object] = set()
+        """Those that have no candidate left, and cannot succeed without an overdue attempt."""
         self.set_coordinators([])
 
     def set_coordinators(self, coordinators: Sequence[CoordinatorRecord]) -> None:
@@ -105,7 +107,7 @@ class ChunkRouter:
         running: dict[asyncio.Task[T], Attempt] = {}
         results: dict[str, T] = {}
         causes: dict[str, str] = {}
-        failure_counts = Counter[str]()
+        failure_counts, token = Counter[str](), object()
         try:
             while len(results) < required_count:
                 active_count = sum(not attempt.is_hedged for attempt in running.values())
@@ -116,6 +118,8 @@ class ChunkRouter:
                 if len(results) + len(running) < required_count:
                     details = "; ".join(f"{name}: {cause}" for name, cause in sorted(causes.items()))
                     raise ClusterUnavailableError(f"cannot {description} ({details})")
+                if len(results) + sum(not attempt.is_hedged for attempt in running.values()) < required_count:
+                    self.blocked_requests.add(token)
                 await asyncio.wait(running, timeout=_CHECK_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED)
                 for task, attempt in list(running.items()):
                     peer, name = attempt.peer, attempt.peer.record.name
@@ -138,6 +142,7 @@ class ChunkRouter:
                     task.cancel()
                     del running[task]
         finally:
+            self.blocked_requests.discard(token)
             for task in running:
                 if not task.cancel() and not task.cancelled():
                     task.exception()

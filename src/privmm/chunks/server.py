@@ -137,7 +137,9 @@ class DataServer:
             self._request_count -= 1
 
     async def answer_probe(self, request: web.Request) -> web.Response:
-        return web.Response(status=HTTPStatus.NO_CONTENT)
+        """A shard whose peers are silent can confirm no upload, although it is alive."""
+        is_blocked = self._replicator.router.blocked_requests
+        return web.Response(status=HTTPStatus.SERVICE_UNAVAILABLE if is_blocked else HTTPStatus.NO_CONTENT)
 
     async def upload_chunk(self, request: web.Request) -> web.Response:
         """The server draws the chunk's ID, so a client cannot replace or predefine any chunk."""

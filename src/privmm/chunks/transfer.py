@@ -80,7 +80,7 @@ class ChunkTransfer:
             async def upload(attempt: Attempt) -> ChunkReceipt:
                 path = f"/uploads/{owner_id}"
                 async with send_request(
-                    self.session, attempt, "PUT", path, frame.size, query, frame
+                    self.session, attempt, "PUT", path, frame.size, query, frame, needs_peers=True
                 ) as reply:
                     return msgspec.json.decode(await reply.read(), type=ChunkReceipt)
 
