@@ -90,6 +90,7 @@ def main() -> None:
 @click.option("--kind", "kinds", multiple=True, type=click.Choice(list(FAULTS)), help="Default: all.")
 @click.option("--min-duration-s", default=0.0, help="Hold each fault this long, to pass longer timeouts.")
 @click.option("--max-duration-s", default=math.inf, help="Shorten the longer faults.")
+@click.option("--time-limit-s", default=math.inf, help="Start no fault after this time.")
 def run_all(
     fleet: FleetOptions,
     options: LoadOptions,
@@ -98,6 +99,7 @@ def run_all(
     kinds: Sequence[str],
     min_duration_s: float,
     max_duration_s: float,
+    time_limit_s: float,
 ) -> None:
     """Start a cluster, inject faults under load, and check the record. This is the default command."""
     enter_namespaces()
@@ -107,6 +109,7 @@ def run_all(
         fleet,
         options,
         create_schedule(kinds or list(FAULTS), faults, (min_duration_s, max_duration_s), options.seed),
+        time.monotonic() + time_limit_s,
     )
     print_verdict(read_events([directory / HISTORY_FILE_NAME]), directory / SHARE_DIRECTORY_NAME)
 

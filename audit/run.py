@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -48,7 +49,11 @@ def create_schedule(
 
 
 def run_audit(
-    directory: Path, fleet: FleetOptions, options: LoadOptions, schedule: Sequence[ScheduledFault]
+    directory: Path,
+    fleet: FleetOptions,
+    options: LoadOptions,
+    schedule: Sequence[ScheduledFault],
+    deadline: float,
 ) -> None:
     """Write the history, the share summaries and the nodes' logs to `directory`."""
     share_directory = directory / SHARE_DIRECTORY_NAME
@@ -66,7 +71,7 @@ def run_audit(
         try:
             RecoveryMonitor(cluster, START_TIMEOUT_S).wait_for_recovery()
             with Load(cluster.profile_path, history, options) as load:
-                load.run_guarded(_inject_faults, cluster, load, workers, history, schedule)
+                load.run_guarded(_inject_faults, cluster, load, workers, history, schedule, deadline)
         finally:
             _record_logs(cluster.directory / LOG_DIRECTORY, history)
     shutil.rmtree(cluster.directory / "workers")
@@ -108,13 +113,14 @@ def _inject_faults(
     workers: WorkerFaults,
     history: History,
     schedule: Sequence[ScheduledFault],
+    deadline: float,
 ) -> None:
     monitor, stop = RecoveryMonitor(cluster, load.options.timeout_s), threading.Event()
     monitor.wait_for_progress(load)
     thread = threading.Thread(target=load.run_guarded, args=(workers.inject_faults, monitor, stop))
     thread.start()
     try:
-        for entry in schedule:
+        for entry in itertools.takewhile(lambda _: time.monotonic() < deadline, schedule):
             index, name = entry.position, entry.name
             _snapshot_new_disks(cluster, history, monitor)
             fault = SchedulingFault(cluster, load, monitor, workers, entry)
