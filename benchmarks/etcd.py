@@ -16,8 +16,9 @@ import uvloop
 from privmm.metadata.etcd.gateway import StatusReply
 from privmm.metadata.records import CoordinatorRecord, RevocationRecord
 from privmm.runtime import die_with_parent
-from tests.metadata.etcd_cluster import EtcdCluster, wait_until
+from tests.metadata.etcd_cluster import EtcdCluster
 from tests.metadata.test_etcd_member import check_concurrent_writes, has_voters
+from tests.waiting import wait_until_async
 
 LOAD_DURATION_S = 40
 FAULT_COUNT = 40
@@ -117,7 +118,7 @@ async def measure_faults(cluster, catalog):
                     ]
                 )
 
-            durations.append(await time_awaitable(wait_until(is_healthy)))
+            durations.append(await time_awaitable(wait_until_async(is_healthy)))
     print("no write lost; recovery median s", statistics.median(durations), "max s", max(durations))
 
 
@@ -131,7 +132,7 @@ async def run_measurement(measure):
                 len(os.sched_getaffinity(0)),
             )
             catalog = await cluster.open_catalog()
-            await wait_until(lambda: len(catalog.get_all(CoordinatorRecord)) == 3)
+            await wait_until_async(lambda: len(catalog.get_all(CoordinatorRecord)) == 3)
             await measure(cluster, catalog)
             print("end of measurement; node logs follow")
 

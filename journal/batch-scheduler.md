@@ -100,10 +100,10 @@ minutes, since 16 Bs are 830 GB, and I kept the machine hours for the night. At 
 
 1. **A stream read about 35 MB/s** (23 blocks in 140 s, from the scheduler's count of held blocks). It reads ahead four ranges
    of one block, so it gets four connections' share of one saturated shard. Held blocks then took half the window.
-2. **A B reached 100 workers, then the rest.** It is 160 MB a worker, and the others' quarter of memory for shares in transit
-   was full. Its cells held the window for over 100 s with 100 of 170 pieces. Only two to four shares were in transit, so
+2. **A B reached 100 workers, then the rest.** It is 160 MB a worker, so the others' memory for shares in transit was
+   probably full. Its cells held the window for over 100 s with 100 of 170 pieces. Only two to four shares were in transit, so
    each waited for its slowest segment and four coordinators were up to half idle.
-3. **Four leases were lost** in the minutes before this batch, while 32 abandoned jobs ran as stored jobs beside new uploads.
+3. **Four leases were lost** in the minutes before this batch, while the second run's 32 jobs resumed without their consumers.
 4. **Uploads took 75 s,** and no job started before both cohorts were stored.
 
 ## Untried

@@ -39,13 +39,6 @@ from privmm.protocol.identity import create_client_context, create_server_contex
 HOST = "127.0.0.1"
 
 
-def wait_until(predicate, timeout_s=30):
-    deadline = time.monotonic() + timeout_s
-    while not predicate():
-        assert time.monotonic() < deadline, "the condition did not become true"
-        time.sleep(0.01)
-
-
 def create_listeners():
     """Return the sockets of an API port and its first data port."""
     while True:

@@ -25,14 +25,9 @@ from privmm.metadata.records import CoordinatorRecord
 from privmm.metadata.sqlite import SqliteStore
 from privmm.protocol.identity import create_client_context, create_transport_context
 from privmm.protocol.tls_sockets import accept_tls_connections
+from tests.waiting import wait_until_async
 
 HOST = "127.0.0.1"
-
-
-async def wait_until(predicate, timeout_s=30):
-    async with asyncio.timeout(timeout_s):
-        while not predicate():
-            await asyncio.sleep(0.02)
 
 
 def create_config(directory, authority, name, listener, is_replicated=True):
@@ -102,7 +97,7 @@ class Node:
         application.middlewares.insert(0, wait_for_resume)
         self.runner = await serve_application(self.config, application, self.listener.dup())
         self.tasks = [asyncio.create_task(membership.run())]
-        await wait_until(lambda: membership.is_registered)
+        await wait_until_async(lambda: membership.is_registered)
         if with_maintenance:
             self.start_maintenance()
 

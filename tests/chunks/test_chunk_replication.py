@@ -16,7 +16,8 @@ from privmm.chunks.format import MAX_FRAME_BYTES, create_chunk_id, encode_frame
 from privmm.config import Endpoint
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.protocol.identity import create_client_context, load_identity
-from tests.chunks.chunk_cluster import HOST, ChunkCluster, create_record, wait_until
+from tests.chunks.chunk_cluster import HOST, ChunkCluster, create_record
+from tests.waiting import wait_until_async
 
 VALUES = np.random.default_rng(0).integers(-(2**15), 2**15, (30, 20), np.int16)
 REGION = ((0, 30), (0, 20))
@@ -240,7 +241,7 @@ async def test_limiter_bounds_each_source_and_admits_small_frames():
 
     requests = [(8 << 20, "a")] * 5 + [(8 << 20, "b")] * 5 + [(100, "small")]
     tasks = [asyncio.create_task(hold_frame(*request)) for request in requests]
-    await wait_until(lambda: "small" in admitted)
+    await wait_until_async(lambda: "small" in admitted)
     assert admitted == ["a", "a", "b", "small"]
     for task in tasks:
         task.cancel()

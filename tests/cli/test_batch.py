@@ -20,7 +20,8 @@ from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.ledger_stores import LEDGER_FILE_NAME
 from privmm.client.upload import UploadSource
 from privmm.config import Endpoint
-from tests.deploy.helpers import create_factors, wait_until
+from tests.deploy.helpers import create_factors
+from tests.waiting import wait_until
 
 BATCH = ("batch", "--features", "features", "--weights", "weights", "--output", "scores")
 PRODUCT_BYTES = create_factors(0)[2].nbytes

@@ -18,7 +18,8 @@ from privmm import Client, InvalidInputError, LocalCluster
 from privmm.client.batch import matrices, plan, run
 from privmm.client.formats.locations import get_temporary_prefix
 from privmm.testing import WorkerProfile
-from tests.deploy.helpers import create_factors, wait_until
+from tests.deploy.helpers import create_factors
+from tests.waiting import wait_until
 
 FEATURES = {f"f{index}": create_factors(index)[0] for index in range(5)}
 WEIGHTS = {f"w{index}": create_factors(index)[1] for index in range(4)}

@@ -11,7 +11,8 @@ import pytest
 from privmm.cli.main import root_group
 from privmm.cli.options import ADDRESS, SIZE
 from privmm.config import Endpoint
-from tests.deploy.helpers import create_factors, get_worker_states, wait_until
+from tests.deploy.helpers import create_factors, get_worker_states
+from tests.waiting import wait_until
 
 OPERATIONS_DOCUMENT = (Path(__file__).parents[2] / "docs/operations.md").read_text()
 DOCUMENT = (Path(__file__).parents[2] / "docs/cli.md").read_text()

@@ -16,14 +16,8 @@ from privmm.cli.main import root_group
 from privmm.config import CoordinatorConfig, load_config
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.deploy.ports import PortReserver
-from tests.deploy.helpers import (
-    check_product,
-    create_factors,
-    get_worker_states,
-    is_alive,
-    list_process_tree,
-    wait_until,
-)
+from tests.deploy.helpers import check_product, create_factors, get_worker_states, is_alive, list_process_tree
+from tests.waiting import wait_until
 
 UNIT_DIRECTORY = Path(__file__).parents[2] / "deploy/systemd"
 

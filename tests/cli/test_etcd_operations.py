@@ -13,7 +13,8 @@ from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.deploy.etcd.versions import find_etcd
 from privmm.deploy.ports import PortReserver
 from privmm.runtime import die_with_parent
-from tests.deploy.helpers import check_product, create_factors, wait_until
+from tests.deploy.helpers import check_product, create_factors
+from tests.waiting import wait_until
 
 
 @pytest.fixture

@@ -11,7 +11,7 @@ import pytest
 
 import privmm
 from privmm.testing import WorkerProfile
-from tests.deploy.helpers import wait_until
+from tests.waiting import wait_until
 
 SNAKE_CASE = re.compile(r"[a-z]+(_[a-z]+)*")
 VALUE = 918273645

@@ -14,7 +14,7 @@ from privmm import LocalCluster
 from privmm.cli.main import root_group
 from privmm.client import serve_status_page
 from tests.client.browser import PHONE_SIZE, find_overflow
-from tests.deploy.helpers import wait_until
+from tests.waiting import wait_until
 
 FEATURES = {f"cohort-{index}": np.full((20, 8), index, np.int16) for index in range(4)}
 WEIGHTS = {f"model-{index}": np.full((8, 2), index, np.int16) for index in range(10)}

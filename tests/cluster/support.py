@@ -9,6 +9,7 @@ import psutil
 
 import privmm
 from privmm.testing import WorkerProfile
+from tests.waiting import wait_until
 
 TIMEOUT_S = 120
 SMALL_SHARD_MEMORY_BYTES = 8 << 20
@@ -43,14 +44,6 @@ def check_result(job, expected):
 def run_job(client, seed, shape):
     a, b, expected = draw_inputs(seed, *shape)
     return check_result(submit_inputs(client, a, b), expected)
-
-
-def wait_until(predicate):
-    deadline = time.monotonic() + TIMEOUT_S
-    while not (value := predicate()):
-        assert time.monotonic() < deadline, f"the condition is still false after {TIMEOUT_S} s"
-        time.sleep(0.02)
-    return value
 
 
 def list_worker_names(client, state):

@@ -19,8 +19,8 @@ from tests.cluster.support import (
     set_profiles,
     start_cluster,
     submit_inputs,
-    wait_until,
 )
+from tests.waiting import wait_until
 
 SHAPE = (1200, 400, 100)
 MACS_PER_SECOND = 1e8  # The planner then cuts SHAPE into many stripes.

@@ -18,9 +18,9 @@ from tests.cluster.support import (
     start_cluster,
     start_slow_job,
     submit_inputs,
-    wait_until,
 )
 from tests.coding.share_audit import load_shares
+from tests.waiting import wait_until
 
 
 def watch_job(job):

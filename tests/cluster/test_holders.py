@@ -19,10 +19,10 @@ from tests.cluster.support import (
     list_worker_names,
     start_cluster,
     submit_inputs,
-    wait_until,
 )
 from tests.coding.share_audit import audit_zero_shares, load_shares
 from tests.deploy.helpers import send_request
+from tests.waiting import wait_until
 
 
 def create_profile(log_directory, index, **fields):

@@ -15,9 +15,9 @@ from tests.cluster.support import (
     set_profiles,
     start_cluster,
     submit_inputs,
-    wait_until,
 )
 from tests.coding.share_audit import AuditError, audit_zero_shares, group_tiles, load_shares
+from tests.waiting import wait_until
 
 A_ZEROS, B_ZEROS, PRODUCT_ZEROS = (np.zeros(shape, np.int8) for shape in ((240, 256), (256, 80), (240, 80)))
 SLOW_MACS_PER_SECOND = 2e7  # The planner then cuts the zero job into several stripes.

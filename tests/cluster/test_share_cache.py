@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.cluster.support import check_result, draw_inputs, start_cluster, wait_until
+from tests.cluster.support import check_result, draw_inputs, start_cluster
+from tests.waiting import wait_until
 
 SHAPE = (300, 500, 100)
 A_SHARE_BYTES, B_SHARE_BYTES = 6 * 300 * 500, 6 * 500 * 100

@@ -24,8 +24,8 @@ from tests.cluster.support import (
     start_cluster,
     start_slow_job,
     submit_inputs,
-    wait_until,
 )
+from tests.waiting import wait_until
 
 BREAK_STORAGE = """
 import shutil, sys

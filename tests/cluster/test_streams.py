@@ -26,8 +26,8 @@ from tests.cluster.support import (
     run_job,
     set_profiles,
     start_cluster,
-    wait_until,
 )
+from tests.waiting import wait_until
 
 SHAPE = (30_000, 40, 100)
 """Its product is several times what the shards may hold for consumers, so the cluster waits for each."""

@@ -18,8 +18,8 @@ from tests.cluster.support import (
     run_job,
     start_cluster,
     submit_inputs,
-    wait_until,
 )
+from tests.waiting import wait_until
 
 
 def test_result_bits_saves_a_prime(client):

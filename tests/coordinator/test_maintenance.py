@@ -21,7 +21,8 @@ from privmm.metadata.records import (
     RetirementRecord,
     UploadRecord,
 )
-from tests.chunks.chunk_cluster import ChunkCluster, wait_until
+from tests.chunks.chunk_cluster import ChunkCluster
+from tests.waiting import wait_until_async
 
 ROW_COUNT = 12
 
@@ -100,8 +101,8 @@ async def wait_for_copies(cluster, nodes, matrix_id="m"):
             for chunk in cluster.catalog.get(MatrixRecord, matrix_id).chunks
         )
 
-    await wait_until(has_copies)
-    await wait_until(lambda: all(get_replication_status(node.context).is_healthy for node in nodes))
+    await wait_until_async(has_copies)
+    await wait_until_async(lambda: all(get_replication_status(node.context).is_healthy for node in nodes))
     await check_matrix(cluster, nodes[0], matrix_id)
 
 
@@ -133,7 +134,7 @@ async def test_status_is_unhealthy_until_a_wiped_disk_is_inventoried_and_repaire
     assert (status.is_healthy, status.pending_inventories) == (False, ["c0"])
     assert status.under_replicated_count == status.chunks_by_holder["c0"]
     wiped.start_maintenance()
-    await wait_until(lambda: get_replication_status(observer.context).is_healthy)
+    await wait_until_async(lambda: get_replication_status(observer.context).is_healthy)
     await observer.stop(wipe=True)
     await check_matrix(cluster, wiped)
 
@@ -148,14 +149,14 @@ async def test_old_disk_gains_new_chunks_and_loses_deleted_ones(cluster, tmp_pat
     shutil.copytree(tmp_path / "snapshot", node.chunk_directory)
     await node.start()
     await wait_for_copies(cluster, cluster.nodes)
-    await wait_until(lambda: list_owners(cluster) == {"m"})
+    await wait_until_async(lambda: list_owners(cluster) == {"m"})
 
 
 async def test_disk_wiped_between_write_and_commit(cluster):
     chunks = await start_upload(cluster, "m")
     await cluster.nodes[0].stop(wipe=True)
     await cluster.nodes[0].start()
-    await wait_until(lambda: get_replication_status(cluster.nodes[0].context).is_healthy)
+    await wait_until_async(lambda: get_replication_status(cluster.nodes[0].context).is_healthy)
     await commit_upload(cluster, "m", chunks)
     await wait_for_copies(cluster, cluster.nodes)
 
@@ -174,7 +175,7 @@ async def test_corrupt_copy_is_replaced(cluster, monkeypatch, detector):
         monkeypatch.setattr(repair_inventory, "SCRUB_PASS_DELAY_S", 0.1)
         await node.stop()
         await node.start()
-    await wait_until(lambda: path.exists() and path.read_bytes() == expected)
+    await wait_until_async(lambda: path.exists() and path.read_bytes() == expected)
 
 
 @pytest.mark.parametrize("is_transient", [True, False])
@@ -194,9 +195,9 @@ async def test_read_error_loses_no_copy(cluster, monkeypatch, is_transient):
     monkeypatch.setattr(chunk_store, "_read_frame", read_failing_frame)
     assert not any(await asyncio.gather(*(node.replicator.store.read(chunk.id) for node in nodes)))
     if is_transient:
-        await wait_until(lambda: not get_replication_status(nodes[0].context).is_healthy)
+        await wait_until_async(lambda: not get_replication_status(nodes[0].context).is_healthy)
         failing_inodes.clear()
-    await wait_until(lambda: (nodes[0].chunk_directory / chunk.id).stat().st_ino not in failing_inodes)
+    await wait_until_async(lambda: (nodes[0].chunk_directory / chunk.id).stat().st_ino not in failing_inodes)
     await wait_for_copies(cluster, cluster.nodes)
 
 
@@ -235,7 +236,7 @@ async def test_deleted_matrices_and_expired_uploads_are_collected(cluster):
     await start_upload(cluster, "expired")
     await cluster.write_record(UploadRecord, "expired", UploadRecord(expires_at=time.time()))
     await cluster.write_record(MatrixRecord, "deleted", None)
-    await wait_until(lambda: list_owners(cluster) == {"m", "active"}, collection.SWEEP_INTERVAL_S / 2)
+    await wait_until_async(lambda: list_owners(cluster) == {"m", "active"}, collection.SWEEP_INTERVAL_S / 2)
     assert list(cluster.catalog.get_all(UploadRecord)) == ["active"]
 
 
@@ -244,9 +245,9 @@ async def test_copy_that_arrives_after_the_deletion_is_collected_before_the_next
     replicator = cluster.nodes[0].replicator
     frame = await replicator.read_frame(chunk)
     await cluster.write_record(MatrixRecord, "m", None)
-    await wait_until(lambda: not list_owners(cluster))
+    await wait_until_async(lambda: not list_owners(cluster))
     await replicator.write_local_copy(chunk.id, frame)
-    await wait_until(lambda: not list_owners(cluster), collection.SWEEP_INTERVAL_S / 2)
+    await wait_until_async(lambda: not list_owners(cluster), collection.SWEEP_INTERVAL_S / 2)
 
 
 async def test_results_and_orphans_follow_their_jobs(cluster):
@@ -261,7 +262,9 @@ async def test_results_and_orphans_follow_their_jobs(cluster):
     await write_job(cluster, "deleted", "succeeded")
     await cluster.write_record(JobRecord, "job-deleted", None)
     kept_runs = {"running", "succeeded", "run-with-hyphens"}
-    await wait_until(lambda: list_owners(cluster) == kept_runs | {"running-masks", "run-with-hyphens-masks"})
+    await wait_until_async(
+        lambda: list_owners(cluster) == kept_runs | {"running-masks", "run-with-hyphens-masks"}
+    )
     assert {result.run_id for result in cluster.catalog.get_all(ResultRecord).values()} == kept_runs
 
 
@@ -302,7 +305,7 @@ async def test_copy_that_a_repair_has_not_committed_is_kept(tmp_path):
         await write_chunks(cluster, "orphan")
         for member in cluster.nodes:
             member.start_maintenance()
-        await wait_until(lambda: list_owners(cluster) == {"m"})
+        await wait_until_async(lambda: list_owners(cluster) == {"m"})
         assert chunk.id in node.list_files()
 
 
@@ -352,4 +355,4 @@ async def test_successive_wipes_under_load_lose_nothing(cluster):
         await asyncio.gather(create_matrices(f"m{index}", writers), wipe_node(node))
         for matrix_id in committed_ids:
             await wait_for_copies(cluster, cluster.nodes, matrix_id)
-    await wait_until(lambda: list_owners(cluster) == set(committed_ids))
+    await wait_until_async(lambda: list_owners(cluster) == set(committed_ids))

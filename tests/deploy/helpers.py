@@ -1,19 +1,11 @@
 import contextlib
 import http.client
-import time
 from pathlib import Path
 
 import numpy as np
 import psutil
 
 from privmm.protocol.identity import create_client_context
-
-
-def wait_until(predicate, timeout_s=120):
-    deadline = time.monotonic() + timeout_s
-    while not predicate():
-        assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
-        time.sleep(0.02)
 
 
 def list_process_tree(pid):

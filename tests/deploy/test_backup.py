@@ -15,14 +15,8 @@ import pytest
 import privmm
 from privmm.client import backup
 from tests.cluster.support import SMALL_SHARD_MEMORY_BYTES, set_profiles, start_cluster, start_slow_job
-from tests.deploy.helpers import (
-    check_product,
-    create_factors,
-    enroll_node,
-    get_worker_states,
-    send_request,
-    wait_until,
-)
+from tests.deploy.helpers import check_product, create_factors, enroll_node, get_worker_states, send_request
+from tests.waiting import wait_until
 
 
 def wipe_coordinators(cluster):

@@ -10,7 +10,8 @@ from prometheus_client.parser import text_string_to_metric_families
 
 import privmm
 from privmm.protocol.identity import load_identity
-from tests.deploy.helpers import check_product, enroll_node, get_worker_states, send_request, wait_until
+from tests.deploy.helpers import check_product, enroll_node, get_worker_states, send_request
+from tests.waiting import wait_until
 
 DAY_S = 24 * 3600
 SHORT_LIFETIME_DAYS = 20 / DAY_S

@@ -18,7 +18,8 @@ from privmm.deploy.credentials.tokens import decode_token
 from privmm.deploy.enrollment import join_cluster
 from privmm.protocol.identity import load_identity
 from privmm.runtime import die_with_parent
-from tests.deploy.helpers import check_product, get_worker_states, send_request, wait_until
+from tests.deploy.helpers import check_product, get_worker_states, send_request
+from tests.waiting import wait_until
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 

@@ -12,14 +12,8 @@ import pytest
 from privmm import ClusterUnavailableError, InvalidInputError, LocalCluster, PrivmmError
 from privmm.protocol.identity import load_identity
 from privmm.testing import WorkerProfile
-from tests.deploy.helpers import (
-    check_product,
-    create_factors,
-    get_worker_states,
-    is_alive,
-    list_process_tree,
-    wait_until,
-)
+from tests.deploy.helpers import check_product, create_factors, get_worker_states, is_alive, list_process_tree
+from tests.waiting import wait_until
 
 # It has no __main__ guard, and its forked child keeps a copy of every descriptor.
 PARENT_SCRIPT = """

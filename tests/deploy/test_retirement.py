@@ -10,7 +10,8 @@ import pytest
 
 import privmm
 from privmm.protocol.identity import create_client_context
-from tests.deploy.helpers import create_factors, send_request, wait_until
+from tests.deploy.helpers import create_factors, send_request
+from tests.waiting import wait_until
 
 
 def is_served_by_etcd(node_directory, port, path):

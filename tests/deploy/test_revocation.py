@@ -16,8 +16,9 @@ from privmm.coordinator.control.revocations import list_revocations, store_revoc
 from privmm.deploy.deployment import Deployment
 from privmm.protocol.identity import load_identity
 from privmm.protocol.operations_api import Revocation
-from tests.deploy.helpers import enroll_node, open_request, send_request, wait_until
+from tests.deploy.helpers import enroll_node, open_request, send_request
 from tests.deploy.test_policy import catalog
+from tests.waiting import wait_until
 
 __all__ = ["catalog"]
 DAY_S = 24 * 3600

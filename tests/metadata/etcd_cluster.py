@@ -20,16 +20,11 @@ from privmm.deploy.etcd.directory import get_client_url
 from privmm.deploy.etcd.recovery import WaitingState, poll_peers
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.etcd.gateway import EtcdGateway, StatusReply
+from tests.waiting import wait_until_async
 
 HOST = "127.0.0.1"
 PROXIED_HOST = "127.0.0.2"
 TIMEOUT_S = 60
-
-
-async def wait_until(predicate, timeout_s=TIMEOUT_S):
-    async with asyncio.timeout(timeout_s):
-        while not (await result if asyncio.iscoroutine(result := predicate()) else result):
-            await asyncio.sleep(0.02)
 
 
 def allocate_endpoint():
@@ -77,7 +72,7 @@ class Node:
             children = self.get_etcd_processes()
             self.send_signal(signal.SIGKILL)
             await self.process.wait()
-            await wait_until(lambda: not any(map(is_running, children)))
+            await wait_until_async(lambda: not any(map(is_running, children)))
 
     def wipe_disk(self):
         shutil.rmtree(self.config.data_directory)
@@ -177,7 +172,7 @@ class EtcdCluster:
             states = await poll_peers(self.gateway, {node.name: node.client_url})
             return isinstance(states[node.name], WaitingState)
 
-        await wait_until(is_waiting)
+        await wait_until_async(is_waiting)
 
     async def isolate_node(self, node):
         [self.isolated_process] = await asyncio.to_thread(node.get_etcd_processes)

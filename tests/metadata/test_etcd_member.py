@@ -17,7 +17,8 @@ from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Reply
 from privmm.metadata.etcd.router import PROBE_READ
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 from privmm.metadata.store import Write
-from tests.metadata.etcd_cluster import EtcdCluster, Node, allocate_endpoint, is_running, wait_until
+from tests.metadata.etcd_cluster import EtcdCluster, Node, allocate_endpoint, is_running
+from tests.waiting import wait_until_async
 
 
 @pytest.fixture
@@ -55,7 +56,7 @@ async def check_concurrent_writes(store):
     try:
         yield
         count = len(acknowledged)
-        await wait_until(lambda: len(acknowledged) > count)
+        await wait_until_async(lambda: len(acknowledged) > count)
     finally:
         writer.cancel()
     await assert_stored(store, acknowledged)
@@ -95,7 +96,7 @@ async def test_stale_disk_and_lagging_member_lose_no_acknowledged_write(cluster,
 
 async def test_recovery_keeps_a_write_beyond_the_recorded_commit_index(cluster):
     catalog = await cluster.open_catalog()
-    await wait_until(lambda: len(catalog.get_all(CoordinatorRecord)) == 3)
+    await wait_until_async(lambda: len(catalog.get_all(CoordinatorRecord)) == 3)
     store, nodes = catalog.store, await cluster.sort_by_leadership()
     acknowledged = {"data/last": await write_key(store, "data/last")}
     # Pausing first keeps evictions out of the log, so that the write is its last entry.
@@ -125,7 +126,7 @@ async def test_restarts_under_load(cluster):
         await asyncio.gather(second.kill(), third.kill())
         third.wipe_disk()
         await cluster.start_nodes([second, third])
-        await wait_until(lambda: has_voters(cluster, cluster.nodes))
+        await wait_until_async(lambda: has_voters(cluster, cluster.nodes))
 
         await asyncio.gather(*(node.kill() for node in cluster.nodes))
         first.restore_disk()
@@ -143,13 +144,13 @@ async def test_crash_in_the_middle_of_a_rejoin(cluster):
         for is_second_fault in (False, True):
             await joining.kill()
             await joining.start()
-            await wait_until(has_learner)
+            await wait_until_async(has_learner)
             await joining.kill()
             if is_second_fault:
                 await other.kill()
                 await other.start()
             await cluster.start_nodes([joining])
-            await wait_until(lambda: has_voters(cluster, cluster.nodes))
+            await wait_until_async(lambda: has_voters(cluster, cluster.nodes))
 
 
 async def test_etcd_child_is_restarted_and_ends_with_its_parent(cluster):
@@ -157,12 +158,12 @@ async def test_etcd_child_is_restarted_and_ends_with_its_parent(cluster):
     async with check_concurrent_writes(await cluster.open_store()):
         old_ids = await cluster.get_voter_ids(node)
         node.get_etcd_processes()[0].kill()
-        await wait_until(lambda: has_voters(cluster, cluster.nodes, [old_ids[node.name]]))
+        await wait_until_async(lambda: has_voters(cluster, cluster.nodes, [old_ids[node.name]]))
         [child] = node.get_etcd_processes()
         assert os.getpgid(child.pid) == node.process.pid
         node.process.kill()
         await node.process.wait()
-        await wait_until(lambda: not is_running(child))
+        await wait_until_async(lambda: not is_running(child))
 
 
 async def test_lone_survivor_recovers_only_on_command(cluster):
@@ -222,15 +223,17 @@ async def test_retired_member_is_removed_once_its_replacement_votes(cluster):
     catalog = await cluster.open_catalog()
     async with check_concurrent_writes(catalog.store):
         await catalog.transact({}, {(RetirementRecord, retired.name): RetirementRecord()})
-        await wait_until(lambda: getattr(catalog.get(CoordinatorRecord, retired.name), "is_retiring", False))
+        await wait_until_async(
+            lambda: getattr(catalog.get(CoordinatorRecord, retired.name), "is_retiring", False)
+        )
         await asyncio.sleep(1)
         assert await has_voters(cluster, cluster.nodes)
         members = {node.name: node.config.endpoint for node in remaining} | {"new": allocate_endpoint()}
         remaining.append(Node(cluster.create_config("new", members)))
         cluster.nodes.append(remaining[-1])
         await cluster.start_nodes(remaining[-1:])
-        await wait_until(lambda: has_voters(cluster, remaining))
-        await wait_until(lambda: "etcd_member_removed" in retired.log_path.read_text())
+        await wait_until_async(lambda: has_voters(cluster, remaining))
+        await wait_until_async(lambda: "etcd_member_removed" in retired.log_path.read_text())
         # A cold start now needs the replacement and not the retired member, with unchanged configurations.
         await asyncio.sleep(1)
         await asyncio.gather(*(node.kill() for node in cluster.nodes))
@@ -244,10 +247,12 @@ async def test_full_disk_leaves_the_membership_alone_until_space_returns(cluster
     monkeypatch.setattr(etcd_directory, "REQUIRED_FREE_BYTES", 1 << 62)
     monkeypatch.setattr("privmm.deploy.etcd.member.JOIN_WAIT_S", 0.1)
     async with check_concurrent_writes(await cluster.open_store(node.name)):
-        await wait_until(lambda: any("is full" in getattr(record, "error", "") for record in caplog.records))
+        await wait_until_async(
+            lambda: any("is full" in getattr(record, "error", "") for record in caplog.records)
+        )
         assert await cluster.get_voter_ids(leader) == old_ids
         monkeypatch.undo()
-        await wait_until(lambda: has_voters(cluster, cluster.nodes, [old_ids[node.name]]))
+        await wait_until_async(lambda: has_voters(cluster, cluster.nodes, [old_ids[node.name]]))
 
 
 async def test_single_member_restarts_after_a_snapshot_and_a_change_of_address(tmp_path):
@@ -261,7 +266,7 @@ async def test_single_member_restarts_after_a_snapshot_and_a_change_of_address(t
             batch = keys[start : start + 500]
             revisions = await asyncio.gather(*(write_key(store, key) for key in batch))
             acknowledged.update(zip(batch, revisions, strict=True))
-        await wait_until(lambda: list(node.config.data_directory.rglob("*.snap")))
+        await wait_until_async(lambda: list(node.config.data_directory.rglob("*.snap")))
         await node.kill()
         cluster.members = {node.name: allocate_endpoint(), "second": allocate_endpoint()}
         cluster.nodes = [Node(cluster.create_config(name, cluster.members)) for name in cluster.members]

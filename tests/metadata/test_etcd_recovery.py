@@ -6,7 +6,8 @@ from privmm.deploy.etcd.log import LogPosition
 from privmm.deploy.etcd.recovery import StartElection, WaitingState, poll_peers
 from privmm.metadata.etcd.gateway import cancel_tasks
 from privmm.protocol.identity import create_client_context
-from tests.metadata.etcd_cluster import HOST, EtcdCluster, wait_until
+from tests.metadata.etcd_cluster import HOST, EtcdCluster
+from tests.waiting import wait_until_async
 
 
 async def start_election(cluster, node):
@@ -18,7 +19,7 @@ async def start_election(cluster, node):
         states = await poll_peers(cluster.gateway, {node.name: node.client_url})
         return task.done() or isinstance(states[node.name], WaitingState)
 
-    await wait_until(is_waiting)
+    await wait_until_async(is_waiting)
     return task
 
 

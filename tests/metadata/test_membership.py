@@ -10,7 +10,8 @@ from privmm.deploy.coordinator import open_store
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.etcd.gateway import cancel_tasks
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
-from tests.metadata.etcd_cluster import TIMEOUT_S, EtcdCluster, allocate_endpoint, wait_until
+from tests.metadata.etcd_cluster import TIMEOUT_S, EtcdCluster, allocate_endpoint
+from tests.waiting import wait_until_async
 
 
 def create_config(directory, name):
@@ -38,7 +39,7 @@ async def run_membership(config, catalog):
     assert not await catalog.transact(membership.fence, {})
     task = asyncio.create_task(membership.run())
     try:
-        await wait_until(lambda: membership.is_registered)
+        await wait_until_async(lambda: membership.is_registered)
         yield membership
     finally:
         await cancel_tasks([task])
@@ -49,7 +50,7 @@ async def test_oldest_registration_leads_until_it_retires_or_stops(tmp_path, cat
         async with run_membership(create_config(tmp_path, "a"), catalog) as second:
             assert (first.is_leader, second.is_leader) == (True, False)
             await catalog.transact({}, {(RetirementRecord, "b"): RetirementRecord()})
-            await wait_until(lambda: second.is_leader)
+            await wait_until_async(lambda: second.is_leader)
             assert catalog.get(CoordinatorRecord, "b").is_retiring
             assert not first.is_leader
             fence = second.fence
@@ -73,7 +74,7 @@ async def test_eviction_ends_the_fence_and_leads_to_a_new_registration(tmp_path,
     async with run_membership(create_config(tmp_path, "a"), catalog) as membership:
         old_fence = membership.fence
         assert await catalog.transact(old_fence, {(CoordinatorRecord, "a"): None})
-        await wait_until(lambda: membership.is_leader)
+        await wait_until_async(lambda: membership.is_leader)
         assert not await catalog.transact(old_fence, {})
         assert await catalog.transact(membership.fence, {})
 
@@ -82,7 +83,7 @@ async def test_paused_coordinator_loses_its_fence_and_a_crashed_one_is_evicted(t
     async with EtcdCluster(tmp_path) as cluster:
         await cluster.start_nodes()
         catalog = await cluster.open_catalog()
-        await wait_until(lambda: len(catalog.get_all(CoordinatorRecord)) == 3)
+        await wait_until_async(lambda: len(catalog.get_all(CoordinatorRecord)) == 3)
         paused = (await cluster.sort_by_leadership())[-1]
         key = (CoordinatorRecord, paused.name)
         old_fence = {key: catalog.get_revision(*key)}
@@ -99,7 +100,7 @@ async def test_paused_coordinator_loses_its_fence_and_a_crashed_one_is_evicted(t
             lambda _, writer: connections.append(writer), "127.0.0.1", endpoint.port
         )
         await catalog.transact({}, {key: CoordinatorRecord(name="crashed", endpoint=endpoint, shard_count=1)})
-        await wait_until(lambda: len(connections) == 3)
+        await wait_until_async(lambda: len(connections) == 3)
         assert catalog.get(*key)
         for connection in (server, *connections):
             connection.close()

@@ -23,6 +23,7 @@ from privmm.protocol.identity import (
     load_identity,
 )
 from privmm.protocol.tls_sockets import accept_tls_connections, open_tls_connection
+from tests.waiting import wait_until_async
 
 HOST = "127.0.0.1"
 LARGE_DATA = random.Random(0).randbytes(24 << 20)
@@ -84,11 +85,6 @@ def run_on_both_loops(test):
     return run_test
 
 
-async def wait_until(predicate):
-    while not predicate():
-        await asyncio.sleep(0.005)
-
-
 @contextlib.asynccontextmanager
 async def listen(credential_directory, recorder):
     listener = socket.create_server((HOST, 0))
@@ -103,7 +99,7 @@ async def connect_pair(credentials, recorder_type=Recorder):
     async with listen(credentials / "coordinator", server) as port:
         context = create_transport_context(credentials / "worker")
         client = await open_tls_connection(recorder_type, HOST, port, context)
-        await wait_until(lambda: server.transport)
+        await wait_until_async(lambda: server.transport)
     return client, server
 
 
@@ -120,7 +116,7 @@ async def test_writes_arrive_in_order_although_the_buffer_is_reused(credentials,
             buffer[:] = bytes(len(buffer))
         offset += size_bytes
         await asyncio.sleep(0)
-    await wait_until(lambda: min(len(client.data), len(server.data)) >= len(LARGE_DATA))
+    await wait_until_async(lambda: min(len(client.data), len(server.data)) >= len(LARGE_DATA))
     assert client.data == server.data == LARGE_DATA
     assert get_peer_identity(server.transport) == load_identity(credentials / "worker")
     assert get_peer_identity(client.transport) == load_identity(credentials / "coordinator")
@@ -138,7 +134,7 @@ async def test_paused_reader_pauses_the_writer(credentials, recorder_type):
     assert (client.flow_events, server.data) == (["pause"], b"")
     assert client.transport.get_write_buffer_size() > 0
     server.transport.resume_reading()
-    await wait_until(lambda: len(server.data) == len(LARGE_DATA))
+    await wait_until_async(lambda: len(server.data) == len(LARGE_DATA))
     assert (client.flow_events, client.transport.get_write_buffer_size()) == (["pause", "resume"], 0)
 
 
@@ -218,7 +214,7 @@ async def test_ssl_module_is_a_valid_client_and_server(credentials):
     async with listen(credentials / "coordinator", server) as port:
         context = create_client_context(credentials / "worker")
         _, client = await loop.create_connection(Recorder, HOST, port, ssl=context)
-        await wait_until(lambda: server.transport)
+        await wait_until_async(lambda: server.transport)
     context = create_server_context(credentials / "coordinator")
     listener = await loop.create_server(lambda: other_server, HOST, 0, ssl=context)
     context = create_transport_context(credentials / "worker")

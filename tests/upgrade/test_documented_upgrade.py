@@ -15,9 +15,10 @@ import pytest
 from privmm import Client
 from privmm.config import count_ports
 from privmm.deploy.ports import PortReserver
-from tests.deploy.helpers import get_worker_states, wait_until
+from tests.deploy.helpers import get_worker_states
 from tests.upgrade.snapshots import Snapshot
 from tests.upgrade.test_v1_clusters import NARROW, TALL, TIMEOUT_S, check_scores
+from tests.waiting import wait_until
 
 PAGE = (Path(__file__).parents[2] / "docs/operations.md").read_text()
 SECTION = PAGE.partition("\n## Upgrade\n")[2].partition("\n## ")[0]

@@ -14,9 +14,9 @@ from click.testing import CliRunner
 from privmm import Client, ClusterUnavailableError, InvalidInputError, JobFailedError, LocalCluster
 from privmm.cli.main import root_group
 from privmm.config import ClientConfig, load_config
-from tests.deploy.helpers import wait_until
 from tests.upgrade.generate_v1 import BATCH_ARGUMENTS
 from tests.upgrade.snapshots import Snapshot
+from tests.waiting import wait_until
 
 TIMEOUT_S = 120
 SCORES = [[14.5, 534], [15.25, 610]]

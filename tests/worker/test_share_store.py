@@ -1,7 +1,5 @@
 """Shares in a worker's memory and on its disk."""
 
-import asyncio
-
 import numpy as np
 import pytest
 
@@ -12,6 +10,7 @@ from privmm.protocol.messages import ShareHeld, ShareLost
 from privmm.scheduling.specs import ShareSpec
 from privmm.worker.share_files import ShareFiles
 from privmm.worker.share_store import ShareStore
+from tests.waiting import wait_until_async
 
 VALUES = np.random.default_rng(0).integers(-2025, 2026, (2, 5, 70), np.int16)
 CORRUPTIONS = {
@@ -25,12 +24,6 @@ CORRUPTIONS = {
 
 def create_spec(sharing_id, side="a"):
     return ShareSpec(sharing_id, side, (1, 1, 1), 2, 5, 70, 32)
-
-
-async def wait_until(predicate):
-    async with asyncio.timeout(60):
-        while not predicate():
-            await asyncio.sleep(0.001)
 
 
 class Store(ShareStore):
@@ -48,7 +41,7 @@ class Store(ShareStore):
         await self.wait_for_disk()
 
     async def wait_for_disk(self):
-        await wait_until(lambda: not any(share.is_busy for share in self.cache.resident.values()))
+        await wait_until_async(lambda: not any(share.is_busy for share in self.cache.resident.values()))
 
     async def read_share(self, spec):
         self.load_share(spec)
@@ -127,5 +120,5 @@ async def test_shares_are_deleted_by_set(tmp_path):
     for sharing_id in ("old-0", "old-1", "older-0"):
         await store.receive_share(create_spec(sharing_id))
     store.forget_sets({"old"})
-    await wait_until(lambda: [path.stem for path in tmp_path.iterdir()] == ["older-0"])
+    await wait_until_async(lambda: [path.stem for path in tmp_path.iterdir()] == ["older-0"])
     assert store.cache.list_shares() == ["older-0"]

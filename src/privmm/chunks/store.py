@@ -24,6 +24,7 @@ from privmm.chunks.format import (
     verify_frame,
 )
 from privmm.errors import InvalidInputError
+from privmm.private_files import synchronize_directory
 
 T = TypeVar("T")
 
@@ -35,14 +36,6 @@ TEMPORARY_FILE_LIFETIME_S = 600.0
 _THREAD_COUNT = 32
 
 logger = logging.getLogger(__name__)
-
-
-def _sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def _enable_direct_io(descriptor: int) -> None:
@@ -82,7 +75,7 @@ class ChunkStore:
         self._corrupt_directory = self.directory / "corrupt"
         for directory in (data_directory, self.directory, self._corrupt_directory):
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            _sync_directory(directory.parent)
+            synchronize_directory(directory.parent)
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "chunk-store")
 
     def close(self) -> None:
@@ -153,7 +146,7 @@ class ChunkStore:
             raise
         finally:
             os.close(descriptor)
-        _sync_directory(self.directory)
+        synchronize_directory(self.directory)
 
     def _read_file(self, path: Path, use_page_cache: bool) -> Frame | None:
         try:

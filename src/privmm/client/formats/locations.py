@@ -17,6 +17,7 @@ from typing import Any, BinaryIO, NamedTuple
 
 from privmm.client.formats.remote_files import RemoteFile, write_in_background
 from privmm.errors import InvalidInputError
+from privmm.private_files import synchronize_directory
 
 _URL_PATTERN = re.compile(r"([A-Za-z][A-Za-z0-9+.-]+):(/+)")
 _VERSION_FIELDS = ("ETag", "etag", "generation", "LastModified", "Last-Modified", "mtime", "created")
@@ -179,11 +180,7 @@ class LocalLocation(Location):
             temporary_path.replace(self.path)
         finally:
             temporary_path.unlink(missing_ok=True)
-        directory_descriptor = os.open(self.path.parent, os.O_RDONLY)
-        try:
-            os.fsync(directory_descriptor)
-        finally:
-            os.close(directory_descriptor)
+        synchronize_directory(self.path.parent)
 
     def check_writable(self) -> None:
         if not self.is_directory():

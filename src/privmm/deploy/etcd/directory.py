@@ -22,6 +22,7 @@ from privmm.config import CoordinatorConfig, Endpoint
 from privmm.deploy.etcd.log import LogPosition, read_log
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.metadata.etcd.gateway import Member, format_url
+from privmm.private_files import synchronize_directory, write_private_file
 
 REQUIRED_FREE_BYTES = 144 << 20
 """etcd preallocates two log files of 64 MB. A joining member also needs two copies of the database."""
@@ -113,8 +114,8 @@ class MemberDirectory:
             )
         path = self.path / f"data-{secrets.token_hex(4)}"
         path.mkdir(mode=0o700)
-        _synchronize_directory(self.path)
-        _synchronize_directory(self.path.parent)
+        synchronize_directory(self.path)
+        synchronize_directory(self.path.parent)
         return path
 
     def allocate_reserve(self) -> None:
@@ -137,7 +138,7 @@ class MemberDirectory:
     def mark_voter(self, data_directory: Path) -> None:
         # etcd before 3.6.15 does not fsync the directory after it renames a snapshot from the leader.
         for path in data_directory.glob("member/*/"):
-            _synchronize_directory(path)
+            synchronize_directory(path)
         _write_durably(data_directory / "voter", b"")
 
     def delete_data_directories(self, kept_path: Path | None) -> None:
@@ -161,18 +162,4 @@ class MemberDirectory:
 
 def _write_durably(path: Path, content: bytes) -> None:
     path.parent.mkdir(mode=0o700, exist_ok=True)
-    temporary_path = path.with_suffix(".partial")
-    with temporary_path.open("wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    temporary_path.replace(path)
-    _synchronize_directory(path.parent)
-
-
-def _synchronize_directory(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+    write_private_file(path, content)
