@@ -19,6 +19,20 @@ warm-up. [The performance page](../docs/performance.md) has the commands.
 The failed run had no injected fault: all three coordinators answered that none leads, for the client's 30 s of retries. Its logs
 were not kept. The release became cheaper with each run, so its median overstates the gain.
 
+## At 083eef1
+
+| each run | 02ca25c | 083eef1 |
+|---|---|---|
+| the 12 jobs: trusted CPU-s a job | 50.8 | 29.8, 32.6 |
+| elapsed, s | 81.0 | 94.9, 94.4 |
+| the whole machine's CPU-s | 2,568 | 1,624, 1,640 |
+| epochs | | 4, 2 |
+| the default night with 30 liars | 126.4 s, 1.79 trusted CPU-s a job | failed after 162 of 400 jobs |
+
+All three coordinators registered again in both batches, and none deposed a leader, so the longer silence limit does not
+explain or fix this. The night has one coordinator on SQLite, and its client's reads timed out for 30 s. Over half of the CPU
+time was idle in these runs. An untested guess is that the metadata store's fsync waits behind the workers' share files, on the one disk.
+
 ## Figures of the first release that were not repeated
 
 The other figures of that design are in [full-size.md](full-size.md), [night.md](night.md), [latency.md](latency.md),
