@@ -106,10 +106,48 @@ minutes, since 16 Bs are 830 GB, and I kept the machine hours for the night. At 
 3. **Four leases were lost** in the minutes before this batch, while the second run's 32 jobs resumed without their consumers.
 4. **Uploads took 75 s,** and no job started before both cohorts were stored.
 
+## Where the trusted CPU goes on one machine
+
+`benchmarks.trusted_profile` on the 2 x 6 jobs of 30,000 x 2,000 x 4,000, one run on a heavily loaded Zen 5:
+
+| CPU-seconds a job | |
+|---|---|
+| mask and encode | 7.8 |
+| send shares | 5.1 |
+| not attributed: event loop, executor, page faults | 3.9 |
+| receive pieces, and their messages | 2.4 |
+| check and decode | 1.2 |
+| inputs, uploads and products | 1.0 |
+| main processes, etcd and scheduler | 4.7 |
+
+The plan expected 2.7 GB of shares a job, and 4.6 went out, since starved holders were replaced. Shares are the cost, and
+most of their encoding is repeated. With 100 workers on 8 cores I logged every tile: 234 tiles were built 2,106 times,
+1,614 of them for fewer than ten recipients. Of 856 orders, 833 named fewer than ten workers. Single runs:
+
+| change | builds | CPU-s a job, machine 1 | machine 2 |
+|---|---|---|---|
+| none | 2,106 | 9.8 | 11.8 |
+| a tile waits 10 times longer for a full wave | 1,695 | | 11.4 |
+| holders are ordered past a busy downlink | 2,642 | 10.2 | |
+| broadcasts are too | 2,676 | 9.6 | |
+| both, and a wait 50 times longer | 1,346 | | 10.2 |
+
+I kept none: the gains are near the noise, and a long wait lets a hostile reader delay honest ones. About 800 small orders
+survived every change, so my guess at their source, the downlink's limit on streams, was wrong. The next suspects are the
+memory limit on shares in transit, and shares that are ordered with their tasks.
+
+## An honest worker was paused
+
+A worker with a full cache may evict a prefetched share just before its task arrives. Three such races in a row paused it, in
+five of six runs of the cache-miss test. Counting a share's first loss as a quarter left three of six. A credit of one loss
+for each verified piece left none of twelve, and a hostile worker still pays one piece for each further copy.
+
 ## Untried
 
 - Moving a segment that has started, from a slow shard to an idle one.
 - Narrower chunks for a tall matrix, which would make fine segments free.
 - Starting the first cohort's jobs while the second is uploaded.
 - Merging a worker's queued tasks on one B into a taller GEMM.
+- More read-ahead in a stream, and across blocks.
+- Keeping a small segment's coefficients for late recipients.
 - Flow control for chunk reads between coordinators.

@@ -221,6 +221,14 @@ def test_a_worker_that_loses_a_share_again_and_again_waits_for_it():
     assert harness.list_recipients("ja-0").count("w0") == 4
 
 
+def test_a_verified_piece_earns_credit_for_one_later_loss():
+    harness = Harness(R)
+    harness.add_job("j", 2)
+    harness.deliver_pieces(["w0"], 1)
+    lose_share(harness, 10)
+    assert harness.list_recipients("ja-0").count("w0") == 4
+
+
 def test_verified_pieces_make_up_for_lost_shares():
     harness = Harness(R)
     harness.add_job("j", 2)

@@ -184,7 +184,7 @@ class Scheduler:
             for worker in map(self.fleet.workers.get, keys):
                 if worker:
                     self.tasks.finish_task(cell, worker, is_used, now)
-                    self._shares.downlinks[worker].loss_count //= 2
+                    self._shares.downlinks[worker].record_verified_piece()
                     for share in cell.a, cell.b:  # The piece may overtake the worker's own report.
                         if share.holders.fetching & worker.bit:
                             self._shares.finish_fetch(worker, share)

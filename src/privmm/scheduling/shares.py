@@ -23,6 +23,8 @@ _MAX_SEGMENT_S = 10.0
 """A longer segment would leave other shards idle, and hold its plaintext's memory for too long."""
 _MAX_IMBALANCE_BYTES = SHARD_BYTES_PER_SECOND / 2
 _FREE_LOSS_COUNT = 2
+_MAX_LOSS_CREDIT = 8
+"""An honest worker with a full cache may evict several shares just before their tasks reach it."""
 
 
 @dataclass(eq=False)
@@ -32,7 +34,10 @@ class Downlink:
     size_bytes: int = 0
     stream_count: int = 0
     loss_count: int = 0
-    """Shares lost while in use. Each verified piece halves it."""
+    """Shares lost while in use. It is negative while the worker has credit."""
+
+    def record_verified_piece(self) -> None:
+        self.loss_count = max(-_MAX_LOSS_CREDIT, min(self.loss_count // 2, self.loss_count - 1))
 
 
 class ShareTracker:
