@@ -31,7 +31,9 @@ were not kept. The release became cheaper with each run, so its median overstate
 
 All three coordinators registered again in both batches, and none deposed a leader, so the longer silence limit does not
 explain or fix this. The night has one coordinator on SQLite, and its client's reads timed out for 30 s. Over half of the CPU
-time was idle in these runs. An untested guess is that the metadata store's fsync waits behind the workers' share files, on the one disk.
+time was idle in these runs. The p99 latency from submission was 49 and 52 s, so about 45 s of each batch lie outside its jobs.
+An untested guess is that the metadata store's fsync waits while 300 workers delete a cohort's share files on the same disk.
+The release's benchmark deleted its inputs after the timed part, and `run_batch` deletes them within it.
 
 ## Figures of the first release that were not repeated
 
