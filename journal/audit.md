@@ -1,4 +1,60 @@
-# The final audit
+# The audits
+
+## The second design: one scheduler, and streamed batches
+
+The first audit passed unchanged on the new scheduler (18 faults, 2,019 jobs), but it had no batch, never stopped the
+scheduler, and ended each fault on a timer, so a stall that lasted as long as its fault passed. It gained a user with
+streamed batches, ten kinds of fault, and the promises `resumable`, `fenced` and `holders`. The new outages last until the work
+in flight has ended.
+
+| code | fleet | faults | stored jobs | batches | result |
+|---|---|---|---|---|---|
+| `9dda370`, seeds 21 to 25 | 20 workers, T = 2 | 175, of all 28 kinds | 16,642 | 546, with 3,390 outputs and 151 reruns | every check held |
+| earlier commits | 20 workers, T = 2 | 121 | 15,084 | 432 | every check held |
+| an earlier commit | 300 workers, T = 30 | 10, nine of them of new kinds | 852 | 29 | every check held |
+
+Other programs shared the machine, at load averages from 20 to 490. Three more runs were stopped after 56 faults, at a load
+average of 440, and are not counted. Nothing ran on separate machines.
+
+### What it found
+
+No promise was violated. Both faults were stalls, and showed only in the timings. Both had one cause: a coordinator that its
+peers cannot reach still answers clients, and clients leave only a silent one.
+
+| stall | before | fix | after |
+|---|---|---|---|
+| A replaced leader answered a consumer's polls with no blocks, until the lease lapsed at its successor. | 15 s | A reply without news needs a linearizable read. A busy stream never pays for one. | 3.6 s |
+| A shard answered an upload's probes while it waited for a second copy. | 8.5 s an upload | The probe gets status 503 then. Only uploads heed it: among shards, hedges could feed each other. | 3.6 s, at a load average of 400 |
+
+Not fixed: a batch that starts during an outage needs up to 5.5 s for its first output. It makes two clients and two status
+requests, and each finds the silent coordinator by itself. A process-wide list of silent addresses might save 1 to 2 s. A leader that
+is cut off from the workers is detected twice in a row, as a scheduler and then as shards, so some jobs take 6.6 s.
+
+### What the review of privacy found
+
+No key, mask, value or second point reaches a worker through the scheduler, the shards, streams or tokens. A packed tile has
+no byte that depends on its buffer or on the other points of its wave. But `as_float` keeps decimals exact if they are all whole
+numbers, and scales them otherwise. That choice reached workers in three ways:
+
+| path | example | fix |
+|---|---|---|
+| The stored item size, 8 or 4 bytes, limited the stripe height. | 201 stripes or 105, for 200,000 x 20,000 x 300 on 300 workers | Inputs above 16 bits are planned at 8 bytes. |
+| A pair of narrow integers in a batch with decimal inputs | 2 primes or 5 | They are stored at `precision_bits` or more. |
+| A public input was scaled only if the private one was. | Workers decode 3, or 3 times a power of two. | It is always scaled. |
+
+Timing remains: a consumer's speed paces its tasks, and writing text or Parquet takes a time that depends on the values.
+Always scaling would remove the choice, and the exactness of whole numbers with it.
+
+### Wrong guesses
+
+- The first stale scheduler was never stale. It was cut off after the takeover, whose news already waited in its socket buffers.
+  A planted worker that ignores epochs passed, which showed it. With the cut before the takeover, the first stall appeared.
+- A frozen scheduler seemed to cost 0.8 s, less than its detection. Finding the process took the load generator seconds, so the
+  freeze began late in the window. Gaps now also count from the time when the outage is in effect.
+- The p99 latency without a fault seemed to be 4 s, where the leader's log gave 0.5 s. That window included the jobs that ran
+  into the next outage. The rest of the difference is the load generator: 16 users in one process, each with sequential calls.
+
+## The first design
 
 The audit's load, faults and checker were written apart from the product (`faults.md`). These runs are on `c9a2b2a`.
 One later commit changed `src/`: a job's count of rejected pieces could lose a forgery, if the next plan left out the
@@ -29,10 +85,11 @@ failed were those that the load gives a deadline of 0.3 s. An exclusion reached 
 An earlier 300-worker run had one exclusion of 1.04 s, at a load average above 300 (`faults.md`). Nothing was changed
 for it, and it did not recur: the limit can be missed on an overloaded machine.
 
-## What the audit does not cover
+## What the audits do not cover
 
 - Promise 5 is a matter of time, and `benchmarks/hostile.py` measures it, on one machine only.
-- The audit's matrices are small. Congestion at full size cost leases, which it never saw (`full-size.md`).
+- The audit's matrices are small, so its consumers never fill a shard's memory, and detection never takes longer than 2 s.
+  Congestion at full size cost leases, which it never saw (`full-size.md`).
 - No worker on separate machines received a share twice, so that check of `one_point` ran on one machine only.
 - The systemd units were verified, but never run under systemd.
 - A run on separate machines takes several commands, since the faults come from outside.
