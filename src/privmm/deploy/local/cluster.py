@@ -45,7 +45,8 @@ class LocalCluster:
         worker_profiles: Slow or dishonest behavior, by worker index.
         shards_per_coordinator: Default: a third of the cores or half the workers, whichever is less,
             divided among the coordinators.
-        shard_memory_bytes, worker_memory_bytes, worker_disk_bytes: Default: sized to the machine and fleet.
+        shard_memory_bytes, worker_memory_bytes: Default: sized to the machine and fleet.
+        worker_disk_bytes: Default: 0, because the workers' files would delay the coordinators' fsyncs.
         worker_thread_count: The cores that each worker uses, under its one identity.
         entropy_device, max_holder_ratio, sharing_lifetime_s: As in a coordinator's configuration.
         worker_certificate_lifetime_days: Default: 1. The cluster renews its own certificates.
@@ -237,7 +238,7 @@ class LocalCluster:
         budgets = {
             "memory_bytes": machine.choose_worker_memory_bytes(worker_count),
             "thread_count": self._worker_thread_count,
-            "disk_bytes": machine.choose_worker_disk_bytes(self.data_directory, worker_count),
+            "disk_bytes": 0,
         }
         for worker, profile in zip(workers, profiles, strict=True):
             self._deployment.write_config("worker", worker.name, worker.directory, **budgets)
