@@ -136,6 +136,14 @@ I kept none: the gains are near the noise, and a long wait lets a hostile reader
 survived every change, so my guess at their source, the downlink's limit on streams, was wrong. The next suspects are the
 memory limit on shares in transit, and shares that are ordered with their tasks.
 
+## Local workers stalled the metadata store
+
+On an idle 32-core machine the default night failed after 162 jobs, when its coordinator gave no answer for 30 s
+(`figures.md`). A batch now deletes its inputs as it goes, so 300 workers wrote and deleted tens of GB on the store's disk.
+With no disk cache for local workers, one run of each: the night finished in 143 s, and the 12-job batch took 66 s in place
+of 95 s and lost no lease. I did not separate the writes from the deletions. A worker that an operator puts on a
+coordinator's disk could do the same.
+
 ## An honest worker was paused
 
 A worker with a full cache may evict a prefetched share just before its task arrives. Three such races in a row paused it, in

@@ -2,7 +2,6 @@
 
 import os
 import resource
-import shutil
 from pathlib import Path
 
 import psutil
@@ -44,10 +43,6 @@ def choose_shard_memory_bytes(total_shard_count: int) -> int:
 
 def choose_worker_memory_bytes(worker_count: int) -> int:
     return max(16 * _MIB, min(5 * GIB // 2, 2 * get_memory_bytes() // 5 // max(1, worker_count)))
-
-
-def choose_worker_disk_bytes(directory: Path, worker_count: int) -> int:
-    return min(16 * GIB, shutil.disk_usage(directory).free // 4 // max(1, worker_count))
 
 
 def raise_file_limit() -> None:

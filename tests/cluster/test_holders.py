@@ -111,7 +111,7 @@ def test_shards_send_no_expired_share_while_there_is_no_quorum(tmp_path):
 
 
 def test_new_credential_with_an_old_cache_directory_is_not_excluded():
-    with start_cluster(4, 1, worker_memory_bytes=8 << 20) as cluster:
+    with start_cluster(4, 1, worker_memory_bytes=8 << 20, worker_disk_bytes=1 << 30) as cluster:
         client, old_worker = cluster.connect(), cluster.workers[0]
         products = [draw_inputs(seed, 300, 500, 100) for seed in range(8)]
         pairs = [(client.upload(a), client.upload(b)) for a, b, _ in products]

@@ -11,7 +11,7 @@ A_SHARE_BYTES, B_SHARE_BYTES = 6 * 300 * 500, 6 * 500 * 100
 
 @pytest.fixture(scope="module")
 def small_cluster():
-    with start_cluster(3, 1, worker_memory_bytes=8 << 20) as cluster:
+    with start_cluster(3, 1, worker_memory_bytes=8 << 20, worker_disk_bytes=1 << 30) as cluster:
         yield cluster
 
 
