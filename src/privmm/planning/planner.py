@@ -8,6 +8,7 @@ from typing import NamedTuple
 from privmm.coding.geometry import TILE_ALIGNMENT
 from privmm.coding.parameters import Code, Layout, Partition, divide_up
 from privmm.errors import PrivmmError
+from privmm.field.primes import count_primes
 from privmm.planning import memory
 from privmm.planning.cost_model import (
     Estimate,
@@ -89,6 +90,14 @@ class _Candidate(NamedTuple):
     part_count: int
     a_cached: Partition | None
     b_cached: Partition | None
+
+
+def count_product_primes(inner: int, left_bits: int, right_bits: int, result_bits: int | None) -> int:
+    bound = inner << left_bits + right_bits - 2
+    # The product of an inner part may pass a bound that the whole sum keeps.
+    if result_bits and inner <= MAX_BLOCK_INNER:
+        bound = min(bound, 1 << result_bits - 1)
+    return count_primes(bound)
 
 
 def get_min_recovery_threshold(left_mask_count: int, right_mask_count: int) -> int:

@@ -18,7 +18,6 @@ from privmm.client.scoring.factors import iterate_blocks
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.transport import create_path
 from privmm.errors import ClusterUnavailableError, PrivmmError
-from privmm.field.primes import count_primes
 from privmm.planning import planner
 from privmm.planning.cost_model import FleetSummary
 from privmm.protocol.api import check_inner_dimension
@@ -103,17 +102,15 @@ class _Estimator:
         a, b = (self.inputs[item, variant] for item in product.inputs)
         inner_count = a.shape[1]
         check_inner_dimension(inner_count, b.shape[0])
-        bound = inner_count << a.value_bits + b.value_bits - 2
         result_bits = self._preparer.mode.get_result_bits(*product.inputs, inner_count)
-        if result_bits and inner_count <= planner.MAX_BLOCK_INNER:
-            bound = min(bound, 1 << result_bits - 1)
+        prime_count = planner.count_product_primes(inner_count, a.value_bits, b.value_bits, result_bits)
         min_count = planner.get_min_recovery_threshold(factors[0].mask_count, factors[1].mask_count)
         if self.fleet.usable_count < min_count:
             raise ClusterUnavailableError(
                 f"an estimate needs the fleet that will run the batch: {self.fleet.usable_count} workers are "
                 f"usable, and a job needs {min_count}"
             )
-        return planner.Problem(factors[0], factors[1], inner_count, count_primes(bound), has_consumer=True)
+        return planner.Problem(factors[0], factors[1], inner_count, prime_count, has_consumer=True)
 
 
 def estimate_batch(plan: BatchPlan, client: "Client") -> BatchEstimate:

@@ -14,7 +14,6 @@ from privmm.coordinator.control import job_records
 from privmm.coordinator.control.holders import count_eligible_workers
 from privmm.coordinator.control.sharing_index import SharingIndex
 from privmm.coordinator.messages import FleetReport, get_holder_id
-from privmm.field.primes import count_primes
 from privmm.metadata.access_records import get_policy
 from privmm.metadata.records import ExclusionRecord, JobRecord, MatrixRecord, Plan, SharingSetRecord
 from privmm.planning import planner
@@ -100,11 +99,9 @@ class JobPlanner:
             item_size = get_item_size(64 if matrix.value_bits > 16 else matrix.value_bits)
             return planner.Factor(width, item_size, self._get_mask_count(matrix), reuse_count, tuple(cached))
 
-        bound = job.shape[1] << left.value_bits + right.value_bits - 2
-        prime_count = count_primes(bound)
-        # The product of an inner part may pass a bound that the whole sum keeps.
-        if job.result_bits and job.shape[1] <= planner.MAX_BLOCK_INNER:
-            prime_count = count_primes(min(bound, 1 << job.result_bits - 1))
+        prime_count = planner.count_product_primes(
+            job.shape[1], left.value_bits, right.value_bits, job.result_bits
+        )
         batch = job.batch_id or job.submitted_at, job.shape[1], prime_count, left.public, right.public
         has_results = has_reported_block or bool(job_records.list_results(self._catalog, job))
         problem = planner.Problem(
