@@ -7,7 +7,7 @@ from typing import Self
 
 from audit.network import Network, run_command
 from privmm import machine
-from privmm.config import Endpoint
+from privmm.config import GIB, Endpoint
 from privmm.deploy.deployment import DEFAULT_CLIENT_NAME, ClusterSettings, Deployment, get_profile_path
 from privmm.deploy.local.nodes import LOG_DIRECTORY, CoordinatorNode, Node, WorkerNode
 from privmm.deploy.local.supervisor import Supervisor
@@ -38,7 +38,7 @@ class AuditCluster:
             shard_count=shard_count,
             shard_memory_bytes=machine.choose_shard_memory_bytes(len(names) * shard_count),
             worker_memory_bytes=machine.choose_worker_memory_bytes(worker_count),
-            worker_disk_bytes=machine.choose_worker_disk_bytes(directory.parent, worker_count),
+            worker_disk_bytes=min(16 * GIB, shutil.disk_usage(directory.parent).free // 4 // worker_count),
         )
         self.deployment = Deployment.create(directory, settings)
         self._lock_descriptor = lock_directory(directory)
