@@ -20,6 +20,7 @@ from privmm.client.transport import create_path
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.planning import planner
 from privmm.planning.cost_model import FleetSummary
+from privmm.planning.factors import create_factor
 from privmm.protocol.api import check_inner_dimension
 
 if TYPE_CHECKING:
@@ -96,9 +97,7 @@ class _Estimator:
                 self.inputs[item, variant] = _describe_input(item, self._preparer, product.features)
             shape, value_bits, is_public, _, _ = self.inputs[item, variant]
             mask_count = 0 if is_public else self.status.collusion_threshold
-            factors.append(
-                planner.Factor(shape[axis], get_item_size(value_bits), mask_count, self._use_counts[item])
-            )
+            factors.append(create_factor(shape[axis], value_bits, mask_count, self._use_counts[item]))
         a, b = (self.inputs[item, variant] for item in product.inputs)
         inner_count = a.shape[1]
         check_inner_dimension(inner_count, b.shape[0])

@@ -6,7 +6,6 @@ import time
 from collections import OrderedDict
 from collections.abc import Hashable, Sequence
 
-from privmm.chunks.format import get_item_size
 from privmm.coding.masks import draw_keys
 from privmm.coding.parameters import Code, Partition
 from privmm.coordinator.context import Context
@@ -18,6 +17,7 @@ from privmm.metadata.access_records import get_policy
 from privmm.metadata.records import ExclusionRecord, JobRecord, MatrixRecord, Plan, SharingSetRecord
 from privmm.planning import planner
 from privmm.planning.cost_model import FleetSummary
+from privmm.planning.factors import create_factor
 from privmm.scheduling.fleet import summarize_fleet
 
 _MIN_REMAINING_LIFETIME = 0.25
@@ -95,9 +95,9 @@ class JobPlanner:
             shift = max(0, queued_count.bit_length() - 3)
             reuse_count = max(use_count, queued_count >> shift << shift)
             width = matrix.shape[0 if is_left else 1]
-            # Decimals have 24 bits if scaled and 64 if whole, and a plan must not show workers which.
-            item_size = get_item_size(64 if matrix.value_bits > 16 else matrix.value_bits)
-            return planner.Factor(width, item_size, self._get_mask_count(matrix), reuse_count, tuple(cached))
+            return create_factor(
+                width, matrix.value_bits, self._get_mask_count(matrix), reuse_count, tuple(cached)
+            )
 
         prime_count = planner.count_product_primes(
             job.shape[1], left.value_bits, right.value_bits, job.result_bits
