@@ -60,9 +60,10 @@ def test_python_example(harness, client, tmp_path, monkeypatch):
 
 
 def test_documentation_lists_every_route_and_limit():
-    pages = "".join(page.read_text() for page in (Path(__file__).parents[2] / "docs").glob("*.md"))
     for route in ROUTES:
-        assert re.search(rf"`[A-Z, ]*{route.method}[A-Z, ]* {re.escape(route.path)}`", pages), route.path
+        assert re.search(rf"`[A-Z, ]*{route.method}[A-Z, ]* {re.escape(route.path)}`", DOCUMENTATION), (
+            route.path
+        )
     for name, limit in vars(api).items():
         if name.startswith("MAX_") and name.endswith(("_COUNT", "_LENGTH")):
             assert f"{limit:,}" in DOCUMENTATION, name
