@@ -48,7 +48,36 @@ another cohort may have larger values than the sample; a limit of 64 gained noth
 Dividing a model by the 2-norm or the sum of its terms gave 5.2e-5 and 6.4e-5 in place of 4.1e-5. Adding the intercept on
 the client, in place of a column of ones, changed nothing here. With every measurement shifted by five times its mean,
 intercepts reach 107, and it lowered the error from 1.4e-4 to 8.0e-5. It is not built: the intercept would have to travel
-with the job for a resumed batch, and integers need the column anyway. That data misses 1e-4 at 24 bits, and needs 25.
+with the job for a resumed batch, and integers need the column anyway.
+
+## Features far from zero, and heavy tails
+
+That miss of 1e-4 was the mild case. Blood pH is 7.4 +- 0.05, so its term is 150 times what it contributes, and the
+intercept cancels it. Troponin is log-normal with a sigma above 1, so one value sets the scale of its whole row. Largest
+errors at 24 bits, on 20,000 x 1,500 and 12 models, from a NumPy model of the rounding:
+
+| Option | Log-normal, sigma 0.5 | Shifted by 5 means | A third within 0.3% to 30% of their mean | Sigma 1.5 |
+|---|---|---|---|---|
+| As above | 4.3e-5 | 1.5e-4 | 6.6e-4 | 4.6e-4 |
+| The intercept added on the client | 4.3e-5 | 6.9e-5 | 4.4e-4 | 4.6e-4 |
+| Features centred on their midrange | 4.1e-5 | 4.8e-5 | 5.9e-5 | 5.1e-4 |
+| Centred on their median | 4.3e-5 | 4.3e-5 | 7.3e-5 | 8.1e-4 |
+| The same, with the intercept on the client | 4.2e-5 | 4.4e-5 | 7.2e-5 | 8.1e-4 |
+| Not centred; a row's root mean square fills 24 bits, its largest value up to 26 | 1.3e-5 | 3.6e-5 | 1.9e-4 | 1.3e-4 |
+| The same, up to 30 | 4.3e-6 | 2.0e-5 | 8.5e-5 | 3.1e-5 |
+| **Median and root mean square** | 2.5e-6 | 2.7e-6 | 2.9e-6 | 2.0e-5 |
+
+The guess was that centring would do. It does nothing for tails. The primes were sized for 1,500 terms that are all at the
+maximum, which no real row is. By Cauchy-Schwarz, limiting each row's and column's Euclidean norm gives the same bound on
+the product, so the job declares it as `result_bits` and keeps its five primes. The price is a stored value of 4 bytes in place
+of 3, and of 3 in place of 2 at 16 bits. The median keeps sparse codes sparse, and the midrange gave 1.1e-4 on another seed.
+
+The cohort of `tests/cli/test_clinical_models.py` now mixes all of these. On a cluster its error fell from 6.3e-4 to 4.2e-6 and
+its bound from 0.012 to 1.4e-4. At 16 bits, the error fell from 0.18 to 0.0011.
+
+Centring happens in float64, so its error joins the proven bound. An intercept that cancels to nearly 0 would get a tiny
+scale, which magnifies that error, so it counts as the model's largest term. Without `intercept` nothing is centred: a
+column that only scaled jobs have would show workers that the inputs were not whole numbers.
 
 ## What must not depend on values
 

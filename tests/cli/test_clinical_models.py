@@ -20,9 +20,15 @@ PAGE = (Path(__file__).parents[2] / "docs/cli.md").read_text()
 
 
 def create_cohort(generator, row_count, feature_count):
-    """Return log-normal measurements of scales from 1e-3 to 1e5, of which every third is a sparse code."""
-    scales = 10 ** generator.uniform(-3, 5, feature_count)
-    values = generator.lognormal(sigma=0.5, size=(row_count, feature_count)) * scales
+    """Return features of scales from 1e-3 to 1e5.
+
+    A third are sparse codes. A third stay within 0.3% to 30% of their mean, as pH and sodium do. The others
+    are log-normal, with tails up to those of troponin.
+    """
+    sigmas = generator.uniform(0.2, 1.5, feature_count)
+    sigmas[1::3] = 10 ** generator.uniform(-2.5, -0.5, len(sigmas[1::3]))
+    values = generator.lognormal(sigma=sigmas, size=(row_count, feature_count))
+    values *= 10 ** generator.uniform(-3, 5, feature_count)
     codes = values[:, ::3]
     codes[:] = generator.random(codes.shape) < 10 ** generator.uniform(-3.5, -1, codes.shape[1])
     ids = pd.Index([f"P{index:05}" for index in range(row_count)], name="patient_id")

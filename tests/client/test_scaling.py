@@ -50,6 +50,10 @@ def test_raw_clinical_units_need_no_bits(client):
     assert client.list_matrices() == client.list_jobs() == []
 
 
+def convert_to_fractions(values):
+    return np.array([[Fraction(*value.as_integer_ratio()) for value in row] for row in values])
+
+
 def test_bound_is_never_below_the_true_error(client, score, monkeypatch):
     monkeypatch.setattr("privmm.client.upload.MAX_BLOCK_BYTES", 64)
     generator = np.random.default_rng(0)
@@ -62,9 +66,6 @@ def test_bound_is_never_below_the_true_error(client, score, monkeypatch):
             return np.vectorize(lambda value: Decimal(f"{value:.5g}"))(values)
         return values.astype(generator.choice(["float32", "float64"]))
 
-    def convert_to_fractions(values):
-        return np.array([[Fraction(*value.as_integer_ratio()) for value in row] for row in values])
-
     for index in range(80):
         monkeypatch.setattr("privmm.coordinator.api.rounding.MAX_SAMPLE_ENTRY_COUNT", 1 if index % 2 else 99)
         row_count, inner_count, column_count = generator.integers(1, 6, 3)
@@ -76,6 +77,38 @@ def test_bound_is_never_below_the_true_error(client, score, monkeypatch):
         errors = convert_to_fractions(scores) - convert_to_fractions(a) @ convert_to_fractions(b)
         # Converting an exact product to float64 is no rounding of the inputs.
         assert np.abs(errors).max() <= (job.error_bound or 2.0**-53 * np.abs(scores).max())
+
+
+@pytest.mark.parametrize("centre", [1, 10**6, 10**15, 10**20])
+@pytest.mark.parametrize("precision_bits", [4, 24, 31])
+def test_bound_covers_the_centring_of_features(score, centre, precision_bits):
+    generator = np.random.default_rng(centre % 7)
+    a = np.vectorize(Fraction)(generator.integers(-999, 999, (40, 3)).astype(object), 1000) + centre
+    b = np.vectorize(Fraction)(generator.integers(-999, 999, (3, 2)).astype(object), 1000)
+    intercepts = -centre * b.sum(axis=0)
+    weights = pd.DataFrame([*b, intercepts], ["a", "b", "c", "bias"], ["first", "second"])
+    scores, job = score(a, weights, intercept="bias", precision_bits=precision_bits, tolerance=float("inf"))
+    assert np.abs(convert_to_fractions(scores) - (a @ b + intercepts)).max() <= job.error_bound
+    assert precision_bits == 4 or job.error_bound <= 1e-6 + 1e-11 * centre
+
+
+def test_intercept_may_cancel_the_centres(client):
+    features = pd.DataFrame({"year": 2000.25 + np.arange(41), "site": 3.0})
+    weights = pd.Series({"year": 1.0, "site": 2.0, "bias": -2026.25})
+    scores = client.multiply(features, weights, as_float=True, intercept="bias", tolerance=1e-4)
+    np.testing.assert_allclose(scores[:, 0], np.arange(-20, 21), atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("inner_count", "precision_bits"), [(2, 2), (64, 16), (64, 31), (1500, 24), (8000, 24), (20_000, 24)]
+)
+def test_aligned_rows_fit_the_primes_of_their_precision(score, inner_count, precision_bits):
+    """A row times itself attains the Cauchy-Schwarz bound."""
+    a = np.repeat(np.linspace(1, 2, 64)[:, None], inner_count, axis=1)
+    a[::2, 1:] /= 1000
+    scores, job = score(a, a.T, precision_bits=precision_bits, tolerance=float("inf"), features_public=True)
+    assert np.abs(scores - a @ a.T).max() <= job.error_bound
+    assert count_primes(1 << job.magnitude_bits - 1) == count_primes(inner_count << 2 * precision_bits - 2)
 
 
 def test_tolerance_names_the_precision_that_suffices(client):
@@ -206,7 +239,12 @@ def test_intercept_is_exact_for_integers_and_unnamed_features(client):
         (FEATURES, WEIGHTS, {"result_bits": 30}, "needs fixed-point"),
         (FEATURES * np.inf, WEIGHTS, {}, "not finite"),
         (FEATURES * 1e200, WEIGHTS, {}, "Rescale"),
-        (np.full((1, 64), 0.9), np.full((64, 1), 0.9), {"precision_bits": 31}, "lower precision_bits by 2"),
+        (
+            np.full((1, 64), 2**30),
+            np.full((64, 1), 0.9),
+            {"precision_bits": 31, "features_value_bits": 32},
+            "lower precision_bits by 3",
+        ),
     ],
 )
 def test_invalid_model_is_refused(client, features, weights, options, message):

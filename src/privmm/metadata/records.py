@@ -58,6 +58,10 @@ class Scaling(msgspec.Struct, frozen=True):
     max_magnitude: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     max_row_sum: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     """With "rows": the norms of ValueStatistics in real units."""
+    precision_bits: int | None = None
+    """None if it is the matrix's `value_bits`."""
+    max_norm: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    """A public bound on the Euclidean norm of the integers of each scaled row or column."""
 
 
 class LabelDigest(msgspec.Struct, frozen=True):

@@ -26,7 +26,7 @@ from privmm.client.scoring.factors import Factor, iterate_blocks
 from privmm.client.scoring.models import align_weights, create_operand, split_intercept
 from privmm.client.scoring.modes import Mode
 from privmm.client.scoring.options import ScoringOptions
-from privmm.client.scoring.scaling import Floats, choose_feature_scales
+from privmm.client.scoring.scaling import FeatureScales, Floats, choose_feature_scales
 from privmm.client.scoring.sources import (
     FixedFeatures,
     FixedWeights,
@@ -127,7 +127,8 @@ class Preparer:
             ) != self._get_layout(features):
                 raise InvalidInputError("the features changed while they were read")
             elif is_scaled:
-                yield ScaledFeatures(source, intercept, scales, self._scoring.precision_bits)
+                limits = self.mode.get_integer_range(source.column_count + (intercept is not None))
+                yield ScaledFeatures(source, intercept, scales, limits)
             else:
                 yield FixedFeatures(source, intercept)
 
@@ -141,7 +142,7 @@ class Preparer:
         scales = self._get_scales(layout)
         source, values = self._read_weights(weights, layout)
         if self._is_scaled(weights):
-            yield ScaledWeights(source, values, scales, self._scoring.precision_bits)
+            yield ScaledWeights(source, values, scales, self.mode.get_integer_range(len(values)))
         else:
             yield FixedWeights(source, values)
 
@@ -209,11 +210,9 @@ class Preparer:
             layout.create_operand(), labels, values, _get_resolution(source), self._scoring
         )
 
-    def _get_scales(self, layout: Layout) -> Floats | None:
+    def _get_scales(self, layout: Layout) -> FeatureScales | None:
         """Return None if the features keep their units. Public ones would show the weights' scales."""
-        if self._scoring.features_options["public"] or not all(
-            map(self._is_scaled, (*self._features, *self._weights))
-        ):
+        if self._scoring.features_options["public"] or not self.mode.scales_every_input:
             return None
 
         def read_models() -> Iterator[Floats]:
@@ -221,13 +220,14 @@ class Preparer:
                 with contextlib.suppress(InvalidInputError):  # Its upload reports the error.
                     yield self._read_weights(weights, layout)[1]
 
+        has_intercept = self._scoring.intercept is not None
         return self._memoize(
-            ("scales", layout), lambda: choose_feature_scales(self._sample_magnitudes(layout), read_models())
+            ("scales", layout),
+            lambda: choose_feature_scales(self._read_sample(layout), read_models(), has_intercept),
         )
 
-    def _sample_magnitudes(self, layout: Layout) -> Floats:
-        """Return each feature's largest magnitude in the first rows of the first input of `layout`."""
-        magnitudes = np.zeros(layout.column_count)
+    def _read_sample(self, layout: Layout) -> Floats:
+        """Return the first rows of the first input of `layout`."""
         # Public weights show their scales to workers, so those must not depend on the features.
         for features in () if self._scoring.weights_options["public"] else self._features:
             with contextlib.suppress(InvalidInputError):
@@ -235,6 +235,5 @@ class Preparer:
                     with features.open_source(as_float=True) as source:
                         blocks = source.iterate_blocks(1 + _SAMPLE_ENTRY_COUNT // max(1, layout.column_count))
                         if (sample := next(blocks, None)) is not None:
-                            magnitudes = np.abs(sample).max(axis=0)
-                            break
-        return magnitudes if self._scoring.intercept is None else np.append(magnitudes, 1.0)
+                            return np.array(sample, np.float64)
+        return np.empty((0, layout.column_count))

@@ -13,7 +13,14 @@ from privmm.chunks.scales import Exponents, encode_exponents
 from privmm.client.formats import MatrixSource
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.labels import Labels
-from privmm.client.scoring.scaling import Floats, RoundedRows, round_rows
+from privmm.client.scoring.scaling import (
+    FeatureScales,
+    Floats,
+    IntegerRange,
+    RoundedRows,
+    centre_weights,
+    round_rows,
+)
 from privmm.client.upload import UploadSource
 from privmm.errors import InvalidInputError
 from privmm.metadata.records import Scaling, Underflow
@@ -25,8 +32,8 @@ class ScaledLabels(Labels, frozen=True, kw_only=True):
     exponents: bytes
 
 
-def compute_scale_id(scales: Floats | None) -> str:
-    return "" if scales is None else hashlib.sha256(scales.astype("<f8").tobytes()).hexdigest()[:24]
+def compute_scale_id(scales: FeatureScales | None) -> str:
+    return "" if scales is None else hashlib.sha256(np.array(scales, "<f8").tobytes()).hexdigest()[:24]
 
 
 def _get_min_error(source: MatrixSource) -> float:
@@ -65,11 +72,11 @@ class FixedFeatures(UploadSource):
 
 class ScaledFeatures(FixedFeatures):
     def __init__(
-        self, source: MatrixSource, intercept: str | None, scales: Floats | None, precision_bits: int
+        self, source: MatrixSource, intercept: str | None, scales: FeatureScales | None, limits: IntegerRange
     ) -> None:
         super().__init__(source, intercept)
-        self.value_bits = precision_bits
-        self._scales = scales
+        self.value_bits = limits.value_bits
+        self._scales, self._limits = scales, limits
         self._exponents: list[Exponents] = [np.empty(0, np.int32)]
         self._maxima = np.zeros(4)
         """Over rows, in real units: the magnitude, the sum of magnitudes, the error and the underflow."""
@@ -89,14 +96,18 @@ class ScaledFeatures(FixedFeatures):
 
     def get_fields(self) -> dict[str, Any]:
         max_magnitude, max_row_sum, max_error, underflow_sum = self._maxima.tolist()
+        errors = np.zeros(0) if self._scales is None else self._scales.get_feature_errors()
+        precision_bits, _, max_norm = self._limits
+        scale_id = compute_scale_id(self._scales)
         return {
-            "max_rounding_error": max(max_error, _get_min_error(self.source)),
-            "underflow": Underflow(underflow_sum, has_zeroed_column=True),
-            "scaling": Scaling("rows", compute_scale_id(self._scales), max_magnitude, max_row_sum),
+            "max_rounding_error": max(max_error + float(errors.max(initial=0)), _get_min_error(self.source)),
+            "underflow": Underflow(underflow_sum + float(errors.sum()), has_zeroed_column=True),
+            "scaling": Scaling("rows", scale_id, max_magnitude, max_row_sum, precision_bits, max_norm),
         }
 
     def _round_tile(self, values: Floats) -> tuple[RoundedRows, Floats]:
-        rows = round_rows(values * (1.0 if self._scales is None else self._scales), self.value_bits)
+        values = values.copy() if self._scales is None else self._scales.scale_features(values)
+        rows = round_rows(values, self._limits)
         magnitudes = np.abs(rows.integers)
         norms = [
             magnitudes.max(axis=1, initial=0),
@@ -124,15 +135,28 @@ class FixedWeights(UploadSource):
 
 class ScaledWeights(FixedWeights):
     def __init__(
-        self, source: MatrixSource, values: Floats, scales: Floats | None, precision_bits: int
+        self, source: MatrixSource, values: Floats, scales: FeatureScales | None, limits: IntegerRange
     ) -> None:
-        divisors = 1.0 if scales is None else np.where(scales > 0, scales, 1.0)
-        if scales is not None and values[scales == 0].any():
+        centres, factors = scales or (np.zeros(len(values)), np.ones(len(values)))
+        values, intercept_errors = centre_weights(values, centres)
+        if values[factors == 0].any():
             raise InvalidInputError("the weights changed while they were read")
-        self._columns = round_rows(values.T / divisors, precision_bits)
-        self._scale_id = compute_scale_id(scales)
-        super().__init__(source, self._columns.integers.T)
-        self.value_bits = precision_bits
+        divisors = np.where(factors > 0, factors, 1.0)
+        columns = round_rows(values.T / divisors, limits)
+        if centres.any():
+            errors = np.ldexp(intercept_errors / divisors[-1], -columns.exponents)
+            columns = columns._replace(
+                max_errors=columns.max_errors + errors, underflow_sums=columns.underflow_sums + errors
+            )
+        super().__init__(source, columns.integers.T)
+        self.value_bits = limits.value_bits
+        self._columns = columns
+        self._scaling = Scaling(
+            "columns",
+            compute_scale_id(scales),
+            precision_bits=limits.precision_bits,
+            max_norm=limits.max_norm,
+        )
 
     def get_labels(self) -> Labels:
         exponents = encode_exponents(self._columns.exponents)
@@ -144,5 +168,5 @@ class ScaledWeights(FixedWeights):
         return {
             "max_rounding_error": float(columns.max_errors.max(initial=_get_min_error(self.source))),
             "underflow": Underflow(float(columns.underflow_sums.max(initial=0)), has_zeroed_column),
-            "scaling": Scaling("columns", self._scale_id),
+            "scaling": self._scaling,
         }

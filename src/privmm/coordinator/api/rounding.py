@@ -201,11 +201,12 @@ class _Weights:
         if not limits.any():
             return "Use inputs that need no rounding"
         is_limited, advice = limits > 0, []
-        if scaled := [matrix for matrix in (features.matrix, self.matrix) if matrix.scaling]:
+        matrices = (features.matrix, self.matrix)
+        if precisions := [
+            item.scaling.precision_bits or item.value_bits for item in matrices if item.scaling
+        ]:
             ratio = min(float(np.max(bounds[is_limited] / limits[is_limited])), 2.0**1000)
-            return (
-                f"It needs precision_bits={scaled[0].value_bits + math.ceil(math.log2(2 * ratio))}: use that"
-            )
+            return f"It needs precision_bits={precisions[0] + math.ceil(math.log2(2 * ratio))}: use that"
         for side, matrix, gains in (
             (
                 "a",

@@ -38,6 +38,8 @@ def get_magnitude_bits(a: MatrixRecord, b: MatrixRecord) -> int:
     """Return the width of a product's entries, from public facts alone. Refuse a possible int64 overflow."""
     bound = a.shape[1] << (a.value_bits + b.value_bits - 2)
     magnitude_bits = min(bound.bit_length() + 1, 64)
+    if a.scaling and b.scaling and a.scaling.max_norm and b.scaling.max_norm:
+        bound = min(bound, a.scaling.max_norm * b.scaling.max_norm)
     if bound > INT64_MAX and a.statistics and b.statistics:
         # Hölder's inequality, with the maximum norm on either side.
         bound = min(
