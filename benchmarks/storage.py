@@ -4,14 +4,18 @@ Every run is a new process on the same cores, and the two sides alternate. The l
 reads the whole input into memory, or writes data that is already there. For S3 it uses s3fs, as privmm does,
 or with --native-s3 Arrow's own client. Outside the timed runs, every value is checked.
 
-The server (moto) copies a whole object for each range request, so it dominates the time of a large object.
+The default server (moto) copies a whole object for each range request, so it dominates the time of a large
+object. --minio takes the path of MinIO's server program, which does not.
 """
 
 import argparse
 import os
+import socket
+import subprocess
 import sys
 import tempfile
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -34,7 +38,8 @@ from benchmarks.formats import (
     run_in_process,
 )
 from privmm.client.formats import parse_location, write_matrix
-from tests.formats.s3_server import run_s3_server
+from tests.formats.s3_server import run_s3_server, use_s3_port
+from tests.waiting import wait_until
 
 PART_COUNT = 16
 # Name: (kind of values, bytes per value that count toward the size).
@@ -48,6 +53,32 @@ CASES = {
     "s3/product.npy": ("product", 8),
     "s3/product.csv": ("product", 13.5),
 }
+
+
+@contextmanager
+def run_minio(program):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = listener.getsockname()
+
+    def is_listening():
+        with socket.socket() as probe:
+            return probe.connect_ex(address) == 0
+
+    with use_s3_port(address[1]), tempfile.TemporaryDirectory() as directory:
+        environment = {
+            "HOME": directory,
+            "MINIO_ROOT_USER": os.environ["AWS_ACCESS_KEY_ID"],
+            "MINIO_ROOT_PASSWORD": os.environ["AWS_SECRET_ACCESS_KEY"],
+            "MINIO_BROWSER": "off",
+            "MINIO_UPDATE": "off",
+        }
+        command = [program, "server", "--quiet", "--address", f"127.0.0.1:{address[1]}", f"{directory}/data"]
+        with subprocess.Popen(command, env=environment) as process:
+            try:
+                wait_until(is_listening)
+                yield
+            finally:
+                process.kill()
 
 
 def write_with_library(file, name, source):
@@ -134,6 +165,7 @@ def main():
     parser.add_argument("--core-count", type=int, default=4)
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--native-s3", action="store_true")
+    parser.add_argument("--minio", metavar="PROGRAM")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     arguments = parser.parse_args()
     cores = sorted(os.sched_getaffinity(0))
@@ -143,7 +175,8 @@ def main():
         kind, value_size_bytes = CASES[name]
         row_count = int(arguments.size_gb * 1e9 / value_size_bytes / arguments.column_count)
         os.sched_setaffinity(0, cores)
-        with run_s3_server(), tempfile.TemporaryDirectory() as directory:
+        server = run_minio(arguments.minio) if arguments.minio else run_s3_server()
+        with server, tempfile.TemporaryDirectory() as directory:
             os.sched_setaffinity(0, cores[-arguments.core_count :])
             s3fs.S3FileSystem().mkdir("benchmark")
             url = (

@@ -25,7 +25,7 @@ def _create_environment(endpoint_url):
         "AWS_ENDPOINT_URL": endpoint_url,
         "AWS_DEFAULT_REGION": "us-east-1",
         "AWS_ACCESS_KEY_ID": "testing",
-        "AWS_SECRET_ACCESS_KEY": "testing",
+        "AWS_SECRET_ACCESS_KEY": "testing-secret",
         "AWS_EC2_METADATA_DISABLED": "true",
         "AWS_CONFIG_FILE": os.devnull,
         "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
@@ -34,18 +34,26 @@ def _create_environment(endpoint_url):
 
 
 @contextmanager
+def use_s3_port(port):
+    """Until the exit, this process and its children send s3:// requests to this port of 127.0.0.1."""
+    with mock.patch.dict(os.environ, _create_environment(f"http://127.0.0.1:{port}"), clear=True):
+        s3fs.S3FileSystem.clear_instance_cache()
+        try:
+            yield
+        finally:
+            s3fs.S3FileSystem.clear_instance_cache()
+
+
+@contextmanager
 def run_s3_server():
-    """Yield the server's process. Until the exit, this process and its children send s3:// requests to it."""
+    """Yield the process of a server that s3:// requests go to."""
     arguments, pipes = (
         [sys.executable, "-c", _SERVER_CODE],
         {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE},
     )
     with subprocess.Popen(arguments, env=_create_environment(""), **pipes) as process:
         try:
-            environment = _create_environment(f"http://127.0.0.1:{int(process.stdout.readline())}")
-            with mock.patch.dict(os.environ, environment, clear=True):
-                s3fs.S3FileSystem.clear_instance_cache()
+            with use_s3_port(int(process.stdout.readline())):
                 yield process
         finally:
-            s3fs.S3FileSystem.clear_instance_cache()
             process.kill()

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from typing import Any, NamedTuple
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -43,7 +44,7 @@ def open_row_groups(status: FileStatus, resources: ExitStack) -> tuple[Any, Any,
 class _Window(io.RawIOBase):
     """A remote file, of which `data` at offset `start` is in memory."""
 
-    def __init__(self, file: RemoteFile, start: int, data: bytes | bytearray) -> None:
+    def __init__(self, file: RemoteFile, start: int, data: bytes | memoryview) -> None:
         self._file, self._start, self._data = file, start, memoryview(data)
         self._positions: dict[int, int] = {}
         """By thread. A reader that opens the file seeks to its end while others are between seek and read."""
@@ -77,9 +78,10 @@ def _download_row_groups(file: RemoteFile, metadata: Any) -> Generator[RowGroups
         if stop - start > MAX_MEMORY_BYTES:
             with file.download_range(start, stop) as copy:
                 return RowGroups(pa.OSFile(f"/dev/fd/{copy.fileno()}"), indexes)
-        data = bytearray()
+        data, offset = np.empty(stop - start, np.uint8).data, 0
         for piece in file.iterate_ranges(start, stop):
-            data += piece
+            data[offset : offset + len(piece)] = piece
+            offset += len(piece)
         return RowGroups(pa.PythonFile(_Window(file, start, data), "r"), indexes, 0)
 
     with ThreadPoolExecutor(1, "privmm-download") as executor:
