@@ -62,6 +62,30 @@ def test_remote_parquet_is_fetched_by_row_groups(bucket_url, monkeypatch, max_me
     assert (rows, matrix.row_ids) == (values.tolist(), list(frame.index))
 
 
+def test_wide_remote_row_group_is_fetched_once_in_bands(bucket_url, monkeypatch):
+    monkeypatch.setattr(remote_files, "RANGE_SIZE_BYTES", 1 << 15)
+    monkeypatch.setattr(parquet_sources, "MAX_MEMORY_BYTES", 1 << 17)
+    values = np.random.default_rng(0).integers(-(2**15), 2**15, (500, 300))
+    frame = pd.DataFrame(
+        {f"f{index}": values[:, index].astype(("f8", "i2", "i8")[index % 3]) for index in range(300)}
+    )
+    data, url = frame.to_parquet(), f"{bucket_url}/a.parquet"
+    parse_location(url).write_bytes(data)
+    sizes, iterate_ranges = [], remote_files.RemoteFile.iterate_ranges
+
+    def record_range(file, start, stop):
+        sizes.append(stop - start)
+        return iterate_ranges(file, start, stop)
+
+    monkeypatch.setattr(remote_files.RemoteFile, "iterate_ranges", record_range)
+    assert read_matrix(url)[0] == values.tolist()
+    assert max(sizes) <= 1 << 16 and 0.8 * len(data) < sum(sizes) < len(data)
+    with open_source(url) as source:
+        parse_location(url).write_bytes(data[:100] + bytes([data[100] ^ 1]) + data[101:])
+        with pytest.raises(InvalidInputError, match="changed while it was read"):
+            list(source.iterate_blocks(100))
+
+
 def test_object_replaced_during_a_read_is_refused(bucket_url, monkeypatch):
     monkeypatch.setattr(remote_files, "RANGE_SIZE_BYTES", 1 << 14)
     url, shape = f"{bucket_url}/a.npy", (4000, 8)
@@ -176,7 +200,9 @@ def test_http_and_file_urls(tmp_path, monkeypatch):
 def test_threads_keep_their_own_position_in_a_remote_file():
     """Arrow measures a file by seeking to its end, without the lock that guards its reads."""
     data = bytes(range(100))
-    window = parquet_sources._Window(remote_files.RemoteFile(len(data), None, None), 0, data)
+    window = parquet_sources._Window(
+        remote_files.RemoteFile(len(data), lambda start, stop: data[start:stop], None)
+    )
     window.seek(10)
     with ThreadPoolExecutor(1) as executor:
         assert executor.submit(window.seek, 0, 2).result() == 100

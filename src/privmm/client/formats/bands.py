@@ -18,14 +18,8 @@ MAX_MEMORY_BYTES = 256 << 20
 
 
 class Band(NamedTuple):
-    columns: list[int]
-    """Ascending."""
+    columns: range
     read_blocks: Callable[[], Iterator[IntegerBlock]]
-
-
-def get_column_index(columns: list[int]) -> slice | list[int]:
-    """Return a slice if the ascending `columns` are consecutive, because NumPy copies to one faster."""
-    return slice(columns[0], columns[-1] + 1) if columns[-1] - columns[0] + 1 == len(columns) else columns
 
 
 def assemble_rows(
@@ -40,7 +34,7 @@ def assemble_rows(
     def copy_band(band: Band) -> None:
         row = 0
         for block in band.read_blocks():
-            matrix[row : row + len(block), get_column_index(band.columns)] = block
+            matrix[row : row + len(block), band.columns.start : band.columns.stop] = block
             row += len(block)
 
     list(map_in_threads(copy_band, bands))
@@ -67,7 +61,7 @@ def _assemble_through_file(
             for offset, (columns, _) in zip(offsets, bands, strict=False):
                 row_bytes = len(columns) * dtype.itemsize
                 data = os.pread(file.fileno(), len(block) * row_bytes, offset + first_row * row_bytes)
-                block[:, get_column_index(columns)] = np.frombuffer(data, dtype).reshape(
+                block[:, columns.start : columns.stop] = np.frombuffer(data, dtype).reshape(
                     len(block), len(columns)
                 )
             return block

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow.parquet as pq
+from numpy.typing import NDArray
 
 from privmm.client.formats.bands import Band, assemble_rows
 from privmm.client.formats.locations import FileStatus
@@ -24,7 +25,7 @@ class _ReaderPool:
     """Arrow readers of one source. One is not thread-safe, and opening one has a cost per column."""
 
     def __init__(self, row_groups: RowGroups, metadata: Any) -> None:
-        self._row_groups, self._metadata = row_groups, metadata
+        self.row_groups, self._metadata = row_groups, metadata
         self._idle_readers: list[Any] = []
 
     @contextmanager
@@ -34,9 +35,9 @@ class _ReaderPool:
         except IndexError:
             reader = pq.ParquetReader()
             reader.open(
-                self._row_groups.source,
+                self.row_groups.source,
                 metadata=self._metadata,
-                buffer_size=self._row_groups.buffer_size_bytes,
+                buffer_size=self.row_groups.buffer_size_bytes,
                 pre_buffer=False,
                 page_checksum_verification=True,
             )
@@ -49,14 +50,14 @@ class _ReaderPool:
 
 
 def open_parquet(status: FileStatus, options: ReadOptions, resources: ExitStack) -> MatrixReader:
-    metadata, schema, spans = open_row_groups(status, resources)
+    metadata, schema, iterate_spans = open_row_groups(status, resources)
     layout = ArrowLayout(str(status.location), schema, metadata.num_rows, options)
     # Arrow holds a page of every column that it reads. It numbers the leaves of nested columns separately.
     uses_bands = len(layout.value_indexes) > 2 * _BAND_WIDTH and metadata.num_columns == len(schema)
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
         start = 0
-        for span in spans:
+        for span in iterate_spans(uses_bands):
             readers = _ReaderPool(span, metadata)
             row_counts = {index: metadata.row_group(index).num_rows for index in span.indexes}
             if not uses_bands and row_counts:
@@ -75,21 +76,26 @@ def open_parquet(status: FileStatus, options: ReadOptions, resources: ExitStack)
         rows: range,
         preferred_row_count: int,
     ) -> Iterator[IntegerBlock]:
-        def read_band(columns: list[int], dtype: np.dtype[Any]) -> Iterator[IntegerBlock]:
-            row, indexes = rows.start, [layout.value_indexes[column] for column in columns]
-            with readers.acquire_reader() as arrow_reader:
+        def read_band(columns: range) -> Iterator[IntegerBlock]:
+            row, indexes = rows.start, layout.value_indexes[columns.start : columns.stop]
+            positions = {index: position for position, index in enumerate(indexes)}
+
+            def get_values(batch: Any, indexes: list[int], dtype: np.dtype[Any]) -> NDArray[Any]:
+                return get_batch_values(batch, [positions[index] for index in indexes], dtype)
+
+            with readers.row_groups.load_columns(indexes), readers.acquire_reader() as arrow_reader:
                 for batch in arrow_reader.iter_batches(
                     _BAND_BATCH_ROW_COUNT, [group_index], indexes, use_threads=False
                 ):
-                    values = get_batch_values(batch, list(range(len(columns))), dtype)
-                    yield reader.convert_block(converter, values, row, columns)
-                    row += batch.num_rows
+                    batch_rows, row = range(row, row + batch.num_rows), row + batch.num_rows
+                    yield layout.convert_rows(
+                        reader, converter, batch_rows, partial(get_values, batch), columns
+                    )
 
         layout.add_row_ids(reader, rows, partial(readers.read_column, group_index))
         bands = [
-            Band(columns, partial(read_band, columns, dtype))
-            for dtype, group in layout.groups.items()
-            for columns in (group[i : i + _BAND_WIDTH] for i in range(0, len(group), _BAND_WIDTH))
+            Band(columns, partial(read_band, columns))
+            for columns in readers.row_groups.split_columns(layout.value_indexes, _BAND_WIDTH)
         ]
         return assemble_rows((len(rows), reader.column_count), converter.dtype, bands, preferred_row_count)
 

@@ -2,10 +2,10 @@
 
 import io
 import threading
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
-from typing import Any, NamedTuple
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -16,38 +16,65 @@ from privmm.client.formats.locations import FileStatus, RemoteLocation
 from privmm.client.formats.remote_files import RemoteFile
 
 MAX_MEMORY_BYTES = 192 << 20
-"""A larger remote row group passes through an unnamed temporary file."""
+"""A larger remote row group is fetched by bands of columns, or passes through an unnamed temporary file."""
 
 
-class RowGroups(NamedTuple):
-    source: Any
-    """An Arrow file that holds at least these row groups."""
-    indexes: range
-    buffer_size_bytes: int = 1 << 14
-    """For each column. With 0, Arrow reads a whole column chunk at once."""
+class RowGroups:
+    """`source` is an Arrow file that holds at least the row groups `indexes`.
+
+    `buffer_size_bytes` is for each column. With 0, Arrow reads a whole column chunk at once.
+    """
+
+    def __init__(self, source: Any, indexes: range, buffer_size_bytes: int = 1 << 14) -> None:
+        self.source, self.indexes, self.buffer_size_bytes = source, indexes, buffer_size_bytes
+
+    def split_columns(self, column_indexes: list[int], max_width: int) -> list[range]:
+        """Return bands, as ranges of positions in `column_indexes`."""
+        positions = range(len(column_indexes))
+        return [positions[start : start + max_width] for start in positions[::max_width]]
+
+    def load_columns(self, column_indexes: list[int]) -> AbstractContextManager[None]:
+        """Prepare this thread's reads of one band."""
+        return nullcontext()
 
 
-def open_row_groups(status: FileStatus, resources: ExitStack) -> tuple[Any, Any, Iterator[RowGroups]]:
-    """Return the metadata, the schema and the row groups. An item is valid until the next is requested."""
+SpanIterator = Callable[[bool], Iterator[RowGroups]]
+"""Gets whether the columns will be read in bands. An item is valid until the next is requested."""
+
+
+def open_row_groups(status: FileStatus, resources: ExitStack) -> tuple[Any, Any, SpanIterator]:
+    """Return the metadata, the schema and the row groups."""
     if not isinstance(status.location, RemoteLocation):
         source = resources.enter_context(pa.OSFile(str(status.location)))
     elif (file := status.location.open_file(status)).size_bytes <= remote_files.RANGE_SIZE_BYTES:
         source = pa.BufferReader(b"".join(file.iterate_ranges(0, file.size_bytes)))
     else:
-        footer = pq.ParquetFile(pa.PythonFile(_Window(file, 0, b""), "r"))
-        spans = resources.enter_context(closing(_download_row_groups(file, footer.metadata)))
-        return footer.metadata, footer.schema_arrow, spans
+        footer = pq.ParquetFile(pa.PythonFile(_Window(file), "r"))
+
+        def iterate_spans(uses_bands: bool) -> Iterator[RowGroups]:
+            return resources.enter_context(closing(_download_row_groups(file, footer.metadata, uses_bands)))
+
+        return footer.metadata, footer.schema_arrow, iterate_spans
     footer = pq.ParquetFile(source)
-    return footer.metadata, footer.schema_arrow, iter([RowGroups(source, range(footer.num_row_groups))])
+    row_groups = RowGroups(source, range(footer.num_row_groups))
+    return footer.metadata, footer.schema_arrow, lambda uses_bands: iter([row_groups])
 
 
 class _Window(io.RawIOBase):
-    """A remote file, of which `data` at offset `start` is in memory."""
+    """A remote file, of which some ranges are in memory. Any other read is a request."""
 
-    def __init__(self, file: RemoteFile, start: int, data: bytes | memoryview) -> None:
-        self._file, self._start, self._data = file, start, memoryview(data)
+    def __init__(self, file: RemoteFile) -> None:
+        self._file = file
+        self.loaded_ranges: dict[tuple[int, int], memoryview] = {}
         self._positions: dict[int, int] = {}
         """By thread. A reader that opens the file seeks to its end while others are between seek and read."""
+
+    def load_range(self, start: int, stop: int) -> None:
+        data, offset = np.empty(stop - start, np.uint8).data, 0
+        for piece in self._file.iterate_ranges(start, stop):
+            data[offset : offset + len(piece)] = piece
+            offset += len(piece)
+        self.loaded_ranges[start, stop] = data
 
     def readable(self) -> bool:
         return True
@@ -62,30 +89,62 @@ class _Window(io.RawIOBase):
     def read_buffer(self, size_bytes: int) -> Any:
         start = self.tell()
         stop = self.seek(min(start + size_bytes, self._file.size_bytes))
-        if self._start <= start and stop <= self._start + len(self._data):
-            return self._data[start - self._start : stop - self._start]
+        for (loaded_start, loaded_stop), data in self.loaded_ranges.copy().items():
+            if loaded_start <= start and stop <= loaded_stop:
+                return data[start - loaded_start : stop - loaded_start]
         return self._file.fetch_range(start, stop)
 
     def read(self, size: int = -1) -> bytes:
         return bytes(self.read_buffer(size))
 
 
-def _download_row_groups(file: RemoteFile, metadata: Any) -> Generator[RowGroups]:
+class _BandedRowGroups(RowGroups):
+    """Each band of columns is fetched by the thread that decodes it, so the row group is never held whole."""
+
+    def __init__(self, file: RemoteFile, metadata: Any, index: int) -> None:
+        self._window = _Window(file)
+        self._byte_ranges = _list_byte_ranges(metadata.row_group(index), file.size_bytes)
+        super().__init__(pa.PythonFile(self._window, "r"), range(index, index + 1), 0)
+
+    def split_columns(self, column_indexes: list[int], max_width: int) -> list[range]:
+        """A band is at most two requests, unless it is a single larger column."""
+        bands, first = [], 0
+        for position in range(1, len(column_indexes)):
+            start, stop = self._get_byte_range([column_indexes[first], column_indexes[position]])
+            if position - first == max_width or stop - start > 2 * remote_files.RANGE_SIZE_BYTES:
+                bands.append(range(first, position))
+                first = position
+        return [*bands, range(first, len(column_indexes))]
+
+    @contextmanager
+    def load_columns(self, column_indexes: list[int]) -> Iterator[None]:
+        byte_range = self._get_byte_range(column_indexes)
+        self._window.load_range(*byte_range)
+        try:
+            yield
+        finally:
+            self._window.loaded_ranges.pop(byte_range, None)
+
+    def _get_byte_range(self, column_indexes: list[int]) -> tuple[int, int]:
+        return _join_byte_ranges([self._byte_ranges[index] for index in column_indexes])
+
+
+def _download_row_groups(file: RemoteFile, metadata: Any, uses_bands: bool) -> Generator[RowGroups]:
     """Fetch each span of row groups in a few large requests, while the preceding one is decoded."""
 
-    def download_span(span: tuple[range, int, int]) -> RowGroups:
-        indexes, start, stop = span
-        if stop - start > MAX_MEMORY_BYTES:
-            with file.download_range(start, stop) as copy:
-                return RowGroups(pa.OSFile(f"/dev/fd/{copy.fileno()}"), indexes)
-        data, offset = np.empty(stop - start, np.uint8).data, 0
-        for piece in file.iterate_ranges(start, stop):
-            data[offset : offset + len(piece)] = piece
-            offset += len(piece)
-        return RowGroups(pa.PythonFile(_Window(file, start, data), "r"), indexes, 0)
+    def download_span(indexes: range, start: int, stop: int) -> RowGroups:
+        # The first row group has no predecessor whose decoding its download could overlap.
+        if uses_bands and len(indexes) == 1 and (stop - start > MAX_MEMORY_BYTES or indexes.start == 0):
+            return _BandedRowGroups(file, metadata, indexes.start)
+        if stop - start <= MAX_MEMORY_BYTES:
+            window = _Window(file)
+            window.load_range(start, stop)
+            return RowGroups(pa.PythonFile(window, "r"), indexes, 0)
+        with file.download_range(start, stop) as copy:
+            return RowGroups(pa.OSFile(f"/dev/fd/{copy.fileno()}"), indexes)
 
     with ThreadPoolExecutor(1, "privmm-download") as executor:
-        futures = (executor.submit(download_span, span) for span in _list_spans(metadata, file.size_bytes))
+        futures = (executor.submit(download_span, *span) for span in _list_spans(metadata, file.size_bytes))
         future = next(futures, None)
         while future:
             row_groups, future = future.result(), next(futures, None)
@@ -93,15 +152,33 @@ def _download_row_groups(file: RemoteFile, metadata: Any) -> Generator[RowGroups
                 yield row_groups
 
 
+def _list_byte_ranges(row_group: Any, file_size_bytes: int) -> list[tuple[int, int]]:
+    """Return those of the column chunks. For old writers' files, Arrow reads up to 100 bytes past one."""
+    byte_ranges = []
+    for column in map(row_group.column, range(row_group.num_columns)):
+        start = min(column.dictionary_page_offset or file_size_bytes, column.data_page_offset)
+        byte_ranges.append((start, min(start + column.total_compressed_size + 100, file_size_bytes)))
+    return byte_ranges
+
+
+def _join_byte_ranges(byte_ranges: list[tuple[int, int]]) -> tuple[int, int]:
+    return min(start for start, _ in byte_ranges), max(stop for _, stop in byte_ranges)
+
+
 def _list_spans(metadata: Any, file_size_bytes: int) -> Iterator[tuple[range, int, int]]:
     """Yield consecutive row groups, joined up to a few requests' worth of bytes, with their byte range."""
-    first_index, start, stop = 0, file_size_bytes, 0
+    span: tuple[range, int, int] | None = None
     for index in range(metadata.num_row_groups):
         group = metadata.row_group(index)
-        for column in map(group.column, range(group.num_columns if group.num_rows else 0)):
-            offset = min(column.dictionary_page_offset or file_size_bytes, column.data_page_offset)
-            start, stop = min(start, offset), max(stop, offset + column.total_compressed_size)
-        if stop - start >= 2 * remote_files.RANGE_SIZE_BYTES or index == metadata.num_row_groups - 1:
-            # For old writers' files, Arrow reads up to 100 bytes past a column chunk.
-            yield range(first_index, index + 1), start, min(stop + 100, file_size_bytes)
-            first_index, start, stop = index + 1, file_size_bytes, 0
+        if not (group.num_rows and group.num_columns):
+            continue
+        start, stop = _join_byte_ranges(_list_byte_ranges(group, file_size_bytes))
+        if span:
+            joined_start, joined_stop = _join_byte_ranges([span[1:], (start, stop)])
+            if joined_stop - joined_start <= 4 * remote_files.RANGE_SIZE_BYTES:
+                span = range(span[0].start, index + 1), joined_start, joined_stop
+                continue
+            yield span
+        span = range(index, index + 1), start, stop
+    if span:
+        yield span

@@ -1,5 +1,6 @@
 """The layout of a typed table, and the reader of Arrow tables and Polars frames."""
 
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Generator, Iterable, Sequence
 from contextlib import suppress
@@ -10,7 +11,6 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from privmm.client.formats.bands import get_column_index
 from privmm.client.formats.columns import ColumnSelection, select_columns
 from privmm.client.formats.names import format_row_ids
 from privmm.client.formats.options import ReadOptions
@@ -21,6 +21,13 @@ from privmm.client.formats.values import IntegerBlock, ValueConverter, get_dtype
 from privmm.errors import InvalidInputError
 
 _MAX_BATCH_ROW_COUNT = 1 << 18
+
+
+def _get_column_index(columns: list[int], first_column: int) -> slice | list[int]:
+    """Return a slice if the ascending `columns` are consecutive, because NumPy copies to one faster."""
+    if columns[-1] - columns[0] + 1 == len(columns):
+        return slice(columns[0] - first_column, columns[-1] + 1 - first_column)
+    return [column - first_column for column in columns]
 
 
 class TableLayout:
@@ -70,15 +77,21 @@ class TableLayout:
         converter: ValueConverter,
         rows: range,
         get_values: Callable[[list[int], np.dtype[Any]], NDArray[Any]],
+        band: range | None = None,
     ) -> IntegerBlock:
-        """Convert one batch. get_values returns the given table columns, with missing values masked."""
-        block = np.empty((len(rows), reader.column_count), converter.dtype)
-        for dtype, columns in self.groups.items():
-            values = get_values([self.value_indexes[column] for column in columns], dtype)
-            part = reader.convert_block(converter, values, rows.start, columns)
-            if len(self.groups) == 1:
-                return part
-            block[:, get_column_index(columns)] = part
+        """Convert one batch, or its `band` of value columns.
+
+        get_values returns the given table columns, with missing values masked.
+        """
+        band = band or range(reader.column_count)
+        block = np.empty((len(rows), len(band)), converter.dtype)
+        for dtype, group in self.groups.items():
+            if columns := group[bisect_left(group, band.start) : bisect_left(group, band.stop)]:
+                values = get_values([self.value_indexes[column] for column in columns], dtype)
+                part = reader.convert_block(converter, values, rows.start, columns)
+                if len(columns) == len(band):
+                    return part
+                block[:, _get_column_index(columns, band.start)] = part
         return block
 
 
