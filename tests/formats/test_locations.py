@@ -71,13 +71,13 @@ def test_wide_remote_row_group_is_fetched_once_in_bands(bucket_url, monkeypatch)
     )
     data, url = frame.to_parquet(), f"{bucket_url}/a.parquet"
     parse_location(url).write_bytes(data)
-    sizes, iterate_ranges = [], remote_files.RemoteFile.iterate_ranges
+    sizes, read_ranges = [], remote_files.RemoteFile.read_ranges
 
-    def record_range(file, start, stop):
-        sizes.append(stop - start)
-        return iterate_ranges(file, start, stop)
+    def record_ranges(file, byte_ranges):
+        sizes.extend(stop - start for start, stop in byte_ranges)
+        return read_ranges(file, byte_ranges)
 
-    monkeypatch.setattr(remote_files.RemoteFile, "iterate_ranges", record_range)
+    monkeypatch.setattr(remote_files.RemoteFile, "read_ranges", record_ranges)
     assert read_matrix(url)[0] == values.tolist()
     assert max(sizes) <= 1 << 16 and 0.8 * len(data) < sum(sizes) < len(data)
     with open_source(url) as source:

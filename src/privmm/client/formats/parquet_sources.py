@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
 from typing import Any
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -17,6 +16,8 @@ from privmm.client.formats.remote_files import RemoteFile
 
 MAX_MEMORY_BYTES = 192 << 20
 """A larger remote row group is fetched by bands of columns, or passes through an unnamed temporary file."""
+
+ByteRange = tuple[int, int]
 
 
 class RowGroups:
@@ -65,16 +66,13 @@ class _Window(io.RawIOBase):
 
     def __init__(self, file: RemoteFile) -> None:
         self._file = file
-        self.loaded_ranges: dict[tuple[int, int], memoryview] = {}
+        self.loaded_ranges: dict[ByteRange, memoryview] = {}
         self._positions: dict[int, int] = {}
         """By thread. A reader that opens the file seeks to its end while others are between seek and read."""
 
-    def load_range(self, start: int, stop: int) -> None:
-        data, offset = np.empty(stop - start, np.uint8).data, 0
-        for piece in self._file.iterate_ranges(start, stop):
-            data[offset : offset + len(piece)] = piece
-            offset += len(piece)
-        self.loaded_ranges[start, stop] = data
+    def load_ranges(self, byte_ranges: list[ByteRange]) -> None:
+        pieces = self._file.read_ranges(byte_ranges)
+        self.loaded_ranges.update(zip(byte_ranges, [memoryview(piece) for piece in pieces], strict=True))
 
     def readable(self) -> bool:
         return True
@@ -107,26 +105,17 @@ class _BandedRowGroups(RowGroups):
         super().__init__(pa.PythonFile(self._window, "r"), range(index, index + 1), 0)
 
     def split_columns(self, column_indexes: list[int], max_width: int) -> list[range]:
-        """A band is at most two requests, unless it is a single larger column."""
-        bands, first = [], 0
-        for position in range(1, len(column_indexes)):
-            start, stop = self._get_byte_range([column_indexes[first], column_indexes[position]])
-            if position - first == max_width or stop - start > 2 * remote_files.RANGE_SIZE_BYTES:
-                bands.append(range(first, position))
-                first = position
-        return [*bands, range(first, len(column_indexes))]
+        """A band is one request. It may be twice as wide as a local one, which halves the requests."""
+        return _group_byte_ranges([self._byte_ranges[index] for index in column_indexes], 2 * max_width)
 
     @contextmanager
     def load_columns(self, column_indexes: list[int]) -> Iterator[None]:
-        byte_range = self._get_byte_range(column_indexes)
-        self._window.load_range(*byte_range)
+        byte_range = _join_byte_ranges([self._byte_ranges[index] for index in column_indexes])
+        self._window.load_ranges([byte_range])
         try:
             yield
         finally:
             self._window.loaded_ranges.pop(byte_range, None)
-
-    def _get_byte_range(self, column_indexes: list[int]) -> tuple[int, int]:
-        return _join_byte_ranges([self._byte_ranges[index] for index in column_indexes])
 
 
 def _download_row_groups(file: RemoteFile, metadata: Any, uses_bands: bool) -> Generator[RowGroups]:
@@ -138,7 +127,10 @@ def _download_row_groups(file: RemoteFile, metadata: Any, uses_bands: bool) -> G
             return _BandedRowGroups(file, metadata, indexes.start)
         if stop - start <= MAX_MEMORY_BYTES:
             window = _Window(file)
-            window.load_range(start, stop)
+            groups = filter(lambda group: group.num_rows, map(metadata.row_group, indexes))
+            chunks = [chunk for group in groups for chunk in _list_byte_ranges(group, file.size_bytes)]
+            requests = _group_byte_ranges(chunks, len(chunks))
+            window.load_ranges([_join_byte_ranges(chunks[item.start : item.stop]) for item in requests])
             return RowGroups(pa.PythonFile(window, "r"), indexes, 0)
         with file.download_range(start, stop) as copy:
             return RowGroups(pa.OSFile(f"/dev/fd/{copy.fileno()}"), indexes)
@@ -152,7 +144,7 @@ def _download_row_groups(file: RemoteFile, metadata: Any, uses_bands: bool) -> G
                 yield row_groups
 
 
-def _list_byte_ranges(row_group: Any, file_size_bytes: int) -> list[tuple[int, int]]:
+def _list_byte_ranges(row_group: Any, file_size_bytes: int) -> list[ByteRange]:
     """Return those of the column chunks. For old writers' files, Arrow reads up to 100 bytes past one."""
     byte_ranges = []
     for column in map(row_group.column, range(row_group.num_columns)):
@@ -161,8 +153,19 @@ def _list_byte_ranges(row_group: Any, file_size_bytes: int) -> list[tuple[int, i
     return byte_ranges
 
 
-def _join_byte_ranges(byte_ranges: list[tuple[int, int]]) -> tuple[int, int]:
+def _join_byte_ranges(byte_ranges: list[ByteRange]) -> ByteRange:
     return min(start for start, _ in byte_ranges), max(stop for _, stop in byte_ranges)
+
+
+def _group_byte_ranges(byte_ranges: list[ByteRange], max_count: int) -> list[range]:
+    """Return the consecutive items that make one request. A larger item is a request of its own."""
+    groups, first, joined = [], 0, byte_ranges[0]
+    for index, byte_range in enumerate(byte_ranges[1:], 1):
+        joined = _join_byte_ranges([joined, byte_range])
+        if index - first == max_count or joined[1] - joined[0] > 2 * remote_files.RANGE_SIZE_BYTES:
+            groups.append(range(first, index))
+            first, joined = index, byte_range
+    return [*groups, range(first, len(byte_ranges))]
 
 
 def _list_spans(metadata: Any, file_size_bytes: int) -> Iterator[tuple[range, int, int]]:

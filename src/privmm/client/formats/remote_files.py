@@ -33,6 +33,12 @@ class RemoteFile:
                 self._check_unchanged()
             yield piece
 
+    def read_ranges(self, byte_ranges: list[tuple[int, int]]) -> list[bytes]:
+        """Fetch each range in one request. All are of one version."""
+        pieces = list(map_in_threads(lambda byte_range: self.fetch_range(*byte_range), byte_ranges))
+        self._check_unchanged()
+        return pieces
+
     def open_stream(self) -> BinaryIO:
         return io.BufferedReader(_PieceStream(self.iterate_ranges(0, self.size_bytes)))
 
