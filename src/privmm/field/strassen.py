@@ -14,7 +14,6 @@ stored terms would take up to three times the memory, and as much more bandwidth
 import operator
 from collections.abc import Callable, Iterator
 
-from privmm.field.copying import prefetch_rows
 from privmm.field.jit import CACHE_LINE_SIZE, define_subroutine
 from privmm.field.microkernel import (
     LEFT_STRIDE,
@@ -59,9 +58,6 @@ _RECORD_SIZE = _SUM_VECTOR_COUNT * VECTOR_SIZE
 _RIGHT_CORRECTION_OFFSET = BLOCK_DEPTH // 2 // _PART_COUNT * _RECORD_SIZE
 _RIGHT_TERM_SIZE = _RIGHT_CORRECTION_OFFSET + _RECORD_SIZE
 _STEP_PAIR_COUNT = 2 if _WINOGRAD_ROW_COUNT else 1
-_LEFT_PREFETCH_STEP = (
-    8 * WORD_SIZE
-)  # More than the words of one pair, by a factor that x86 addresses can scale.
 # The workspace holds the right terms, and the sums of each term for one row tile.
 _SUMS_SIZE = _SUM_ROW_COUNT * _RECORD_SIZE
 _SUMS_OFFSET = _TERM_COUNT * _RIGHT_TERM_SIZE
@@ -168,46 +164,61 @@ def _compute_column_corrections(target: Value, records: Value, pair_count: Value
         (target + vector * VECTOR_SIZE).store(total.value)
 
 
-@define_outlined_intrinsic
-def _multiply_term(
-    target: Value,
-    left: Value,
-    records: Value,
-    column_corrections: Value,
-    pair_count: Value,
-    row_count: Value,
-    prefetch_address: Value,
-    prefetch_step: Value,
-) -> None:
-    """Write the int32 product of a left and a right term, and prefetch the next row tile's left term.
+def _emit_term_product(
+    left: Value, records: Value, corrections: Value, pair_count: Value, rows: int
+) -> list[Value]:
+    """Return the int32 product of `rows` rows of a left term and a right term, in row-major order.
 
     Winograd's rows use a0 b0 + a1 b1 = (a0 + b1) (a1 + b0) - a0 a1 - b0 b1, and start at their corrections.
     """
+    winograd_rows = rows * _WINOGRAD_ROW_COUNT // _SUM_ROW_COUNT
+    sums = []
+    for row in range(rows):
+        starts = [left.build_value(0, INT32X16)] * _SUM_VECTOR_COUNT
+        if row < winograd_rows:
+            correction = (left + _LEFT_CORRECTION_OFFSET + row * WORD_SIZE).load_broadcast(INT32X16)
+            starts = [correction - words for words in _load_record(corrections)]
+        sums.append([Variable(start) for start in starts])
+    with emit_loop(pair_count / _STEP_PAIR_COUNT) as step:
+        pairs = [step * _STEP_PAIR_COUNT + index for index in range(_STEP_PAIR_COUNT)]
+        words = [left + pair * WORD_SIZE for pair in pairs]
+        right_words = [_load_record(records + pair * _RECORD_SIZE) for pair in pairs]
+        for word, record in zip(words, right_words, strict=True):
+            add_products(sums[winograd_rows:], word + winograd_rows * _LEFT_ROW_SIZE, _LEFT_ROW_SIZE, record)
+        for row in range(winograd_rows):
+            a0, a1 = ((word + row * _LEFT_ROW_SIZE).load_broadcast(INT32X16) for word in words)
+            for total, b0, b1 in zip(sums[row], *right_words, strict=True):
+                total.value += multiply_pairs(_add_int16(a0, b1), _add_int16(a1, b0))
+    return [total.value for totals in sums for total in totals]
+
+
+@define_outlined_intrinsic
+def _multiply_terms(
+    sums: Value,
+    left_terms: Value,
+    right_terms: Value,
+    corrections: Value,
+    pair_count: Value,
+    row_count: Value,
+    product: Value,
+    next_panels: Value,
+    line_count: Value,
+) -> None:
+    """Write the product of each term of a row tile, and prefetch that tile of `product`.
+
+    Each term also prefetches the next `line_count` cache lines of `next_panels`. A prefetch in the innermost
+    loop would take an issue slot from the arithmetic, and the CPU itself prefetches the sequential left terms.
+    """
+    product_step = -(-TILE_ROW_COUNT * PRODUCT_STRIDE // (_TERM_COUNT * CACHE_LINE_SIZE)) * CACHE_LINE_SIZE
     for rows in emit_switch(row_count, range(1, _SUM_ROW_COUNT + 1)):
-        winograd_rows = rows * _WINOGRAD_ROW_COUNT // _SUM_ROW_COUNT
-        sums = []
-        for row in range(rows):
-            starts = [left.build_value(0, INT32X16)] * _SUM_VECTOR_COUNT
-            if row < winograd_rows:
-                correction = (left + _LEFT_CORRECTION_OFFSET + row * WORD_SIZE).load_broadcast(INT32X16)
-                starts = [correction - words for words in _load_record(column_corrections)]
-            sums.append([Variable(start) for start in starts])
-        with emit_loop(pair_count / _STEP_PAIR_COUNT) as step:
-            pairs = [step * _STEP_PAIR_COUNT + index for index in range(_STEP_PAIR_COUNT)]
-            (prefetch_address + step * prefetch_step).prefetch()
-            (left + LEFT_TILE_SIZE + pairs[0] * _LEFT_PREFETCH_STEP).prefetch()
-            words = [left + pair * WORD_SIZE for pair in pairs]
-            right_words = [_load_record(records + pair * _RECORD_SIZE) for pair in pairs]
-            for word, record in zip(words, right_words, strict=True):
-                add_products(
-                    sums[winograd_rows:], word + winograd_rows * _LEFT_ROW_SIZE, _LEFT_ROW_SIZE, record
-                )
-            for row in range(winograd_rows):
-                a0, a1 = ((word + row * _LEFT_ROW_SIZE).load_broadcast(INT32X16) for word in words)
-                for total, b0, b1 in zip(sums[row], *right_words, strict=True):
-                    total.value += multiply_pairs(_add_int16(a0, b1), _add_int16(a1, b0))
-        for index, total in enumerate(total for totals in sums for total in totals):
-            (target + index * VECTOR_SIZE).store(total.value)
+        with emit_loop(row_count.build_index(_TERM_COUNT)) as term:
+            (product + term * product_step).prefetch_lines(product_step)
+            with emit_loop(line_count) as line:
+                (next_panels + (term * line_count + line) * CACHE_LINE_SIZE).prefetch()
+            left, offset = left_terms + term * _LEFT_TERM_SIZE, term * _RIGHT_TERM_SIZE
+            totals = _emit_term_product(left, right_terms + offset, corrections + offset, pair_count, rows)
+            for index, total in enumerate(totals):
+                (sums + term * _SUMS_SIZE + index * VECTOR_SIZE).store(total)
 
 
 def _add_int16(first: Value, second: Value) -> Value:
@@ -279,28 +290,13 @@ def add_column_tile(
     if _WINOGRAD_ROW_COUNT:
         for offset in range(0, _SUMS_OFFSET, _RIGHT_TERM_SIZE):
             _compute_column_corrections(corrections + offset, right_terms + offset, pair_count)
-    # Each product of terms prefetches an equal part of the next panels and of its row tile of `product`.
-    panels_size, step_count = (
-        2 * depth * TILE_WIDTH,
-        tile_count * _TERM_COUNT * (pair_count // _STEP_PAIR_COUNT),
-    )
-    next_panels, prefetch_step = panels + panels_size, min(CACHE_LINE_SIZE, -(-panels_size // step_count))
-    product_tile_size = TILE_ROW_COUNT * PRODUCT_STRIDE
-    product_step = -(-product_tile_size // (_TERM_COUNT * CACHE_LINE_SIZE)) * CACHE_LINE_SIZE
-    sums = workspace + _SUMS_OFFSET
+    panels_size, sums = 2 * depth * TILE_WIDTH, workspace + _SUMS_OFFSET
+    line_count = -(-panels_size // (tile_count * _TERM_COUNT * CACHE_LINE_SIZE))
     for tile in range(tile_count):
         rows = min(_SUM_ROW_COUNT, sum_row_count - tile * _SUM_ROW_COUNT)
-        for term in range(_TERM_COUNT):
-            prefetch_rows(product + tile * product_tile_size + term * product_step, 0, 1, product_step)
-            _multiply_term(
-                sums + term * _SUMS_SIZE,
-                left_terms + tile * LEFT_TILE_SIZE + term * _LEFT_TERM_SIZE,
-                right_terms + term * _RIGHT_TERM_SIZE,
-                corrections + term * _RIGHT_TERM_SIZE,
-                pair_count,
-                rows,
-                next_panels,
-                prefetch_step,
-            )
-            next_panels += prefetch_step * (pair_count // _STEP_PAIR_COUNT)
-        _add_tile(product + tile * product_tile_size, sums, rows, prime)
+        left, target = left_terms + tile * LEFT_TILE_SIZE, product + tile * TILE_ROW_COUNT * PRODUCT_STRIDE
+        next_panels = panels + panels_size + tile * _TERM_COUNT * line_count * CACHE_LINE_SIZE
+        _multiply_terms(
+            sums, left, right_terms, corrections, pair_count, rows, target, next_panels, line_count
+        )
+        _add_tile(target, sums, rows, prime)
