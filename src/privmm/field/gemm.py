@@ -105,6 +105,7 @@ def _multiply_matrix(
                         rows,
                         prime,
                         start > 0,
+                        prefetches_next_panel=False,
                     )
             for index in range(rows):
                 out_row, product_row = out + (row + index) * out_stride, product + index * product_stride

@@ -88,10 +88,12 @@ def _multiply_tile(
                 [Variable(prime.build_value(prime >> 1, WORDS)) for _ in range(2 * groups or 1)]
                 for _ in range(rows)
             ]
-            with emit_loop(pair_count) as pair:
-                (prefetch_address + pair * prefetch_step).prefetch()
-                record = _load_record(records + pair * panel_width * WORD_SIZE, odd_offset, groups)
-                add_products(sums, left + pair * WORD_SIZE, LEFT_STRIDE, record)
+            for is_prefetching in emit_switch(prefetch_step.compare(">", 0).convert(INT32) & 1, (0, 1)):
+                with emit_loop(pair_count) as pair:
+                    if is_prefetching:
+                        (prefetch_address + pair * prefetch_step).prefetch()
+                    record = _load_record(records + pair * panel_width * WORD_SIZE, odd_offset, groups)
+                    add_products(sums, left + pair * WORD_SIZE, LEFT_STRIDE, record)
             for mode in emit_switch(is_accumulating, (0, 1)):
                 for row, totals in enumerate(sums):
                     vectors = [total.value for total in totals]
@@ -113,8 +115,9 @@ def multiply_panel(
     row_count: int,
     prime: int,
     is_accumulating: bool,
+    prefetches_next_panel: bool,
 ) -> None:
-    """Write or add `left` (row_count, depth) times one panel to `product`, and prefetch the next panel.
+    """Write or add `left` (row_count, depth) times one panel to `product`.
 
     The rows of `left` are LEFT_STRIDE bytes apart. Whole tiles are read and written, so both `left` and
     `product` need an even number of rows, and `product` a multiple of 32 columns. The excess is unspecified.
@@ -123,7 +126,10 @@ def multiply_panel(
     tile_count = (row_count + TILE_ROW_COUNT - 1) // TILE_ROW_COUNT
     group_count = (width + _GROUP_WIDTH - 1) // _GROUP_WIDTH
     # Each tile prefetches an equal part of the next panel, which keeps the memory traffic even.
-    prefetch_step = min(CACHE_LINE_SIZE, (record_size + tile_count - 1) // tile_count)
+    next_panel, prefetch_step = panel + pair_count * record_size, 0
+    if prefetches_next_panel:
+        call_count = tile_count * -(-group_count // _TILE_GROUP_COUNT)
+        prefetch_step = min(CACHE_LINE_SIZE, -(-record_size // call_count))
     for tile in range(tile_count):
         row = tile * TILE_ROW_COUNT
         for group in range(0, group_count, _TILE_GROUP_COUNT):
@@ -139,6 +145,7 @@ def multiply_panel(
                 0 if is_narrow else min(_TILE_GROUP_COUNT, group_count - group),
                 prime,
                 is_accumulating,
-                panel + pair_count * (record_size + tile * prefetch_step),
+                next_panel,
                 prefetch_step,
             )
+            next_panel += pair_count * prefetch_step

@@ -109,7 +109,8 @@ def _add_block_product(
                 depth,
                 row_count,
                 prime,
-                True,
+                is_accumulating=True,
+                prefetches_next_panel=True,
             )
 
 

@@ -76,6 +76,7 @@ def _multiply_range(
                 min(TILE_ROW_COUNT, row_count - row),
                 prime,
                 is_accumulating,
+                prefetches_next_panel=False,
             )
     return errors
 

@@ -58,6 +58,9 @@ _RECORD_SIZE = _SUM_VECTOR_COUNT * VECTOR_SIZE
 _RIGHT_CORRECTION_OFFSET = BLOCK_DEPTH // 2 // _PART_COUNT * _RECORD_SIZE
 _RIGHT_TERM_SIZE = _RIGHT_CORRECTION_OFFSET + _RECORD_SIZE
 _STEP_PAIR_COUNT = 2 if _WINOGRAD_ROW_COUNT else 1
+# A prefetch in the innermost loop takes an issue slot from the arithmetic, but a long burst of them stalls.
+# With two levels, each term prefetches only a few cache lines, so it does that before its loop.
+_IS_PREFETCH_HOISTED = _LEVEL_COUNT >= 2
 # The workspace holds the right terms, and the sums of each term for one row tile.
 _SUMS_SIZE = _SUM_ROW_COUNT * _RECORD_SIZE
 _SUMS_OFFSET = _TERM_COUNT * _RIGHT_TERM_SIZE
@@ -165,11 +168,18 @@ def _compute_column_corrections(target: Value, records: Value, pair_count: Value
 
 
 def _emit_term_product(
-    left: Value, records: Value, corrections: Value, pair_count: Value, rows: int
+    left: Value,
+    records: Value,
+    corrections: Value,
+    pair_count: Value,
+    rows: int,
+    prefetch_address: Value,
+    prefetch_step: Value,
 ) -> list[Value]:
     """Return the int32 product of `rows` rows of a left term and a right term, in row-major order.
 
     Winograd's rows use a0 b0 + a1 b1 = (a0 + b1) (a1 + b0) - a0 a1 - b0 b1, and start at their corrections.
+    `prefetch_step` bytes are prefetched for each step of the loop.
     """
     winograd_rows = rows * _WINOGRAD_ROW_COUNT // _SUM_ROW_COUNT
     sums = []
@@ -179,7 +189,14 @@ def _emit_term_product(
             correction = (left + _LEFT_CORRECTION_OFFSET + row * WORD_SIZE).load_broadcast(INT32X16)
             starts = [correction - words for words in _load_record(corrections)]
         sums.append([Variable(start) for start in starts])
-    with emit_loop(pair_count / _STEP_PAIR_COUNT) as step:
+    step_count = pair_count / _STEP_PAIR_COUNT
+    if _IS_PREFETCH_HOISTED:
+        line_count = (step_count * prefetch_step + (CACHE_LINE_SIZE - 1)) / CACHE_LINE_SIZE
+        with emit_loop(line_count) as line:
+            (prefetch_address + line * CACHE_LINE_SIZE).prefetch()
+    with emit_loop(step_count) as step:
+        if not _IS_PREFETCH_HOISTED:
+            (prefetch_address + step * prefetch_step).prefetch()
         pairs = [step * _STEP_PAIR_COUNT + index for index in range(_STEP_PAIR_COUNT)]
         words = [left + pair * WORD_SIZE for pair in pairs]
         right_words = [_load_record(records + pair * _RECORD_SIZE) for pair in pairs]
@@ -202,21 +219,25 @@ def _multiply_terms(
     row_count: Value,
     product: Value,
     next_panels: Value,
-    line_count: Value,
+    prefetch_step: Value,
 ) -> None:
-    """Write the product of each term of a row tile, and prefetch that tile of `product`.
+    """Write the product of each term of a row tile. Prefetch that tile of `product`, and some `next_panels`.
 
-    Each term also prefetches the next `line_count` cache lines of `next_panels`. A prefetch in the innermost
-    loop would take an issue slot from the arithmetic, and the CPU itself prefetches the sequential left terms.
+    The left terms are read in order, so the CPU prefetches them itself.
     """
     product_step = -(-TILE_ROW_COUNT * PRODUCT_STRIDE // (_TERM_COUNT * CACHE_LINE_SIZE)) * CACHE_LINE_SIZE
     for rows in emit_switch(row_count, range(1, _SUM_ROW_COUNT + 1)):
         with emit_loop(row_count.build_index(_TERM_COUNT)) as term:
             (product + term * product_step).prefetch_lines(product_step)
-            with emit_loop(line_count) as line:
-                (next_panels + (term * line_count + line) * CACHE_LINE_SIZE).prefetch()
-            left, offset = left_terms + term * _LEFT_TERM_SIZE, term * _RIGHT_TERM_SIZE
-            totals = _emit_term_product(left, right_terms + offset, corrections + offset, pair_count, rows)
+            totals = _emit_term_product(
+                left_terms + term * _LEFT_TERM_SIZE,
+                right_terms + term * _RIGHT_TERM_SIZE,
+                corrections + term * _RIGHT_TERM_SIZE,
+                pair_count,
+                rows,
+                next_panels + term * (pair_count / _STEP_PAIR_COUNT) * prefetch_step,
+                prefetch_step,
+            )
             for index, total in enumerate(totals):
                 (sums + term * _SUMS_SIZE + index * VECTOR_SIZE).store(total)
 
@@ -290,13 +311,15 @@ def add_column_tile(
     if _WINOGRAD_ROW_COUNT:
         for offset in range(0, _SUMS_OFFSET, _RIGHT_TERM_SIZE):
             _compute_column_corrections(corrections + offset, right_terms + offset, pair_count)
-    panels_size, sums = 2 * depth * TILE_WIDTH, workspace + _SUMS_OFFSET
-    line_count = -(-panels_size // (tile_count * _TERM_COUNT * CACHE_LINE_SIZE))
+    # Each row tile prefetches an equal part of the next panels.
+    panels_size, step_count = 2 * depth * TILE_WIDTH, _TERM_COUNT * (pair_count // _STEP_PAIR_COUNT)
+    prefetch_step = min(CACHE_LINE_SIZE, -(-panels_size // (tile_count * step_count)))
+    sums = workspace + _SUMS_OFFSET
     for tile in range(tile_count):
         rows = min(_SUM_ROW_COUNT, sum_row_count - tile * _SUM_ROW_COUNT)
         left, target = left_terms + tile * LEFT_TILE_SIZE, product + tile * TILE_ROW_COUNT * PRODUCT_STRIDE
-        next_panels = panels + panels_size + tile * _TERM_COUNT * line_count * CACHE_LINE_SIZE
+        next_panels = panels + panels_size + tile * step_count * prefetch_step
         _multiply_terms(
-            sums, left, right_terms, corrections, pair_count, rows, target, next_panels, line_count
+            sums, left, right_terms, corrections, pair_count, rows, target, next_panels, prefetch_step
         )
         _add_tile(target, sums, rows, prime)
