@@ -58,9 +58,8 @@ def count_samples(directory):
                 (name for name, marks in STAGES.items() if any(mark in stack for mark in marks)), "other"
             )
             stages[stage] += int(count)
-            leaves[
-                next(f for f in reversed(stack.split(";")) if "jit.py" not in f).split("(")[0].strip()
-            ] += int(count)
+            leaf = next((frame for frame in reversed(stack.split(";")) if "jit.py" not in frame), "kernel")
+            leaves[leaf.split("(")[0].strip()] += int(count)
     return stages, leaves
 
 

@@ -64,7 +64,7 @@ def test_a_share_that_is_being_written_keeps_its_buffer():
     assert "a" in store.buffers
 
 
-def test_a_share_on_disk_is_evicted_first_then_one_of_the_same_size_and_a_partial_one_last():
+def test_a_share_on_disk_is_evicted_first_then_the_least_recently_used_and_a_partial_one_last():
     store = Store(42, 9, {"disk": 9})
     store.cache.add_share("partial", 10)
     store.buffers["partial"] = 10
@@ -74,7 +74,7 @@ def test_a_share_on_disk_is_evicted_first_then_one_of_the_same_size_and_a_partia
     assert ("disk" not in store.buffers, store.losses) == (True, [])
     store.cache.pin_share("new", 1)
     store.receive_shares(["last"])
-    assert store.losses == ["same"]
+    assert store.losses == ["other"]
 
 
 def test_a_failed_write_caps_the_disk_at_what_it_holds():

@@ -70,9 +70,9 @@ def test_a_new_holder_is_not_one_that_has_evicted_the_share():
     harness = Harness()
     harness.add_job("j", reused="ab", limit="trusted")
     harness.deliver_shares()
-    harness.scheduler.remove_job("j")
-    harness.scheduler.drop_share("w0", "ja-0", harness.now)
-    harness.add_job("j", reused="ab", limit="trusted")
+    for key in "w0", "w1":
+        harness.scheduler.drop_share(key, "ja-0", harness.now)
+    harness.advance()
     assert harness.list_recipients("ja-0") == harness.keys[: R + 2]
 
 
@@ -102,7 +102,7 @@ def test_holders_that_are_late_elsewhere_do_not_count():
     for index in 0, 1:
         harness.deliver_pieces(sorted(set(harness.list_assignees(index)) - silent_keys), index)
     harness.advance(2.0)
-    assert len(harness.list_recipients("ja-0")) == 5
+    assert len(harness.list_recipients("ja-0")) == 4
 
 
 def test_a_slow_link_carries_one_share_at_a_time():
@@ -282,15 +282,88 @@ def test_a_large_share_of_side_a_is_split_so_that_few_shares_in_transit_use_all_
     assert count_shards(harness, "ja-0") > 1
 
 
-def test_a_backlogged_shard_gets_no_segment_and_open_cells_learn_the_new_owners():
+def start_large_job():
     harness = Harness(300, shard_count=8, shard_memory_bytes=1 << 33, memory_bytes=1 << 33)
-    harness.scheduler.fleet.shards["c/3"].queued_bytes = 1 << 40
+    harness.scheduler.set_shard_backlog("c/3", 1 << 40)
     harness.add_job("j", inner=400_000, reused="ab")
-    sent = {command.segment for _, command in harness.list_commands(SendSegment)}
-    assert {segment.shard for segment in sent} == {f"c/{index}" for index in range(8)} - {"c/3"}
+    return harness
+
+
+def test_a_long_segment_waits_for_a_free_shard_and_open_cells_learn_the_owners():
+    harness = start_large_job()
+    assert sorted(shard for shard, _ in harness.list_commands(SendSegment)) == [
+        f"c/{index}" for index in range(8) if index != 3
+    ]
+    while harness.scheduler.set_shard_backlog("c/5", 0):
+        harness.advance()
+    assert {shard for shard, _ in harness.list_commands(SendSegment)[7:]} == {"c/5"}
     ((cell_shard, cell),) = harness.list_commands(OpenCell)
     owners = {side[0].sharing_id: side for side in (cell.a_segments, cell.b_segments)}
     for shard, command in harness.list_commands(PlaceSegments):
         if shard == cell_shard:
             owners[command.segments[0].sharing_id] = command.segments
-    assert {segment for side in owners.values() for segment in side} == sent
+    sent = [command.segment for _, command in harness.list_commands(SendSegment)]
+    assert [segment for side in owners.values() for segment in side] == sent
+
+
+def test_a_waiting_segment_goes_once_to_those_that_then_await_the_share():
+    harness = start_large_job()
+    harness.scheduler.remove_worker("w0")
+    harness.scheduler.remove_shard("c/3")
+    harness.advance()
+    harness.commands.clear()
+    harness.scheduler.set_shard_backlog("c/5", 0)
+    harness.advance()
+    ((_, command),) = harness.list_commands(SendSegment)
+    assert command.worker_keys == harness.keys[1:]
+
+
+def test_open_cells_learn_where_a_lost_shards_segments_have_moved():
+    harness = Harness(300, shard_count=4)
+    harness.add_job("j", 4)
+    harness.scheduler.remove_shard("c/0")
+    placements = [command.segments for _, command in harness.list_commands(PlaceSegments)]
+    owners = {segment.shard for item in placements for segment in item if segment.sharing_id == "jb-0"}
+    assert owners == {"c/1", "c/2", "c/3"}
+
+
+def test_a_wave_waits_for_a_third_of_the_workers_and_then_includes_those_slightly_behind():
+    harness = Harness(memory_bytes=20 * SHARE_BYTES, disk_bytes=1 << 30)
+    harness.add_job("j", 40, reused="a")
+    for index, key in enumerate(harness.keys[:7]):
+        assert harness.list_recipients("ja-3") == [], index
+        harness.scheduler.add_share(key, "ja-0")
+        harness.advance()
+    assert harness.list_recipients("ja-3") == harness.keys
+
+
+def test_workers_far_behind_get_a_later_wave():
+    harness = Harness(memory_bytes=20 * SHARE_BYTES, disk_bytes=1 << 30)
+    harness.add_job("j", 40, reused="a")
+    harness.deliver_shares(harness.keys[:10])
+    assert [len(harness.list_ordered_shares(key)) for key in ("w0", "w19")] == [41, 8]
+
+
+def test_a_share_that_was_evicted_while_no_cell_needed_it_is_sent_ahead_again():
+    harness = Harness(held=["b-0"])
+    harness.scheduler.drop_share("w19", "b-0", harness.now)
+    harness.add_job("j", b="b", reused="ab")
+    assert harness.list_recipients("b-0") == ["w19"]
+
+
+def test_all_shares_go_to_the_same_workers_if_shards_are_the_limit():
+    harness = Harness(memory_bytes=20 * SHARE_BYTES, disk_bytes=1 << 30)
+    harness.add_job("j", 40, reused="ab", limit="trusted")
+    harness.deliver_shares()
+    assert collections.Counter(key for key, _ in harness.list_orders()) == dict.fromkeys(
+        harness.keys[: R + 1], 41
+    )
+
+
+def test_late_tasks_add_at_most_a_tenth_of_the_fleet_while_shards_have_other_work():
+    harness = Harness()
+    harness.add_job("j", 200, reused="ab", limit="trusted")
+    harness.deliver_shares()
+    harness.deliver_pieces(harness.list_assignees()[: R - 2])
+    harness.advance(1.9)
+    assert len(harness.list_recipients("jb-0")) == R + 2

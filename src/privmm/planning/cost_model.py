@@ -47,6 +47,8 @@ class FleetSummary(NamedTuple):
     shard_memory_bytes: int
     thread_counts: tuple[int, ...] = (1,)
     """Evenly spaced quantiles."""
+    worker_cache_bytes: int = 1 << 60
+    """The larger of a worker's memory and disk."""
 
     @property
     def planned_count(self) -> float:

@@ -37,6 +37,7 @@ _MAX_PART_INNER = 1 << 18
 _MAX_PIECE_BYTES = 4 << 20
 _MAX_TILE_SIZE = 1 << 16
 _MAX_INTERLEAVE_COUNT = 6
+_CACHE_FRACTION = 0.9  # The rest holds shares in transit.
 _TRANSPOSITION_PENALTY = 1.15
 _STREAM_TRANSPOSITION_PENALTY = 2.0  # A transposed product has no row order, so it must be stored.
 _CODE_CHANGE_PENALTY = 2.5  # A second code in a batch shares the other jobs' matrices twice.
@@ -254,7 +255,12 @@ def _iterate_candidates(
         block_height = divide_up(total_height, stripe_count)
         row_residue_count = code.prime_count * block_inner * part_count
         a_residue_count = row_residue_count * stripe_count * block_height * _get_cost_fraction(a, a_cached)
-        b_residue_count = row_residue_count * group_count * block_width * _get_cost_fraction(b, b_cached)
+        b_residue_count: float = row_residue_count * group_count * block_width
+        # The batch passes over all its matrices of side b for each of side a, in alternating directions.
+        free_bytes = _CACHE_FRACTION * fleet.worker_cache_bytes - 2 * row_residue_count * total_height
+        miss_rate = min(1.0, 1 - free_bytes / (2 * b_residue_count * a.reuse_count)) * (a.reuse_count > 1)
+        fraction = _get_cost_fraction(b, b_cached)
+        b_residue_count *= fraction + max(0.0, miss_rate) * (1 - fraction)
         workload = Workload(
             code,
             stripe_count * group_count * part_count,

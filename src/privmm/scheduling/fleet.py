@@ -95,6 +95,7 @@ def summarize_fleet(
         shard_count,
         shard_memory_bytes,
         pace.thread_counts,
+        pace.cache_bytes,
     )
 
 
@@ -170,6 +171,10 @@ class Fleet:
     def list_keys(self, mask: int) -> list[str]:
         return [worker.key for worker in self.iterate_workers(mask)]
 
-    def take_workers(self, mask: int, count: int) -> int:
-        """Return at most `count` workers of `mask`, with the lowest indexes."""
-        return sum(worker.bit for worker in itertools.islice(self.iterate_workers(mask), max(0, count)))
+    def take_workers(self, masks: Sequence[int], count: int) -> int:
+        """Return at most `count` workers: those of the earliest masks, and then of the lowest indexes."""
+        taken = 0
+        for mask in masks:
+            workers = itertools.islice(self.iterate_workers(mask & ~taken), count - taken.bit_count())
+            taken |= sum(worker.bit for worker in workers)
+        return taken

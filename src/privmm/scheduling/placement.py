@@ -58,7 +58,7 @@ class Placement:
     def choose_share(self, worker: Worker) -> tuple[Share, Job] | None:
         first, last, bit = self._first, self._last, worker.bit
         is_held = np.array([share.holders.future & bit > 0 for share in self._shares])
-        is_barred = [(share.holders.dropped | share.holders.refused) & bit > 0 for share in self._shares]
+        is_barred = [share.holders.barred & bit > 0 for share in self._shares]
         has_first, has_last = is_held[first], is_held[last] | (first == last)
         weights = np.minimum(self._thresholds / (self._holder_counts + 1), 1) ** _SCARCITY_EXPONENT
         weights /= 1 + np.arange(len(weights)) / _HALF_WEIGHT_INDEX

@@ -45,8 +45,8 @@ class Scheduler:
         wakeup_at = self._shares.resume_workers(now) if self._shares.paused else math.inf
         self.tasks.check_cells(now)
         self.tasks.assign_tasks(now)
-        self._prefetcher.order_shares()
-        self._shares.flush_orders()
+        self._prefetcher.order_shares(now)
+        self._shares.dispatcher.flush_orders()
         return min(wakeup_at, self.tasks.get_check_time(), self._update_at if self.window.jobs else math.inf)
 
     # Jobs.
@@ -107,6 +107,7 @@ class Scheduler:
             self._reset_worker(worker)
             self.tasks.remove_worker(worker)
             self._shares.remove_worker(worker)
+            self._prefetcher.remove_worker(worker)
             self.fleet.remove_worker(worker)
             self._update_at = 0.0
 
@@ -149,6 +150,11 @@ class Scheduler:
     def set_shard_responsive(self, name: str, is_responsive: bool) -> None:
         self.fleet.shards[name].is_responsive = is_responsive
         self._update_membership()
+
+    def set_shard_backlog(self, name: str, queued_bytes: int) -> bool:
+        """Record the shares that a shard could send now. Return whether `advance` has any use for that."""
+        self.fleet.shards[name].queued_bytes = queued_bytes
+        return bool(self._shares.dispatcher.waiting)
 
     def set_link(self, name: str, key: str, is_connected: bool) -> None:
         """A worker's data connection to a shard opened or closed."""

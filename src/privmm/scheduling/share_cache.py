@@ -59,13 +59,11 @@ class ShareCache:
     def add_share(self, sharing_id: str, size_bytes: int) -> CachedShare:
         """Make room for a share that is about to be received or loaded."""
         if not self._has_room(size_bytes):
-            # A buffer of the same size is reused, and a share that is on disk costs no download.
+            # A share that is on disk costs no download.
             victims = [
                 share for share in self.resident.values() if not (share.is_busy or share.id in self._pins)
             ]
-            victims.sort(
-                key=lambda s: (not s.is_complete, s.id not in self.files, s.size_bytes != size_bytes)
-            )
+            victims.sort(key=lambda share: (not share.is_complete, share.id not in self.files))
             for victim in victims:
                 self._evict_share(victim.id)
                 if self._has_room(size_bytes):

@@ -25,6 +25,11 @@ class Holders:
     def fetching(self) -> int:
         return self.future & ~self.held
 
+    @property
+    def barred(self) -> int:
+        """Those that do not get it ahead of need."""
+        return self.dropped | self.refused
+
 
 @dataclass(eq=False)
 class Share:
@@ -35,6 +40,7 @@ class Share:
     """Empty until the share is first needed."""
     run: Run | None = None
     """The job that last had it sent."""
+    size_class: int = 0
 
 
 @dataclass(eq=False)

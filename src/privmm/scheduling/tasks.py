@@ -73,7 +73,7 @@ class TaskAssigner:
             if (
                 cell.missing_count > 0
                 and self._idle
-                and (cell.block.job.spec.limit != "link" or cell is cells[0])
+                and (cell.block.job.spec.limit == "compute" or cell is self._window.collecting[0])
             ):
                 self._assign_ahead_of_shares(cell, now)
 
@@ -84,11 +84,15 @@ class TaskAssigner:
         timeout_s = max(
             STALL_TIMEOUT_S, _OVERDUE_FACTOR * cell.operand_bytes / fleet.pace.link_bytes_per_second
         )
-        if cell.block.job.spec.limit == "link" and now < cell.progressed_at + timeout_s:
+        limit, is_stalled = cell.block.job.spec.limit, now >= cell.progressed_at + timeout_s
+        if limit == "link" and not is_stalled:
             return
         for share in cell.reused:
             future &= share.holders.future
         is_scarce = (future & ~fleet.overdue | cell.delivered).bit_count() < cell.recovery_threshold
+        # A team's shares come in waves, unless a less urgent job fills the links.
+        is_urgent = cell.task.size_class < self._window.collecting[-1].task.size_class
+        is_scarce &= limit == "compute" or is_stalled or is_urgent
         self._assign_cell(cell, (self._idle & future, self._idle * is_scarce), cell.missing_count, now)
 
     def finish_task(self, cell: Cell, worker: Worker, is_used: bool, now: float) -> None:

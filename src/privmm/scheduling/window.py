@@ -36,6 +36,7 @@ class Window:
         self.collecting: list[Cell] = []
         """The cells that lack pieces, most urgent first."""
         self.may_open = False
+        self.has_pending_blocks = False
 
     def add_job(self, spec: JobSpec) -> None:
         pending = sorted(spec.block_indexes, reverse=True)
@@ -92,10 +93,11 @@ class Window:
             ):
                 continue
             if not (block := self._open_block(job)):
-                return
+                break
             self._open_parts(block, max_count, class_counts)
             if job.pending:
                 heapq.heappush(queue, (job.get_priority(job.pending[-1]), job))
+        self.has_pending_blocks = any(job.pending for job in self.jobs.values())
 
     def close_cell(self, cell: Cell) -> None:
         """Free the cell's buffers. Its tasks must have ended."""
@@ -176,7 +178,9 @@ class Window:
         block.opened_part_count += 1
         shard.reserved_bytes += cell.size_bytes
         shard.cell_count += 1
-        segments = [self._shares.place_share(s, None if s in reused else shard) for s in (a, b)]
+        segments = [
+            list(self._shares.dispatcher.place_share(s, None if s in reused else shard)) for s in (a, b)
+        ]
         self._outbox.send_to_shard(
             shard.name, OpenCell(task.cell_id, block.id, spec.size_class, spec.run, *segments)
         )

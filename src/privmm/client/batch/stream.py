@@ -7,8 +7,9 @@ import asyncio
 import secrets
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Callable, Collection, Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 import aiohttp
 import numpy as np
@@ -31,17 +32,24 @@ from privmm.protocol.identity import create_transport_context
 _POLL_WAIT_S = 0.5
 _READ_TIMEOUT = aiohttp.ClientTimeout(total=None, connect=10, sock_read=10)
 _MAX_RANGE_BYTES = 24 << 20  # Below this, the allocator reuses a freed array's pages.
-_READ_AHEAD_COUNT = 4
-_MAX_READ_COUNT = 16
+_MAX_READ_COUNT = 24
+"""A busy shard divides its link among all connections, so a stream needs many, and to several shards."""
 
 Rows = NDArray[np.int64]
+
+
+class _Range(NamedTuple):
+    rows: tuple[int, int]
+    band: list[HeldBlock]
+    """The blocks that hold the rows."""
+    chunks: Sequence[Chunk]
 
 
 class _HeldChunkReader(ChunkTransfer):
     def __init__(self, config: ClientConfig) -> None:
         connector = TlsConnector(create_transport_context(config.credential_directory), KEEPALIVE_TIMEOUT_S)
         super().__init__(
-            aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES), _MAX_READ_COUNT
+            aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES), 2 * _MAX_READ_COUNT
         )
 
     async def read_frame(self, chunk: Chunk) -> Frame:
@@ -107,10 +115,10 @@ class BlockStream:
         row, failed_at = 0, None
         while row < shape[0]:
             await self._wait_until(lambda: run_id in self.outcomes or self._find_band(run_id, row, shape[1]))  # noqa: B023
-            if not (band := self._find_band(run_id, row, shape[1])) or run_id in self.outcomes:
+            if run_id in self.outcomes:
                 return
             try:
-                async for rows in self._read_band(run_id, band, row, shape[1]):
+                async for rows in self._read_rows(run_id, row, shape[1]):
                     row, failed_at = row + len(rows), None
                     self._delivered_rows[run_id] = row
                     yield rows
@@ -120,10 +128,8 @@ class BlockStream:
                     raise self._error or ClusterUnavailableError(
                         f"cannot read a block from a shard: {error!r}"
                     ) from error
-                if self._find_band(run_id, row, shape[1]) == band:
-                    self._lost_ids |= {block.id for block in band}
-                    await asyncio.sleep(RETRY_DELAY_S / 5)
-            self._has_news.set()
+                self._has_news.set()
+                await asyncio.sleep(RETRY_DELAY_S / 5)
 
     def _find_band(self, run_id: str, row: int, column_count: int) -> list[HeldBlock]:
         """Return the blocks that hold all of `row`, or nothing."""
@@ -134,45 +140,63 @@ class BlockStream:
         ]
         return band if sum(block.columns[1] - block.columns[0] for block in band) == column_count else []
 
-    async def _read_band(
-        self, run_id: str, band: list[HeldBlock], row: int, column_count: int
-    ) -> AsyncIterator[Rows]:
-        chunks = tuple(chunk for block in band for chunk in block.chunks)
+    def _list_ranges(self, run_id: str, row: int, column_count: int) -> list[_Range]:
+        """Return the reads from `row` to the end of its band, or nothing if a block of it is missing."""
+        if not (band := self._find_band(run_id, row, column_count)):
+            return []
         manifest = Manifest(
             shape=(band[0].rows[1], column_count),
-            chunks=chunks,
+            chunks=tuple(chunk for block in band for chunk in block.chunks),
             row_label_chunks=(),
             column_label_chunks=(),
             coordinators=[],
         )
-        ranges, reads = deque(split_rows(manifest, _MAX_RANGE_BYTES, row)), deque[asyncio.Task[Rows]]()
-        # A frozen shard never fails a read, but the scheduler soon moves its blocks.
-        moved = asyncio.create_task(
-            self._wait_until(lambda: self._find_band(run_id, band[0].rows[1] - 1, column_count) != band)
-        )
+        return [_Range(rows, band, manifest.chunks) for rows in split_rows(manifest, _MAX_RANGE_BYTES, row)]
+
+    async def _read_rows(self, run_id: str, row: int, column_count: int) -> AsyncIterator[Rows]:
+        """Yield rows until the next block is missing. Reads run ahead, into the later blocks too."""
+        ranges, reads = deque[_Range](), deque[tuple[_Range, asyncio.Task[Rows]]]()
         try:
-            while ranges or reads:
-                while ranges and len(reads) < _READ_AHEAD_COUNT and not (reads and self.read_slots.locked()):
+            while True:
+                while not (reads and self.read_slots.locked()):
+                    ranges = ranges or deque(self._list_ranges(run_id, row, column_count))
+                    if not ranges:
+                        break
                     await self.read_slots.acquire()
-                    start, stop = ranges.popleft()
-                    out = np.empty((stop - start, column_count), np.int64)
-                    reads.append(
-                        asyncio.create_task(
-                            self._reader.read_region(chunks, (start, stop), (0, column_count), out)
-                        )
-                    )
-                await asyncio.wait([reads[0], moved], return_when=asyncio.FIRST_COMPLETED)
-                if not reads[0].done():
-                    raise ClusterUnavailableError("the block has moved")
-                rows = reads[0].result()
+                    item = ranges.popleft()
+                    out, row = np.empty((item.rows[1] - row, column_count), np.int64), item.rows[1]
+                    read = self._reader.read_region(item.chunks, item.rows, (0, column_count), out)
+                    reads.append((item, asyncio.create_task(read)))
+                if not reads:
+                    return
+                item, task = reads[0]
+                rows = await self._finish_read(run_id, item, task, column_count)
                 reads.popleft()
                 yield rows
+                if item.rows[1] == item.band[0].rows[1]:
+                    self._has_news.set()
         finally:
-            for task in (*reads, moved):
+            for _, task in reads:
                 if not task.cancel() and not task.cancelled():
                     task.exception()
-            for _ in reads:
                 self.read_slots.release()
+
+    async def _finish_read(
+        self, run_id: str, item: _Range, task: asyncio.Task[Rows], column_count: int
+    ) -> Rows:
+        def has_moved() -> (
+            bool
+        ):  # A frozen shard never fails a read, but the scheduler soon moves its blocks.
+            return self._find_band(run_id, item.rows[0], column_count) != item.band
+
+        if not task.done():
+            task.add_done_callback(lambda _: self._announce_change())
+            await self._wait_until(lambda: task.done() or has_moved())
+        if not task.done():
+            raise ClusterUnavailableError("the block has moved")
+        if task.exception() and not has_moved():
+            self._lost_ids |= {block.id for block in item.band}
+        return task.result()
 
     async def _wait_until(self, predicate: Callable[[], object]) -> None:
         while not predicate():

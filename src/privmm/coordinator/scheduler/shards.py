@@ -67,9 +67,9 @@ class ShardLinks:
             case _ if not connection.name:
                 connection.abort()
             case messages.ShardHeartbeat(worker_silence_s, queued_bytes):
-                self._scheduler.fleet.shards[connection.name].queued_bytes = queued_bytes
                 connection.worker_silence_s = worker_silence_s
-                return
+                if not self._scheduler.set_shard_backlog(connection.name, queued_bytes):
+                    return
             case messages.LinkChanged(key, is_connected):
                 self._scheduler.set_link(connection.name, key, is_connected)
         self._on_event(event)

@@ -105,9 +105,11 @@ class Distributor:
             transfer.wakeup.set()
 
     def get_queued_bytes(self) -> int:
+        """What awaits a slow or silent worker's link does not count."""
         return sum(
-            transfer.tile_size_bytes * sum(map(int.bit_count, transfer.awaited_tiles.values()))
+            transfer.tile_size_bytes * transfer.awaited_tiles[session].bit_count()
             for transfer in self._transfers.values()
+            for session in transfer.list_ready_sessions()
         )
 
     def cancel_transfers(self) -> None:

@@ -52,7 +52,10 @@ class SimulatedCluster:
         self._worker_limits: dict[str, int] = {}
         self._sets: dict[str, tuple[str, Partition]] = {}
         self._advance_at = math.inf
-        self.shards = {f"coordinator/{index}": SimulatedShard(self) for index in range(settings.shard_count)}
+        self.shards = {
+            name: SimulatedShard(self, name)
+            for name in (f"coordinator/{index}" for index in range(settings.shard_count))
+        }
         self.workers: dict[str, SimulatedWorker] = {}
         for name in self.shards:
             self.scheduler.add_shard(name, settings.shard_memory_bytes)
@@ -103,7 +106,7 @@ class SimulatedCluster:
         set_id, _, index = sharing_id.rpartition("-")
         return SharingGeometry(set_id, self._sets[set_id][1], int(index))
 
-    def notify(self, event: Callable[..., None], *arguments: Any, is_timed: bool = False) -> None:
+    def notify(self, event: Callable[..., object], *arguments: Any, is_timed: bool = False) -> None:
         """Send an event to the scheduler. With `is_timed`, its last argument is the time of arrival."""
         self.clock.send_message(self._deliver_event, event, arguments, is_timed)
 
@@ -132,7 +135,9 @@ class SimulatedCluster:
         if responsive_count >= get_min_recovery_threshold(*[self._settings.collusion_threshold] * 2):
             self.notify(self._replan_job, run, responsive_count)
 
-    def _deliver_event(self, event: Callable[..., None], arguments: tuple[Any, ...], is_timed: bool) -> None:
+    def _deliver_event(
+        self, event: Callable[..., object], arguments: tuple[Any, ...], is_timed: bool
+    ) -> None:
         started_at = time.thread_time()
         event(*arguments, *[self.clock.now] * is_timed)
         self.scheduler_cpu_s += time.thread_time() - started_at

@@ -18,8 +18,8 @@ _REPORT_DELAY_S = 0.003
 
 
 class SimulatedShard:
-    def __init__(self, cluster: "SimulatedCluster") -> None:
-        self._cluster, self._clock = cluster, cluster.clock
+    def __init__(self, cluster: "SimulatedCluster", name: str) -> None:
+        self._cluster, self._clock, self._name = cluster, cluster.clock, name
         self.processor = Resource(self._clock)
         self.encoding_s = 0.0
         self._cells: dict[int, tuple[OpenCell, set[str]]] = {}
@@ -157,3 +157,5 @@ class SimulatedShard:
             self._clock.call_at(arrived_at, worker.receive_segment, spec, segment)
         self._is_encoding = False
         self._start_wave()
+        if not self._is_encoding:
+            self._cluster.notify(self._cluster.scheduler.set_shard_backlog, self._name, 0)
