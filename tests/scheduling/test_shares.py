@@ -76,6 +76,14 @@ def test_a_new_holder_is_not_one_that_has_evicted_the_share():
     assert harness.list_recipients("ja-0") == harness.keys[: R + 2]
 
 
+def test_a_holder_that_is_refused_the_cells_other_share_does_not_count():
+    harness = Harness()
+    harness.add_job("j", reused="b", limit="trusted")
+    harness.scheduler.abort_transfer("ja-0", harness.keys[: R + 1], is_refused=True)
+    harness.advance()
+    assert len(set(harness.list_assignees()) - set(harness.keys[: R + 1])) >= 1
+
+
 def test_a_piece_that_overtakes_the_report_of_its_shares_ends_their_transfer():
     harness = Harness()
     harness.add_job("j")

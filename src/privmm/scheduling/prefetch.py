@@ -64,13 +64,13 @@ class Prefetcher:
     def _add_holders(self, cell: Cell, now: float) -> None:
         """Give `cell` enough holders for the tasks that it lacks, counting those that await a wave."""
         fleet, shares, job = self._fleet, self._shares, cell.block.job
-        is_trusted, holders = job.spec.limit == "trusted", -1
+        is_trusted = job.spec.limit == "trusted"
+        holders = eligible = cell.find_eligible_workers(fleet) & ~(fleet.overdue | cell.assigned)
         for share in cell.reused:
             holders &= share.holders.future | self._get_audience(share)
-        workers = self._get_free_workers() & ~(holders | cell.assigned | fleet.overdue)
+        workers = self._get_free_workers() & eligible & ~holders
         # A late worker is often raced before it is overdue, so no cell may depend on one.
-        holders &= fleet.usable & ~(fleet.overdue | fleet.late | cell.assigned)
-        if (count := cell.spare_count - holders.bit_count()) <= 0:
+        if not workers or (count := cell.spare_count - (holders & ~fleet.late).bit_count()) <= 0:
             return
         if is_trusted:
             # A team with R honest workers is late only because some are slow, and shards have other work.
@@ -79,7 +79,6 @@ class Prefetcher:
                 workers &= self._team
             count = math.ceil((HOLDER_MARGIN - 1) * job.recovery_threshold)  # One wave for several losses.
         first, last = cell.reused[0].holders, cell.reused[-1].holders
-        workers &= fleet.find_fitting_workers(cell.operand_bytes) & ~(first.refused | last.refused)
         dropped = first.dropped | last.dropped
         preferences = (first.future | last.future) & ~dropped, self._team & ~dropped, ~dropped, -1
         recipients = fleet.take_workers([workers & mask for mask in preferences], count)

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from privmm.coding.geometry import SharingGeometry
 from privmm.scheduling.commands import Task
-from privmm.scheduling.fleet import Shard, Worker
+from privmm.scheduling.fleet import Fleet, Shard, Worker
 from privmm.scheduling.specs import JobSpec, Run, SegmentSpec, ShareSpec
 
 
@@ -134,6 +134,11 @@ class Cell:
     def spare_count(self) -> int:
         """The tasks that it lacks, if each late one is raced by two."""
         return self.missing_count + 2 * self.late_count
+
+    def find_eligible_workers(self, fleet: Fleet) -> int:
+        return fleet.find_fitting_workers(self.operand_bytes) & ~(
+            self.a.holders.refused | self.b.holders.refused
+        )
 
     def count_task(self, timing: Timing, count: int) -> None:
         self.missing_count -= count * (timing is not Timing.OVERDUE)

@@ -171,7 +171,7 @@ class TaskAssigner:
         if count <= 0 or not any(preferred & ~cell.assigned for preferred in preferences):
             return
         keys, is_express = [], cell.task.size_class == 0
-        eligible = self._find_eligible_workers(cell) & ~(
+        eligible = cell.find_eligible_workers(self._fleet) & ~(
             self._shares.paused & ~(cell.a.holders.held & cell.b.holders.held)
         )
         for preferred in preferences:
@@ -187,10 +187,6 @@ class TaskAssigner:
                 count -= is_counted
         if keys:
             self._outbox.send_to_workers(keys, cell.task)
-
-    def _find_eligible_workers(self, cell: Cell) -> int:
-        refused = cell.a.holders.refused | cell.b.holders.refused
-        return self._fleet.find_fitting_workers(cell.operand_bytes) & ~refused
 
     def _add_task(self, cell: Cell, worker: Worker, timing: Timing, now: float) -> None:
         pace, shares, queue, task = self._fleet.pace, self._shares, self._queues[worker], cell.task
@@ -283,7 +279,9 @@ class TaskAssigner:
         A new plan sends every share again, so a fleet that is only overloaded must never cause one.
         """
         usable_count, run = self._fleet.usable.bit_count(), cell.block.job.spec.run
-        is_short = (self._find_eligible_workers(cell) | cell.delivered).bit_count() < cell.recovery_threshold
+        is_short = (
+            cell.find_eligible_workers(self._fleet) | cell.delivered
+        ).bit_count() < cell.recovery_threshold
         if cell.missing_count <= 0:
             return
         if is_short and (
