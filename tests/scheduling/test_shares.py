@@ -80,8 +80,8 @@ def test_a_holder_that_is_refused_the_cells_other_share_does_not_count():
     harness = Harness()
     harness.add_job("j", reused="b", limit="trusted")
     harness.scheduler.abort_transfer("ja-0", harness.keys[: R + 1], is_refused=True)
-    harness.advance()
-    assert len(set(harness.list_assignees()) - set(harness.keys[: R + 1])) >= 1
+    harness.advance(0.01)
+    assert harness.list_recipients("jb-0") == harness.keys[: 2 * R + 1]
 
 
 def test_a_piece_that_overtakes_the_report_of_its_shares_ends_their_transfer():
@@ -165,10 +165,10 @@ def test_a_worker_on_a_slow_link_gets_the_share_that_completes_most_cells():
 
 
 def test_a_worker_on_a_slow_link_gets_the_share_that_few_hold():
-    harness = Harness(2 * R, held=["b0-0", "a0-0"], link_bytes_per_second=1e6)
+    harness = Harness(0, link_bytes_per_second=1e6)
     harness.add_worker("w", ["b0-0"])
-    for key in harness.keys:
-        harness.add_worker(key, ["b0-0", "a0-0"], memory_bytes=1 << 20)
+    for index in range(2 * R):
+        harness.add_worker(f"holder{index}", ["b0-0", "a0-0"])
     add_grid(harness, 2, 1)
     assert harness.list_ordered_shares("w") == ["a1-0"]
 

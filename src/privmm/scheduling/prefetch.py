@@ -77,7 +77,8 @@ class Prefetcher:
             is_advancing = self._window.has_pending_blocks and now < cell.progressed_at + STALL_TIMEOUT_S
             if 10 * self._count_spare_members(job) >= len(fleet.workers) and is_advancing:
                 workers &= self._team
-            count = math.ceil((HOLDER_MARGIN - 1) * job.recovery_threshold)  # One wave for several losses.
+            margin_count = math.ceil((HOLDER_MARGIN - 1) * job.recovery_threshold)  # For several losses.
+            count = max(cell.missing_count - holders.bit_count(), margin_count)
         first, last = cell.reused[0].holders, cell.reused[-1].holders
         dropped = first.dropped | last.dropped
         preferences = (first.future | last.future) & ~dropped, self._team & ~dropped, ~dropped, -1
