@@ -7,6 +7,8 @@ CELL_MEMORY_FRACTION = 0.55
 SOURCE_MEMORY_FRACTION = 0.15
 """Of a shard's memory: the plaintext of the shares that it is encoding."""
 PROJECTION_MEMORY_FRACTION = 0.1
+BUFFER_MEMORY_FRACTION = 0.05
+"""Of a shard's memory: tiles that wait for the links of workers that have fallen behind."""
 FETCH_MEMORY_FRACTION = 0.25
 """Of a worker's memory: shares in transit."""
 _CHECK_ROW_BYTES = 128

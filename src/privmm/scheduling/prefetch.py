@@ -74,8 +74,7 @@ class Prefetcher:
             return
         if is_trusted:
             # A team with R honest workers is late only because some are slow, and shards have other work.
-            is_advancing = self._window.has_pending_blocks and now < cell.progressed_at + STALL_TIMEOUT_S
-            if 10 * self._count_spare_members(job) >= len(fleet.workers) and is_advancing:
+            if 10 * self._count_spare_members(job) >= len(fleet.workers) and self._may_wait(cell, now):
                 workers &= self._team
             margin_count = math.ceil((HOLDER_MARGIN - 1) * job.recovery_threshold)  # For several losses.
             count = max(cell.missing_count - holders.bit_count(), margin_count)
@@ -87,6 +86,15 @@ class Prefetcher:
         self._satisfied &= ~recipients
         for share in cell.reused:
             shares.order_share(share, recipients, job)
+
+    def _may_wait(self, cell: Cell, now: float) -> bool:
+        """Whether `cell` still awaits something, while its class advances and has more cells to open."""
+        peers = (other for other in self._window.collecting if other.task.size_class == cell.task.size_class)
+        return (
+            self._window.has_pending_blocks
+            and bool(cell.assignments or not cell.assigned)
+            and any(now < other.progressed_at + STALL_TIMEOUT_S for other in peers)
+        )
 
     def _update_lookahead(self, counted: int) -> None:
         demands, previous = list(self._iterate_lookahead()), self._broadcasts

@@ -2,7 +2,7 @@
 
 Building a tile's coefficients costs as much as evaluating and sending it to about ten workers. So a transfer
 cycles through its segment's tiles, and evaluates each for every recipient that has room on its link. A slow
-or late recipient gets the tiles that it missed in the next cycle.
+or late recipient gets the tiles that it missed in the next cycle, unless so few lag that their tiles can wait.
 """
 
 import asyncio
@@ -24,6 +24,7 @@ from privmm.coordinator.shard.segments import Segment, SegmentStore
 from privmm.coordinator.shard.send_window import SendWindow
 from privmm.field.primes import Residues
 from privmm.planning.cost_model import S_PER_COEFFICIENT
+from privmm.planning.memory import BUFFER_MEMORY_FRACTION
 from privmm.protocol.messages import Tile
 from privmm.runtime import wait_for_event
 from privmm.scheduling.commands import CancelSegment, Message, SendSegment
@@ -54,14 +55,16 @@ class _Transfer:
     def list_ready_sessions(self) -> list[WorkerSession]:
         return [session for session in self.awaited_tiles if session.is_writable]
 
-    def take_tile(self, sessions: list[WorkerSession]) -> tuple[int, list[WorkerSession]]:
-        """Return the cycle's next tile that one of `sessions` awaits, and those that await it."""
+    def take_tile(
+        self, sessions: list[WorkerSession], laggards: list[WorkerSession]
+    ) -> tuple[int, list[WorkerSession]]:
+        """Return the cycle's next tile that one of `sessions` awaits, and all of both lists that await it."""
         mask = 0
         for session in sessions:
             mask |= self.awaited_tiles[session]
         mask = mask >> self.cursor << self.cursor or mask
         bit = mask & -mask
-        recipients = [session for session in sessions if self.awaited_tiles[session] & bit]
+        recipients = [session for session in sessions + laggards if self.awaited_tiles[session] & bit]
         for session in recipients:
             self.awaited_tiles[session] ^= bit
             if not self.awaited_tiles[session]:
@@ -76,6 +79,7 @@ class Distributor:
         sessions: SessionTable,
         operands: OperandStore,
         segments: SegmentStore,
+        memory_bytes: int,
         totals: Counters,
         send_event: Callable[[Message], None],
         report_failure: Callable[[Run, Exception], None],
@@ -86,6 +90,7 @@ class Distributor:
         self._sequence = itertools.count()
         self._senders = MemoryBudget(_SENDER_COUNT)
         self._window = SendWindow()
+        self._max_buffered_bytes = BUFFER_MEMORY_FRACTION * memory_bytes
 
     def send_segment(self, command: SendSegment) -> None:
         spec = command.segment
@@ -159,11 +164,34 @@ class Distributor:
             async with contextlib.nullcontext() if is_small else self._senders.reserve(1, priority):
                 holder_ids = segment.operand.holder_ids
                 if sessions := [s for s in transfer.list_ready_sessions() if s.holder_id in holder_ids]:
-                    tile_index, sessions = transfer.take_tile(sessions)
+                    tile_index, sessions = transfer.take_tile(
+                        sessions, self._list_laggards(transfer, segment)
+                    )
                     coefficients = await run_computation(
                         work, _build_tile, segment, projector, source, tile_index
                     )
                     await self._send_tile(segment, tile_index, coefficients, sessions, is_small)
+
+    def _list_laggards(self, transfer: _Transfer, segment: Segment) -> list[WorkerSession]:
+        """Return the recipients without room, if their tiles take less memory than the coefficients."""
+        max_bytes = min(transfer.command.buffer_bytes, WorkerSession.max_write_buffer_bytes // 2)
+        laggards = [
+            session
+            for session in transfer.awaited_tiles
+            if not session.is_writable
+            and session.transport.get_write_buffer_size() < max_bytes
+            and session.holder_id in segment.operand.holder_ids
+        ]
+        if (
+            not 0
+            < (size_bytes := len(laggards) * transfer.tile_size_bytes)
+            < segment.sharing.coefficients_size_bytes
+        ):
+            return []
+        size_bytes += sum(
+            session.transport.get_write_buffer_size() for session in self._sessions.active.values()
+        )
+        return laggards if size_bytes < self._max_buffered_bytes else []
 
     async def _wait_for_link(self, transfer: _Transfer, timeout_s: float | None) -> bool:
         """Return whether a recipient has room for a tile."""

@@ -50,7 +50,13 @@ class Shard:
         )
         send_event = self._link.send_event
         self._distributor = Distributor(
-            self._sessions, self._operands, self._segments, self._totals, send_event, self._report_failure
+            self._sessions,
+            self._operands,
+            self._segments,
+            config.shard_memory_bytes,
+            self._totals,
+            send_event,
+            self._report_failure,
         )
         self._collector = Collector(self._sessions, self._totals, send_event, self._main.send_message)
         self._blocks = BlockRunner(
