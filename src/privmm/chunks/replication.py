@@ -8,7 +8,7 @@ from collections.abc import Collection
 
 import aiohttp
 
-from privmm.chunks.concurrency import map_concurrently, run_computation
+from privmm.chunks.concurrency import FrameLimiter, map_concurrently, run_computation
 from privmm.chunks.format import (
     Frame,
     IntegerMatrix,
@@ -27,6 +27,8 @@ from privmm.metadata.records import Chunk, CoordinatorRecord
 from privmm.protocol.identity import create_transport_context
 
 FRAME_COUNT = 8
+_REMOTE_READ_COUNT = 2
+"""More would only queue on the links between coordinators, ahead of etcd's heartbeats."""
 READ_BUFFER_BYTES = 1 << 20
 KEEPALIVE_TIMEOUT_S = 600.0
 
@@ -40,6 +42,7 @@ class ChunkReplicator(ChunkTransfer):
         self.store = ChunkStore(
             config.data_directory, config.etcd is not None and config.name in config.etcd.members
         )
+        self._remote_limiter = FrameLimiter(_REMOTE_READ_COUNT)
         connector = TlsConnector(create_transport_context(config.credential_directory), KEEPALIVE_TIMEOUT_S)
         super().__init__(
             aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES),
@@ -104,19 +107,23 @@ class ChunkReplicator(ChunkTransfer):
 
     async def read_frame(self, chunk: Chunk) -> Frame:
         frame = await self._read_local_copy(chunk)
-        return await super().read_frame(chunk) if frame is None else frame
+        return await self._read_remote_copy(chunk) if frame is None else frame
 
     async def repair_chunk(self, chunk: Chunk, retained_holders: Collection[str]) -> tuple[str, ...]:
         """Restore `copy_count` copies and return their holders. Peers in `retained_holders` are counted."""
         frame = await self._read_local_copy(chunk)
         if frame is None:
-            frame = await super().read_frame(chunk)
+            frame = await self._read_remote_copy(chunk)
             if self.name in retained_holders:
                 try:
                     await self.write_local_copy(chunk.id, frame)
                 except ClusterUnavailableError:
                     retained_holders = [name for name in retained_holders if name != self.name]
         return await self.write_frame(chunk.id, frame, retained_holders)
+
+    async def _read_remote_copy(self, chunk: Chunk) -> Frame:
+        async with self._remote_limiter.reserve(get_frame_size(chunk)):
+            return await super().read_frame(chunk)
 
     async def _read_local_copy(self, chunk: Chunk) -> Frame | None:
         with contextlib.suppress(OSError, PrivmmError):

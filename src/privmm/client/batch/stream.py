@@ -16,6 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 from yarl import URL
 
+from privmm.chunks.concurrency import FrameLimiter
 from privmm.chunks.format import Frame, get_frame_size, verify_frame
 from privmm.chunks.http import TlsConnector, check_response, receive_frame
 from privmm.chunks.manifests import Manifest, split_rows
@@ -25,6 +26,7 @@ from privmm.client.connection import Connection
 from privmm.client.transport import KEEPALIVE_TIMEOUT_S, READ_BUFFER_BYTES, RETRY_DELAY_S, create_path
 from privmm.config import ClientConfig
 from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.machine import get_memory_bytes
 from privmm.metadata.records import Chunk
 from privmm.protocol.api import JobInfo
 from privmm.protocol.identity import create_transport_context
@@ -32,8 +34,9 @@ from privmm.protocol.identity import create_transport_context
 _POLL_WAIT_S = 0.5
 _READ_TIMEOUT = aiohttp.ClientTimeout(total=None, connect=10, sock_read=10)
 _MAX_RANGE_BYTES = 24 << 20  # Below this, the allocator reuses a freed array's pages.
-_MAX_READ_COUNT = 24
-"""A busy shard divides its link among all connections, so a stream needs many, and to several shards."""
+_MAX_READ_COUNT = max(16, min(96, get_memory_bytes() // 6 // _MAX_RANGE_BYTES))
+"""A busy coordinator divides its link among hundreds of hosts, so a stream reads several blocks at once."""
+_HOST_READ_COUNT = 4
 
 Rows = NDArray[np.int64]
 
@@ -51,12 +54,15 @@ class _HeldChunkReader(ChunkTransfer):
         super().__init__(
             aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES), 2 * _MAX_READ_COUNT
         )
+        self._host_limiter = FrameLimiter(_MAX_READ_COUNT, _HOST_READ_COUNT)
 
     async def read_frame(self, chunk: Chunk) -> Frame:
         """A held chunk's one holder is the address of its shard's data port."""
-        async with self.session.get(
-            URL(f"https://{chunk.holders[0]}/held/{chunk.id}"), timeout=_READ_TIMEOUT
-        ) as response:
+        url = URL(f"https://{chunk.holders[0]}/held/{chunk.id}")
+        async with (
+            self._host_limiter.reserve(get_frame_size(chunk), url.host),
+            self.session.get(url, timeout=_READ_TIMEOUT) as response,
+        ):
             await check_response(response)
             frame = await receive_frame(response.content, get_frame_size(chunk), lambda: None)
         verify_frame(frame, chunk.id)

@@ -41,7 +41,7 @@ from privmm.scheduling.specs import SegmentSpec
 PROJECTION_ROUTE = r"/internal/projections/{sharing_id}/{first:\d+}/{stop:\d+}"
 _PEER_TIMEOUT_FACTOR = 1.5
 """Times the silence limit, so that a frozen owner's segments have moved by then."""
-_PEER_REQUEST_COUNT = 16
+_PEER_REQUEST_COUNT = 6
 _SMALL_SOURCE_BYTES = 1 << 20
 _logger = logging.getLogger(__name__)
 

@@ -9,9 +9,9 @@ import time
 
 from privmm.coordinator.sessions import WorkerSession
 
-_WINDOW_BYTES = 12 << 20
+_WINDOW_BYTES = 4 << 20
 _MIN_TRANSFER_BYTES = 1 << 13
-_POLL_INTERVAL_S = 0.01
+_POLL_INTERVAL_S = 0.004
 _MAX_TRANSFER_S = 0.4
 """A tile that takes longer is on a slow or silent worker's link, and no longer counts."""
 
