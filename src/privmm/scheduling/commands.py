@@ -61,8 +61,8 @@ class SendSegment(Message, frozen=True):
     segment: SegmentSpec
     worker_keys: list[str]
     size_class: int
-    buffer_bytes: int = 0
-    """How much may wait for a recipient's link, ahead of any more urgent message."""
+    link_bytes_per_second: float
+    """Of a typical worker."""
 
 
 class PlaceSegments(Message, frozen=True):

@@ -7,66 +7,21 @@ import asyncio
 import secrets
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Collection, Sequence
+from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import suppress
-from typing import NamedTuple
 
 import aiohttp
-import numpy as np
-from numpy.typing import NDArray
-from yarl import URL
 
-from privmm.chunks.concurrency import FrameLimiter
-from privmm.chunks.format import Frame, get_frame_size, verify_frame
-from privmm.chunks.http import TlsConnector, check_response, receive_frame
-from privmm.chunks.manifests import Manifest, split_rows
 from privmm.chunks.streams import HeldBlock, StreamPoll, StreamReply
-from privmm.chunks.transfer import ChunkTransfer
+from privmm.client.batch.block_reader import BlockReader, RowRange, Rows, list_ranges
 from privmm.client.connection import Connection
-from privmm.client.transport import KEEPALIVE_TIMEOUT_S, READ_BUFFER_BYTES, RETRY_DELAY_S, create_path
+from privmm.client.transport import RETRY_DELAY_S, create_path
 from privmm.config import ClientConfig
 from privmm.errors import ClusterUnavailableError, PrivmmError
-from privmm.machine import get_memory_bytes
-from privmm.metadata.records import Chunk
 from privmm.protocol.api import JobInfo
-from privmm.protocol.identity import create_transport_context
 
 _POLL_WAIT_S = 0.5
-_READ_TIMEOUT = aiohttp.ClientTimeout(total=None, connect=10, sock_read=10)
-_MAX_RANGE_BYTES = 24 << 20  # Below this, the allocator reuses a freed array's pages.
-_MAX_READ_COUNT = max(16, min(96, get_memory_bytes() // 6 // _MAX_RANGE_BYTES))
-"""A busy coordinator divides its link among hundreds of hosts, so a stream reads several blocks at once."""
-_HOST_READ_COUNT = 4
-
-Rows = NDArray[np.int64]
-
-
-class _Range(NamedTuple):
-    rows: tuple[int, int]
-    band: list[HeldBlock]
-    """The blocks that hold the rows."""
-    chunks: Sequence[Chunk]
-
-
-class _HeldChunkReader(ChunkTransfer):
-    def __init__(self, config: ClientConfig) -> None:
-        connector = TlsConnector(create_transport_context(config.credential_directory), KEEPALIVE_TIMEOUT_S)
-        super().__init__(
-            aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES), 2 * _MAX_READ_COUNT
-        )
-        self._host_limiter = FrameLimiter(_MAX_READ_COUNT, _HOST_READ_COUNT)
-
-    async def read_frame(self, chunk: Chunk) -> Frame:
-        """A held chunk's one holder is the address of its shard's data port."""
-        url = URL(f"https://{chunk.holders[0]}/held/{chunk.id}")
-        async with (
-            self._host_limiter.reserve(get_frame_size(chunk), url.host),
-            self.session.get(url, timeout=_READ_TIMEOUT) as response,
-        ):
-            await check_response(response)
-            frame = await receive_frame(response.content, get_frame_size(chunk), lambda: None)
-        verify_frame(frame, chunk.id)
-        return frame
+_MAX_UNCONSUMED_COUNT = 8
 
 
 class BlockStream:
@@ -78,15 +33,15 @@ class BlockStream:
         self._lost_ids: set[int] = set()
         self._error: BaseException | None = None
         self._changed, self._has_news = asyncio.Event(), asyncio.Event()
-        self._reader: _HeldChunkReader
-        self.read_slots = asyncio.Semaphore(_MAX_READ_COUNT)
-        """Bounds the rows in memory. The caller of `iterate_rows` releases one for each array."""
+        self._reader: BlockReader
+        self.read_slots = asyncio.Semaphore(_MAX_UNCONSUMED_COUNT)
+        """Bounds the rows that await the consumer. The caller of `iterate_rows` releases one for each array."""
         self.outcomes: dict[str, JobInfo | None] = {}
         """By run ID: the watched jobs that have ended, or None for a deleted one."""
 
     async def run(self) -> None:
         """Hold the lease until cancelled."""
-        self._reader = _HeldChunkReader(self._config)
+        self._reader = BlockReader(self._config)
         try:
             async with self._reader.session, asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._follow_blocks())
@@ -146,63 +101,44 @@ class BlockStream:
         ]
         return band if sum(block.columns[1] - block.columns[0] for block in band) == column_count else []
 
-    def _list_ranges(self, run_id: str, row: int, column_count: int) -> list[_Range]:
-        """Return the reads from `row` to the end of its band, or nothing if a block of it is missing."""
-        if not (band := self._find_band(run_id, row, column_count)):
-            return []
-        manifest = Manifest(
-            shape=(band[0].rows[1], column_count),
-            chunks=tuple(chunk for block in band for chunk in block.chunks),
-            row_label_chunks=(),
-            column_label_chunks=(),
-            coordinators=[],
-        )
-        return [_Range(rows, band, manifest.chunks) for rows in split_rows(manifest, _MAX_RANGE_BYTES, row)]
-
     async def _read_rows(self, run_id: str, row: int, column_count: int) -> AsyncIterator[Rows]:
         """Yield rows until the next block is missing. Reads run ahead, into the later blocks too."""
-        ranges, reads = deque[_Range](), deque[tuple[_Range, asyncio.Task[Rows]]]()
+        reader, ranges, reads = self._reader, deque[RowRange](), deque[tuple[RowRange, asyncio.Task[Rows]]]()
+        checked_blocks, has_waited = self._blocks, False
         try:
             while True:
-                while not (reads and self.read_slots.locked()):
-                    ranges = ranges or deque(self._list_ranges(run_id, row, column_count))
+                while not reads or reader.has_room:
+                    ranges = ranges or deque(list_ranges(self._find_band(run_id, row, column_count), row))
                     if not ranges:
                         break
-                    await self.read_slots.acquire()
-                    item = ranges.popleft()
-                    out, row = np.empty((item.rows[1] - row, column_count), np.int64), item.rows[1]
-                    read = self._reader.read_region(item.chunks, item.rows, (0, column_count), out)
-                    reads.append((item, asyncio.create_task(read)))
+                    reads.append((item := ranges.popleft(), reader.start_read(item)))
+                    reads[-1][1].add_done_callback(lambda _: self._announce_change())
+                    row = item.rows[1]
                 if not reads:
                     return
                 item, task = reads[0]
-                rows = await self._finish_read(run_id, item, task, column_count)
-                reads.popleft()
-                yield rows
-                if item.rows[1] == item.band[0].rows[1]:
-                    self._has_news.set()
+                if task.done():
+                    if task.exception() and self._find_band(run_id, item.rows[0], column_count) == item.band:
+                        self._lost_ids |= {block.id for block in item.band}
+                    rows = task.result()
+                    await self.read_slots.acquire()
+                    reader.end_read(*reads.popleft(), has_waited)
+                    has_waited = False
+                    yield rows
+                    if item.rows[1] == item.band[0].rows[1]:
+                        self._has_news.set()
+                elif self._error or checked_blocks is not self._blocks:
+                    # A frozen shard never fails a read, but the scheduler soon moves its blocks.
+                    checked_blocks = self._blocks
+                    ids = {block.id for block in checked_blocks.get(run_id, ())}
+                    if self._error or any(block.id not in ids for item, _ in reads for block in item.band):
+                        raise ClusterUnavailableError("a block has moved")
+                else:
+                    has_waited = True
+                    await self._changed.wait()
         finally:
-            for _, task in reads:
-                if not task.cancel() and not task.cancelled():
-                    task.exception()
-                self.read_slots.release()
-
-    async def _finish_read(
-        self, run_id: str, item: _Range, task: asyncio.Task[Rows], column_count: int
-    ) -> Rows:
-        def has_moved() -> (
-            bool
-        ):  # A frozen shard never fails a read, but the scheduler soon moves its blocks.
-            return self._find_band(run_id, item.rows[0], column_count) != item.band
-
-        if not task.done():
-            task.add_done_callback(lambda _: self._announce_change())
-            await self._wait_until(lambda: task.done() or has_moved())
-        if not task.done():
-            raise ClusterUnavailableError("the block has moved")
-        if task.exception() and not has_moved():
-            self._lost_ids |= {block.id for block in item.band}
-        return task.result()
+            for read in reads:
+                reader.end_read(*read, False)
 
     async def _wait_until(self, predicate: Callable[[], object]) -> None:
         while not predicate():

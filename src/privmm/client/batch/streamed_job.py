@@ -9,7 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.chunks.manifests import Manifest
-from privmm.client.batch.stream import BlockStream, Rows
+from privmm.client.batch.block_reader import Rows
+from privmm.client.batch.stream import BlockStream
 from privmm.client.job import Job
 from privmm.client.transport import create_path
 from privmm.errors import InvalidInputError, PrivmmError

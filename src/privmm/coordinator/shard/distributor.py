@@ -2,7 +2,7 @@
 
 Building a tile's coefficients costs as much as evaluating and sending it to about ten workers. So a transfer
 cycles through its segment's tiles, and evaluates each for every recipient that has room on its link. A slow
-or late recipient gets the tiles that it missed in the next cycle, unless so few lag that their tiles can wait.
+or late recipient gets the tiles that it missed in the next cycle. If few lag, their tiles are buffered.
 """
 
 import asyncio
@@ -37,6 +37,8 @@ _MAX_WAIT_FACTOR = 10
 """A tile waits for a full wave for this many times the cost of its coefficients."""
 _MAX_IDLE_SOURCE_S = 0.5
 """A transfer that has waited this long for links gives its plaintext's memory to another."""
+_MAX_BUFFER_S = 0.05
+"""Buffered tiles delay the grants and the urgent tiles behind them by at most this long."""
 _MAX_ENCODED_BYTES = 24 << 20
 _MIN_PACED_BYTES = 1 << 16  # A smaller tile leaves in one burst, whatever else the shard sends.
 
@@ -94,6 +96,7 @@ class Distributor:
 
     def send_segment(self, command: SendSegment) -> None:
         spec = command.segment
+        self._window.set_link_rate(command.link_bytes_per_second)
         if spec not in self._transfers:
             transfer = self._transfers[spec] = _Transfer(command, next(self._sequence))
             transfer.task = asyncio.create_task(self._run_transfer(transfer))
@@ -174,7 +177,9 @@ class Distributor:
 
     def _list_laggards(self, transfer: _Transfer, segment: Segment) -> list[WorkerSession]:
         """Return the recipients without room, if their tiles take less memory than the coefficients."""
-        max_bytes = min(transfer.command.buffer_bytes, WorkerSession.max_write_buffer_bytes // 2)
+        max_bytes = min(
+            transfer.command.link_bytes_per_second * _MAX_BUFFER_S, WorkerSession.max_write_buffer_bytes // 2
+        )
         laggards = [
             session
             for session in transfer.awaited_tiles

@@ -1,15 +1,17 @@
 """Bounds the share bytes that a shard has in the network, across all its connections.
 
 TCP bounds each connection alone. Hundreds of them together queue seconds of data on a coordinator's link,
-ahead of etcd's heartbeats, and its lease expires. See journal/full-size.md.
+ahead of etcd's heartbeats, and its lease expires. See journal/share-waves.md.
 """
 
 import asyncio
 import time
 
 from privmm.coordinator.sessions import WorkerSession
+from privmm.scheduling.fleet import SHARD_BYTES_PER_SECOND
 
-_WINDOW_BYTES = 4 << 20
+_MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 4 << 20, 12 << 20
+_TYPICAL_TILE_BYTES = 1 << 19
 _MIN_TRANSFER_BYTES = 1 << 13
 _POLL_INTERVAL_S = 0.004
 _MAX_TRANSFER_S = 0.4
@@ -19,10 +21,15 @@ _MAX_TRANSFER_S = 0.4
 class SendWindow:
     def __init__(self) -> None:
         self._transfers: list[tuple[WorkerSession, int, float]] = []
-        self._size_bytes = 0
+        self._size_bytes, self._limit_bytes = 0, _MIN_WINDOW_BYTES
+
+    def set_link_rate(self, link_bytes_per_second: float) -> None:
+        """Use no more connections than fill the link, because etcd and the clients get one's share of it."""
+        size_bytes = int(_TYPICAL_TILE_BYTES * SHARD_BYTES_PER_SECOND / link_bytes_per_second)
+        self._limit_bytes = min(max(size_bytes, _MIN_WINDOW_BYTES), _MAX_WINDOW_BYTES)
 
     async def wait_for_room(self) -> None:
-        while self._size_bytes > _WINDOW_BYTES:
+        while self._size_bytes > self._limit_bytes:
             since = time.monotonic() - _MAX_TRANSFER_S
             self._transfers = [
                 (session, remaining_bytes, sent_at)
@@ -30,7 +37,7 @@ class SendWindow:
                 if sent_at > since and (remaining_bytes := min(size_bytes, session.get_bytes_in_transit()))
             ]
             self._size_bytes = sum(size_bytes for _, size_bytes, _ in self._transfers)
-            if self._size_bytes > _WINDOW_BYTES * 3 // 4:
+            if self._size_bytes > self._limit_bytes * 3 // 4:
                 await asyncio.sleep(_POLL_INTERVAL_S)
 
     def add_transfer(self, session: WorkerSession, size_bytes: int) -> None:

@@ -1,0 +1,110 @@
+"""Reads ranges of rows from the blocks that shards hold, and decides how far a stream reads ahead."""
+
+import asyncio
+from typing import NamedTuple
+
+import aiohttp
+import numpy as np
+from numpy.typing import NDArray
+from yarl import URL
+
+from privmm.chunks.concurrency import FrameLimiter
+from privmm.chunks.format import Frame, get_frame_size, verify_frame
+from privmm.chunks.http import TlsConnector, check_response, receive_frame
+from privmm.chunks.manifests import Manifest, split_rows
+from privmm.chunks.streams import HeldBlock
+from privmm.chunks.transfer import ChunkTransfer
+from privmm.client.transport import KEEPALIVE_TIMEOUT_S, READ_BUFFER_BYTES
+from privmm.config import ClientConfig
+from privmm.machine import get_memory_bytes
+from privmm.metadata.records import Chunk
+from privmm.protocol.identity import create_transport_context
+
+_READ_TIMEOUT = aiohttp.ClientTimeout(total=None, connect=10, sock_read=10)
+_MAX_RANGE_BYTES = 24 << 20  # Below this, the allocator reuses a freed array's pages.
+_MIN_READ_AHEAD_BYTES = 4 * _MAX_RANGE_BYTES
+_READ_AHEAD_MEMORY_FRACTION = 0.25
+_GROWTH_FACTOR = 4
+_FRAME_COUNT, _HOST_FRAME_COUNT = 32, 4
+_MAX_READ_COUNT = 1024
+
+Rows = NDArray[np.int64]
+
+
+class RowRange(NamedTuple):
+    rows: tuple[int, int]
+    band: list[HeldBlock]
+    """The blocks that hold the rows."""
+    manifest: Manifest
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return self.rows[1] - self.rows[0], self.manifest.shape[1]
+
+    @property
+    def size_bytes(self) -> int:
+        return 8 * self.shape[0] * self.shape[1]
+
+
+def list_ranges(band: list[HeldBlock], row: int) -> list[RowRange]:
+    """Divide the rows from `row` to the end of `band`, which may be empty."""
+    if not band:
+        return []
+    manifest = Manifest(
+        shape=(band[0].rows[1], max(block.columns[1] for block in band)),
+        chunks=tuple(chunk for block in band for chunk in block.chunks),
+        row_label_chunks=(),
+        column_label_chunks=(),
+        coordinators=[],
+    )
+    return [RowRange(rows, band, manifest) for rows in split_rows(manifest, _MAX_RANGE_BYTES, row)]
+
+
+class BlockReader(ChunkTransfer):
+    """A block is on one coordinator, and the link to one may be much slower than the cluster.
+
+    So the read-ahead grows while the consumer waits for the network, until it spans blocks on many
+    coordinators. It shrinks while the consumer is the limit.
+    """
+
+    def __init__(self, config: ClientConfig) -> None:
+        connector = TlsConnector(create_transport_context(config.credential_directory), KEEPALIVE_TIMEOUT_S)
+        super().__init__(
+            aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES), _MAX_READ_COUNT
+        )
+        self._host_limiter = FrameLimiter(_FRAME_COUNT, _HOST_FRAME_COUNT)
+        self._max_limit_bytes = int(_READ_AHEAD_MEMORY_FRACTION * get_memory_bytes())
+        self._limit_bytes, self._size_bytes, self._read_count = _MIN_READ_AHEAD_BYTES, 0, 0
+
+    @property
+    def has_room(self) -> bool:
+        return self._size_bytes < self._limit_bytes and self._read_count < _MAX_READ_COUNT
+
+    def start_read(self, item: RowRange) -> asyncio.Task[Rows]:
+        self._size_bytes += item.size_bytes
+        self._read_count += 1
+        out = np.empty(item.shape, np.int64)
+        return asyncio.create_task(self.read_region(item.manifest.chunks, item.rows, (0, item.shape[1]), out))
+
+    def end_read(self, item: RowRange, task: asyncio.Task[Rows], has_waited: bool) -> None:
+        """Cancel a read, or record that its rows are consumed. `has_waited` is whether they came late."""
+        if not task.cancel() and not task.cancelled():
+            task.exception()
+        # A stream that has caught up with the cluster waits too, but has no use for a higher limit.
+        is_limited = has_waited and 2 * self._size_bytes > self._limit_bytes
+        limit_bytes = self._limit_bytes + item.size_bytes * (_GROWTH_FACTOR if is_limited else -1)
+        self._limit_bytes = max(_MIN_READ_AHEAD_BYTES, min(limit_bytes, self._max_limit_bytes))
+        self._size_bytes -= item.size_bytes
+        self._read_count -= 1
+
+    async def read_frame(self, chunk: Chunk) -> Frame:
+        """A held chunk's one holder is the address of its shard's data port."""
+        url = URL(f"https://{chunk.holders[0]}/held/{chunk.id}")
+        async with (
+            self._host_limiter.reserve(get_frame_size(chunk), url.host),
+            self.session.get(url, timeout=_READ_TIMEOUT) as response,
+        ):
+            await check_response(response)
+            frame = await receive_frame(response.content, get_frame_size(chunk), lambda: None)
+        verify_frame(frame, chunk.id)
+        return frame
