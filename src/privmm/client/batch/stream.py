@@ -35,7 +35,7 @@ class BlockStream:
         self._changed, self._has_news = asyncio.Event(), asyncio.Event()
         self._reader: BlockReader
         self.read_slots = asyncio.Semaphore(_MAX_UNCONSUMED_COUNT)
-        """Bounds the rows that await the consumer. The caller of `iterate_rows` releases one for each array."""
+        """Bounds the unconsumed rows. The caller of `iterate_rows` releases one for each array."""
         self.outcomes: dict[str, JobInfo | None] = {}
         """By run ID: the watched jobs that have ended, or None for a deleted one."""
 
