@@ -257,6 +257,15 @@ def test_a_stall_is_reported_if_too_few_workers_on_slow_links_take_their_shares(
     assert harness.stalls[-1] == 5
 
 
+@pytest.mark.parametrize(("inner", "is_stalled"), [(1000, True), (400_000, False)])
+def test_only_large_shares_in_transit_delay_a_stall(inner, is_stalled):
+    harness = Harness(R, shard_memory_bytes=1 << 33, memory_bytes=1 << 33)
+    harness.add_job("j", inner=inner)
+    harness.deliver_pieces(harness.keys[:3])
+    harness.advance(10.0)
+    assert bool(harness.stalls) == is_stalled
+
+
 def test_no_stall_is_reported_before_a_slow_link_can_have_carried_the_shares():
     harness = Harness(R + 1, link_bytes_per_second=1e4)
     harness.add_job("j", reused="ab", limit="link")

@@ -297,8 +297,10 @@ class TaskAssigner:
         # On slow links, the workers that the cell needs may be downloading the shares of other cells.
         is_waiting = cell.block.job.spec.limit == "link" and bool(self._shares.in_transit)
         if is_waiting or cell.a.holders.fetching | cell.b.holders.fetching:
-            download_s = cell.operand_bytes / self._fleet.pace.link_bytes_per_second
-            timeout_s = max(timeout_s, _TRANSFER_TIMEOUT_S, 2 * _OVERDUE_FACTOR * download_s)
+            # In the worst case, one link's speed is all that the shards have for the shares in transit.
+            s_per_byte = 2 * _OVERDUE_FACTOR / self._fleet.pace.link_bytes_per_second
+            transit_s = math.inf if is_waiting else s_per_byte * self._shares.transit_bytes
+            timeout_s = max(timeout_s, min(transit_s, _TRANSFER_TIMEOUT_S), s_per_byte * cell.operand_bytes)
         return now > cell.progressed_at + timeout_s and all(
             now > job.progressed_at + timeout_s
             for job in self._window.jobs.values()
