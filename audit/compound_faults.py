@@ -81,10 +81,8 @@ class CompoundFault(Fault):
                 self._monitor.wait_for_recovery()
 
         a = session.upload_matrix(shape, progress=wipe_coordinators)
-        names = [path.name for node in self._cluster.coordinators for path in disks.list_chunk_paths(node)]
-        counts = Counter(name for name in names if name.startswith(a.id))
-        self.details["acknowledged_copy_count"] = max(counts.values(), default=0)
-        if counts:
+        self.details["acknowledged_copy_count"] = disks.count_copies(self._cluster.coordinators)[a.id]
+        if self.details["acknowledged_copy_count"]:
             session.delete_job(self._multiply_matrix(session, a))
         session.delete_matrix(a)
 

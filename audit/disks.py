@@ -5,11 +5,13 @@ import errno
 import os
 import random
 import shutil
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from audit.cluster import DISK_SIZE
 from audit.network import run_command
+from privmm.chunks.format import get_owner_id
 from privmm.deploy.local.nodes import CoordinatorNode
 
 _MIB = 1 << 20
@@ -35,6 +37,14 @@ def list_chunk_sizes(node: CoordinatorNode) -> dict[str, int]:
         with contextlib.suppress(FileNotFoundError):
             sizes[path.name] = path.stat().st_size
     return sizes
+
+
+def count_copies(nodes: Sequence[CoordinatorNode]) -> Counter[str]:
+    """Return, by owner ID, the most copies of one chunk. An abandoned attempt may leave fewer."""
+    counts = Counter[str]()
+    for chunk_id, count in Counter(path.name for node in nodes for path in list_chunk_paths(node)).items():
+        counts[get_owner_id(chunk_id)] = max(counts[get_owner_id(chunk_id)], count)
+    return counts
 
 
 def flip_bit(path: Path, generator: random.Random) -> bytes | None:

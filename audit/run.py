@@ -116,7 +116,10 @@ def _inject_faults(
     deadline: float,
 ) -> None:
     monitor, stop = RecoveryMonitor(cluster, load.options.timeout_s), threading.Event()
-    monitor.wait_for_progress(load)
+    try:
+        monitor.wait_for_progress(load)
+    finally:
+        _record_copies(cluster, history, monitor, required_count=2)
     thread = threading.Thread(target=load.run_guarded, args=(workers.inject_faults, monitor, stop))
     thread.start()
     try:
@@ -128,6 +131,7 @@ def _inject_faults(
             with history.record_call(kind, name=name, details=fault.details) as event:
                 FAULTS[name](fault)
                 monitor.wait_for_recovery()
+            _record_copies(cluster, history, monitor, required_count=1)
             with history.record_call("progress", name=name) as progress:
                 if not event.error:
                     monitor.wait_for_progress(load)
@@ -141,6 +145,20 @@ def _inject_faults(
     with history.record_call("progress", name="final state of the fleet"):
         monitor.wait_for_exclusions([node.name for node in workers.liars])
         monitor.wait_for_workers(len(cluster.workers) - len(workers.liars))
+
+
+def _record_copies(
+    cluster: AuditCluster, history: History, monitor: RecoveryMonitor, required_count: int
+) -> None:
+    """Count each matrix's copies on the disks. A client sees a lost input only as a job that never ends."""
+
+    def list_matrix_ids() -> set[str]:
+        return {matrix.id for matrix in monitor.client.list_matrices() if 0 not in matrix.shape}
+
+    with history.record_call("copies", required_count=required_count) as event:
+        matrix_ids = list_matrix_ids()
+        counts = disks.count_copies(cluster.coordinators)
+        event.reply = {matrix_id: counts[matrix_id] for matrix_id in matrix_ids & list_matrix_ids()}
 
 
 def _snapshot_new_disks(cluster: AuditCluster, history: History, monitor: RecoveryMonitor) -> None:

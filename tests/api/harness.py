@@ -34,6 +34,7 @@ from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import CoordinatorRecord, Counters, JobRecord, MatrixRecord, ResultRecord
 from privmm.metadata.sqlite import SqliteStore
+from privmm.protocol.api import REQUEST_ID_HEADER
 from privmm.protocol.identity import create_client_context, create_server_context
 
 HOST = "127.0.0.1"
@@ -87,6 +88,7 @@ class Node:
         self.mode = "running"
         self.paths = []
         self.held_request_count = 0
+        """Of clients' API requests. Other coordinators send requests in the background at any time."""
 
     async def start(self, store, resources):
         self.store = LaggingStore(store)
@@ -133,13 +135,14 @@ class Node:
                 # A paused process finds the whole request in its socket, although the client has left.
                 await request.read()
                 request = self._keep_identity(request)
-            self.held_request_count += 1
+            is_from_client = REQUEST_ID_HEADER in request.headers
+            self.held_request_count += is_from_client
             while self.mode == "paused":
                 await asyncio.sleep(0.01)
             try:
                 return await handler(request)
             finally:
-                self.held_request_count -= 1
+                self.held_request_count -= is_from_client
         if self.mode == "crashed":
             transport.abort()
             return web.Response()

@@ -92,6 +92,8 @@ LATE_ADMISSION = {"admitted": create_admission(0, 3.2)}
         ("excluded", LATE_ADMISSION),
         ("excluded", create_reinstatement(6)),
         ("durable", {"x": create_event("fault", 5, details={"acknowledged_copy_count": 1})}),
+        ("durable", {"x": create_event("copies", 5, {"1": 2, "2": 1}, required_count=2)}),
+        ("durable", {"x": create_event("copies", 5, {"1": 0}, required_count=1)}),
         ("excluded", {"fault": create_event("fault", 5, duration_s=3), "x": create_admission(6, 6)}),
     ],
 )
@@ -104,6 +106,7 @@ def test_violation_is_reported(promise, changes):
     [
         {},
         create_reinstatement(4.05),
+        {"x": create_event("copies", 5, {"1": 2, "2": 1}, required_count=1)},
         EXTRA_JOB | {"x": create_submit(1.5, None, "ClusterUnavailableError")},
         LATE_ADMISSION | {"x": create_event("fault", 2.5, duration_s=1)},
         {"x": create_event("status", 2.5, describe_job("running"), duration_s=5)},

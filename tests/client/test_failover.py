@@ -74,6 +74,12 @@ def test_resumed_coordinator_does_not_repeat_a_retried_request(harness, client):
     assert client.list_jobs() == []
 
 
+def test_silent_coordinator_is_the_last_choice_of_later_requests(harness, client):
+    harness.nodes[0].mode = "paused"
+    client.list_jobs()
+    assert client._connection.transport._endpoints[-1] == harness.nodes[0].config.endpoint
+
+
 @pytest.mark.parametrize("outcome", ["write", "no_change", "refusal"])
 def test_delayed_retry_has_no_effect_after_the_first_attempt_won(harness, client, outcome):
     first, second, third = harness.nodes

@@ -8,6 +8,7 @@ import pytest_asyncio
 
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.etcd import store as etcd_store
+from privmm.metadata.etcd.gateway import EtcdError
 from privmm.metadata.sqlite import SqliteStore
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS, Entry, Write
 from tests.metadata.etcd_cluster import EtcdCluster
@@ -74,6 +75,21 @@ async def test_one_concurrent_writer_wins(store):
     winners = [(index, revision) for index, revision in enumerate(await asyncio.gather(*writes)) if revision]
     [(index, revision)] = winners
     assert await read_prefix(store, "race/") == [Entry("race/a", bytes([index]), revision)]
+
+
+@pytest.mark.parametrize("store", ["etcd"], indirect=True)
+async def test_concurrent_retries_share_one_epoch_write(store, monkeypatch):
+    post_once, paths, count = store._router.post_once, [], etcd_store.MAX_CONCURRENT_TRANSACTIONS
+
+    async def fail_first_attempts(path, *arguments):
+        paths.append(path)
+        if len(paths) <= count:
+            raise EtcdError("no answer")
+        return await post_once(path, *arguments)
+
+    monkeypatch.setattr(store._router, "post_once", fail_first_attempts)
+    assert all(await asyncio.gather(*(store.transact({}, [Write(f"retry/{n}", b"x")]) for n in range(count))))
+    assert 1 <= paths.count("kv/put") < count
 
 
 async def test_watch_yields_past_and_future_transactions_whole_and_in_order(store):

@@ -61,7 +61,7 @@ class Transport:
         self.session = aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES)
         self.chunks = ChunkTransfer(self.session)
         self._endpoints = random.sample(config.coordinators, len(config.coordinators))
-        """In order of preference: the last one that answered is first."""
+        """In order of preference: the last one that answered is first, and silent or failed ones are last."""
         self._clock_offset_s: float | None = None
         """The coordinators' clock less this machine's, from the last reply."""
 
@@ -115,7 +115,10 @@ class Transport:
                 for task in done:
                     endpoint = attempts.pop(task)
                     if not isinstance(error := task.exception(), _RetryableError):
-                        self._endpoints.sort(key=lambda item: item != endpoint)
+                        # Those that were asked first have been silent longest, and so come last.
+                        failed = [*reversed(attempts.values()), *causes]
+                        others = [item for item in self._endpoints if item not in failed]
+                        self._endpoints = list(dict.fromkeys([endpoint, *others, *failed]))
                         return self._decode_reply(task.result(), reply_type)
                     causes[endpoint], retry_times[endpoint], hedge_at = (
                         error,

@@ -42,7 +42,7 @@ __all__ = ["find_etcd", "force_recovery", "open_etcd_store"]
 START_POLL_INTERVAL_S = 0.02
 START_TIMEOUT_S = 300.0
 JOIN_WAIT_S = 15.0
-"""How long start-up waits for the own member before it settles for the other members' quorum."""
+"""How long start-up waits for the own member once the other members have a quorum."""
 HEALTH_INTERVAL_S = 0.5
 IDLE_HEALTH_INTERVAL_S = 10.0
 """A healthy member is checked when a request fails over, or when a key in _MEMBERSHIP_PREFIXES changes."""
@@ -65,14 +65,12 @@ async def open_etcd_store(config: CoordinatorConfig, etcd: EtcdConfig) -> AsyncI
     async with contextlib.AsyncExitStack() as stack:
         gateway = EtcdGateway(etcd.credential_directory)
         stack.push_async_callback(gateway.close)
-        local_url, check_requested = None, asyncio.Event()
+        member, check_requested = None, asyncio.Event()
         if config.name in etcd.members:
             member = HostedMember(config, etcd, gateway, check_requested)
-            local_url = member.client_url
             urls += member.directory.other_client_urls.values()
             stack.push_async_callback(cancel_tasks, [asyncio.create_task(member.run())])
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(member.has_started.wait(), JOIN_WAIT_S)
+        local_url = member.client_url if member else None
         router = EtcdRouter(gateway, urls, local_url, min(2, len(etcd.members)), check_requested.set)
         store = EtcdStore(
             router, lambda key: check_requested.set() if key.startswith(_MEMBERSHIP_PREFIXES) else None
@@ -84,6 +82,10 @@ async def open_etcd_store(config: CoordinatorConfig, etcd: EtcdConfig) -> AsyncI
                 break
             except ClusterUnavailableError as error:
                 logger.warning("metadata_unavailable", extra={"error": str(error)})
+        if member:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(member.has_started.wait(), JOIN_WAIT_S)
+            await router.restore_local_route()
         if etcd.external_urls:
             await check_external_versions(gateway, urls)
         yield store

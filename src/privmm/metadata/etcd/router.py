@@ -68,7 +68,7 @@ class EtcdRouter:
         self._request_timeouts: set[asyncio.Timeout] = set()
         self._tasks = [asyncio.create_task(self._monitor_route())]
         if local_url is not None:
-            self._tasks.append(asyncio.create_task(self._restore_local_route(local_url)))
+            self._tasks.append(asyncio.create_task(self._monitor_local_member()))
 
     async def close(self) -> None:
         await cancel_tasks(self._tasks)
@@ -76,6 +76,13 @@ class EtcdRouter:
     async def get_route(self) -> Route:
         await self._is_healthy.wait()
         return self._route
+
+    async def restore_local_route(self) -> None:
+        """Select the local member if it answers within LOCAL_PROBE_TIMEOUT_S."""
+        if self._local_url is not None and self._route.url != self._local_url:
+            with contextlib.suppress(EtcdError, TimeoutError):
+                async with asyncio.timeout(LOCAL_PROBE_TIMEOUT_S):
+                    self._set_route(await self._probe_member(self._local_url))
 
     @contextlib.asynccontextmanager
     async def limit_operation(self) -> AsyncIterator[None]:
@@ -150,13 +157,10 @@ class EtcdRouter:
                 async with asyncio.timeout(IDLE_PROBE_INTERVAL_S):
                     await self._probe_requested.wait()
 
-    async def _restore_local_route(self, local_url: str) -> None:
+    async def _monitor_local_member(self) -> None:
         while True:
             await asyncio.sleep(MEMBER_LIST_INTERVAL_S)
-            if self._route.url != local_url:
-                with contextlib.suppress(EtcdError, TimeoutError):
-                    async with asyncio.timeout(LOCAL_PROBE_TIMEOUT_S):
-                        self._set_route(await self._probe_member(local_url))
+            await self.restore_local_route()
 
     def _set_route(self, route: Route) -> None:
         if route != self._route:

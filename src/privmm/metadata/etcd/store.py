@@ -26,7 +26,8 @@ from privmm.metadata.store import Entry, Write
 
 PAGE_ENTRY_COUNT = 2000
 WATCH_LAG_TIMEOUT_S = 2.0
-MAX_CONCURRENT_TRANSACTIONS = 64
+MAX_CONCURRENT_TRANSACTIONS = 8
+"""Each needs its own TLS connection. More handshakes at once make a busy member miss the router's probes."""
 EPOCH_KEY = b"etcd/epoch"
 _ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
 
@@ -62,6 +63,7 @@ class EtcdStore:
         self._on_change = on_change
         self._router = router
         self._epoch = 0
+        self._epoch_lock = asyncio.Lock()
         self._transaction_slots = asyncio.Semaphore(MAX_CONCURRENT_TRANSACTIONS)
 
     async def get_revision(self) -> int:
@@ -110,7 +112,7 @@ class EtcdStore:
                 except EtcdError as error:
                     if error.is_permanent:
                         raise
-                    await self._advance_epoch()
+                    await self._advance_epoch(epoch)
                     continue
                 if reply.succeeded:
                     return reply.header.revision
@@ -149,10 +151,13 @@ class EtcdStore:
     async def close(self) -> None:
         await self._router.close()
 
-    async def _advance_epoch(self) -> None:
+    async def _advance_epoch(self, abandoned_epoch: int) -> None:
+        """Concurrent retries share one write, because each further write would fail the others' attempts."""
         await asyncio.sleep(RETRY_DELAY_S)
-        reply = await self._router.post_with_retries("kv/put", {"key": EPOCH_KEY}, Reply)
-        self._epoch = reply.header.revision
+        async with self._epoch_lock:
+            if self._epoch <= abandoned_epoch:
+                reply = await self._router.post_with_retries("kv/put", {"key": EPOCH_KEY}, Reply)
+                self._epoch = reply.header.revision
 
     async def _stream_changes(self, route: Route, revision: int) -> AsyncGenerator[list[Entry], None]:
         # The stream starts at `revision` itself: a compaction at exactly the start revision removes that
