@@ -82,3 +82,17 @@ def test_a_promoted_job_follows_only_express_jobs():
     queue.promote_job("cz")
     assert sorted(["ax", "by", "cz", "dw"], key=queue.get_position) == ["dw", "cz", "ax", "by"]
     assert sorted(start_jobs(queue)) == ["ax", "by", "cz", "dw"]
+
+
+def test_ended_jobs_leave_nothing_while_their_input_stays_in_use_and_their_lane_is_full():
+    queue = JobQueue()
+    for index in range(MAX_RUNNING_JOB_COUNT + 1):
+        queue.add_job(f"first-{index}", LARGE, ("a", "b"), "first", None)
+    start_jobs(queue)
+    for index in range(10_000):
+        queue.add_job(f"later-{index}", LARGE, ("a", "b"), index, None)
+        queue.remove_job(f"later-{index}")
+    assert [list(matrix.requests) for matrix in queue._matrices.values()] == [["first"]]
+    assert sum(map(len, queue._heaps.values())) < 4 * MAX_RUNNING_JOB_COUNT
+    queue.remove_job("first-0")
+    assert list(queue.iterate_startable_jobs(lambda _: True)) == [f"first-{MAX_RUNNING_JOB_COUNT}"]

@@ -37,10 +37,17 @@ class Position(NamedTuple):
 
 
 @dataclass
-class _Matrix:
+class _Request:
     sequence: int
     job_count: int = 0
-    requests: dict[Hashable, tuple[int, Iterator[int]]] = field(default_factory=dict)
+    indexes: Iterator[int] = field(default_factory=itertools.count)
+
+
+@dataclass
+class _Matrix:
+    sequence: int
+    requests: dict[Hashable, _Request] = field(default_factory=dict)
+    """Those that have a job in the queue."""
 
 
 @dataclass
@@ -48,6 +55,7 @@ class _Entry:
     position: Position
     lane: Hashable
     matrix_id: str
+    request: Hashable
     is_running: bool = False
     is_waiting: bool = False
     """Whether it is in its lane's heap."""
@@ -79,22 +87,23 @@ class JobQueue:
     ) -> None:
         matrix_id, size_class = input_ids[shape[0] < shape[2]], get_size_class(shape)
         matrix = self._matrices.setdefault(matrix_id, _Matrix(next(self._sequence)))
-        matrix.job_count += 1
-        request_sequence, indexes = matrix.requests.setdefault(
-            request, (next(self._sequence), itertools.count())
-        )
+        jobs = matrix.requests.setdefault(request, _Request(next(self._sequence)))
+        jobs.job_count += 1
         position = Position(
-            size_class, matrix.sequence if size_class else request_sequence, next(indexes), request_sequence
+            size_class, matrix.sequence if size_class else jobs.sequence, next(jobs.indexes), jobs.sequence
         )
-        self._entries[run_id] = _Entry(position, (size_class, owner), matrix_id)
+        self._entries[run_id] = _Entry(position, (size_class, owner), matrix_id, request)
         self.set_running(run_id, False)
 
     def remove_job(self, run_id: str) -> None:
         if entry := self._entries.get(run_id):
             self._count_running(entry, False)
             del self._entries[run_id]
-            self._matrices[entry.matrix_id].job_count -= 1
-            if not self._matrices[entry.matrix_id].job_count:
+            requests = self._matrices[entry.matrix_id].requests
+            requests[entry.request].job_count -= 1
+            if not requests[entry.request].job_count:
+                del requests[entry.request]
+            if not requests:
                 del self._matrices[entry.matrix_id]
 
     def set_running(self, run_id: str, is_running: bool) -> None:
@@ -103,7 +112,10 @@ class JobQueue:
         self._count_running(entry, is_running)
         entry.is_waiting = not is_running
         if entry.is_waiting:
-            heapq.heappush(self._heaps[entry.lane], (entry.position, run_id))
+            heap = self._heaps[entry.lane]
+            heapq.heappush(heap, (entry.position, run_id))
+            if len(heap) > 2 * len(self._entries) + MAX_RUNNING_JOB_COUNT:  # A full lane pops no stale item.
+                heap[:] = sorted({item for item in heap if self._is_waiting_at(*item)})
 
     def suspend_job(self, run_id: str) -> None:
         """Take a job out of its lane until the next `set_running`."""
@@ -123,16 +135,19 @@ class JobQueue:
         for lane, heap in sorted(self._heaps.items(), key=lambda item: item[1][0]):
             while heap and self._running_counts[lane] < MAX_RUNNING_JOB_COUNT:
                 position, run_id = heap[0]
-                entry = self._entries.get(run_id)
-                is_current = entry is not None and entry.position == position and entry.is_waiting
+                is_current = self._is_waiting_at(position, run_id)
                 if is_current and not is_lane_ready(run_id):
                     break
                 heapq.heappop(heap)
                 if not heap:
                     del self._heaps[lane]
-                if entry and is_current:
-                    entry.is_waiting = False
+                if is_current:
+                    self._entries[run_id].is_waiting = False
                     yield run_id
+
+    def _is_waiting_at(self, position: Position, run_id: str) -> bool:
+        entry = self._entries.get(run_id)
+        return entry is not None and entry.position == position and entry.is_waiting
 
     def _count_running(self, entry: _Entry, is_running: bool) -> None:
         self._running_counts[entry.lane] += is_running - entry.is_running
