@@ -182,6 +182,17 @@ def test_waiting_for_many_jobs_shares_requests(harness, client, matrix):
     assert harness.nodes[0].paths.count("/v1/wait") <= 2 + time.monotonic() - started_at
 
 
+def test_wait_for_a_small_product_needs_no_request_for_its_manifest(harness, client, matrix):
+    job = client.submit(matrix, matrix)
+    harness.finish_job(job.id)
+    product = job.result()
+    assert not any(path.endswith("/manifest") for path in harness.nodes[0].paths)
+    np.testing.assert_array_equal(job.result(), product)
+    client.delete(job)
+    with pytest.raises(privmm.InvalidInputError, match="does not exist"):
+        job.result()
+
+
 def test_polls_of_many_threads_merge(harness, client, matrix, monkeypatch):
     monkeypatch.setattr(watcher, "POLL_PERIOD_S", 0.5)
     jobs = client.submit_grid([matrix] * 100, [matrix])

@@ -22,6 +22,7 @@ from privmm.protocol.api import (
     Reply,
     Request,
     ValueBits,
+    WaitReply,
     check_matrix_size,
 )
 
@@ -86,6 +87,11 @@ class Manifest(Reply, frozen=True, kw_only=True):
     coordinators: list[CoordinatorRecord]
     is_empty_sum: bool = False
     """The inner dimension is 0, so the product is zeros and has no chunks."""
+
+
+class ManifestWaitReply(WaitReply, frozen=True):
+    manifest: Manifest | None = None
+    """Of a wait for one job, if that has succeeded and its product is small."""
 
 
 def combine_statistics(receipts: Sequence[ChunkReceipt]) -> ValueStatistics:

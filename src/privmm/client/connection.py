@@ -75,20 +75,25 @@ class Connection:
     ) -> ResultT:
         return self.run(self.transport.request(method, path, reply_type, body, query, wait_s))
 
-    def try_delete(self, paths: list[str]) -> None:
-        """Delete temporary resources concurrently. After CLEANUP_TIMEOUT_S, retries go on in the background.
+    def try_delete(self, paths: list[str], timeout_s: float | None = None) -> set[str]:
+        """Delete temporary resources concurrently. They also expire, so a failure is no error.
 
-        The resources also expire, so a failure is no error.
+        After `timeout_s`, by default CLEANUP_TIMEOUT_S, retries go on in the background. The returned set
+        gains each path once it is deleted.
         """
+        deleted_paths: set[str] = set()
+
+        async def delete_path(path: str) -> None:
+            await self.transport.request("DELETE", path, None)
+            deleted_paths.add(path)
 
         async def delete_all() -> None:
-            requests: list[Coroutine[Any, Any, None]] = [
-                self.transport.request("DELETE", path, None) for path in paths
-            ]
-            await asyncio.gather(*requests, return_exceptions=True)
+            await asyncio.gather(*map(delete_path, paths), return_exceptions=True)
 
         with suppress(PrivmmError):
-            concurrent.futures.wait([self.start(delete_all())], CLEANUP_TIMEOUT_S)
+            future = self.start(delete_all())
+            concurrent.futures.wait([future], CLEANUP_TIMEOUT_S if timeout_s is None else timeout_s)
+        return deleted_paths
 
     def close(self) -> None:
         with suppress(PrivmmError), self._require_loop():

@@ -167,15 +167,19 @@ class Job:
             self.info = info
 
     def _wait_for_manifest(self, timeout: float | None) -> Manifest:
-        for _ in as_completed([self], timeout):
-            pass
+        watcher, manifests = self._connection.watcher, list[Manifest]()
+        watcher.manifests[self.info.run_id] = manifests
+        try:
+            list(as_completed([self], timeout))
+        finally:
+            watcher.manifests.pop(self.info.run_id, None)
         if self.info.state == "cancelled":
             raise CancelledError(f"job {self.id!r} was cancelled")
         if self.info.state == "failed":
             raise JobFailedError(f"job {self.id!r} failed: {self.info.error}")
         if self._is_deleted:
             raise NotFoundError(f"job {self.id!r} was deleted or has expired")
-        return self._connection.run(self._fetch_manifest())
+        return manifests[0] if manifests else self._connection.run(self._fetch_manifest())
 
     async def _fetch_manifest(self, timeout_s: float | None = None, route: str = "manifest") -> Manifest:
         transport, path = self._connection.transport, create_path("jobs", self.id, route)

@@ -69,6 +69,7 @@ def open_temporary_job(
     features, weights = _create_factor(a, "features", scoring), _create_factor(b, "weights", scoring)
     connection, job_id, temporary_paths = client._connection, secrets.token_hex(12), list[str]()
     preparer, has_failed = Preparer(connection, scoring, [features], [weights]), threading.Event()
+    deleted_paths: set[str] = set()
 
     def upload_input(factor: Factor, source: Matrix | UploadSource) -> Matrix:
         if isinstance(source, Matrix):
@@ -121,9 +122,11 @@ def open_temporary_job(
                 tolerance=scoring.tolerance,
                 result_bits=preparer.mode.get_result_bits(features, weights, matrices[0].shape[1]),
             )
+        # The job pins its inputs, so their deletion can overlap it.
+        deleted_paths = connection.try_delete(temporary_paths[:-1], timeout_s=0)
         yield TemporaryJob(job, matrices)
     finally:
-        connection.try_delete(temporary_paths)
+        connection.try_delete([path for path in temporary_paths if path not in deleted_paths])
 
 
 @contextlib.contextmanager

@@ -4,9 +4,10 @@ import asyncio
 import time
 from collections.abc import Callable, Iterable
 
+from privmm.chunks.manifests import Manifest, ManifestWaitReply
 from privmm.client.transport import Transport, create_path
 from privmm.errors import PrivmmError
-from privmm.protocol.api import JobInfo, WaitReply, WaitRequest
+from privmm.protocol.api import JobInfo, WaitRequest
 
 POLL_PERIOD_S = 2.0
 MAX_POLL_COUNT = 64
@@ -24,6 +25,8 @@ class JobWatcher:
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
         self._listeners: dict[str, set[Listener]] = {}
+        self.manifests: dict[str, list[Manifest]] = {}
+        """By run ID: a waiting thread's list, which gets the manifest if the poll's reply has it."""
         self._polled: set[str] = set()
         self._new: set[str] = set()
         self._polls: set[asyncio.Task[None]] = set()
@@ -67,15 +70,19 @@ class JobWatcher:
 
     async def _poll(self, run_ids: set[str]) -> None:
         wait_s = POLL_PERIOD_S - time.monotonic() % POLL_PERIOD_S
+        request = WaitRequest(list(run_ids), wait_s)
         try:
-            reply: WaitReply = await self._transport.request(
-                "POST", create_path("wait"), WaitReply, WaitRequest(list(run_ids), wait_s), wait_s=wait_s
+            reply: ManifestWaitReply = await self._transport.request(
+                "POST", create_path("wait"), ManifestWaitReply, request, wait_s=wait_s
             )
         except PrivmmError as error:
             for run_id in run_ids:
                 self._notify(run_id, error)
         else:
             for job in reply.finished:
+                if reply.manifest and (manifests := self.manifests.get(job.run_id)) is not None:
+                    self._transport.set_coordinators(reply.manifest.coordinators)
+                    manifests.append(reply.manifest)
                 self._notify(job.run_id, job)
             for run_id in reply.deleted_run_ids:
                 self._notify(run_id, None)

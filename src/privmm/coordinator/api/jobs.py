@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
-from privmm.chunks.manifests import Manifest
+from privmm.chunks.manifests import Manifest, ManifestWaitReply
 from privmm.coordinator.api import batches, streams
 from privmm.coordinator.api.matrices import get_coordinators
 from privmm.coordinator.api.reports import NodeReport, gather_reports
@@ -23,7 +23,9 @@ from privmm.metadata.records import (
     SharingSetRecord,
 )
 from privmm.metadata.transactions import ConflictError, Transaction
-from privmm.protocol.api import JobInfo, JobState, JobStatus, PlanInfo, RunQuery, WaitReply, WaitRequest
+from privmm.protocol.api import JobInfo, JobState, JobStatus, PlanInfo, RunQuery, WaitRequest
+
+_MAX_SMALL_PRODUCT_BYTES = 8 << 20
 
 routes = RouteTable([*batches.routes, *streams.routes])
 
@@ -138,7 +140,7 @@ async def get_job_status(call: Call, job_id: str, query: RunQuery) -> JobStatus:
 
 
 @routes.add("POST", "/v1/wait")
-async def wait_for_jobs(call: Call, body: WaitRequest) -> WaitReply:
+async def wait_for_jobs(call: Call, body: WaitRequest) -> ManifestWaitReply:
     """Return as soon as one of the jobs has ended or was deleted, or after wait_s."""
     index, run_ids = call.api.jobs, set(body.run_ids)
     await call.api.catalog.synchronize()
@@ -146,7 +148,14 @@ async def wait_for_jobs(call: Call, body: WaitRequest) -> WaitReply:
     jobs = [index.by_run_id[run_id] for run_id in run_ids if run_id in index.by_run_id]
     finished = sorted((job for job in jobs if job.is_terminal), key=lambda job: job.finished_at or 0.0)
     deleted_run_ids = [run_id for run_id in run_ids if run_id not in index.by_run_id]
-    return WaitReply(project_record(finished, list[JobInfo]), deleted_run_ids)
+    has_manifest = len(run_ids) == 1 and any(
+        job.state == "succeeded"
+        and not job.is_delivered
+        and job_records.get_product_size(job) <= _MAX_SMALL_PRODUCT_BYTES
+        for job in finished
+    )
+    manifest = create_result_manifest(call.api.catalog, finished[0]) if has_manifest else None
+    return ManifestWaitReply(project_record(finished, list[JobInfo]), deleted_run_ids, manifest)
 
 
 @routes.add("GET", "/v1/jobs/{job_id}/manifest")
