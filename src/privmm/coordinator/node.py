@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from privmm.chunks.replication import ChunkReplicator
 from privmm.config import CoordinatorConfig
-from privmm.coordinator.api import create_api_application
+from privmm.coordinator.api import JOBS_KEY, create_api_application
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.erasure import erase_coordinator, wait_for_erasure_request
 from privmm.coordinator.control.maintenance import run_maintenance
@@ -87,12 +87,11 @@ async def _monitor_external_etcd(config: CoordinatorConfig, store: MetadataStore
 
 async def _serve_cluster(context: Context, supervisor: Supervisor) -> None:
     await supervisor.wait_until_ready()
-    async with serve_application(
-        create_api_application(context), context.config, context.config.endpoint.port
-    ):
+    application = create_api_application(context)
+    async with serve_application(application, context.config, context.config.endpoint.port):
         _logger.info("coordinator_ready", extra={"coordinator": context.config.name})
         services = (
-            context.membership.run(),
+            context.membership.run(lambda: not application[JOBS_KEY].unfinished_count),
             run_maintenance(context),
         )
         await run_until_stopped(asyncio.Event(), *services)

@@ -13,6 +13,7 @@ from privmm.scheduling.specs import Rate, ShareSpec, WorkerStatus
 
 PROTOCOL_VERSION = 2
 STATUS_INTERVAL_S = 3.0
+IDLE_STATUS_INTERVAL_S = 5.0
 LINK_PROBE_BYTES = 1 << 15
 
 Address = tuple[str, int]
@@ -49,7 +50,7 @@ class Register(Message, frozen=True):
 
 
 class StatusReport(Message, frozen=True):
-    """Sent after a change, and at least every STATUS_INTERVAL_S."""
+    """Sent after a change, and every STATUS_INTERVAL_S, or IDLE_STATUS_INTERVAL_S without a task."""
 
     status: WorkerStatus
 

@@ -256,7 +256,9 @@ class Worker:
 
     async def _send_statuses(self) -> None:
         while True:
-            await asyncio.sleep(messages.STATUS_INTERVAL_S)
+            # Idle workers report at the same wall time, which costs the scheduler a third of the CPU time.
+            idle_delay_s = 0.1 + -(time.time() + 0.1) % messages.IDLE_STATUS_INTERVAL_S
+            await asyncio.sleep(messages.STATUS_INTERVAL_S if self._tasks else idle_delay_s)
             self._report_status()
 
 

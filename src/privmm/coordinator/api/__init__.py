@@ -1,5 +1,5 @@
 """The HTTPS API for clients and operators."""
 
-from privmm.coordinator.api.application import create_api_application
+from privmm.coordinator.api.application import JOBS_KEY, create_api_application
 
-__all__ = ["create_api_application"]
+__all__ = ["JOBS_KEY", "create_api_application"]

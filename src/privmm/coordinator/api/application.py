@@ -25,6 +25,7 @@ from privmm.coordinator.api import (
 )
 from privmm.coordinator.api.event_log import EventLog
 from privmm.coordinator.api.housekeeping import run_housekeeping
+from privmm.coordinator.api.job_lookup import JobLookup
 from privmm.coordinator.api.openapi import create_description
 from privmm.coordinator.api.routing import ApiState, Call, LimitError, NotFoundError, RouteTable
 from privmm.coordinator.context import Context
@@ -34,6 +35,7 @@ from privmm.metadata.transactions import ConflictError
 from privmm.protocol.api import MAX_REQUEST_BYTES
 from privmm.protocol.authorization import AccessGuard, RequiredRole
 
+JOBS_KEY = web.AppKey("jobs", JobLookup)
 _STATUS_BY_ERROR = (
     (NotFoundError, 404),
     (ConflictError, 409),
@@ -121,6 +123,7 @@ def create_api_application(context: Context) -> web.Application:
         pattern = route.path.replace("}", ":[^/]+}")
         handler = partial(route.handle_request, api)
         roles[application.router.add_route(route.method, pattern, handler)] = route.role
+    application[JOBS_KEY] = api.jobs
     application.cleanup_ctx.append(run_background_tasks)
     application.on_shutdown.append(end_long_polls)
     return application

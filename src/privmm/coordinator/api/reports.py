@@ -5,6 +5,7 @@ import contextlib
 import os
 import shutil
 from importlib.metadata import version
+from pathlib import Path
 
 import aiohttp
 import msgspec
@@ -34,11 +35,18 @@ class NodeReport(Reply, frozen=True):
     telemetry: Telemetry
 
 
+def _list_child_ids() -> list[int]:
+    try:
+        return list(map(int, Path("/proc/thread-self/children").read_text().split()))
+    except OSError:  # Without CONFIG_PROC_CHILDREN, only a scan of the machine's processes finds them.
+        return [child.pid for child in psutil.Process().children()]
+
+
 def _measure_cpu_time() -> float:
-    process, total_s = psutil.Process(), 0.0
-    for member in (process, *process.children()):
+    total_s = 0.0
+    for process_id in (os.getpid(), *_list_child_ids()):
         with contextlib.suppress(psutil.NoSuchProcess):
-            times = member.cpu_times()
+            times = psutil.Process(process_id).cpu_times()
             total_s += times.user + times.system + times.children_user + times.children_system
     return total_s
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable
 
 import msgspec
@@ -98,6 +99,7 @@ async def _repeat_step(step: Callable[[], Awaitable[None]], changed: asyncio.Eve
             await step()
         except (PrivmmError, OSError) as error:
             logger.warning("maintenance_step_failed", extra={"step": step.__name__, "error": str(error)})
-        await asyncio.sleep(MIN_STEP_INTERVAL_S)
+        earliest_at = time.monotonic() + MIN_STEP_INTERVAL_S
         if changed is not None:
             await wait_for_event(changed, IDLE_STEP_INTERVAL_S)
+        await asyncio.sleep(earliest_at - time.monotonic())

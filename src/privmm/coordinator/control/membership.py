@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from privmm.config import CoordinatorConfig, Endpoint
 from privmm.errors import ClusterUnavailableError
@@ -14,6 +14,8 @@ from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 
 LEASE_TTL_S = 4
 RENEWAL_INTERVAL_S = 0.5
+IDLE_RENEWAL_INTERVAL_S = 1.0
+"""Applies while no job is unfinished, so that a lost registration discards no work."""
 RETRY_DELAY_S = 0.1
 REVOCATION_TIMEOUT_S = 1.0
 PROBE_CONNECTION_LIFETIME_S = 10.0
@@ -68,11 +70,11 @@ class Membership:
                 {(CoordinatorRecord, leader.name): epoch}, {(CoordinatorRecord, leader.name): None}
             )
 
-    async def run(self) -> None:
+    async def run(self, is_idle: Callable[[], bool] = lambda: False) -> None:
         """Stay registered until cancelled, and then revoke the registration."""
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._maintain_registration())
+                tasks.create_task(self._maintain_registration(is_idle))
                 if self._config.etcd is not None:
                     tasks.create_task(self._monitor_peers())
         finally:
@@ -94,13 +96,17 @@ class Membership:
         record = self._catalog.get(CoordinatorRecord, self._config.name)
         return not self.is_registered or record != self._build_record()
 
-    async def _maintain_registration(self) -> None:
+    async def _maintain_registration(self, is_idle: Callable[[], bool]) -> None:
         while True:
             try:
                 await self._refresh_lease()
                 if self._is_record_outdated():
                     await self._register_record()
                 await self._catalog.wait_until(self._is_record_outdated, RENEWAL_INTERVAL_S)
+                await self._catalog.wait_until(
+                    lambda: self._is_record_outdated() or not is_idle(),
+                    IDLE_RENEWAL_INTERVAL_S - RENEWAL_INTERVAL_S,
+                )
             except ClusterUnavailableError as error:
                 logger.warning("registration_delayed", extra={"error": str(error)})
                 await asyncio.sleep(RETRY_DELAY_S)

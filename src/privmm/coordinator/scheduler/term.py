@@ -16,8 +16,9 @@ from privmm.scheduling.commands import CloseBlock, Message, ShardCommand, Worker
 from privmm.scheduling.scheduler import Scheduler
 from privmm.scheduling.specs import Run
 
-_ADVANCE_INTERVAL_S = 0.002
-"""Events are gathered for this long after an `advance`, so that a worker's commands share a write."""
+_MIN_ADVANCE_INTERVAL_S = 0.001
+_MAX_ADVANCE_INTERVAL_S = 0.008
+"""Events are gathered after an `advance`. The interval doubles with the size class of the smallest job."""
 _SETTLE_TIMEOUT_S = 2.0
 _FLEET_REPORT_INTERVAL_S = 1.0
 _FLEET_REPORT_DELAY_S = 0.02
@@ -37,6 +38,7 @@ class Term:
         """The run ID of each block that awaits its consumer."""
         self._timer: asyncio.Handle | None = None
         self._advance_at, self._advanced_at, self._started_at = math.inf, 0.0, time.monotonic()
+        self._advance_interval_s = _MIN_ADVANCE_INTERVAL_S
         self._expected_shard_count = 0
         self._is_settled = self._is_closed = self._is_report_scheduled = False
         self._reported_fleet: tuple[object, ...] = ()
@@ -91,6 +93,9 @@ class Term:
                 scheduler.forget_sets(set_ids)
             case _:
                 return
+        if isinstance(message, messages.StartJob | messages.PromoteJob | messages.StopJob):
+            size_class = min((job.spec.size_class for job in scheduler.window.jobs.values()), default=1)
+            self._advance_interval_s = min(_MIN_ADVANCE_INTERVAL_S * 2**size_class, _MAX_ADVANCE_INTERVAL_S)
         self._request_advance()
 
     # The Scheduler's Outbox.
@@ -162,7 +167,7 @@ class Term:
         )
 
     def _request_advance(self) -> None:
-        self._schedule_advance(self._advanced_at + _ADVANCE_INTERVAL_S)
+        self._schedule_advance(self._advanced_at + self._advance_interval_s)
 
     def _schedule_advance(self, time_s: float) -> None:
         if time_s < self._advance_at:
@@ -180,7 +185,7 @@ class Term:
         except Exception:  # No timer would follow. A new process rebuilds the state under a new epoch.
             _logger.exception("scheduling_failed")
             raise SystemExit(1) from None
-        self._schedule_advance(max(wakeup_at, self._advanced_at + _ADVANCE_INTERVAL_S))
+        self._schedule_advance(max(wakeup_at, self._advanced_at + self._advance_interval_s))
         fleet = self._scheduler.fleet
         state = fleet.usable, len(fleet.workers), len(fleet.live_shards)
         if state != self._reported_fleet and not self._is_report_scheduled:

@@ -21,10 +21,12 @@ OUTPUT_TAIL_BYTES = 2000
 # A preexec_fn or the event loop's subprocess API would call fork(), which open(2) forbids while the chunk
 # store's threads do direct I/O. subprocess.Popen calls vfork(), and this script sets PR_SET_PDEATHSIG.
 # etcd reads options from ETCD_* variables, and would send peer traffic to a proxy in HTTPS_PROXY.
-# GOMAXPROCS trades peak write rate for idle CPU time: journal/etcd-failover.md has the figures.
+# GOMAXPROCS trades peak write rate for idle CPU time. With PR_SET_TIMERSLACK at 1 ms, the Go runtime's
+# monitor thread no longer wakes every 20 us after each event. journal/etcd-failover.md has the figures.
 _LAUNCH_SCRIPT = """
 import ctypes, os, signal, sys
 ctypes.CDLL(None).prctl(1, signal.SIGKILL)
+ctypes.CDLL(None).prctl(29, 1_000_000)
 if os.getppid() == int(sys.argv[1]):
     environment = {name: value for name, value in os.environ.items() if name == "ETCD_UNSUPPORTED_ARCH"}
     os.execve(sys.argv[2], sys.argv[2:], environment | {"GOMAXPROCS": "2"})
