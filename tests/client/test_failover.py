@@ -12,7 +12,7 @@ from privmm.client import upload as upload_module
 from privmm.coordinator.api import housekeeping
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.deploy.credentials.authority import CertificateAuthority
-from privmm.metadata.records import JobRecord, MatrixRecord, RequestRecord, UploadRecord
+from privmm.metadata.records import CoordinatorRecord, JobRecord, MatrixRecord, RequestRecord, UploadRecord
 from privmm.protocol.identity import load_identity
 from tests.waiting import wait_until
 
@@ -77,7 +77,11 @@ def test_resumed_coordinator_does_not_repeat_a_retried_request(harness, client):
 def test_silent_coordinator_is_the_last_choice_of_later_requests(harness, client):
     harness.nodes[0].mode = "paused"
     client.list_jobs()
-    assert client._connection.transport._endpoints[-1] == harness.nodes[0].config.endpoint
+    transport = harness.connect()._connection.transport
+    transport.copy_preferences(client._connection.transport)
+    assert transport._endpoints[-1] == harness.nodes[0].config.endpoint
+    transport.set_coordinators(list(harness.get_records(CoordinatorRecord).values()))
+    assert transport.chunks.router.peers["c0"].suspected_until
 
 
 @pytest.mark.parametrize("outcome", ["write", "no_change", "refusal"])

@@ -19,6 +19,7 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from privmm.chunks.routing import SUSPICION_DURATION_S
 from privmm.chunks.transfer import ChunkTransfer
 from privmm.config import ClientConfig, Endpoint
 from privmm.errors import ClusterUnavailableError, InvalidInputError
@@ -62,11 +63,21 @@ class Transport:
         self.chunks = ChunkTransfer(self.session)
         self._endpoints = random.sample(config.coordinators, len(config.coordinators))
         """In order of preference: the last one that answered is first, and silent or failed ones are last."""
+        self._suspected_until: dict[Endpoint, float] = {}
+        """For those that were silent or failed. Chunk transfers avoid them too."""
         self._clock_offset_s: float | None = None
         """The coordinators' clock less this machine's, from the last reply."""
 
+    def copy_preferences(self, other: "Transport") -> None:
+        """Avoid the coordinators that `other` has found silent. Any thread may call this."""
+        self._endpoints, self._suspected_until = list(other._endpoints), dict(other._suspected_until)
+
     def set_coordinators(self, coordinators: Sequence[CoordinatorRecord]) -> None:
         self.chunks.set_coordinators(coordinators)
+        for peer in self.chunks.router.peers.values():
+            peer.suspected_until = max(
+                peer.suspected_until, self._suspected_until.get(peer.record.endpoint, 0)
+            )
         known = [*self._config.coordinators, *(record.endpoint for record in coordinators)]
         self._endpoints = list(dict.fromkeys([item for item in self._endpoints if item in known] + known))
 
@@ -116,9 +127,7 @@ class Transport:
                     endpoint = attempts.pop(task)
                     if not isinstance(error := task.exception(), _RetryableError):
                         # Those that were asked first have been silent longest, and so come last.
-                        failed = [*reversed(attempts.values()), *causes]
-                        others = [item for item in self._endpoints if item not in failed]
-                        self._endpoints = list(dict.fromkeys([endpoint, *others, *failed]))
+                        self._record_answer(endpoint, [*reversed(attempts.values()), *causes])
                         return self._decode_reply(task.result(), reply_type)
                     causes[endpoint], retry_times[endpoint], hedge_at = (
                         error,
@@ -157,6 +166,12 @@ class Transport:
     async def refresh_coordinators(self, timeout_s: float | None = None) -> None:
         path = create_path("coordinators")
         self.set_coordinators(await self.request("GET", path, list[CoordinatorRecord], timeout_s=timeout_s))
+
+    def _record_answer(self, endpoint: Endpoint, failed: Sequence[Endpoint]) -> None:
+        others = [item for item in self._endpoints if item not in failed]
+        self._endpoints = list(dict.fromkeys([endpoint, *others, *failed]))
+        self._suspected_until |= dict.fromkeys(failed, time.monotonic() + SUSPICION_DURATION_S)
+        self._suspected_until.pop(endpoint, None)
 
     async def _send(
         self, method: str, url: URL, payload: bytes | None, headers: Mapping[str, str], wait_s: float

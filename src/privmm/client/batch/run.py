@@ -64,9 +64,8 @@ class _Run:
 
     def compute_missing(self, client: "Client") -> None:
         plan, ledger, summary = self._plan, self._ledger, self._summary
-        default_limit = choose_result_limit(
-            client.get_cluster_status(), plan.estimate_input_bytes(self.missing)
-        )
+        status = client.get_cluster_status()
+        default_limit = choose_result_limit(status, plan.estimate_input_bytes(self.missing))
         limit = (
             default_limit // plan.part_count
             if plan.options.result_space is None
@@ -84,13 +83,14 @@ class _Run:
         self._report_progress("")
         with (
             ThreadPoolExecutor(1) as executor,
-            meter.measure_cpu(),
+            meter.measure_cpu(status),
             reporter.hold_lease(),
             self._delete_unless_resumable(client),
             type(client)(
                 client.config, retry_timeout_s=client._connection.transport.retry_timeout_s
             ) as own_client,
         ):
+            own_client._connection.transport.copy_preferences(client._connection.transport)
             blas_speed = executor.submit(measure_blas_speed)
             matrices = (
                 SharedMatrices(own_client, plan, ledger, reporter, default_limit // 2)

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from privmm.errors import PrivmmError
+from privmm.protocol.operations_api import ClusterStatus
 
 if TYPE_CHECKING:
     from privmm.client.client import Client
@@ -75,7 +76,7 @@ class CpuMeter:
         self._lock = threading.Lock()
 
     @contextlib.contextmanager
-    def measure_cpu(self) -> Iterator[None]:
+    def measure_cpu(self, initial_status: ClusterStatus | None = None) -> Iterator[None]:
         stop = threading.Event()
 
         def sample_periodically() -> None:
@@ -83,7 +84,7 @@ class CpuMeter:
                 with contextlib.suppress(PrivmmError):
                     self._sample_cpu()
 
-        self._sample_cpu()
+        self._sample_cpu(initial_status)
         threading.Thread(target=sample_periodically, name="privmm-batch-cpu", daemon=True).start()
         try:
             yield
@@ -91,9 +92,9 @@ class CpuMeter:
             stop.set()
         self._sample_cpu()
 
-    def _sample_cpu(self) -> None:
+    def _sample_cpu(self, status: ClusterStatus | None = None) -> None:
         with self._lock:
-            for info in self._client.get_cluster_status().coordinators:
+            for info in (status or self._client.get_cluster_status()).coordinators:
                 if info.is_reachable:
                     previous = self._previous.get(info.name, info.cpu_s)
                     has_restarted = info.cpu_s < previous / 2

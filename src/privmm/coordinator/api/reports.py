@@ -23,6 +23,8 @@ from privmm.protocol.operations_api import CoordinatorInfo
 from privmm.protocol.status_api import Workload, WorkloadQuery
 
 PEER_TIMEOUT_S = 0.75
+_ABSENT_PEER_TIMEOUT_S = 0.2
+"""For the etcd member of a coordinator that has lost its registration, and so is probably silent."""
 REPORT_PATH = "/v1/report"
 WORKLOAD_PATH = "/v1/workload"
 VERSION = version("privmm")
@@ -88,8 +90,12 @@ async def find_unavailable_members(context: Context) -> list[str]:
     etcd, store = context.config.etcd, context.catalog.store
     if etcd is None or not etcd.members or not isinstance(store, EtcdStore):
         return []
+    absent_names = etcd.members.keys() - context.catalog.get_all(CoordinatorRecord).keys()
+    answers = await store.probe_members(
+        lambda name: _ABSENT_PEER_TIMEOUT_S if name in absent_names else PEER_TIMEOUT_S
+    )
     # A rejoining member is briefly absent from etcd's own list.
-    is_available = dict.fromkeys(etcd.members, False) | await store.probe_members(PEER_TIMEOUT_S)
+    is_available = dict.fromkeys(etcd.members, False) | answers
     names = is_available.keys() - context.catalog.get_all(RetirementRecord).keys()
     return sorted(name for name in names if not is_available[name])
 

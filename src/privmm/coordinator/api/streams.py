@@ -58,7 +58,10 @@ async def _ask_leader(
     finally:
         reply.cancel()
         failover.cancel()
-    raise ClusterUnavailableError("the leader has changed, or does not answer")
+    if find_leader(catalog)[1] == epoch:
+        raise ClusterUnavailableError("the leader does not answer")
+    # After an error, the client could wait for the former leader before it asks here again.
+    return await _ask_leader(call, answer, reply_type, method, path)
 
 
 async def fetch_uncommitted_counters(call: Call, run_id: str) -> Counters:

@@ -73,12 +73,14 @@ class EtcdStore:
         await self.get_revision()  # A member list is current only after a linearizable read.
         return (await self._router.post_with_retries("cluster/member/list", {}, MembersReply)).members
 
-    async def probe_members(self, timeout_s: float) -> dict[str, bool]:
-        """Return, by name, whether each member votes and answers a linearizable read within `timeout_s`."""
+    async def probe_members(self, get_timeout: Callable[[str], float]) -> dict[str, bool]:
+        """Return, by name, whether each member votes and answers a linearizable read within its timeout."""
 
         async def probe_member(member: Member) -> bool:
             urls = [] if member.is_learner else member.client_urls
-            return await self._router.gateway.find_quorum(urls, PROBE_READ, timeout_s) is not None
+            return (
+                await self._router.gateway.find_quorum(urls, PROBE_READ, get_timeout(member.name)) is not None
+            )
 
         members = {member.name: member for member in await self.list_members() if member.name}
         return dict(zip(members, await asyncio.gather(*map(probe_member, members.values())), strict=True))
