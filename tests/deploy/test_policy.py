@@ -119,7 +119,8 @@ def test_set_policy_raises_the_threshold_and_deletes_weaker_sharings(tmp_path):
 
 def test_a_store_without_a_policy_adopts_the_threshold_of_its_sharings():
     async def delete_policy(catalog):
-        await catalog.transact({}, {POLICY_KEY: None, (AdmissionRecord, "coordinator-0"): None})
+        keys = POLICY_KEY, (AdmissionRecord, "coordinator-0"), (InventoryRecord, "coordinator-0")
+        await catalog.transact({}, dict.fromkeys(keys))
 
     with start_cluster(5, 2) as cluster:
         client, [coordinator] = cluster.connect(), cluster.coordinators

@@ -57,7 +57,9 @@ async def admit_coordinator(config: CoordinatorConfig, catalog: Catalog) -> None
         is_founder = admission is None and config.name in record.founder_names
         if is_founder:
             record = replace(record, policy=combine_policies(record.policy, configured))
-        is_upgraded = is_founder and catalog.get(InventoryRecord, config.name) is not None
+        # A sole coordinator may have shared a matrix, and have stopped before its first inventory.
+        has_served = config.etcd is None or catalog.get(InventoryRecord, config.name) is not None
+        is_upgraded = is_founder and has_served
         if record.policy != configured and not is_upgraded:
             raise InvalidInputError(
                 f"the configuration of {config.name} disagrees with the cluster's policy: "
