@@ -78,6 +78,53 @@ Each is one run on a busy machine. One thread comes too close to the write rate 
 A longer `--backend-batch-interval` saved a further 0.2-0.5 points at 1 s, under heavier load; 0.5 s is used.
 The check for corrupt copies still polls, because shards report them through the file system.
 
+### With 300 workers
+
+The figures above had no workers. With 300, two shards each and a busy machine, followers used 6.0-6.3% and the leader 11.1%: its scheduler spent
+0.4 ms on each status report. On this VM a wake-up costs far more than the work that follows it. Single runs of 30 s, in percent
+of a core. The etcd variants ran at the same time; the other rows ran minutes apart, so their small gaps may be noise.
+
+| change, by itself | process | before | after |
+|---|---|---|---|
+| **Idle workers report at the same wall time** | scheduler | 4.2 | 1.4 |
+| **The same, every 5 s in place of 3** | scheduler | 1.4 | 1.0 |
+| **A timer slack of 1 ms** | etcd | 2.8-3.5 | 2.0-2.4 |
+| `GOMAXPROCS=1`, rejected again for its write rate | etcd | 2.8-3.5 | 2.1-2.5 |
+| Lease renewals every 1.3 s in place of 0.5 | etcd and main | 3.6-4.4 | 3.3-3.7 |
+| `--backend-batch-interval=5s`, not kept | etcd | 2.4-2.7 | 2.3-2.7 |
+| **One timer for each maintenance step, not two** | main | 1.5-1.6 | 1.3-1.4 |
+
+Renewals stay at 0.5 s while a job is unfinished, and are at 1 s otherwise.
+The machine's other load doubles these figures, so all changes together were measured again when it was quieter: followers went from 3.2% to
+2.5-2.9%, and the leader from 5.4% to 3.2-3.4% (one run before, two after).
+Heartbeats, the lease and the check for corrupt copies still run on timers.
+
+## Collapse under load
+
+100 concurrent writes failed with "no quorum" in two of two runs when the three members shared one core with 12 busy loops. From
+reading: each of 64 concurrent transactions opens a TLS connection; the member misses a probe; the router moves, and opens 64
+more; and each abandoned attempt writes the epoch, which fails the others' retries. With 8 transactions at a time and one epoch
+write for all concurrent retries, four of four runs passed. The two changes were not measured apart.
+
+A start waited 15 s for its own member, counted from the start of the process. After a slow recovery, that time had passed before
+any quorum existed, and the coordinator served while its member was not yet a voter. The 15 s now begin with the quorum.
+This comes from one failed run's log, and was not reproduced.
+
+## A batch that starts during an outage
+
+Outputs paused for up to 5.5 s when a coordinator was cut off (six outages, 12 workers, five cores). A trace of the consumer showed
+no long wait, but a chain of short ones:
+
+| wait | cause | change |
+|---|---|---|
+| 0.75 s, three times | Each cluster status waits for the silent etcd member. | One call fewer, and 0.2 s for a member whose coordinator is not registered. |
+| 1 s | The batch's second client finds the silent coordinator again. | It copies the first one's preferences. |
+| 1 s | So does the first chunk. | Chunk transfers avoid a coordinator that an API request found silent. |
+| 1.5 s | A forwarded poll failed at the change of leader, and the client then tried the former leader. | The coordinator forwards it again. |
+
+Together: 2.4 to 4.1 s over eight outages. The two hedging loops stay apart. That of the API repeats one request until a deadline,
+and that of chunks needs k of n coordinators and judges by progress, so they have in common only `asyncio.wait`.
+
 ## Sources (excerpts read)
 
 - https://etcd.io/docs/v3.5/learning/api_guarantees/ and the v3.3.1 text of the same page

@@ -33,6 +33,46 @@ Reserving a shard only after a tiny job has been seen would cost a night nothing
 shards, so the first tiny jobs would gain nothing. Hence `has_express_shard`, which a local cluster adds to
 its default shards. Express jobs use every shard that no large job has, so an idle cluster spreads a burst.
 
+## One call, traced
+
+This is after the redesign, which removed the express shard. Every process logged its messages, requests and writes with a
+timestamp, which itself slows the call. Milliseconds between the medians of successive events, from one of three similar runs of
+120 calls on an idle 32-core VM:
+
+| stage | idle | beside large jobs |
+|---|---|---|
+| open both uploads: a write | 9 | 19 |
+| store both chunks twice | 8 | 27 |
+| confirm the copies, and commit: a write | 11 | 24 |
+| submit: a write | 7 | 16 |
+| plan: a write | 4 | 9 |
+| open the cell, send shares, compute, check, decode | 16 | 56 |
+| store the product twice | 4 | 21 |
+| commit: a write | 6 | 13 |
+| manifest and download | 6 | 17 |
+| three deletions: a write each | 10 | 22 |
+| **total** | **81** | **224** |
+| one write; one chunk's fsyncs | 4.4; 1.9 | 9.8; 15.7 |
+
+No stage waits for a timer or a queue. Under load every step is two to five times slower, because the cores and the disk are full.
+
+| option | result |
+|---|---|
+| Workers' event loops and express threads at the shards' priority, and only large tasks at the lowest | p50 201-237 ms against 220-230. I expected this to be the cause, and it was not. Dropped. |
+| **The reply to a wait includes a small product's manifest** | One request and one linearizable read fewer. |
+| **The inputs are deleted while the job runs** | Two of three deletions leave the end of the call. |
+| **The scheduler gathers events for 1 ms while an express job runs, not 2** | |
+| Return before the job's deletion | Not built: `multiply` promises that its data is gone. |
+| Small inputs inside the job's own write | Not built. It would remove the first three stages, 70 ms under load, but put plaintext in etcd's log, which no deletion erases. |
+
+## Control processes during a batch
+
+Every report of a coordinator's CPU time scanned all of the machine's processes for its children: 12% of the main processes'
+samples. It now reads the kernel's list. The scheduler gathers events for up to 8 ms when all jobs are large: its CPU time went from
+7.4 and 9.2% of the shards' to 6.0 and 6.8%, in alternating runs on five busy cores.
+With the idle savings of [etcd-failover.md](etcd-failover.md), the main processes, etcd and the scheduler cost 1.5 to 1.6 CPU-s a job in
+three runs of 12 jobs of 30,000 x 2,000 x 4,000 on an idle 32-core VM: 0.8 of the scheduler, and 0.4 of each other kind.
+
 ## Bursts
 
 One client process is the limit: a `multiply` is about 13 HTTP requests and 16 ms of client CPU, and 32 of

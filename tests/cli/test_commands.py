@@ -197,7 +197,7 @@ def test_reader_error_names_a_flag_that_resolves_it(run_cli, client, content, hi
 def test_inputs_of_multiply_expire(run_cli, client, expected, monkeypatch):
     monkeypatch.setattr("privmm.client.temporary_inputs.TEMPORARY_LIFETIME_S", 5.0)
     with monkeypatch.context() as patch:
-        patch.setattr("privmm.client.connection.Connection.try_delete", lambda *arguments: None)
+        patch.setattr("privmm.client.connection.Connection.try_delete", lambda *_, **__: set())
         patch.setattr(type(client), "delete", lambda *arguments: None)
         run_cli("multiply", "a.npy", "b.npy", "-o", "c.npy")
     wait_until(lambda: client.list_matrices() == client.list_jobs() == [])
