@@ -27,7 +27,7 @@ def print_estimate(estimate: BatchEstimate) -> None:
         f"{format_size(estimate.sent_bytes + estimate.received_bytes)} with workers."
     )
     print_line(
-        f"Trusted CPU: at least {estimate.trusted_cpu_s:.3g} s. Multiplying locally takes about "
+        f"Trusted CPU: about {estimate.trusted_cpu_s:.3g} s. Multiplying locally takes about "
         f"{estimate.local_cpu_s:.3g} CPU-seconds, or {format_duration(estimate.local_elapsed_s)} on the "
         f"coordinators' {estimate.coordinator_core_count} cores."
     )

@@ -1,5 +1,7 @@
 """The cost of a batch, estimated by the cluster's own planner from shapes alone. Nothing is written."""
 
+import contextlib
+import ipaddress
 import math
 import time
 from collections import Counter
@@ -10,6 +12,7 @@ import msgspec
 from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
 from privmm.client.batch.budget import get_result_size
+from privmm.client.batch.costs import BatchWork, Hardware, Uploads
 from privmm.client.batch.inputs import Input
 from privmm.client.batch.ledger import read_ledger
 from privmm.client.batch.plan import BatchPlan, Product
@@ -17,26 +20,21 @@ from privmm.client.batch.summary import measure_blas_speed
 from privmm.client.scoring.factors import iterate_blocks
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.transport import create_path
+from privmm.client.upload import UploadSource
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.planning import planner
 from privmm.planning.cost_model import FleetSummary
 from privmm.planning.factors import create_factor
-from privmm.protocol.api import check_inner_dimension
+from privmm.protocol.api import MAX_SAMPLE_ENTRY_COUNT, check_inner_dimension
 
 if TYPE_CHECKING:
     from privmm.client.client import Client
 
-# Assumed, not fitted. journal/batches.md compares the estimates with real runs.
-_START_S = 0.5
-_CLIENT_BYTES_PER_S = 4e8
-_TRUSTED_S_PER_UPLOADED_BYTE = 3e-9
+_MIN_TIMED_READ_S = 0.25
 
 
 class BatchEstimate(msgspec.Struct, kw_only=True):
-    """The costs are those of BatchSummary, for this part's missing products on an otherwise idle cluster.
-
-    `trusted_cpu_s` counts only the work on the matrices' bytes, so a real run takes more.
-    """
+    """The costs are those of BatchSummary, for this part's missing products on an otherwise idle cluster."""
 
     missing_count: int
     skipped_count: int
@@ -60,56 +58,148 @@ class _Description(NamedTuple):
     shape: tuple[int, int]
     value_bits: int
     is_public: bool
-    size_bytes: int
-    """To upload."""
+    is_rounded: bool
     read_s: float
+
+    @property
+    def size_bytes(self) -> int:
+        return math.prod(self.shape) * get_item_size(self.value_bits)
+
+
+def _time_reading(source: UploadSource) -> tuple[int, float]:
+    """Return the row count, and the time to read all rows. Read them all only if their count is unknown.
+
+    The first block may pay for many more, as in a Parquet row group, so the rate is that of the later ones.
+    """
+    blocks, started_at = iterate_blocks(source), time.monotonic()
+    first_count = row_count = len(next(blocks, ()))
+    first_s, later_s = time.monotonic() - started_at, 0.0
+    for block in blocks:
+        row_count, later_s = row_count + len(block), time.monotonic() - started_at - first_s
+        if source.row_count is not None and later_s > max(_MIN_TIMED_READ_S, 2 * first_s):
+            later_s *= (source.row_count - first_count) / (row_count - first_count)
+            return source.row_count, first_s + later_s
+    return row_count, first_s + later_s
 
 
 def _describe_input(item: Input, preparer: Preparer, features: Input) -> _Description:
-    """Read the first block, or every block of an input that does not state its row count."""
     if isinstance(matrix := item.source, Matrix):
-        return _Description(matrix.shape, matrix.value_bits, matrix.public, 0, 0.0)
+        return _Description(
+            matrix.shape, matrix.value_bits, matrix.public, matrix.max_rounding_error > 0, 0.0
+        )
+    started_at = time.monotonic()
     with preparer.open_input(item, features) as source:
-        row_count, started_at = 0, time.monotonic()
-        for block in iterate_blocks(source):
-            row_count += len(block)
-            if source.row_count is not None:
-                break
-        shape = (source.row_count or row_count, source.column_count)
-        read_s = (time.monotonic() - started_at) * shape[0] / max(1, row_count)
-    size_bytes = math.prod(shape) * get_item_size(source.value_bits)
-    return _Description(shape, source.value_bits, item.options["public"], size_bytes, read_s)
+        open_s = time.monotonic() - started_at
+        row_count, read_s = _time_reading(source)
+        shape, is_rounded = (row_count, source.column_count), source.get_fields()["max_rounding_error"] > 0
+    return _Description(shape, source.value_bits, item.options["public"], is_rounded, open_s + read_s)
+
+
+def _is_loopback(host: str) -> bool:
+    with contextlib.suppress(ValueError):
+        return ipaddress.ip_address(host).is_loopback
+    return host == "localhost"
 
 
 class _Estimator:
     def __init__(self, client: "Client", plan: BatchPlan, products: list[Product]) -> None:
-        self.status = client.get_cluster_status()
-        self.fleet = client._connection.request("GET", create_path("fleet"), FleetSummary)
-        self.inputs: dict[tuple[Input, str], _Description] = {}
+        self.work = BatchWork(plan.part_count, plan.options.format if plan.output_directory else None)
+        self._status = client.get_cluster_status()
+        self._fleet = client._connection.request("GET", create_path("fleet"), FleetSummary)
+        self._inputs: dict[tuple[Input, str], _Description] = {}
+        self._counted_inputs: set[tuple[Input, str]] = set()
         self._preparer = Preparer(client._connection, plan.scoring, plan.features, plan.weights)
         self._use_counts = plan.product_counts - Counter(product.features for product in plan.products)
         self._use_counts.update(item for product in products for item in product.inputs)
+        missing = {product.features for product in products}
+        self._feature_count = len(missing)
+        self._first_features = next(
+            (set(group.features) for group in plan.groups if not missing.isdisjoint(group.features)), set()
+        )
 
-    def describe_product(self, product: Product) -> planner.Problem:
-        variant, factors = self._preparer.get_variant(product.features), []
-        for axis, item in enumerate(product.inputs):
-            if (item, variant) not in self.inputs:
-                self.inputs[item, variant] = _describe_input(item, self._preparer, product.features)
-            shape, value_bits, is_public, _, _ = self.inputs[item, variant]
-            mask_count = 0 if is_public else self.status.collusion_threshold
-            factors.append(create_factor(shape[axis], value_bits, mask_count, self._use_counts[item]))
-        a, b = (self.inputs[item, variant] for item in product.inputs)
+    def get_hardware(self) -> Hardware:
+        core_counts = {
+            info.endpoint.host: info.cpu_count for info in self._status.coordinators if info.is_reachable
+        }
+        # Only this machine's processes can reach a coordinator on loopback.
+        is_one_machine = all(map(_is_loopback, core_counts))
+        return Hardware(max(1, self._fleet.shard_count), max(1, sum(core_counts.values())), is_one_machine)
+
+    def add_product(self, product: Product) -> tuple[tuple[int, int, int], str] | None:
+        """Add the product to `work`. Return its shape and its plan's description, or None if it is empty."""
+        started_at = time.monotonic()
+        variant = self._preparer.get_variant(product.features)
+        self._get_uploads(product.features).read_s += time.monotonic() - started_at
+        for item in product.inputs:
+            if (item, variant) not in self._inputs:
+                self._inputs[item, variant] = _describe_input(item, self._preparer, product.features)
+        a, b = (self._inputs[item, variant] for item in product.inputs)
+        problem = self._create_problem(product, a, b)
+        shape = (problem.left.width, problem.inner, problem.right.width)
+        if 0 in shape:
+            return None
+        choice = planner.plan_product(problem, self._fleet)
+        self._add_job(shape, problem, choice, (product.features, variant) not in self._counted_inputs)
+        for item in product.inputs:
+            if (item, variant) not in self._counted_inputs:
+                self._counted_inputs.add((item, variant))
+                self._add_input(item, self._inputs[item, variant], a.is_rounded or b.is_rounded)
+        return shape, f"{' x '.join(map(str, shape))} with {problem.prime_count} primes: {choice.reason}"
+
+    def _create_problem(self, product: Product, a: _Description, b: _Description) -> planner.Problem:
+        left, right = (
+            create_factor(
+                matrix.shape[axis],
+                matrix.value_bits,
+                0 if matrix.is_public else self._status.collusion_threshold,
+                self._use_counts[product.inputs[axis]],
+            )
+            for axis, matrix in enumerate((a, b))
+        )
         inner_count = a.shape[1]
         check_inner_dimension(inner_count, b.shape[0])
         result_bits = self._preparer.mode.get_result_bits(*product.inputs, inner_count)
         prime_count = planner.count_product_primes(inner_count, a.value_bits, b.value_bits, result_bits)
-        min_count = planner.get_min_recovery_threshold(factors[0].mask_count, factors[1].mask_count)
-        if self.fleet.usable_count < min_count:
+        min_count = planner.get_min_recovery_threshold(left.mask_count, right.mask_count)
+        if self._fleet.usable_count < min_count:
             raise ClusterUnavailableError(
-                f"an estimate needs the fleet that will run the batch: {self.fleet.usable_count} workers are "
+                f"an estimate needs the fleet that will run the batch: {self._fleet.usable_count} workers are "
                 f"usable, and a job needs {min_count}"
             )
-        return planner.Problem(factors[0], factors[1], inner_count, prime_count, has_consumer=True)
+        return planner.Problem(left, right, inner_count, prime_count, has_consumer=True)
+
+    def _get_uploads(self, item: Input) -> Uploads:
+        is_first = item.side == "weights" or item in self._first_features
+        return self.work.first_uploads if is_first else self.work.later_uploads
+
+    def _add_input(self, item: Input, matrix: _Description, is_checked: bool) -> None:
+        uploads = self._get_uploads(item)
+        if not isinstance(item.source, Matrix):
+            uploads.count += 1
+            uploads.size_bytes += matrix.size_bytes
+            uploads.read_s += matrix.read_s
+        if is_checked:
+            limit = MAX_SAMPLE_ENTRY_COUNT if item.side == "features" else math.prod(matrix.shape)
+            uploads.checked_entry_count += min(limit, math.prod(matrix.shape))
+        self.work.input_bytes += matrix.size_bytes
+        self.work.first_input_bytes += matrix.size_bytes // self._feature_count
+
+    def _add_job(
+        self, shape: tuple[int, int, int], problem: planner.Problem, choice: planner.Choice, is_first: bool
+    ) -> None:
+        """`is_first` is whether no earlier job has the same left factor."""
+        work, layout, code = self.work, choice.layout, choice.layout.code
+        cell_count = layout.a.range_count * layout.b.range_count * layout.a.part_count
+        block_count = code.row_splits * code.inner_splits * code.column_splits
+        work.job_count += 1
+        work.cell_count += cell_count * is_first
+        work.task_count += cell_count * code.recovery_threshold
+        work.task_mac_count += math.prod(shape) * code.prime_count * code.recovery_threshold / block_count
+        work.share_bytes += choice.estimate.share_bytes
+        work.piece_bytes += choice.estimate.piece_bytes
+        work.result_bytes += get_result_size((shape[0], shape[2]))
+        work.planned_fleet_s += choice.estimate.healthy_s
+        work.planned_cpu_s += choice.estimate.trusted_cpu_s
 
 
 def estimate_batch(plan: BatchPlan, client: "Client") -> BatchEstimate:
@@ -120,44 +210,24 @@ def estimate_batch(plan: BatchPlan, client: "Client") -> BatchEstimate:
         skipped_count=len(plan.products) - len(products),
         failures=dict(plan.input_failures),
     )
-    estimator, fleet_s, mac_count = _Estimator(client, plan, products), 0.0, 0
+    estimator, mac_count = _Estimator(client, plan, products), 0
     for product in products:
         try:
-            problem = estimator.describe_product(product)
-            shape = (problem.left.width, problem.inner, problem.right.width)
-            if 0 in shape:
-                continue
-            choice = planner.plan_product(problem, estimator.fleet)
+            if job := estimator.add_product(product):
+                shape, description = job
+                estimate.plans[description] = estimate.plans.get(description, 0) + 1
+                mac_count += math.prod(shape)
         except ClusterUnavailableError:
             raise
         except PrivmmError as error:
             estimate.failures[product.output_name] = str(error)
-            continue
-        description = f"{' x '.join(map(str, shape))} with {problem.prime_count} primes: {choice.reason}"
-        estimate.plans[description] = estimate.plans.get(description, 0) + 1
-        fleet_s += choice.estimate.healthy_s
-        mac_count += math.prod(shape)
-        estimate.downloaded_bytes += get_result_size((shape[0], shape[2]))
-        estimate.sent_bytes += round(choice.estimate.share_bytes)
-        estimate.received_bytes += round(choice.estimate.piece_bytes)
-        estimate.trusted_cpu_s += choice.estimate.trusted_cpu_s
     if not estimate.plans:
         return estimate
-    upload_s = {False: 0.0, True: 0.0}  # By whether the upload overlaps earlier jobs.
-    first_group = next(group for group in plan.groups if products[0].features in group.features)
-    for (item, _), matrix in estimator.inputs.items():
-        estimate.uploaded_bytes += matrix.size_bytes
-        is_overlapped = item.side == "features" and item not in first_group.features
-        upload_s[is_overlapped] += max(matrix.read_s, matrix.size_bytes / _CLIENT_BYTES_PER_S)
-    download_s = estimate.downloaded_bytes / _CLIENT_BYTES_PER_S
-    # The parts run together, so each has its fraction of the fleet, and of the later uploads.
-    stages_s = (fleet_s * plan.part_count, upload_s[True] / plan.part_count, download_s)
-    estimate.elapsed_s = _START_S + upload_s[False] + max(stages_s)
-    estimate.trusted_cpu_s += estimate.uploaded_bytes * _TRUSTED_S_PER_UPLOADED_BYTE
-    core_counts = {
-        info.endpoint.host: info.cpu_count for info in estimator.status.coordinators if info.is_reachable
-    }
-    estimate.coordinator_core_count = max(1, sum(core_counts.values()))
+    work, hardware = estimator.work, estimator.get_hardware()
+    estimate.elapsed_s, estimate.trusted_cpu_s = work.estimate_time(hardware), work.estimate_trusted_cpu()
+    estimate.uploaded_bytes, estimate.downloaded_bytes = work.uploaded_bytes, work.result_bytes
+    estimate.sent_bytes, estimate.received_bytes = round(work.share_bytes), round(work.piece_bytes)
+    estimate.coordinator_core_count = hardware.coordinator_core_count
     estimate.local_cpu_s = mac_count / measure_blas_speed()
     estimate.local_elapsed_s = estimate.local_cpu_s / estimate.coordinator_core_count
     return estimate

@@ -17,6 +17,7 @@ from privmm.coordinator.context import Context
 from privmm.coordinator.control.membership import find_leader
 from privmm.coordinator.telemetry import Telemetry
 from privmm.metadata.etcd.store import EtcdStore
+from privmm.machine import count_cores
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 from privmm.protocol.api import Reply
 from privmm.protocol.operations_api import CoordinatorInfo
@@ -66,7 +67,7 @@ def create_local_report(context: Context) -> NodeReport:
         is_leader=context.membership.is_leader,
         version=VERSION,
         load_average=os.getloadavg()[0],
-        cpu_count=os.cpu_count() or 1,
+        cpu_count=count_cores(),
         disk_free_bytes=disk.free,
         disk_total_bytes=disk.total,
         connected_worker_count=telemetry.max_shard_worker_count,
