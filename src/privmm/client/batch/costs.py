@@ -14,8 +14,9 @@ _S_PER_CHECKED_ENTRY = 9e-9
 _S_PER_FIRST_INPUT_BYTE = 2.8e-9
 """Shards read and share the first inputs before any other stage has work."""
 _CLIENT_S_PER_JOB = 0.01
-_CLIENT_S_PER_RESULT_BYTE = {None: 1e-9, "npy": 1.8e-9, "parquet": 4.6e-9, "csv": 6e-9}
+_CLIENT_S_PER_RESULT_BYTE = {None: 1e-9, "npy": 1.8e-9, "parquet": 4.6e-9, "pq": 4.6e-9}
 """To download and write, by format. None is a consumer."""
+_CLIENT_S_PER_TEXT_RESULT_BYTE = 6e-9
 _TRUSTED_FIXED_S = 0.12
 _TRUSTED_S_PER_JOB = 0.0045
 _TRUSTED_S_PER_TASK = 1.15e-3
@@ -85,8 +86,8 @@ class BatchWork:
         )
 
     def estimate_time(self, hardware: Hardware) -> float:
-        result_s = self.result_bytes * _CLIENT_S_PER_RESULT_BYTE[self.output_format]
-        client_s = self.job_count * _CLIENT_S_PER_JOB + result_s
+        s_per_byte = _CLIENT_S_PER_RESULT_BYTE.get(self.output_format, _CLIENT_S_PER_TEXT_RESULT_BYTE)
+        client_s = self.job_count * _CLIENT_S_PER_JOB + self.result_bytes * s_per_byte
         shard_cpu_s = machine_cpu_s = self._estimate_job_cpu()
         if hardware.is_one_machine:
             machine_cpu_s += self._estimate_worker_cpu() + client_s

@@ -163,8 +163,8 @@ class _Estimator:
         min_count = planner.get_min_recovery_threshold(left.mask_count, right.mask_count)
         if self._fleet.usable_count < min_count:
             raise ClusterUnavailableError(
-                f"an estimate needs the fleet that will run the batch: {self._fleet.usable_count} workers are "
-                f"usable, and a job needs {min_count}"
+                f"an estimate needs the fleet that will run the batch: {self._fleet.usable_count} workers "
+                f"are usable, and a job needs {min_count}"
             )
         return planner.Problem(left, right, inner_count, prime_count, has_consumer=True)
 

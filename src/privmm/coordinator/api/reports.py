@@ -16,8 +16,8 @@ from privmm.coordinator.api.routing import ApiState, Call, RouteTable, TargetT, 
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.membership import find_leader
 from privmm.coordinator.telemetry import Telemetry
-from privmm.metadata.etcd.store import EtcdStore
 from privmm.machine import count_cores
+from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 from privmm.protocol.api import Reply
 from privmm.protocol.operations_api import CoordinatorInfo
