@@ -20,7 +20,7 @@ SEPARATE = Hardware(shard_count=8, coordinator_core_count=8, is_one_machine=Fals
 def test_long_batch_takes_the_time_of_its_fleet():
     work = dataclasses.replace(WORK, planned_fleet_s=3600.0, later_uploads=Uploads(40, 10**11))
     assert work.estimate_time(SEPARATE) == pytest.approx(3600, rel=0.01)
-    work.first_uploads.read_s = 600.0
+    work.first_uploads = Uploads(read_s=600.0)
     assert work.estimate_time(SEPARATE) == pytest.approx(4200, rel=0.01)
 
 
