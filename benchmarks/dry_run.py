@@ -24,6 +24,7 @@ CASES = [
     (1, 2, 3000, 7000, 2500, "int16"),
     (2, 3, 15_000, 1200, 150, "decimal"),
     (5, 6, 800, 400, 60, "int16"),
+    (3, 6, 300, 150, 40, "int16"),
 ]
 """Cohorts, models, rows, inner dimension, columns and values. Decimals are read and written as Parquet."""
 

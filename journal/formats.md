@@ -156,3 +156,20 @@ existing outputs. The scale is in a file beside it.
 The first benchmark, at 0.5 GB, never finished its single-object case in 9 minutes: moto copies the whole object
 for each range request. Decoding 31 MB parts on four threads, each with four band threads, took 847 MiB and 1.86x
 `read_table` (load average 50), so only parts up to 8 MiB are now decoded side by side.
+
+**One large object** took 1.64x. A wide row group was downloaded whole, into memory or a temporary file, and only then
+decoded. The benchmark also hid sizes that matter, so it now runs against MinIO too. Single object, three shared cores:
+
+| version | 200 MB on moto | 200 MB on MinIO | 2 GB on MinIO |
+|---|---|---|---|
+| download, then decode | 1.64, 1.10 | 1.03, and 2.0 to 2.4 in single runs | 4.0 to 11.5 s, 600 MiB, a 2 GB temporary copy |
+| each band fetched by its thread, in 16 MiB ranges | 2.56 | 1.41 | 4.0 to 4.2 s, 250 MiB |
+| a band is one request of up to 32 MiB | 0.96, 0.89 | 0.94, 1.27 | 5.1 s against the library's 9.0, 355 MiB |
+
+The middle row was a wrong guess about moto: a band of 17 MB took two requests, and each request copies the object. Bands
+used to hold columns of one dtype, which may lie anywhere in the row group. They are now consecutive columns. Arrow's own S3
+client read the 2 GB in 1.9 to 6.2 s, into 3.1 GiB, so against that client the ratio can pass 1.5. Writing 0.1 GB of Parquet
+gave 1.52 once, at a load average of 100, and 1.37 and 1.23 at 25.
+
+Reading 8, 32 and 64 partitions of 125 MB peaked at 745, 928 and 1,039 MiB. With a fixed `MALLOC_MMAP_THRESHOLD_` it was 721,
+758 and 781, so most of that growth is memory that glibc keeps.

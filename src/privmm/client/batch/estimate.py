@@ -21,11 +21,14 @@ from privmm.client.scoring.factors import iterate_blocks
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.transport import create_path
 from privmm.client.upload import UploadSource
+from privmm.coding.parameters import Layout, divide_up
 from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.field.primes import get_packed_size
 from privmm.planning import planner
 from privmm.planning.cost_model import FleetSummary
 from privmm.planning.factors import create_factor
 from privmm.protocol.api import MAX_SAMPLE_ENTRY_COUNT, check_inner_dimension
+from privmm.scheduling.job_queue import get_size_class
 
 if TYPE_CHECKING:
     from privmm.client.client import Client
@@ -195,11 +198,26 @@ class _Estimator:
         work.cell_count += cell_count * is_first
         work.task_count += cell_count * code.recovery_threshold
         work.task_mac_count += math.prod(shape) * code.prime_count * code.recovery_threshold / block_count
-        work.share_bytes += choice.estimate.share_bytes
+        is_express = get_size_class(shape) == 0
+        work.share_bytes += (
+            self._count_express_bytes(problem, layout) if is_express else choice.estimate.share_bytes
+        )
         work.piece_bytes += choice.estimate.piece_bytes
         work.result_bytes += get_result_size((shape[0], shape[2]))
         work.planned_fleet_s += choice.estimate.healthy_s
         work.planned_cpu_s += choice.estimate.trusted_cpu_s
+
+    def _count_express_bytes(self, problem: planner.Problem, layout: Layout) -> float:
+        """Return one job's share bytes. Its tasks go to any idle workers, not to the holders of its shares."""
+        code, size_bytes = layout.code, 0.0
+        factors = problem.get_factors(layout.a.transposed)
+        for factor, split_count in zip(factors, (code.row_splits, code.column_splits), strict=True):
+            residue_count = divide_up(factor.width, split_count) * divide_up(problem.inner, code.inner_splits)
+            holder_count = min(self._fleet.usable_count, code.recovery_threshold * factor.reuse_count)
+            size_bytes += (
+                code.prime_count * get_packed_size(residue_count) * holder_count / factor.reuse_count
+            )
+        return size_bytes
 
 
 def estimate_batch(plan: BatchPlan, client: "Client") -> BatchEstimate:
