@@ -45,4 +45,4 @@ workers and T = 3, one run each on a busy machine (`python -m benchmarks.dry_run
 | 12 of 30,000 x 200 x 250 | 6.9 for 6.6 s | 2.4 for 3.0 s | within 1% | 4.0 for 8.3 s; 3.8 for 12.0 s |
 
 The time is right where the workers are the limit. The planner's CPU constants are those of the data path alone, and batches
-this small took 2 to 6 times as much, so the dry run prints that figure as a lower bound.
+this small took 2 to 6 times as much, so the dry run printed that figure as a lower bound. [dry-run.md](dry-run.md) continues.

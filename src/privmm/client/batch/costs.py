@@ -1,7 +1,7 @@
 """The time and CPU of a whole batch, from the amounts of its work. Pure.
 
 The planner's cost model ranks plans, so it holds only the costs that differ between them. The constants here
-were fitted to runs on an AMD EPYC machine, which journal/dry-run.md lists.
+were fitted to runs on an AMD EPYC machine, which journal/dry-run.md describes.
 """
 
 import dataclasses

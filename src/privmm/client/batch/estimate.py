@@ -208,7 +208,7 @@ class _Estimator:
         work.planned_cpu_s += choice.estimate.trusted_cpu_s
 
     def _count_express_bytes(self, problem: planner.Problem, layout: Layout) -> float:
-        """Return one job's share bytes. Its tasks go to any idle workers, not to the holders of its shares."""
+        """Return one job's share bytes. Its tasks go to any idle workers, whatever shares they hold."""
         code, size_bytes = layout.code, 0.0
         factors = problem.get_factors(layout.a.transposed)
         for factor, split_count in zip(factors, (code.row_splits, code.column_splits), strict=True):
