@@ -13,7 +13,7 @@ from benchmarks import night
 from benchmarks.common.timing import UsageClock
 
 RESULT_BITS, REPEAT_COUNT = 35, 3
-COLUMNS = ("elapsed s", "trusted CPU-s", "worker CPU-s", "shares MB", "pieces MB")
+COLUMNS = ("elapsed s", "trusted CPU-s", "worker CPU-s", "shares MB", "pieces MB", "total MB")
 
 
 def measure_night(arguments, result_bits):
@@ -30,7 +30,8 @@ def measure_night(arguments, result_bits):
         initial = clock.read_usage()
         elapsed_s, trusted_cpu_s, *sizes_bytes = run.run_batch(pairs)
         worker_cpu_s = (clock.read_usage() - initial).worker_cpu_s
-    return np.array([elapsed_s, trusted_cpu_s, worker_cpu_s, *np.divide(sizes_bytes, 1e6)]) / len(pairs)
+    sizes_mb = np.divide([*sizes_bytes, sum(sizes_bytes)], 1e6)
+    return np.array([elapsed_s, trusted_cpu_s, worker_cpu_s, *sizes_mb]) / len(pairs)
 
 
 def main():

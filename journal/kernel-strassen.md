@@ -4,7 +4,7 @@
 
 With lean coordinators, the fleet's arithmetic limits the night. A task is 4 primes x 100-310 rows x 20,000 x 2,000 or
 4,000. The target was 1.2x the first release (02ca25c), with AVX-512 VNNI and with AVX2, on all cores.
-**AVX2 meets it, at 1.3-1.5x. VNNI does not: 1.0-1.2x on average, and 1.2-1.3x in the fastest calls.**
+**AVX2 meets it, at 1.3-1.5x. VNNI does not: 1.0-1.2x on average, and 1.2-1.3x in the fastest calls.** `kernel-night.md` has later measurements.
 
 Two virtual machines were used. The Zen 3 (AVX2) ran nothing else, and its figures are from three alternated runs on 32
 cores. The Zen 5 was shared with other jobs, so its figures are thread CPU time, with all variants alternated call by
