@@ -137,6 +137,15 @@ def test_no_task_is_late_while_the_others_were_as_slow():
     assert len(harness.list_assignees()) == R
 
 
+def test_an_idle_fleet_races_the_last_task_after_two_task_times_without_a_piece():
+    harness = start_cached_job()
+    harness.scheduler.record_pieces(harness.cell_ids[0], [], [], True, harness.now)
+    harness.advance(20.0)
+    harness.deliver_pieces(harness.keys[: R - 1])
+    harness.advance(2.2)
+    assert len(harness.list_assignees()) == R + 2
+
+
 def test_no_task_is_late_before_the_tasks_ahead_of_it_can_have_ended():
     harness = start_cached_job(stripes=2, worker_count=R + 1)
     assignees = harness.list_assignees(1)

@@ -91,6 +91,8 @@ class Assignment:
     assigned_at: float
     expected_s: float
     """At the fleet's full speed."""
+    unqueued_s: float
+    """The same, without the worker's other tasks and shares."""
     shard_s: float
     """A generous estimate of the wait for the shards."""
     service_s: float

@@ -35,6 +35,7 @@ class TaskAssigner:
         self._idle = 0
         self._with_room = 0
         self._next_index = 0
+        self._is_mostly_idle = False
 
     def add_worker(self, worker: Worker) -> None:
         self._queues[worker] = _Queue()
@@ -135,8 +136,16 @@ class TaskAssigner:
 
     def check_cells(self, now: float) -> None:
         """Mark late and overdue tasks, and report stalls."""
+        was_idle, self._is_mostly_idle = (
+            self._is_mostly_idle,
+            3 * self._idle.bit_count() > 2 * len(self._queues),
+        )
         for cell in self._window.collecting:
-            if cell.check_at <= now and cell.is_ready and not cell.is_backlogged:
+            if (
+                (cell.check_at <= now or self._is_mostly_idle > was_idle)
+                and cell.is_ready
+                and not cell.is_backlogged
+            ):
                 self._check_tasks(cell, now)
                 self._check_supply(cell, now)
 
@@ -153,6 +162,9 @@ class TaskAssigner:
         late_s = overdue_s
         if len(latencies_s) >= quorum:
             late_s = min(late_s, _LATE_FACTOR * max(assignment.expected_s, latencies_s[quorum - 1]))
+            # The cell's earlier pieces may have waited in queues that have since emptied.
+            if self._is_mostly_idle and not cell.a.holders.fetching | cell.b.holders.fetching:
+                late_s = min(late_s, cell.progressed_at - assignment.assigned_at + 2 * assignment.unqueued_s)
         return assignment.assigned_at + late_s, assignment.assigned_at + overdue_s
 
     def _get_quorum(self, cell: Cell) -> int:
@@ -199,6 +211,7 @@ class TaskAssigner:
         )
         shard_s = (piece_bytes + share_bytes) * cell.recovery_threshold / SHARD_BYTES_PER_SECOND
         service_s, expected_s = max(stages_s), sum(stages_s) + _MESSAGE_LATENCY_S
+        unqueued_s = expected_s
         if task.size_class:
             # Enough tasks to stay busy for one task's latency, within half of the worker's memory.
             task_bytes = (
@@ -224,7 +237,7 @@ class TaskAssigner:
                 expected_s += shares.downlinks[worker].size_bytes / pace.link_bytes_per_second
                 shard_s += shares.transit_bytes / len(self._fleet.live_shards) / SHARD_BYTES_PER_SECOND
         cell.assigned |= worker.bit
-        cell.assignments[worker] = Assignment(now, expected_s, shard_s, service_s, timing)
+        cell.assignments[worker] = Assignment(now, expected_s, unqueued_s, shard_s, service_s, timing)
         cell.count_task(timing, 1)
         cell.check_at = min(cell.check_at, now + _LATE_FACTOR * expected_s)
         if timing is Timing.TIMELY:
