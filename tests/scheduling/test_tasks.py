@@ -275,6 +275,18 @@ def test_only_large_shares_in_transit_delay_a_stall(inner, is_stalled):
     assert bool(harness.stalls) == is_stalled
 
 
+def test_no_stall_is_reported_while_the_missing_workers_await_a_later_wave():
+    harness = Harness(R - 2, held=["b-0", "a-0", "other-0"], memory_bytes=20 << 20, link_bytes_per_second=1e6)
+    harness.add_job("first", b="b", a="other", reused="ab")
+    for key in "slow0", "slow1":
+        harness.add_worker(key, ["b-0"])
+    harness.advance()
+    harness.add_job("j", b="b", a="a", reused="ab", group=(1,))
+    harness.deliver_pieces(harness.list_assignees(1), 1)
+    harness.advance(9.0)
+    assert (harness.list_recipients("a-0"), harness.stalls) == ([], [])
+
+
 def test_no_stall_is_reported_before_a_slow_link_can_have_carried_the_shares():
     harness = Harness(R + 1, link_bytes_per_second=1e4)
     harness.add_job("j", reused="ab", limit="link")

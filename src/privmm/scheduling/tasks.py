@@ -307,9 +307,9 @@ class TaskAssigner:
     def _has_gone_quiet(self, cell: Cell, now: float) -> bool:
         """Whether the workers that answer have long been idle on all codes of this cell's size."""
         timeout_s = max([STALL_TIMEOUT_S, *(2 * _OVERDUE_FACTOR * s for s in cell.latencies_s[-1:])])
-        # On slow links, the workers that the cell needs may be downloading the shares of other cells.
+        # The workers that the cell needs may be downloading the shares of other cells.
         is_waiting = cell.block.job.spec.limit == "link" and bool(self._shares.in_transit)
-        if is_waiting or cell.a.holders.fetching | cell.b.holders.fetching:
+        if cell.task.size_class or cell.a.holders.fetching | cell.b.holders.fetching:
             # In the worst case, one link's speed is all that the shards have for the shares in transit.
             s_per_byte = 2 * _OVERDUE_FACTOR / self._fleet.pace.link_bytes_per_second
             transit_s = math.inf if is_waiting else s_per_byte * self._shares.transit_bytes
