@@ -65,13 +65,18 @@ No stage waits for a timer or a queue. Under load every step is two to five time
 | Return before the job's deletion | Not built: `multiply` promises that its data is gone. |
 | Small inputs inside the job's own write | Not built. It would remove the first three stages, 70 ms under load, but put plaintext in etcd's log, which no deletion erases. |
 
+The three changes together, untraced, in three alternating runs of 60 calls: idle p50 went from 82, 74 and 71 ms to 64, 64 and 71, and
+beside large jobs from 246, 171 and 178 ms to 162, 156 and 185. The host took CPU time from the first run before and the last run after.
+So the gain is about 10%, and **the target of 100 ms is missed**. It needs fewer than the six consecutive writes that a call makes.
+
 ## Control processes during a batch
 
 Every report of a coordinator's CPU time scanned all of the machine's processes for its children: 12% of the main processes'
 samples. It now reads the kernel's list. The scheduler gathers events for up to 8 ms when all jobs are large: its CPU time went from
 7.4 and 9.2% of the shards' to 6.0 and 6.8%, in alternating runs on five busy cores.
 With the idle savings of [etcd-failover.md](etcd-failover.md), the main processes, etcd and the scheduler cost 1.5 to 1.6 CPU-s a job in
-three runs of 12 jobs of 30,000 x 2,000 x 4,000 on an idle 32-core VM: 0.8 of the scheduler, and 0.4 of each other kind.
+three runs of 12 jobs of 30,000 x 2,000 x 4,000 on an idle 32-core VM: 0.8 of the scheduler, and 0.4 of each other kind. One later pair of runs gave
+2.1 s before and 1.4 s after, but the first had a busy host: against the shards' time, that is 6.4 and 5.5%.
 
 ## Bursts
 
