@@ -150,12 +150,4 @@ A worker with a full cache may evict a prefetched share just before its task arr
 five of six runs of the cache-miss test. Counting a share's first loss as a quarter left three of six. A credit of one loss
 for each verified piece left none of twelve, and a hostile worker still pays one piece for each further copy.
 
-## Untried
-
-- Moving a segment that has started, from a slow shard to an idle one.
-- Narrower chunks for a tall matrix, which would make fine segments free.
-- Starting the first cohort's jobs while the second is uploaded.
-- Merging a worker's queued tasks on one B into a taller GEMM.
-- More read-ahead in a stream, and across blocks.
-- Keeping a small segment's coefficients for late recipients.
-- Flow control for chunk reads between coordinators.
+[share-waves.md](share-waves.md) has the causes of the repeated encoding and of the lost leases, and the next run.

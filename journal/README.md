@@ -1,0 +1,62 @@
+# Journal
+
+One file for each design decision: the problem, what was tried, and what failed. Figures here are those of their time.
+[The docs](../docs/) have the current ones.
+
+## The present design
+
+- [The shape of the system](architecture.md)
+- [One scheduler for the fleet, and what real machines did to it](batch-scheduler.md)
+- [Sending each share once, and sharing a coordinator's link](share-waves.md)
+- [The scheduler's rules: what each gains, and what failed](scheduling-rules.md)
+- [The planner: the fastest plan that also holds on a degraded fleet](planner.md)
+- [Stalls and growth under the fleet scheduler](stalls.md)
+- [Batches: parts, their shared inputs, and the dry run](batches.md)
+- [The dry run's time and trusted CPU](dry-run.md)
+- [The fleet scheduler against the first release](figures.md)
+- [The latency of tiny jobs](latency.md)
+
+## Arithmetic and checks
+
+- [The modular GEMM and the other field kernels](kernel.md)
+- [int16 with 12-bit primes, or int8 with 8-bit primes](kernel-int8.md)
+- [Fewer multiplications in a worker's task](kernel-strassen.md)
+- [The trusted side's arithmetic](kernel-stages.md)
+- [The task kernel at the night's real shape](kernel-night.md)
+- [Verification: how strong each check is, and what the privacy variants cost](verification.md)
+- [Rounding: a bound on the scores, and scales that nobody has to choose](rounding.md)
+
+## Storage and the network
+
+- [Chunks: the data path, hedging, repair and collection](chunks.md)
+- [Transport: the CPU time of moving bytes](transport.md)
+- [What a write may trust: retries and receipts](commit-and-retries.md)
+- [Failover between etcd members, and detecting a dead coordinator](etcd-failover.md)
+- [Starting an etcd member from a disk that may be old](etcd-rejoin.md)
+- [Backup and restore](backup.md)
+
+## Users and operators
+
+- [The client API](api.md)
+- [Reading and writing matrix files](formats.md)
+- [Deployment: identities, local clusters and resumable batches](deployment.md)
+- [Access: the policy, roles, short certificates, revocation and retirement](access.md)
+- [Enrollment at boot](enrollment.md)
+- [Status, metrics and logs](monitoring.md)
+
+## Audits and reviews
+
+- [Auditing the promises under faults](faults.md)
+- [The audits](audit.md)
+- [Code review and fuzzing](review.md)
+- [Review of durability](review-durability.md)
+
+## The first release's design and figures
+
+- [The baseline](baseline.md)
+- [Scheduling: who gets a task, and when a spare one is worth it](scheduling.md)
+- [The night on one machine](night.md)
+- [The main job on separate machines](full-size.md)
+- [Other shapes](shapes.md)
+- [privmm against a fixed split and SRPM3](alternatives.md)
+- [CPU time against SPU and MPyC](peers.md)
