@@ -54,6 +54,20 @@ the control processes 1.7, and products and inputs 0.9.
 
 The planner now takes L = 2, whose Bs fit. I did not separate the two changes.
 
+## On an idle machine, against the first release
+
+A 32-core Zen 3 ran 02ca25c and dff46fe alternately. Both became faster with each run.
+
+| each run | 02ca25c | dff46fe |
+|---|---|---|
+| the 12 jobs: trusted CPU-s a job | 52.2, 37.1, 34.6 | 26.1, 25.8, 22.0 |
+| shares a job, GB | 4.27 | 5.56, 5.77, 5.54 |
+| the default night with 30 liars: jobs per hour | 11,384, 12,382, 14,053 | 14,899, 16,059, 17,553 |
+
+Both targets are missed: 1.44x against 2.5x, and 1.30x against 1.4x. The batch sent far more shares than on the Zen 5. I did not log
+its plan. My guess is that the slower workers make it a plan that worker CPU limits, which sends every share to all 300: 4.27 GB, and
+then the cache misses. On one machine the workers share 32 cores, so more holders add no arithmetic. That is the next thing to check.
+
 ## Long segments go to whichever shard is free
 
 The simulator showed the full-size run's idle coordinators once it had a third of the shards 1.8 times slower. With a B's 24 segments
