@@ -93,3 +93,14 @@ for it, and it did not recur: the limit can be missed on an overloaded machine.
 - No worker on separate machines received a share twice, so that check of `one_point` ran on one machine only.
 - The systemd units were verified, but never run under systemd.
 - A run on separate machines takes several commands, since the faults come from outside.
+
+## After the waves of shares
+
+At ae0ee6f, `python -m audit run --faults 500 --time-limit-s 400 --seed 8` injected 44 faults on 20 workers, beside 10,257 jobs and
+275 batches. All 13 promises held. A reviewer who wrote none of the changes read them, and found three gaps in the tests:
+
+- The audit skips its count of copies on disk when the cluster is unavailable at that moment.
+- No test checks any more that an eviction is remembered from one job to the next. The lookahead now forgets it on purpose.
+- The test of late holders expects four replacements, not five, because a team is now topped up by a fixed margin.
+
+The buffering of laggards' tiles and the size of the send window have no test of their own.
