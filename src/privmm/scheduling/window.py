@@ -36,7 +36,10 @@ class Window:
         self.collecting: list[Cell] = []
         """The cells that lack pieces, most urgent first."""
         self.may_open = False
-        self.has_pending_blocks = False
+
+    @property
+    def has_pending_blocks(self) -> bool:
+        return any(job.pending for job in self.jobs.values())
 
     def add_job(self, spec: JobSpec) -> None:
         pending = sorted(spec.block_indexes, reverse=True)
@@ -93,11 +96,10 @@ class Window:
             ):
                 continue
             if not (block := self._open_block(job)):
-                break
+                return
             self._open_parts(block, max_count, class_counts)
             if job.pending:
                 heapq.heappush(queue, (job.get_priority(job.pending[-1]), job))
-        self.has_pending_blocks = any(job.pending for job in self.jobs.values())
 
     def close_cell(self, cell: Cell) -> None:
         """Free the cell's buffers. Its tasks must have ended."""

@@ -187,11 +187,8 @@ class Distributor:
             and session.transport.get_write_buffer_size() < max_bytes
             and session.holder_id in segment.operand.holder_ids
         ]
-        if (
-            not 0
-            < (size_bytes := len(laggards) * transfer.tile_size_bytes)
-            < segment.sharing.coefficients_size_bytes
-        ):
+        size_bytes = len(laggards) * transfer.tile_size_bytes
+        if not laggards or size_bytes >= segment.sharing.coefficients_size_bytes:
             return []
         size_bytes += sum(
             session.transport.get_write_buffer_size() for session in self._sessions.active.values()
