@@ -12,6 +12,7 @@ from typing import Any
 
 import xxhash
 
+from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
 from privmm.client.formats import INPUT_SUFFIXES, FileStatus, Location, get_stem, parse_location
 from privmm.client.formats.locations import LocalLocation
@@ -24,6 +25,8 @@ _NON_DATA_PATTERN = re.compile(
     r"|_SUCCESS|(_common)?_metadata|_(started|committed)_[0-9]+|.*_\$folder\$",
     re.IGNORECASE,
 )
+_MAX_COUNTED_ENTRY_COUNT = 1 << 22
+"""A table that does not state its row count is read this far to count its rows. A longer one has no size."""
 
 
 def compute_key(*fields: object) -> str:
@@ -45,6 +48,7 @@ class Input(Factor):
 
     @cached_property
     def size_bytes(self) -> int | None:
+        """The approximate size on the cluster, from the shape and dtype alone. None if it is unknown."""
         if isinstance(self.source, Matrix):
             return 0
         if isinstance(self.source, list | tuple):
@@ -112,7 +116,24 @@ class FileInput(Input):
         self.description = location.name
         self._location = location
         self._files = self._list_files()
-        self.size_bytes = sum(status.size_bytes for status in self._files.values())
+
+    @cached_property
+    def size_bytes(self) -> int | None:
+        """Not the file's size, which depends on the values through compression and the lengths of numbers."""
+        with contextlib.suppress(InvalidInputError):
+            with self.open_source() as source:
+                row_count, row_bytes = (
+                    source.row_count,
+                    source.column_count * get_item_size(source.value_bits),
+                )
+            if row_count is None:
+                max_row_count = 1 + _MAX_COUNTED_ENTRY_COUNT // max(1, source.column_count)
+                with self.open_source(as_float=True) as source:
+                    row_count = len(next(source.iterate_blocks(max_row_count), ()))
+                if row_count == max_row_count:
+                    return None
+            return row_count * row_bytes
+        return 0  # The upload reports the cause.
 
     def compute_portable_key(self) -> str:
         if not isinstance(self._location, LocalLocation):

@@ -4,6 +4,7 @@ import dataclasses
 import os
 from collections import Counter
 from collections.abc import Iterable
+from functools import cached_property
 from typing import Any
 
 from privmm.chunks.manifests import Matrix
@@ -52,7 +53,7 @@ class Group:
 
 
 class BatchPlan:
-    """Reads no values, and needs no cluster."""
+    """Depends on no values, and needs no cluster."""
 
     def __init__(
         self,
@@ -94,7 +95,6 @@ class BatchPlan:
         self.product_count = len(all_products)
         self.product_counts = Counter(product.features for product in all_products)
         """Of all parts, by left factor."""
-        self.groups = self._group_features()
         names = sorted(product.names for product in all_products)
         self.shared_id = compute_key(names, self.part_count, options.name, scoring.describe_settings())[:12]
         """Identifies a batch in parts by what is the same on every machine."""
@@ -140,7 +140,9 @@ class BatchPlan:
                 f"the output name {name} exceeds {_MAX_FILE_NAME_BYTES} bytes: rename an input"
             )
 
-    def _group_features(self) -> list[Group]:
+    @cached_property
+    def groups(self) -> list[Group]:
+        """Workers see where a group ends, so groups follow from shapes alone. This opens the input files."""
         groups: list[Group] = []
         for features in self.features:
             size_bytes = GROUP_BYTES if features.size_bytes is None else features.size_bytes
