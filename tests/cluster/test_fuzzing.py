@@ -79,6 +79,9 @@ def draw_data_frame(rng, cell_ids, piece_fraction):
     if rng.random() < piece_fraction:
         payload = rng.randbytes(rng.choice([0, 1, 6, 70_000]))
         return encode_frame(messages.Piece(cell_id), len(payload)) + payload
+    if rng.random() < 0.05:
+        payload = bytes(rng.choice([0, 1, len(messages.ECHO_FILLER)]))
+        return encode_frame(messages.Echo(rng.random() < 0.5), len(payload)) + payload
     offer = messages.Offer(cell_id, rng.choice([0, 1e-300, 1, 1e15]))
     return encode_frame(rng.choice([messages.Heartbeat(), messages.LinkProbe(), offer, offer]))
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from privmm.field.primes import count_primes
-from privmm.planning.cost_model import FleetSummary
+from privmm.planning.cost_model import FleetSummary, LinkRates
 from privmm.planning.planner import Factor, Problem, get_min_recovery_threshold, plan_product
 from tests.coding.pipeline import compute_blocks, multiply_exactly
 
@@ -131,3 +131,36 @@ def test_full_size_plan_leaves_slack_and_reuses_its_sharings():
     assert 61 < layout.code.recovery_threshold <= 0.57 * 300
     fleet_without_liars = fleet._replace(usable_count=270, excluded_count=30)
     assert plan_and_check(add_cached_partitions(problem, layout), fleet_without_liars) == layout
+
+
+NIGHT = Problem(Factor(200_000, 2, 30, 40), Factor(4000, 2, 30, 10), 20_000, 4, has_consumer=True)
+
+
+def create_night_fleet(total_bytes_per_second):
+    rates = LinkRates(*(fraction * total_bytes_per_second / 24 for fraction in (0.7, 0.95, 1.0)))
+    return FleetSummary(300, 0, 1.3e11, 4e8, 5 << 29, 24, 3 << 30, shard_rates=rates)
+
+
+def test_slow_coordinator_links_get_a_code_that_moves_fewer_bytes():
+    slow, fast = (plan_product(NIGHT, create_night_fleet(rate)) for rate in (2e9, 2e10))
+    assert fast.layout.code.recovery_threshold <= 0.57 * 300 < slow.layout.code.recovery_threshold <= 225
+    assert sum(slow.estimate[-2:]) < 0.85 * sum(fast.estimate[-2:])
+
+
+@pytest.mark.parametrize("total_bytes_per_second", np.geomspace(2e8, 1e11, 12))
+def test_a_plan_keeps_the_promise_at_every_rate_of_the_coordinators(total_bytes_per_second):
+    estimate = plan_product(NIGHT, create_night_fleet(total_bytes_per_second)).estimate
+    assert estimate.degraded_s <= 1.95 * estimate.healthy_s
+
+
+def test_a_probe_that_the_workers_links_limited_does_not_change_the_plan():
+    fleet = create_night_fleet(2e9)._replace(link_bytes_per_second=7e6)
+    assert plan_product(NIGHT, fleet).layout == plan_product(NIGHT, fleet._replace(shard_rates=None)).layout
+
+
+def test_a_batch_keeps_its_large_code_after_losing_the_liars_and_a_further_tenth():
+    fleet = create_night_fleet(3e9)
+    layout = plan_product(NIGHT, fleet).layout
+    assert layout.code.recovery_threshold > 0.8 * 240
+    reduced_fleet = fleet._replace(usable_count=240, excluded_count=30)
+    assert plan_product(add_cached_partitions(NIGHT, layout), reduced_fleet).layout == layout

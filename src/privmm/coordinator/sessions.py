@@ -27,6 +27,7 @@ _DISCARDED_BYTE_COST_S = 1e-10
 _PIECE_REFUND_S = (
     6 * _MESSAGE_COST_S
 )  # More than one task's messages, so the budget never limits useful work.
+_ECHO_BUFFER = memoryview(bytearray(messages.ECHO_FILLER))
 _EXCLUSION_NOTICE = messages.Refusal("this worker is excluded until an operator reinstates it")
 _logger = logging.getLogger(__name__)
 
@@ -139,6 +140,8 @@ class WorkerSession(Connection[Any]):
         """Names the worker's process, from its Hello on."""
         self.is_active = False
         self.on_writable: Callable[[], None] = lambda: None
+        self.on_echo: Callable[[WorkerSession, int], None] | None = None
+        """Set during a probe of the shard's link. It gets the size of the payload."""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -195,11 +198,13 @@ class WorkerSession(Connection[Any]):
             self.add_cost(parsed_bytes * _PARSED_BYTE_COST_S)
 
     def begin_payload(self, message: Any, size_bytes: int) -> memoryview | None:
-        if not (self.key and isinstance(message, messages.Piece)):
+        if not (self.key and isinstance(message, messages.Piece | messages.Echo)):
             return super().begin_payload(message, size_bytes)
-        payload = (
-            self._table.listener.begin_piece(self, message.cell_id, size_bytes) if self.is_active else None
-        )
+        payload = None
+        if isinstance(message, messages.Piece) and self.is_active:
+            payload = self._table.listener.begin_piece(self, message.cell_id, size_bytes)
+        elif self.on_echo and self.is_active and size_bytes == len(_ECHO_BUFFER):
+            payload = _ECHO_BUFFER
         if payload is None:
             self.account.budget.add_cost(_MESSAGE_COST_S + size_bytes * _DISCARDED_BYTE_COST_S)
         return payload
@@ -208,7 +213,10 @@ class WorkerSession(Connection[Any]):
         self.account.budget.add_cost(_MESSAGE_COST_S)
         if isinstance(message, messages.Hello) == bool(self.key):
             raise PeerError("the first message, and no other, must be a Hello")
-        if not isinstance(message, messages.Hello):
+        if isinstance(message, messages.Echo) and self.on_echo:
+            self.account.budget.add_cost(-_PIECE_REFUND_S)
+            self.on_echo(self, len(payload or b""))
+        elif not isinstance(message, messages.Hello):
             if self.is_active:
                 self._table.listener.receive_message(self, message, payload)
         elif message.protocol_version == messages.PROTOCOL_VERSION:

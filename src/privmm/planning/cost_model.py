@@ -1,7 +1,8 @@
-"""Estimates of a job's time on a healthy fleet, and on one that is as degraded as promised.
+"""Estimates of a job's time on a healthy fleet, a swinging one, and one as degraded as promised.
 
-The degraded fleet has a tenth of its workers excluded and half of them slowed 3x. A worker gives a cell at
-most one piece, so what the fast workers cannot supply falls to the slow ones.
+The degraded fleet has a tenth of its workers excluded and half of them slowed 3x, all of them honest ones.
+On the swinging fleet, which plans are chosen for, the slow half is drawn from all workers alike. A worker
+gives a cell at most one piece, so what the fast workers cannot supply falls to the slow ones.
 """
 
 import math
@@ -20,7 +21,10 @@ HOLDER_MARGIN = 1.1
 """Holders of a share, over R, where the shards are the limit."""
 _SLOWDOWN = 3.0
 _FAST_FRACTION, _SLOW_FRACTION = 0.4, 0.5
+_SWINGING_FRACTION = (_FAST_FRACTION + _SLOW_FRACTION) / 2
 _MAX_DEGRADED_RATIO = 1.9
+_LINK_EFFICIENCY = 0.8
+"""Of the probed rates, which leave out encoding, decoding and waits."""
 _TAIL_TASK_COUNT = 7.0  # At the end, the wait for a silent worker and then a slow worker's task.
 _JOB_LATENCY_S = 0.1  # Outside the cells, and the same on any fleet.
 
@@ -33,6 +37,15 @@ S_PER_MESSAGE = 1e-4
 _TRUSTED_CORE_PRICE = 20  # In workers.
 
 _CELL_FRACTIONS = np.linspace(0, 1, 41)
+
+
+class LinkRates(NamedTuple):
+    """Bytes per second."""
+
+    inbound: float
+    outbound: float
+    total: float
+    """Of both directions, while both are busy."""
 
 
 class FleetSummary(NamedTuple):
@@ -49,6 +62,14 @@ class FleetSummary(NamedTuple):
     """Evenly spaced quantiles."""
     worker_cache_bytes: int = 1 << 60
     """The larger of a worker's memory and disk."""
+    shard_rates: LinkRates | None = None
+    """What one shard's part of its coordinator's link carries. None if it has not been probed."""
+
+    @property
+    def has_slow_coordinator_links(self) -> bool:
+        """Whether the probe found their limit: the fast workers' links alone could have carried more."""
+        fleet_rate = _FAST_FRACTION * self.usable_count * self.link_bytes_per_second
+        return self.shard_rates is not None and self.shard_count * self.shard_rates.outbound < fleet_rate
 
     @property
     def planned_count(self) -> float:
@@ -83,6 +104,7 @@ class Estimate(NamedTuple):
 
     limit: Limit
     healthy_s: float
+    swinging_s: float
     degraded_s: float
     trusted_cpu_s: float
     share_bytes: float
@@ -110,24 +132,27 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
     healthy_s = _find_finish_times([(1.0, worker_s)], rounded)
     task_s = (worker_s[:, 0, -1] - worker_s[:, 0, 0]) / cell_counts
     degraded_s = _find_finish_times([(_FAST_FRACTION, worker_s), (_SLOW_FRACTION, slow_s)], fractions)
+    classes = [(_SWINGING_FRACTION, worker_s), (_SWINGING_FRACTION, slow_s)]
+    swinging_s = np.maximum(healthy_s, _find_finish_times(classes, fractions))
     degraded_s += _TAIL_TASK_COUNT * task_s / job_counts
     estimates = []
     for index, workload in enumerate(workloads):
         holder_count = min(fleet.usable_count, HOLDER_MARGIN * workload.code.recovery_threshold)
         usage = _estimate_trusted_usage(workload, holder_count)
-        shard_count = min(fleet.shard_count, workload.cell_count * workload.job_count)
+        trusted_s = _estimate_trusted_time(workload, fleet, *usage)
         # With few holders, a slow one must serve every cell.
         slowest_s = _SLOWDOWN * worker_s[index, 0, -1]
-        if slowest_s <= usage[0] / shard_count:
-            estimates.append(Estimate("trusted", usage[0] / shard_count, usage[0] / shard_count, *usage))
+        if slowest_s <= trusted_s:
+            estimates.append(Estimate("trusted", trusted_s, trusted_s, trusted_s, *usage))
             continue
         usage = _estimate_trusted_usage(workload, fleet.usable_count)
         # Where processors are the limit, every worker gets every reused share. A slow one must have the time.
         reused_count = sum(side.residue_count for side in (workload.a, workload.b) if side.cell_count > 1)
         transfer_s = max(link_s[index, -1], _SLOWDOWN * reused_count * s_per_residue)
         limit: Limit = "link" if transfer_s > busy_s[index, 0, -1] else "compute"
-        times_s = (max(time_s[index], usage[0] / shard_count) for time_s in (healthy_s, degraded_s))
-        estimates.append(Estimate(limit, next(times_s), next(times_s), *usage))
+        trusted_s = _estimate_trusted_time(workload, fleet, *usage)
+        times_s = (max(time_s[index], trusted_s) for time_s in (healthy_s, swinging_s, degraded_s))
+        estimates.append(Estimate(limit, next(times_s), next(times_s), next(times_s), *usage))
     return estimates
 
 
@@ -135,7 +160,8 @@ def compute_cost(estimate: Estimate, fleet: FleetSummary, job_count: int) -> flo
     """Return the figure to minimize: time, with prices on trusted CPU, bytes and a broken promise."""
     allowed_s = _MAX_DEGRADED_RATIO * estimate.healthy_s + _JOB_LATENCY_S / job_count
     price_s = estimate.trusted_cpu_s * _TRUSTED_CORE_PRICE / fleet.usable_count
-    cost_s = estimate.healthy_s + price_s + 8 * max(0.0, estimate.degraded_s - allowed_s)
+    excess_s = max(0.0, estimate.degraded_s - allowed_s)
+    cost_s = estimate.swinging_s + price_s + 8 * excess_s
     # Twice the bytes must save 7% of the time, however fast the links seem.
     return cost_s * math.pow(estimate.share_bytes + estimate.piece_bytes, 0.1)
 
@@ -179,6 +205,19 @@ def _find_finish_times(
             for fraction, row, order in zip(fractions, times_s, times_s.argsort(), strict=True)
         ]
     )
+
+
+def _estimate_trusted_time(
+    workload: Workload, fleet: FleetSummary, cpu_s: float, share_bytes: float, piece_bytes: float
+) -> float:
+    """Return the seconds that the shards' processors or links need for one job."""
+    code, time_s = workload.code, cpu_s / min(fleet.shard_count, workload.cell_count * workload.job_count)
+    if not (fleet.shard_rates and fleet.has_slow_coordinator_links):
+        return time_s
+    product_bytes = piece_bytes * code.row_splits * code.column_splits / code.recovery_threshold
+    sizes = piece_bytes, share_bytes + product_bytes, piece_bytes + share_bytes + product_bytes
+    link_s = max(size_bytes / rate for size_bytes, rate in zip(sizes, fleet.shard_rates, strict=True))
+    return max(time_s, link_s / fleet.shard_count / _LINK_EFFICIENCY)
 
 
 def _estimate_trusted_usage(workload: Workload, holder_count: float) -> tuple[float, float, float]:

@@ -29,6 +29,10 @@ MAX_SHARING_COUNT = 1 << 15
 # A worker gives a cell one piece, so R must stay below the fleet's total speed over its top speed.
 # The first fraction keeps that true with a tenth of the fleet excluded and half of it slowed 3x.
 _RECOVERY_FRACTIONS = (0.57, 0.5, 0.45, 0.4, 0.35, 0.3, 0.0)
+_LARGE_RECOVERY_FRACTIONS = (0.75, 0.72, 0.69, 0.66, 0.63, 0.6)
+"""These move fewer bytes and wait for slow workers, which pays where the coordinators' links are the limit.
+The rest of the fleet is slack for a malicious tenth and for reclaimed workers."""
+_MAX_KEPT_RECOVERY_FRACTION = 0.95
 _BATCH_CELL_COUNT = 72  # With many, a slow worker's last task is a small part of the time.
 _MIN_OPEN_CELL_COUNT = 16
 _MAX_BLOCK_WIDTH = 4096
@@ -129,7 +133,7 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
     # On slow links, a slow worker stays busy on some of several Bs.
     fitting_count = (fleet.worker_memory_bytes // 2 - layout.a.resident_bytes) // layout.b.resident_bytes
     interleave_count = max(1, min(_MAX_INTERLEAVE_COUNT, fitting_count)) if estimate.limit == "link" else 1
-    limit = {"compute": "worker CPU", "link": "worker links", "trusted": "trusted CPU"}[estimate.limit]
+    limit = {"compute": "worker CPU", "link": "worker links", "trusted": "the coordinators"}[estimate.limit]
     reason = (
         f"K, P, L = {code.splits} needs {code.recovery_threshold} pieces a stripe from "
         f"{fleet.usable_count} usable workers; {layout.block_count} stripes"
@@ -137,6 +141,7 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
         f"cached sharings: {'a' * bool(best.a_cached) + 'b' * bool(best.b_cached) or 'none'}; "
         f"cheapest of {len(candidates)} plans, at an estimated {estimate.healthy_s:.3g} s and "
         f"{(estimate.share_bytes + estimate.piece_bytes) / 1e6:.3g} MB a job, limited by {limit}; "
+        f"{estimate.swinging_s:.3g} s on a swinging fleet, and "
         f"{estimate.degraded_s:.3g} s with a tenth lying and half slowed 3x"
     )
     return Choice(layout, estimate, interleave_count, reason)
@@ -169,7 +174,8 @@ def _get_penalty(candidate: _Candidate, problem: Problem) -> float:
 def _iterate_codes(transposed: bool, problem: Problem, fleet: FleetSummary) -> Iterator[Code]:
     a, b = problem.get_factors(transposed)
     minimum = get_min_recovery_threshold(a.mask_count, b.mask_count)
-    limits = {max(minimum, int(fraction * fleet.planned_count)) for fraction in _RECOVERY_FRACTIONS}
+    fractions = _RECOVERY_FRACTIONS + (_LARGE_RECOVERY_FRACTIONS if fleet.has_slow_coordinator_links else ())
+    limits = {max(minimum, int(fraction * fleet.planned_count)) for fraction in fractions}
     splits = set()
     for limit, columns in itertools.product(limits, range(1, min(b.width, 6) + 1)):
         for inner in (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128):
@@ -183,7 +189,7 @@ def _iterate_codes(transposed: bool, problem: Problem, fleet: FleetSummary) -> I
             splits |= {(rows, inner, columns), (rows, min(data_count // rows, problem.inner), columns)}
     # A code in use is kept until it needs nearly every usable worker.
     for code in filter(None, [problem.batch_code, *(partition.code for partition in a.cached + b.cached)]):
-        if code.recovery_threshold <= 0.8 * fleet.usable_count:
+        if code.recovery_threshold <= _MAX_KEPT_RECOVERY_FRACTION * fleet.usable_count:
             splits.add(code.splits)
     codes = (Code(*split, a.mask_count, b.mask_count, problem.prime_count) for split in sorted(splits))
     return (code for code in codes if code.recovery_threshold <= fleet.usable_count)

@@ -11,10 +11,11 @@ from privmm.scheduling.commands import Message, WorkerCommand
 from privmm.scheduling.share_cache import MAX_SHARE_COUNT
 from privmm.scheduling.specs import Rate, ShareSpec, WorkerStatus
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 STATUS_INTERVAL_S = 3.0
 IDLE_STATUS_INTERVAL_S = 5.0
 LINK_PROBE_BYTES = 1 << 15
+ECHO_FILLER = memoryview(bytes(1 << 18))
 
 Address = tuple[str, int]
 SharingId = Annotated[str, msgspec.Meta(max_length=48)]
@@ -94,6 +95,13 @@ class LinkProbe(Message, frozen=True):
     """The shard replies with LINK_PROBE_BYTES, so that the first job is planned from a measured link."""
 
 
+class Echo(Message, frozen=True):
+    """Part of a shard's measurement of its own link. A worker answers each with an Echo."""
+
+    needs_filler: bool = False
+    """Whether the answer's payload is ECHO_FILLER."""
+
+
 class Tile(Message, frozen=True):
     share: ShareSpec
     tile_index: int
@@ -117,5 +125,5 @@ class Piece(Message, frozen=True):
 
 
 ControlReport = Hello | Heartbeat | Register | StatusReport | ShareHeld | ShareLost | Release
-DataReport = Hello | Heartbeat | LinkProbe | Offer | Piece
-CoordinatorMessage = WorkerCommand | Refusal | Probe | Peers | LinkProbe | Tile | Grant
+DataReport = Hello | Heartbeat | LinkProbe | Echo | Offer | Piece
+CoordinatorMessage = WorkerCommand | Refusal | Probe | Peers | LinkProbe | Echo | Tile | Grant

@@ -71,7 +71,8 @@ class CoordinatorConnection(Connection[messages.CoordinatorMessage]):
 
     def receive_message(self, message: messages.CoordinatorMessage, payload: memoryview | None) -> None:
         if payload:
-            self._end_transfer(payload.nbytes, isinstance(message, messages.Tile) and message.is_paced)
+            is_paced = message.is_paced if isinstance(message, messages.Tile) else False
+            self._end_transfer(payload.nbytes, is_paced or isinstance(message, messages.Echo))
         self._listener.receive_message(self, message, payload)
 
     def _end_transfer(self, size_bytes: int, is_lower_bound: bool) -> None:

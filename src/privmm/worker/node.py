@@ -162,6 +162,9 @@ class Worker:
             case messages.Probe(shard):
                 for peer in filter(None, (connection, self.connector.shards.get(shard or ""))):
                     peer.send_message(messages.Heartbeat())
+            case messages.Echo(needs_filler):
+                filler = messages.ECHO_FILLER
+                connection.send_payload(messages.Echo(), filler if needs_filler else filler[:0])
             case messages.LinkProbe():
                 self._report_status()
             case messages.Refusal(reason, is_final):

@@ -11,6 +11,7 @@ from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
 from privmm.errors import InvalidInputError
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.link_records import get_shard_rates
 from privmm.metadata.records import ExclusionRecord
 from privmm.metadata.transactions import Transaction, run_transaction
 from privmm.planning.cost_model import FleetSummary
@@ -107,7 +108,7 @@ async def get_fleet_summary(call: Call) -> FleetSummary:
         len(context.catalog.get_all(ExclusionRecord)),
         sum(report.coordinator.shard_count for report in reports if report.coordinator.is_reachable),
         context.config.shard_memory_bytes,
-    )
+    )._replace(shard_rates=get_shard_rates(context.catalog))
 
 
 @routes.add("GET", "/v1/batches")

@@ -16,6 +16,7 @@ from privmm.coordinator.control import job_records
 from privmm.coordinator.control.committer import Committer
 from privmm.coordinator.control.job_planner import JobPlanner
 from privmm.coordinator.control.job_table import ActiveJob, JobTable
+from privmm.coordinator.control.link_rates import LinkRateKeeper
 from privmm.coordinator.control.sharing_index import SharingIndex
 from privmm.coordinator.control.starter import RETRY_DELAY_S, JobStarter
 from privmm.coordinator.control.streams import Streams
@@ -47,7 +48,8 @@ class Dispatcher:
         self._table, self._sharings = JobTable(epoch, send_to_scheduler), SharingIndex(context.catalog)
         self._planner = JobPlanner(context, self._sharings)
         self.streams = Streams(self._table)
-        self._starter = JobStarter(context, self._table, self._planner, self.streams)
+        self._link_rates = LinkRateKeeper(context, self._table)
+        self._starter = JobStarter(context, self._table, self._planner, self.streams, self._link_rates)
         self._committer = Committer(context, self._table)
         self._run_ids: dict[str, str] = {}
         """By job ID."""
@@ -79,6 +81,7 @@ class Dispatcher:
             asyncio.Event(),
             repeat_step(self._table.may_start, self._starter.start_jobs),
             repeat_step(self._committer.has_blocks, self._committer.commit_blocks),
+            repeat_step(self._link_rates.is_probe_due, self._link_rates.run_due_probe),
             repeat_step(self._has_timers, self._run_timers),
         )
 

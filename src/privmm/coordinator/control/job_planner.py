@@ -1,7 +1,9 @@
 """Turns a queued job and the state of the fleet into a Plan and its sharing sets."""
 
 import heapq
+import math
 import secrets
+import statistics
 import time
 from collections import OrderedDict
 from collections.abc import Hashable, Sequence
@@ -14,6 +16,7 @@ from privmm.coordinator.control.holders import count_eligible_workers
 from privmm.coordinator.control.sharing_index import SharingIndex
 from privmm.coordinator.messages import FleetReport, get_holder_id
 from privmm.metadata.access_records import get_policy
+from privmm.metadata.link_records import get_shard_rates
 from privmm.metadata.records import ExclusionRecord, JobRecord, MatrixRecord, Plan, SharingSetRecord
 from privmm.planning import planner
 from privmm.planning.cost_model import FleetSummary
@@ -24,6 +27,8 @@ _MIN_REMAINING_LIFETIME = 0.25
 _MIN_ELIGIBLE_FRACTION = 0.9
 """Of the usable workers. A set whose holder limit shuts out more serves no new plan."""
 _MAX_BATCH_COUNT = 1024
+_MAX_USEFUL_FRACTION = 1 / 3
+"""Of the workers' arithmetic, in a fleet of 10T. The rest goes into masks."""
 
 
 class JobPlanner:
@@ -49,7 +54,17 @@ class JobPlanner:
         usable_count = min(self.usable_count, max_worker_count or self.usable_count)
         return summarize_fleet(
             report.pace, usable_count, excluded_count, report.shard_count, report.shard_memory_bytes
-        )
+        )._replace(shard_rates=get_shard_rates(self._catalog))
+
+    def estimate_new_batch_duration(self, job: JobRecord) -> float:
+        """Return the least seconds that the workers need for the job's batch, or 0 if it has a code."""
+        if job.plan or 0 in job.shape or self._get_batch_key(job) in self._batch_codes:
+            return 0.0
+        fleet, use_counts = self.summarize_fleet(), self._sharings.use_counts
+        job_count = max(job.a_use_count, use_counts[job.a_id]) * max(job.b_use_count, use_counts[job.b_id])
+        thread_count = fleet.usable_count * statistics.mean(fleet.thread_counts)
+        mac_count = job_count * math.prod(job.shape) * self._count_primes(job)
+        return mac_count / (_MAX_USEFUL_FRACTION * thread_count * fleet.macs_per_second)
 
     def get_min_worker_count(self, job: JobRecord) -> int:
         return planner.get_min_recovery_threshold(*map(self._get_mask_count, self._get_inputs(job)))
@@ -99,16 +114,13 @@ class JobPlanner:
                 width, matrix.value_bits, self._get_mask_count(matrix), reuse_count, tuple(cached)
             )
 
-        prime_count = planner.count_product_primes(
-            job.shape[1], left.value_bits, right.value_bits, job.result_bits
-        )
-        batch = job.batch_id or job.submitted_at, job.shape[1], prime_count, left.public, right.public
+        batch = self._get_batch_key(job)
         has_results = has_reported_block or bool(job_records.list_results(self._catalog, job))
         problem = planner.Problem(
             left=build_factor(left, True, job.a_use_count),
             right=build_factor(right, False, job.b_use_count),
             inner=job.shape[1],
-            prime_count=prime_count,
+            prime_count=self._count_primes(job),
             stores_masks=policy.entropy_device is not None,
             batch_code=self._batch_codes.get(batch),
             previous=job.plan.layout if job.plan and has_results else None,
@@ -164,6 +176,21 @@ class JobPlanner:
         sizes = (worker.memory_bytes for worker in self._report.workers if worker.is_usable)
         memory_bytes = min(fleet.worker_memory_bytes, *heapq.nlargest(self.get_min_worker_count(job), sizes))
         return fleet._replace(worker_memory_bytes=memory_bytes)
+
+    def _count_primes(self, job: JobRecord) -> int:
+        left, right = self._get_inputs(job)
+        return planner.count_product_primes(job.shape[1], left.value_bits, right.value_bits, job.result_bits)
+
+    def _get_batch_key(self, job: JobRecord) -> Hashable:
+        """Jobs with one key keep one code."""
+        left, right = self._get_inputs(job)
+        return (
+            job.batch_id or job.submitted_at,
+            job.shape[1],
+            self._count_primes(job),
+            left.public,
+            right.public,
+        )
 
     def _get_inputs(self, job: JobRecord) -> tuple[MatrixRecord, MatrixRecord]:
         matrices = self._catalog.get_all(MatrixRecord)

@@ -15,6 +15,7 @@ from privmm.coordinator.context import Context
 from privmm.coordinator.control import job_records
 from privmm.coordinator.control.job_planner import JobPlanner
 from privmm.coordinator.control.job_table import ActiveJob, JobTable
+from privmm.coordinator.control.link_rates import LinkRateKeeper
 from privmm.coordinator.control.streams import Streams
 from privmm.coordinator.control.write_group import MAX_GROUP_BYTES, WriteGroup
 from privmm.coordinator.messages import StartJob
@@ -30,9 +31,16 @@ _logger = logging.getLogger(__name__)
 
 
 class JobStarter:
-    def __init__(self, context: Context, table: JobTable, planner: JobPlanner, streams: Streams) -> None:
+    def __init__(
+        self,
+        context: Context,
+        table: JobTable,
+        planner: JobPlanner,
+        streams: Streams,
+        link_rates: LinkRateKeeper,
+    ) -> None:
         self._context, self._catalog, self._table = context, context.catalog, table
-        self._planner, self._streams = planner, streams
+        self._planner, self._streams, self._link_rates = planner, streams, link_rates
         self._free_bytes, self._measured_at = 0, -math.inf
 
     async def start_jobs(self) -> None:
@@ -52,6 +60,10 @@ class JobStarter:
                     table.hold_job(job, count)
                     continue
                 table.queue.set_running(run_id, True)
+                if self._link_rates.hold_for_probe(
+                    job, self._planner.estimate_new_batch_duration(job.record), self._planner.usable_count
+                ):
+                    continue
                 taken.append(job)
                 await self._prepare_job(job, group, new_sets)
                 if group.is_full:

@@ -16,6 +16,7 @@ from privmm.coordinator.shard.blocks import HELD_CHUNK_ROUTE, BlockRunner
 from privmm.coordinator.shard.collector import Collector
 from privmm.coordinator.shard.distributor import Distributor
 from privmm.coordinator.shard.failures import describe_failure
+from privmm.coordinator.shard.link_probe import LINK_PROBE_ROUTE, LinkProber
 from privmm.coordinator.shard.operands import OperandStore
 from privmm.coordinator.shard.scheduler_link import SchedulerLink
 from privmm.coordinator.shard.segments import PROJECTION_ROUTE, SegmentStore
@@ -80,6 +81,9 @@ class Shard:
         application.router.add_get(
             HELD_CHUNK_ROUTE, self._blocks.send_held_chunk, name="held", allow_head=False
         )
+        prober = LinkProber(self._sessions, self._totals)
+        application.middlewares.append(prober.count_request_bytes)
+        application.router.add_post(LINK_PROBE_ROUTE, prober.measure_rates)
         worker_server = serve_tls(
             lambda: WorkerSession(self._sessions),
             config.bind_host,

@@ -1,0 +1,26 @@
+"""The leader measures the coordinators' links before it plans a long batch."""
+
+from privmm.planning.cost_model import FleetSummary
+from privmm.testing import WorkerProfile
+from tests.cluster.support import check_result, draw_inputs, list_events, run_job, start_cluster
+
+WORKER_COUNT, LINK_BYTES_PER_SECOND = 5, 2e7
+
+
+def test_only_a_long_batch_is_preceded_by_a_probe_and_it_measures_no_more_than_the_links_carry():
+    profile = WorkerProfile(link_bytes_per_second=LINK_BYTES_PER_SECOND)
+    with start_cluster(WORKER_COUNT, 1, [profile] * WORKER_COUNT) as cluster:
+        client, [coordinator] = cluster.connect(), cluster.coordinators
+        run_job(client, 0, (50, 50, 50))
+        assert not list_events(coordinator, "links_probed")
+
+        for seed in range(2):
+            a, b, expected = draw_inputs(seed, 200, 200, 200)
+            pair = client.upload(a), client.upload(b)
+            [job] = client.submit_pairs([pair], expected_use_counts=dict.fromkeys(pair, 10_000))
+            check_result(job, expected)
+        assert len(list_events(coordinator, "links_probed")) == 1
+        rates = client._connection.request("GET", "/v1/fleet", FleetSummary).shard_rates
+        assert 0 < rates.inbound < 1.2 * WORKER_COUNT * LINK_BYTES_PER_SECOND
+        assert 0 < rates.outbound < 1.2 * WORKER_COUNT * LINK_BYTES_PER_SECOND
+        assert rates.total > 0
