@@ -1,6 +1,6 @@
-"""Print the promised ratios in simulated time: the slowest hostile run over the fastest healthy one.
+"""Run the scheduler in simulated time.
 
-Usage: python -m benchmarks.simulation --help
+Usage: python -m benchmarks.simulation {ratios,night} --help
 """
 
 import argparse
@@ -8,10 +8,9 @@ import itertools
 import re
 from concurrent.futures import ProcessPoolExecutor
 
-from benchmarks.hostile_fleet.scenarios import CASES, SIMULATED_BEHAVIORS, simulate_case
-from privmm.coding.parameters import Code
-from privmm.planning import planner
-from privmm.testing.simulator.cluster import PRIME_COUNT, Settings
+from benchmarks.hostile_fleet.night import FLEETS, MEASURED_RUN, Night, describe_night
+from benchmarks.hostile_fleet.scenarios import CASES, SIMULATED_BEHAVIORS, force_splits, simulate_case
+from privmm.testing.simulator.cluster import Settings
 
 
 def get_case(options, name):
@@ -22,10 +21,10 @@ def get_case(options, name):
 def measure_run(options, key):
     name, behavior, seed = key
     settings = Settings(options.workers // 10, options.shards)
-    if options.splits:
-        code = Code(*options.splits, settings.collusion_threshold, settings.collusion_threshold, PRIME_COUNT)
-        planner._iterate_codes = lambda transposed, *_: [] if transposed else [code]
-    duration_s, cluster = simulate_case(settings, options.workers, get_case(options, name), behavior, seed)
+    with force_splits(options.splits):
+        duration_s, cluster = simulate_case(
+            settings, options.workers, get_case(options, name), behavior, seed
+        )
     layout, estimate, *_ = list(cluster.choices.values())[-1]
     return (
         duration_s,
@@ -34,20 +33,10 @@ def measure_run(options, key):
     )
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--cases", default="", help=f"a regular expression that selects from {list(CASES)}")
-    parser.add_argument("--behaviors", nargs="+", choices=SIMULATED_BEHAVIORS, default=SIMULATED_BEHAVIORS)
-    parser.add_argument("--repeats", type=int, default=10)
-    parser.add_argument("--workers", type=int, default=300, help="T is a tenth of this")
-    parser.add_argument("--shards", type=int, default=12)
-    parser.add_argument("--splits", type=int, nargs=3, help="K, P and L, in place of the planner's choice")
-    parser.add_argument("--processes", type=int)
-    options = parser.parse_args()
+def print_ratios(options, pool):
     names, seeds = [name for name in CASES if re.search(options.cases, name)], range(options.repeats)
     keys = list(itertools.product(names, ("honest", *options.behaviors), seeds))
-    with ProcessPoolExecutor(options.processes) as pool:
-        runs = dict(zip(keys, pool.map(measure_run, itertools.repeat(options), keys), strict=True))
+    runs = dict(zip(keys, pool.map(measure_run, itertools.repeat(options), keys), strict=True))
     for name in names:
         case, healthy_s = get_case(options, name), [runs[name, "honest", seed][0] for seed in seeds]
         _, size_bytes, plan = runs[name, "honest", 0]
@@ -63,5 +52,58 @@ def main():
         )
 
 
+def print_nights(options, pool):
+    changes = {name: value for name, value in vars(options).items() if name in Night._fields and value}
+    night = (MEASURED_RUN if options.measured else Night())._replace(**changes)
+    nights = [
+        night._replace(splits=splits, fleet=fleet)
+        for splits in options.codes or [night.splits]
+        for fleet in options.fleets
+    ]
+    for description in pool.map(describe_night, nights):
+        print(description, flush=True)
+
+
+def parse_triple(text):
+    return tuple(map(int, text.split(",")))
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--processes", type=int)
+    commands = parser.add_subparsers(required=True)
+
+    ratios = commands.add_parser("ratios", help="the slowest hostile run over the fastest healthy one")
+    ratios.set_defaults(function=print_ratios)
+    add = ratios.add_argument
+    add("--cases", default="", help=f"a regular expression that selects from {list(CASES)}")
+    add("--behaviors", nargs="+", choices=SIMULATED_BEHAVIORS, default=SIMULATED_BEHAVIORS)
+    add("--repeats", type=int, default=10)
+    add("--workers", type=int, default=300, help="T is a tenth of this")
+    add("--shards", type=int, default=12)
+    add("--splits", type=parse_triple, help="K,P,L in place of the planner's choice")
+
+    night = commands.add_parser("night", help=f"time and traffic of a night. The defaults are {Night()}")
+    night.set_defaults(function=print_nights)
+    add = night.add_argument
+    add("--measured", action="store_true", help="start from the settings of the real 706 s run")
+    add("--cohorts", dest="cohort_count", type=int)
+    add("--models", dest="model_count", type=int)
+    add("--shape", type=parse_triple, help="rows,inner,columns")
+    add("--splits", dest="codes", type=parse_triple, nargs="+", help="each K,P,L in place of the planner's")
+    add("--fleets", nargs="+", choices=FLEETS, default=FLEETS[:1])
+    add("--group-size", type=int, help="cohorts that are submitted together")
+    add("--window", type=int, help="groups on the cluster at once")
+    add("--clients", dest="client_count", type=int)
+    add("--client-bytes-per-second", type=float)
+    add("--link-factor", type=float, help="multiplies the coordinators' rates")
+    add("--workers", dest="worker_count", type=int, help="T is a tenth of this")
+    add("--loss-at-s", type=float, help="when a further tenth of the fleet vanishes")
+    add("--seed", type=int)
+    return parser.parse_args()
+
+
 if __name__ == "__main__":
-    main()
+    options = parse_options()
+    with ProcessPoolExecutor(options.processes) as pool:
+        options.function(options, pool)

@@ -1,12 +1,16 @@
 """Fleets and workloads, shared by the simulator and by benchmarks/hostile.py."""
 
+import contextlib
 import itertools
 import math
 import typing
 from typing import NamedTuple
+from unittest import mock
 
 import numpy as np
 
+from privmm.coding.parameters import Code
+from privmm.planning import planner
 from privmm.testing.profile import Behavior
 from privmm.testing.simulator.cluster import PRIME_COUNT, SimulatedCluster, SimulatedJob
 from privmm.testing.simulator.worker import TIMED_BEHAVIORS, SimulatedProfile
@@ -116,6 +120,20 @@ def build_profile(case, slowdown, behavior="honest", index=0):
         behavior,
         thread_count,
     )
+
+
+@contextlib.contextmanager
+def force_splits(splits):
+    """Make the planner use K, P and L of `splits`, unless that is None."""
+
+    def iterate_codes(transposed, problem, *_):
+        masks = problem.left.mask_count, problem.right.mask_count
+        return [] if transposed else [Code(*splits, *masks, problem.prime_count)]
+
+    planner.plan_product.cache_clear()
+    with mock.patch.object(planner, "_iterate_codes", iterate_codes) if splits else contextlib.nullcontext():
+        yield
+    planner.plan_product.cache_clear()
 
 
 def build_jobs(case):

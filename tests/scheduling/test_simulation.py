@@ -4,6 +4,7 @@ import functools
 
 import pytest
 
+from benchmarks.hostile_fleet.night import Night, NightRun
 from benchmarks.hostile_fleet.scenarios import (
     CASES,
     NIGHTS,
@@ -127,3 +128,13 @@ def test_each_share_of_a_full_size_batch_goes_out_in_one_wave_on_fast_links():
 
 def test_one_seed_gives_one_result():
     assert simulate_small_case("cpu/batch/cold", "honest")[0] == get_healthy_time("cpu/batch/cold")
+
+
+def test_a_night_on_slow_coordinators_takes_as_long_as_the_busiest_link_needs():
+    night = Night(2, 4, (20_000, 2000, 1000), "healthy", link_factor=0.1, worker_count=WORKER_COUNT)
+    run = NightRun(night)
+    duration_s, byte_counts = run.run(), run.cluster.byte_counts
+    assert byte_counts["products"] == 8 * 20_000 * 1000 * 6
+    links = run.cluster.links
+    assert sum(link.total.busy_s * link.rates.total for link in links) == pytest.approx(byte_counts.total())
+    assert 0.6 < max(link.total.busy_s for link in links) / duration_s <= 1

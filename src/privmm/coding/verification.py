@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.coding.geometry import SharingGeometry
 from privmm.coding.masks import KeyStream, Purpose, fill_from_key
 from privmm.coding.sharing import Integers, Sharing, Source
 from privmm.field import integer_check
@@ -68,7 +69,7 @@ class Projection(NamedTuple):
         )
 
 
-def get_projection_size(sharing: Sharing, tiles: range) -> int:
+def get_projection_size(sharing: SharingGeometry, tiles: range) -> int:
     """Return the size in bytes of a projection of `tiles`."""
     start, stop = sharing.get_block_range(tiles)
     residue_count = sharing.code.prime_count * sharing.coefficient_count * REPETITION_COUNT

@@ -1,5 +1,6 @@
 """The simulated leader: it plans and starts jobs, and carries the scheduler's commands."""
 
+import functools
 import itertools
 import math
 import time
@@ -9,6 +10,7 @@ from typing import Any, NamedTuple
 
 from privmm.coding.geometry import SharingGeometry
 from privmm.coding.parameters import Code, Partition
+from privmm.planning.cost_model import LinkRates
 from privmm.planning.planner import Choice, Factor, Problem, get_min_recovery_threshold, plan_product
 from privmm.scheduling.commands import ShardCommand, Task, WorkerCommand
 from privmm.scheduling.counters import Counters
@@ -17,23 +19,43 @@ from privmm.scheduling.job_queue import JobQueue
 from privmm.scheduling.scheduler import Scheduler
 from privmm.scheduling.specs import JobSpec, Run, SegmentSpec
 from privmm.testing.simulator.clock import MESSAGE_LATENCY_S, Clock
+from privmm.testing.simulator.links import UNLIMITED_RATES, Link, SimulatedClient
 from privmm.testing.simulator.shard import SimulatedShard
 from privmm.testing.simulator.worker import SimulatedProfile, SimulatedWorker
 
 PRIME_COUNT = 4
 _COMMIT_LATENCY_S = 0.01
+_PRODUCT_ENTRY_BYTES = 6
+_PAYLOAD_FRACTION = 0.78
+"""Of a coordinator's raw TCP rates, as measured at full size. See journal/simulator.md."""
 
 
 class Settings(NamedTuple):
     collusion_threshold: int = 30
     shard_count: int = 12
     shard_memory_bytes: int = 2 << 30
+    coordinator_rates: tuple[LinkRates, ...] = ()
+    """Raw TCP rates of each coordinator, over which the shards are spread. Empty means no limit."""
+
+    @property
+    def shard_rates(self) -> LinkRates | None:
+        """What a probe of the links would find."""
+        totals = [sum(rates) / self.shard_count for rates in zip(*self.coordinator_rates, strict=True)]
+        return LinkRates(*totals) if totals else None
 
 
 class SimulatedJob(NamedTuple):
     a_id: str
     b_id: str
     shape: tuple[int, int, int]
+    consumer_id: str | None = None
+    """A key of `SimulatedCluster.clients`. None stores the product."""
+
+
+class SimulatedBatch:
+    def __init__(self, jobs: Sequence[SimulatedJob]) -> None:
+        self.use_counts = Counter(key for job in jobs for key in (job.a_id, job.b_id))
+        self.code: Code | None = None
 
 
 class SimulatedCluster:
@@ -41,21 +63,29 @@ class SimulatedCluster:
         self._settings, self.clock = settings, Clock(seed)
         self.scheduler = Scheduler(self)
         self.totals, self.used_mac_count, self.excluded_keys = Counters(), 0, set[str]()
+        self.byte_counts = Counter[str]()
+        """What the coordinators' links carried, by kind. Traffic between two of them counts at both."""
         self.task_count, self.wave_counts = 0, Counter[SegmentSpec]()
         self.scheduler_cpu_s = 0.0
         """Real CPU time, in the scheduler's own code."""
         self.choices: dict[str, Choice] = {}
         self.finish_times: dict[str, float] = {}
         self._queue, self._run_ids = JobQueue(), map(str, itertools.count())
-        self._jobs: dict[str, tuple[SimulatedJob, Counter[str], list[Code]]] = {}
-        """Each with the use counts and the codes of its batch."""
+        self._jobs: dict[str, tuple[SimulatedJob, SimulatedBatch]] = {}
         self._worker_limits: dict[str, int] = {}
         self._sets: dict[str, tuple[str, Partition]] = {}
         self._advance_at = math.inf
-        self.shards = {
-            name: SimulatedShard(self, name)
-            for name in (f"coordinator/{index}" for index in range(settings.shard_count))
-        }
+        self.links = [
+            Link(self.clock, LinkRates(*(_PAYLOAD_FRACTION * rate for rate in rates)))
+            for rates in settings.coordinator_rates or [UNLIMITED_RATES]
+        ]
+        self.shards: dict[str, SimulatedShard] = {}
+        for index in range(settings.shard_count):
+            shard_index, coordinator_index = divmod(index, len(self.links))
+            name = f"coordinator-{coordinator_index}/{shard_index}"
+            self.shards[name] = SimulatedShard(self, name, self.links[coordinator_index])
+        self.clients: dict[str, SimulatedClient] = {}
+        self.on_job_finished: Callable[[SimulatedJob], None] = lambda job: None
         self.workers: dict[str, SimulatedWorker] = {}
         for name in self.shards:
             self.scheduler.add_shard(name, settings.shard_memory_bytes)
@@ -79,12 +109,13 @@ class SimulatedCluster:
         self.workers[key].is_connected = False
         self.notify(self.scheduler.remove_worker, key)
 
-    def submit_jobs(self, jobs: Sequence[SimulatedJob]) -> list[str]:
-        use_counts, codes = Counter(key for job in jobs for key in job[:2]), list[Code]()
+    def submit_jobs(self, jobs: Sequence[SimulatedJob], batch: SimulatedBatch | None = None) -> list[str]:
+        """Submit one request. Without `batch`, it is a batch of its own."""
+        batch = batch or SimulatedBatch(jobs)
         run_ids = list(itertools.islice(self._run_ids, len(jobs)))
         for run_id, job in zip(run_ids, jobs, strict=True):
-            self._jobs[run_id] = job, use_counts, codes
-            self._queue.add_job(run_id, job.shape, (job.a_id, job.b_id), run_ids[0], None)
+            self._jobs[run_id] = job, batch
+            self._queue.add_job(run_id, job.shape, (job.a_id, job.b_id), run_ids[0], job.consumer_id)
         self._start_jobs()
         return run_ids
 
@@ -115,11 +146,38 @@ class SimulatedCluster:
             block = cell.block
             self.scheduler.close_cell(cell_id)
             if not block.cells and block.opened_part_count == block.job.spec.layout.a.part_count:
-                self.scheduler.release_block(block.id)
-                if not (block.job.blocks or block.job.pending):
-                    self.clock.call_at(
-                        self.clock.now + _COMMIT_LATENCY_S, self._finish_job, block.job.spec.run.run_id
-                    )
+                link, consumer_id = self.shards[block.shard.name].link, block.job.spec.run.consumer_id
+                size_bytes = _PRODUCT_ENTRY_BYTES * cell.a.geometry.width * cell.b.geometry.width
+                release = functools.partial(self.notify, self._release_block, block.id)
+                if consumer_id:
+                    self.byte_counts["products"] += size_bytes
+                    self.clients[consumer_id].read_block(link, size_bytes, release)
+                else:
+                    self.copy_bytes("products", size_bytes, link, self.get_other_link(link), release)
+
+    def get_other_link(self, link: Link) -> Link:
+        """Return the link of a random other coordinator, or `link` if there is none."""
+        return self.clock.random.choice([other for other in self.links if other is not link] or [link])
+
+    def copy_bytes(
+        self,
+        kind: str,
+        size_bytes: int,
+        sender: Link,
+        receiver: Link,
+        on_done: Callable[[], object] = lambda: None,
+    ) -> None:
+        """Move bytes between two coordinators. Within one, that is free."""
+        size_bytes *= sender is not receiver
+        self.byte_counts[kind] += 2 * size_bytes
+        sender.start_transfer(size_bytes, receiver, on_done)
+
+    def _release_block(self, block_id: int) -> None:
+        if block := self.scheduler.window.blocks.get(block_id):
+            self.scheduler.release_block(block_id)
+            if not (block.job.blocks or block.job.pending):
+                run_id = block.job.spec.run.run_id
+                self.clock.call_at(self.clock.now + _COMMIT_LATENCY_S, self._finish_job, run_id)
 
     # The scheduler's Outbox.
 
@@ -165,10 +223,11 @@ class SimulatedCluster:
 
     def _finish_job(self, run_id: str) -> None:
         self.finish_times[run_id] = self.clock.now
-        del self._jobs[run_id]
+        job, _ = self._jobs.pop(run_id)
         self._queue.remove_job(run_id)
         self.notify(self.scheduler.remove_job, run_id)
         self._start_jobs()
+        self.on_job_finished(job)
 
     def _start_jobs(self) -> None:
         for run_id in self._queue.iterate_startable_jobs(lambda _: True):
@@ -181,37 +240,44 @@ class SimulatedCluster:
             )
 
     def _plan_job(self, run_id: str) -> JobSpec:
-        (job, use_counts, codes), settings, fleet = self._jobs[run_id], self._settings, self.scheduler.fleet
+        (job, batch), settings, fleet = self._jobs[run_id], self._settings, self.scheduler.fleet
         left, right = (
             Factor(
                 width,
                 2,
                 settings.collusion_threshold,
-                use_counts[key],
+                batch.use_counts[key],
                 tuple(p for m, p in self._sets.values() if m == key),
             )
             for key, width in ((job.a_id, job.shape[0]), (job.b_id, job.shape[2]))
         )
         usable_count = min(fleet.usable.bit_count(), self._worker_limits.pop(run_id, len(self.workers)))
         choice = self.choices[run_id] = plan_product(
-            Problem(left, right, job.shape[1], PRIME_COUNT, batch_code=codes[-1] if codes else None),
+            Problem(
+                left,
+                right,
+                job.shape[1],
+                PRIME_COUNT,
+                batch_code=batch.code,
+                has_consumer=job.consumer_id is not None,
+            ),
             summarize_fleet(
                 fleet.pace,
                 usable_count,
                 len(self.excluded_keys),
                 settings.shard_count,
                 settings.shard_memory_bytes,
-            ),
+            )._replace(shard_rates=settings.shard_rates),
         )
         layout, position = choice.layout, self._queue.get_position(run_id)
-        codes.append(layout.code)
+        batch.code = layout.code
         a, b = (right, left) if layout.a.transposed else (left, right)
         matrix_ids = [
             job.a_id if partition.is_left_factor else job.b_id for partition in (layout.a, layout.b)
         ]
         set_ids = [self._get_set_id(entry) for entry in zip(matrix_ids, (layout.a, layout.b), strict=True)]
         return JobSpec(
-            Run(run_id, run_id, str(self.clock.now), set_ids[0], set_ids[1], 64),
+            Run(run_id, run_id, str(self.clock.now), set_ids[0], set_ids[1], 64, consumer_id=job.consumer_id),
             layout,
             position.size_class,
             position.get_group(choice.interleave_count),

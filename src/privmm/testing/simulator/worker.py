@@ -177,13 +177,20 @@ class SimulatedWorker:
             task = self._uploads[0]
             self._cluster.shards[task.shard].grants.begin_transfer((task.cell_id, self.key))
             duration_s = get_piece_size(task.a, task.b) / self.profile.link_bytes_per_second
-            self._clock.call_at(self._clock.now + self._clock.add_jitter(duration_s), self._finish_upload)
+            arrived_at = self._cluster.shards[task.shard].link.receive_bytes(get_piece_size(task.a, task.b))
+            self._clock.call_at(
+                self._clock.now + self._clock.add_jitter(duration_s), self._finish_upload, arrived_at
+            )
 
-    def _finish_upload(self) -> None:
+    def _finish_upload(self, arrived_at: float) -> None:
+        """`arrived_at` is when the coordinator's link has carried the piece."""
         task = self._uploads.popleft()
         self.tasks.pop(task.cell_id, None)
         self._piece_count += 1
         is_right = self._piece_count <= _HONEST_PIECE_COUNTS.get(self.profile.behavior, math.inf)
         if self.is_connected:
-            self._clock.send_message(self._cluster.shards[task.shard].receive_piece, self, task, is_right)
+            arrived_at = max(arrived_at, self._clock.now) + MESSAGE_LATENCY_S
+            self._clock.call_at(
+                arrived_at, self._cluster.shards[task.shard].receive_piece, self, task, is_right
+            )
         self._start_upload()

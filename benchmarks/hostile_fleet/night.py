@@ -1,0 +1,175 @@
+"""The night in simulated time, on the machines of docs/performance.md, from first upload to last download."""
+
+import itertools
+import random
+from collections import Counter
+from typing import NamedTuple
+
+from benchmarks.hostile_fleet.scenarios import SLOWDOWN, force_splits, list_fleet
+from privmm.planning.cost_model import LinkRates
+from privmm.testing.simulator.cluster import Settings, SimulatedBatch, SimulatedCluster, SimulatedJob
+from privmm.testing.simulator.links import SimulatedClient
+from privmm.testing.simulator.worker import SimulatedProfile
+
+FLEETS = ("swinging", "fixed", "full", "healthy")
+"""A tenth lies in all but `healthy`. Half are slowed in the first two: a changing half, or honest ones."""
+RAW_RATES = LinkRates(2.7e9, 3.8e9, 3.95e9)
+"""Of all coordinators together, with raw TCP. journal/batch-scheduler.md has the measurement."""
+COORDINATOR_SPEEDS = (380, 440, 620, 700, 770, 840)
+"""Relative, from the peak outbound MB/s of each machine."""
+WORKER = SimulatedProfile(135e9, 4e8, memory_bytes=2700 << 20, disk_bytes=20 * 10**9)
+_INPUT_ENTRY_BYTES = 2
+
+
+class Night(NamedTuple):
+    cohort_count: int = 10
+    model_count: int = 40
+    shape: tuple[int, int, int] = (200_000, 20_000, 4000)
+    fleet: str = "swinging"
+    splits: tuple[int, int, int] | None = None
+    group_size: int = 1
+    """Cohorts that are submitted together, each model against all of them."""
+    window: int = 2
+    """Groups on the cluster at once."""
+    client_count: int = 8
+    client_bytes_per_second: float = 150e6
+    link_factor: float = 1.0
+    """Multiplies the coordinators' rates."""
+    worker_count: int = 300
+    swing_period_s: float = 60.0
+    loss_at_s: float | None = None
+    """When a further tenth of the fleet vanishes."""
+    seed: int = 0
+
+    @property
+    def settings(self):
+        rates = [
+            LinkRates(*(self.link_factor * rate * speed / sum(COORDINATOR_SPEEDS) for rate in RAW_RATES))
+            for speed in COORDINATOR_SPEEDS
+        ]
+        return Settings(self.worker_count // 10, 4 * len(rates), 3328 << 20, tuple(rates))
+
+
+MEASURED_RUN = Night(2, 10, splits=(27, 1, 2), client_count=4, client_bytes_per_second=75e6)
+MEASURED_S = 706
+"""The real run of journal/share-waves.md."""
+
+
+class NightRun:
+    def __init__(self, night):
+        self._night, self._random = night, random.Random(night.seed)
+        fleet = list_fleet(night.worker_count, "honest" if night.fleet == "healthy" else "random")
+        profiles = [
+            WORKER._replace(
+                macs_per_second=WORKER.macs_per_second / (slowdown if night.fleet == "fixed" else 1),
+                behavior=behavior,
+            )
+            for slowdown, behavior in fleet
+        ]
+        cluster = self.cluster = SimulatedCluster(night.settings, profiles, night.seed)
+        for index in range(night.client_count):
+            cluster.clients[str(index)] = SimulatedClient(cluster.clock, night.client_bytes_per_second)
+        cohorts = range(night.cohort_count)
+        self._groups = [
+            self._list_jobs(cohorts[first : first + night.group_size], index)
+            for index, first in enumerate(cohorts[:: night.group_size])
+        ]
+        self._batch = SimulatedBatch([job for jobs in self._groups for job in jobs])
+        self._unfinished = [set(jobs) for jobs in self._groups]
+        self._uploaded_ids, self._started_count = set(), 0
+        cluster.on_job_finished = self._finish_job
+
+    def run(self):
+        """Return the seconds that the night takes."""
+        cluster, night = self.cluster, self._night
+        started_at = cluster.clock.now
+        if night.fleet == "swinging":
+            self._redraw_speeds()
+        if night.loss_at_s is not None:
+            cluster.clock.call_at(started_at + night.loss_at_s, self._remove_tenth)
+        self._start_groups()
+        with force_splits(night.splits):
+            if not cluster.clock.run_until(lambda: not self._unfinished, 1e5):
+                raise TimeoutError(f"{night} did not end")
+        return cluster.clock.now - started_at
+
+    def _list_jobs(self, cohorts, group_index):
+        night = self._night
+        models = range(night.model_count)[:: -1 if group_index % 2 else 1]
+        return [
+            SimulatedJob(f"a{a}", f"b{b}", night.shape, str(b % night.client_count))
+            for b, a in itertools.product(models, cohorts)
+        ]
+
+    def _start_groups(self):
+        finished_count = len(self._groups) - len(self._unfinished)
+        while self._started_count < min(len(self._groups), finished_count + self._night.window):
+            self._upload_group(self._groups[self._started_count])
+            self._started_count += 1
+
+    def _upload_group(self, jobs):
+        """Each client uploads an equal part of the new matrices. A coordinator makes the second copy."""
+        cluster, (rows, inner, columns) = self.cluster, self._night.shape
+        widths = {job.a_id: rows for job in jobs} | {job.b_id: columns for job in jobs}
+        size_bytes = (
+            _INPUT_ENTRY_BYTES * inner * sum(widths[key] for key in widths.keys() - self._uploaded_ids)
+        )
+        self._uploaded_ids |= widths.keys()
+        routes = list(itertools.product(cluster.clients.values(), cluster.links))
+        cluster.byte_counts["uploads"] += size_bytes
+        progress = Counter()
+
+        def finish_part():
+            progress["parts"] += 1
+            if progress["parts"] == len(routes):
+                for client_id in cluster.clients:
+                    cluster.submit_jobs([job for job in jobs if job.consumer_id == client_id], self._batch)
+
+        for client, link in routes:
+            part_bytes = size_bytes // len(routes)
+            cluster.copy_bytes("uploads", part_bytes, link, cluster.get_other_link(link))
+            client.link.start_transfer(part_bytes, link, finish_part)
+
+    def _finish_job(self, job):
+        self._unfinished = [jobs for jobs in (jobs - {job} for jobs in self._unfinished) if jobs]
+        self._start_groups()
+
+    def _redraw_speeds(self):
+        clock, workers = self.cluster.clock, list(self.cluster.workers.values())
+        slowed = self._random.sample(workers, len(workers) // 2)
+        for worker in workers:
+            speed = WORKER.macs_per_second / (SLOWDOWN if worker in slowed else 1)
+            worker.set_profile(worker.profile._replace(macs_per_second=speed))
+        clock.call_at(clock.now + self._night.swing_period_s, self._redraw_speeds)
+
+    def _remove_tenth(self):
+        keys = [key for key, worker in self.cluster.workers.items() if worker.is_connected]
+        for key in self._random.sample(keys, self._night.worker_count // 10):
+            self.cluster.remove_worker(key)
+
+
+def describe_night(night):
+    """Simulate `night`, and return its time, its traffic, and how busy the links and the workers were."""
+    run = NightRun(night)
+    duration_s, cluster = run.run(), run.cluster
+    job_count = night.cohort_count * night.model_count
+    plans = dict.fromkeys(
+        f"{layout.code.splits} R={layout.code.recovery_threshold} x{layout.block_count} {estimate.limit}"
+        for layout, estimate, *_ in cluster.choices.values()
+    )
+    gigabytes = {kind: size_bytes / job_count / 1e9 for kind, size_bytes in cluster.byte_counts.most_common()}
+    total_bytes = cluster.byte_counts.total()
+    core_count = cluster.used_mac_count / WORKER.macs_per_second / duration_s
+    busy = {
+        name: [getattr(link, name).busy_s / duration_s for link in cluster.links]
+        for name in LinkRates._fields
+    }
+    return (
+        f"{night.fleet}, {'; '.join(plans)}: {duration_s:.0f} s ({duration_s / 60:.1f} min)\n"
+        f"  GB a job: {total_bytes / job_count / 1e9:.1f} = "
+        + " + ".join(f"{size:.1f} {kind}" for kind, size in gigabytes.items())
+        + f"\n  links: {total_bytes / duration_s / 1e9:.2f} GB/s, "
+        f"{total_bytes / duration_s / RAW_RATES.total / night.link_factor:.0%} of raw TCP; busy "
+        + ", ".join(f"{name} {min(values):.0%} to {max(values):.0%}" for name, values in busy.items())
+        + f"\n  workers: {core_count:.0f} cores' worth in used pieces; {len(cluster.excluded_keys)} excluded"
+    )

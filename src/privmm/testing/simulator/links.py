@@ -1,0 +1,66 @@
+"""Simulated network links, which carry bytes in the order of their requests."""
+
+import math
+from collections import deque
+from collections.abc import Callable
+
+from privmm.planning.cost_model import LinkRates
+from privmm.testing.simulator.clock import Clock, Resource
+
+UNLIMITED_RATES = LinkRates(math.inf, math.inf, math.inf)
+_SLICE_BYTES = 4 << 20
+"""A long transfer has this much in the network at a time, like a shard's send window."""
+
+
+class Link:
+    """A machine's link. Each direction has a limit, and so has their sum."""
+
+    def __init__(self, clock: Clock, rates: LinkRates = UNLIMITED_RATES) -> None:
+        self._clock, self.rates = clock, rates
+        self.inbound, self.outbound, self.total = Resource(clock), Resource(clock), Resource(clock)
+
+    def receive_bytes(self, size_bytes: float) -> float:
+        """Queue inbound bytes, and return when the last arrives."""
+        total_at = self.total.reserve_time(size_bytes / self.rates.total)
+        return max(total_at, self.inbound.reserve_time(size_bytes / self.rates.inbound))
+
+    def send_bytes(self, size_bytes: float) -> float:
+        """Queue outbound bytes, and return when the last leaves."""
+        total_at = self.total.reserve_time(size_bytes / self.rates.total)
+        return max(total_at, self.outbound.reserve_time(size_bytes / self.rates.outbound))
+
+    def start_transfer(
+        self, size_bytes: float, receiver: "Link | None", on_done: Callable[[], object] = lambda: None
+    ) -> None:
+        """Send in slices, between which other transfers get their turn. `receiver` None is not modelled."""
+        is_unlimited = self.rates == UNLIMITED_RATES and (not receiver or receiver.rates == UNLIMITED_RATES)
+        if size_bytes <= 0 or is_unlimited:
+            on_done()
+            return
+        slice_bytes = min(size_bytes, _SLICE_BYTES)
+        done_at = max(self.send_bytes(slice_bytes), receiver.receive_bytes(slice_bytes) if receiver else 0)
+        self._clock.call_at(done_at, self.start_transfer, size_bytes - slice_bytes, receiver, on_done)
+
+
+class SimulatedClient:
+    """A client machine, which uploads inputs and reads the blocks of its products from the shards."""
+
+    _CONCURRENT_READ_COUNT = 4
+
+    def __init__(self, clock: Clock, bytes_per_second: float) -> None:
+        self.link = Link(clock, LinkRates(bytes_per_second, bytes_per_second, math.inf))
+        self._waiting_reads = deque[tuple[Link, int, Callable[[], None]]]()
+        self._read_count = 0
+
+    def read_block(self, sender: Link, size_bytes: int, on_done: Callable[[], None]) -> None:
+        def finish_read() -> None:
+            self._read_count -= 1
+            on_done()
+            if self._waiting_reads:
+                self.read_block(*self._waiting_reads.popleft())
+
+        if self._read_count == self._CONCURRENT_READ_COUNT:
+            self._waiting_reads.append((sender, size_bytes, on_done))
+        else:
+            self._read_count += 1
+            sender.start_transfer(size_bytes, self.link, finish_read)
