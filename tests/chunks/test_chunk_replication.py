@@ -12,7 +12,7 @@ import pytest
 from privmm.chunks import routing as chunk_routing
 from privmm.chunks import server as data_server
 from privmm.chunks.concurrency import FrameLimiter
-from privmm.chunks.format import MAX_FRAME_BYTES, create_chunk_id, encode_frame
+from privmm.chunks.format import HEADER, MAX_FRAME_BYTES, create_chunk_id, encode_frame
 from privmm.config import Endpoint
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.protocol.identity import create_client_context, load_identity
@@ -59,6 +59,14 @@ async def test_regions_of_a_matrix_of_several_chunks(cluster):
     assert (await cluster.client.read_region(chunks, (20, 20), (5, 9))).shape == (0, 4)
     with pytest.raises(InvalidInputError, match="do not cover"):
         await cluster.client.read_region(chunks[1:], (10, 210), (5, 20005))
+
+
+async def test_a_coordinator_receives_only_the_part_of_a_remote_chunk_that_it_reads(cluster):
+    [chunk] = await cluster.nodes[0].replicator.write_matrix("run", VALUES, 100, 50, 3)
+    [reader] = [node.replicator for node in cluster.nodes if node.name not in chunk.holders]
+    part, frame = await reader.read_part(chunk, (103, 110), (55, 59))
+    assert (part.rows, part.columns, frame.size) == ((103, 110), (55, 59), HEADER.size + 7 * 4 * 3)
+    assert np.array_equal(await reader.read_region([chunk], (103, 110), (55, 59)), VALUES[3:10, 5:9])
 
 
 async def test_upload_returns_exact_bounds_and_two_holders(cluster):

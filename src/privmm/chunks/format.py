@@ -5,6 +5,7 @@ file and its HTTP body, so no process converts a chunk in order to store or forw
 """
 
 import contextlib
+import math
 import mmap
 import re
 import secrets
@@ -69,9 +70,12 @@ def get_item_dtype(item_size: int) -> np.dtype[Any]:
     return np.dtype(f"<i{1 << (item_size - 1).bit_length()}")
 
 
+def get_shape(chunk: Chunk) -> tuple[int, int]:
+    return chunk.rows[1] - chunk.rows[0], chunk.columns[1] - chunk.columns[0]
+
+
 def get_frame_size(chunk: Chunk) -> int:
-    row_count, column_count = chunk.rows[1] - chunk.rows[0], chunk.columns[1] - chunk.columns[0]
-    return HEADER.size + row_count * column_count * chunk.item_size
+    return HEADER.size + math.prod(get_shape(chunk)) * chunk.item_size
 
 
 def get_chunk_shape(column_count: int, item_size: int, row_count: int | None = None) -> tuple[int, int]:

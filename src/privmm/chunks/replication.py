@@ -7,17 +7,20 @@ import math
 from collections.abc import Collection
 
 import aiohttp
+from msgspec.structs import asdict, replace
 
 from privmm.chunks.concurrency import FrameLimiter, map_concurrently, run_computation
 from privmm.chunks.format import (
     Frame,
     IntegerMatrix,
+    Interval,
     create_chunk_id,
     encode_frame,
     get_chunk_shape,
     get_frame_size,
 )
 from privmm.chunks.http import TlsConnector, send_request
+from privmm.chunks.parts import PartQuery
 from privmm.chunks.routing import Attempt
 from privmm.chunks.store import ChunkStore
 from privmm.chunks.transfer import ChunkTransfer
@@ -105,15 +108,20 @@ class ChunkReplicator(ChunkTransfer):
             state = "is full" if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG) else "failed"
             raise ClusterUnavailableError(f"the disk of {self.name} {state}: {error.strerror}") from error
 
+    async def read_part(self, chunk: Chunk, rows: Interval, columns: Interval) -> tuple[Chunk, Frame]:
+        if (frame := await self._read_local_copy(chunk)) is not None:
+            return chunk, frame
+        part = replace(chunk, rows=rows, columns=columns)
+        return part, await self._read_remote_copy(chunk, part)
+
     async def read_frame(self, chunk: Chunk) -> Frame:
-        frame = await self._read_local_copy(chunk)
-        return await self._read_remote_copy(chunk) if frame is None else frame
+        return (await self.read_part(chunk, chunk.rows, chunk.columns))[1]
 
     async def repair_chunk(self, chunk: Chunk, retained_holders: Collection[str]) -> tuple[str, ...]:
         """Restore `copy_count` copies and return their holders. Peers in `retained_holders` are counted."""
         frame = await self._read_local_copy(chunk)
         if frame is None:
-            frame = await self._read_remote_copy(chunk)
+            frame = await self._read_remote_copy(chunk, chunk)
             if self.name in retained_holders:
                 try:
                     await self.write_local_copy(chunk.id, frame)
@@ -121,9 +129,10 @@ class ChunkReplicator(ChunkTransfer):
                     retained_holders = [name for name in retained_holders if name != self.name]
         return await self.write_frame(chunk.id, frame, retained_holders)
 
-    async def _read_remote_copy(self, chunk: Chunk) -> Frame:
-        async with self._remote_limiter.reserve(get_frame_size(chunk)):
-            return await super().read_frame(chunk)
+    async def _read_remote_copy(self, chunk: Chunk, part: Chunk) -> Frame:
+        query = None if part == chunk else asdict(PartQuery.from_part(chunk, part))
+        async with self._remote_limiter.reserve(get_frame_size(part)):
+            return await self._download_frame(part, query)
 
     async def _read_local_copy(self, chunk: Chunk) -> Frame | None:
         with contextlib.suppress(OSError, PrivmmError):

@@ -21,6 +21,7 @@ from privmm.chunks.format import (
     verify_frame,
 )
 from privmm.chunks.http import receive_frame, send_frame
+from privmm.chunks.parts import PartQuery, extract_part
 from privmm.chunks.replication import READ_BUFFER_BYTES, ChunkReplicator
 from privmm.chunks.routing import ChunkNotFoundError
 from privmm.chunks.statistics import accept_frame
@@ -169,6 +170,9 @@ class DataServer:
             frame = await store.read(chunk_id, use_page_cache=request[IDENTITY_KEY].role == "coordinator")
             if frame is None:
                 raise ChunkNotFoundError("no intact copy")
+            if request.query:
+                query = msgspec.convert(dict(request.query), PartQuery, strict=False)
+                frame = await run_computation(frame.size, extract_part, frame, chunk_id, query)
             return await respond_with_frame(request, frame)
 
     async def store_replica(self, request: web.Request) -> web.Response:

@@ -17,6 +17,7 @@ from privmm.chunks.format import (
     check_value_range,
     decode_frame,
     get_owner_id,
+    get_shape,
     write_header,
 )
 from privmm.metadata.records import Chunk
@@ -44,8 +45,7 @@ def compute_chunk_id(receipt: ChunkReceipt, value_bits: int) -> str:
 
 def accept_frame(frame: Frame, chunk: Chunk, value_bits: int) -> ChunkReceipt:
     """Enforce `value_bits`, give `chunk` and `frame` their final ID, and return the receipt."""
-    shape = (chunk.rows[1] - chunk.rows[0], chunk.columns[1] - chunk.columns[0])
-    bounds = compute_magnitude_bounds(decode_frame(frame, shape, chunk.item_size), value_bits)
+    bounds = compute_magnitude_bounds(decode_frame(frame, get_shape(chunk), chunk.item_size), value_bits)
     receipt = ChunkReceipt(chunk, *bounds, secrets.token_hex(16))
     chunk = msgspec.structs.replace(chunk, id=compute_chunk_id(receipt, value_bits))
     write_header(frame, chunk.id)

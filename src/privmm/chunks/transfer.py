@@ -1,6 +1,6 @@
 """Moves chunks to and from the coordinators' data ports. Clients use it, so it must not import Numba."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import aiohttp
 import msgspec
@@ -20,6 +20,7 @@ from privmm.chunks.format import (
     get_frame_size,
     get_item_dtype,
     get_item_size,
+    get_shape,
     verify_frame,
 )
 from privmm.chunks.http import receive_frame, send_request
@@ -112,19 +113,25 @@ class ChunkTransfer:
 
         async def read_overlap(overlap: tuple[Chunk, Interval, Interval]) -> None:
             chunk, overlap_rows, overlap_columns = overlap
-            chunk_shape = (_get_length(chunk.rows), _get_length(chunk.columns))
-            region = (_get_slice(overlap_rows, chunk.rows[0]), _get_slice(overlap_columns, chunk.columns[0]))
             target = result[_get_slice(overlap_rows, rows[0]), _get_slice(overlap_columns, columns[0])]
             async with self._read_limiter.reserve(get_frame_size(chunk)):
-                frame = await self.read_frame(chunk)
+                part, frame = await self.read_part(chunk, overlap_rows, overlap_columns)
+                region = _get_slice(overlap_rows, part.rows[0]), _get_slice(overlap_columns, part.columns[0])
                 await run_computation(
-                    target.nbytes, decode_frame, frame, chunk_shape, chunk.item_size, region, target
+                    target.nbytes, decode_frame, frame, get_shape(part), chunk.item_size, region, target
                 )
 
         await map_concurrently(read_overlap, overlaps, self._frame_count)
         return result
 
+    async def read_part(self, chunk: Chunk, rows: Interval, columns: Interval) -> tuple[Chunk, Frame]:
+        """Return a rectangle of `chunk` that contains `rows` and `columns`, and its frame."""
+        return chunk, await self.read_frame(chunk)
+
     async def read_frame(self, chunk: Chunk) -> Frame:
+        return await self._download_frame(chunk)
+
+    async def _download_frame(self, chunk: Chunk, query: Mapping[str, int] | None = None) -> Frame:
         """Return the verified frame from a holder, or else from any coordinator that has a copy."""
         size_bytes = get_frame_size(chunk)
         if size_bytes > MAX_FRAME_BYTES:
@@ -132,7 +139,7 @@ class ChunkTransfer:
 
         async def download(attempt: Attempt) -> Frame:
             path = f"/chunks/{chunk.id}"
-            async with send_request(self.session, attempt, "GET", path, size_bytes) as response:
+            async with send_request(self.session, attempt, "GET", path, size_bytes, query) as response:
                 frame = await receive_frame(response.content, size_bytes, attempt.record_progress)
             verify_frame(frame, chunk.id)
             return frame

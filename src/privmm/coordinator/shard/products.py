@@ -16,6 +16,7 @@ from privmm.chunks.format import (
     get_chunk_shape,
     get_frame_size,
     get_item_size,
+    get_shape,
     write_header,
 )
 from privmm.coding.decoding import decode_checked_stripe, decode_packed_stripe
@@ -102,9 +103,7 @@ class BlockProduct:
         for chunk, frame in frames:
             write_header(frame, chunk.id)
             if self._run.is_bound_declared:
-                values = decode_frame(
-                    frame, (chunk.rows[1] - chunk.rows[0], verifier.b_sharing.width), chunk.item_size
-                )
+                values = decode_frame(frame, get_shape(chunk), chunk.item_size)
                 check_value_range(int(values.min()), int(values.max()), self._run.magnitude_bits)
         self.frames = frames
         return True
