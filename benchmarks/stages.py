@@ -1,8 +1,8 @@
 """Measure the CPU-seconds of each trusted arithmetic stage of one full-size job in the night.
 
-Usage: python benchmarks/stages.py [--rows 154] [--unfused]
+Usage: python benchmarks/stages.py [--rows 194]
 Every core that the process may use runs the same stage at once, on reused buffers that are larger than the
-CPU's cache. --unfused keeps pieces unpacked and products as int64, and makes a separate pass for each step.
+CPU's cache.
 """
 
 import argparse
@@ -15,15 +15,20 @@ import numpy as np
 from privmm.coding import decoding
 from privmm.coding.parameters import Code, Partition
 from privmm.coding.sharing import Sharing, Source
-from privmm.coding.verification import CheckedSide, CheckSecret, Projector, StripeVerifier
+from privmm.coding.verification import (
+    CheckedSide,
+    CheckSecret,
+    Projector,
+    StripeVerifier,
+    compute_expected_values,
+)
 from privmm.field.compilation import compile_kernels
 from privmm.field.gemm import multiply
-from privmm.field.integers import narrow_integers
 from privmm.field.packing import pack_residues, unpack_residues
 
 ROW_COUNT, INNER_COUNT, COLUMN_COUNT, WORKER_COUNT, ITEM_SIZE = 200_000, 20_000, 4_000, 300, 6
 A_REUSE_COUNT, B_REUSE_COUNT = 40, 10
-CODE = Code(27, 1, 2, 30, 30, 4)
+CODE = Code(43, 1, 2, 30, 30, 4)
 POINTS = range(1, CODE.recovery_threshold + 1)
 RNG = np.random.default_rng(0)
 
@@ -36,7 +41,12 @@ def create_source(side, width, inner_count):
 
 def project_source(sharing, source):
     secret = CheckSecret.from_sharing(sharing)
-    return CheckedSide(sharing, secret, Projector(sharing, range(sharing.tile_count), secret).finish(source))
+    return CheckedSide(sharing, secret), Projector(sharing, range(sharing.tile_count), secret).finish(source)
+
+
+def build_verifier(a, b):
+    sides, projections = zip(a, b, strict=True)
+    return StripeVerifier(*sides, [compute_expected_values(CODE, *projections)])
 
 
 def compute_pieces(a, b):
@@ -49,12 +59,10 @@ def compute_pieces(a, b):
         yield pack_residues(multiply(shares[0], shares[1].transpose(0, 2, 1)).reshape(4, -1))
 
 
-def build_encoding_stages(side, width, calls_per_tile, is_fused):
+def build_encoding_stages(side, width, calls_per_tile):
     sharing, source = create_source(side, width, 1024)
-    sizes = (
-        (sharing.coefficients_size_bytes, WORKER_COUNT * sharing.packed_tile_size_bytes) if is_fused else ()
-    )
-    buffers = [[np.ones(size, np.uint8)] for size in sizes] or [[], []]
+    sizes = sharing.coefficients_size_bytes, WORKER_COUNT * sharing.packed_tile_size_bytes
+    buffers = [np.ones(size, np.uint8) for size in sizes]
     coefficients, secret = sharing.build_coefficients(source, 0), CheckSecret.from_sharing(sharing)
     call_count, points = calls_per_tile * INNER_COUNT / sharing.tile_inner, range(1, WORKER_COUNT + 1)
     tile_source = Source(0, source.values[:, : sharing.tile_inner])
@@ -65,50 +73,38 @@ def build_encoding_stages(side, width, calls_per_tile, is_fused):
         projector.finish(tile_source)
 
     return {
-        f"mask {side}": (call_count, lambda: sharing.build_coefficients(source, 0, *buffers[0])),
+        f"mask {side}": (call_count, lambda: sharing.build_coefficients(source, 0, buffers[0])),
         f"project {side}": (call_count, project_tile),
-        f"encode {side}": (call_count, lambda: sharing.encode_tile(coefficients, points, *buffers[1])),
+        f"encode {side}": (call_count, lambda: sharing.encode_tile(coefficients, points, buffers[1])),
     }
 
 
-def build_piece_stages(stripe_height, is_fused):
+def build_piece_stages(stripe_height):
     a, b = create_source("a", stripe_height, 32), create_source("b", COLUMN_COUNT, 32)
-    verifier, pieces = StripeVerifier(project_source(*a), project_source(*b)), list(compute_pieces(a, b))
+    verifier, pieces = build_verifier(project_source(*a), project_source(*b)), list(compute_pieces(a, b))
     out = np.ones(stripe_height * COLUMN_COUNT * ITEM_SIZE, np.uint8)
-    residues = None if is_fused else decoding.allocate_pieces(a[0], b[0])
 
     def check_pieces():
-        for index, (point, piece) in enumerate(zip(POINTS, pieces, strict=True)):
-            if is_fused:
-                assert verifier.check_packed_piece(point, piece)
-            else:
-                assert unpack_residues(piece, residues[:, index])
-                assert verifier.check_piece(point, residues[:, index].reshape(4, a[0].block_width, -1))
+        assert all(map(verifier.check_packed_piece, POINTS, pieces))
 
     def decode_product():
-        if is_fused:
-            assert decoding.decode_checked_stripe(verifier, POINTS, pieces, ITEM_SIZE, [out])
-        else:
-            product = decoding.decode_stripe(a[0], b[0], POINTS, residues)
-            assert verifier.check_product(product)
-            for row, payload in zip(np.split(product, 27), np.split(out, 27), strict=True):
-                payload[:] = narrow_integers(row, ITEM_SIZE, is_checked=True)
+        assert decoding.decode_checked_stripe(verifier, POINTS, pieces, ITEM_SIZE, [out])
 
     sides = [project_source(*create_source(side, 54, INNER_COUNT)) for side in "ab"]
     stripe_count = ROW_COUNT / stripe_height
     return {
-        "expected values": (stripe_count, lambda: StripeVerifier(*sides)),
+        "expected values": (stripe_count, lambda: build_verifier(*sides)),
         "check pieces": (stripe_count, check_pieces),
         "decode, check and narrow": (stripe_count, decode_product),
     }
 
 
 def measure_stages(arguments):
-    height, is_fused = CODE.row_splits * arguments.rows, not arguments.unfused
-    stages = build_encoding_stages("a", height, ROW_COUNT / height / A_REUSE_COUNT, is_fused)
-    stages |= build_encoding_stages("b", COLUMN_COUNT, 1 / B_REUSE_COUNT, is_fused)
+    height = CODE.row_splits * arguments.rows
+    stages = build_encoding_stages("a", height, ROW_COUNT / height / A_REUSE_COUNT)
+    stages |= build_encoding_stages("b", COLUMN_COUNT, 1 / B_REUSE_COUNT)
     costs_s = {}
-    for name, (job_call_count, function) in (stages | build_piece_stages(height, is_fused)).items():
+    for name, (job_call_count, function) in (stages | build_piece_stages(height)).items():
         function()
         BARRIER.wait()
         call_count, started_at = 0, time.thread_time()
@@ -121,8 +117,7 @@ def measure_stages(arguments):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rows", type=int, default=154, help="rows of a piece")
-    parser.add_argument("--unfused", action="store_true")
+    parser.add_argument("--rows", type=int, default=194, help="rows of a piece")
     compile_kernels()
     context, core_count = multiprocessing.get_context("fork"), len(os.sched_getaffinity(0))
     BARRIER = context.Barrier(core_count)

@@ -1,9 +1,10 @@
 """Run benchmarks.night on a local cluster, and divide the coordinators' CPU time among processes and stages.
 
-It takes the options of night.py, and needs py-spy on PATH. The stages come from samples of three shards.
+It takes the options of night.py, and needs py-spy and ss. The stages come from samples of three shards.
 """
 
 import collections
+import re
 import signal
 import subprocess
 import tempfile
@@ -16,7 +17,7 @@ from benchmarks import night
 STAGES = {
     "decode, CRT, end-to-end check": ("add_part",),
     "check pieces": ("check_packed_piece",),
-    "expected values": ("verification.py", "_parse_projection"),
+    "expected values": ("verification.py", "verifiers.py"),
     "mask and encode": ("_build_tile", "encode_tile"),
     "read inputs": ("decode_frame", "chunks/store.py", "chunks/transfer.py"),
     "send shares": ("distributor.py", "_handle_writable"),
@@ -49,6 +50,21 @@ def measure_cpu(kinds):
     return totals
 
 
+def count_peer_bytes(kinds):
+    """Return the bytes of the open TCP connections between shards of different coordinators."""
+    coordinators = {process.pid: process.ppid() for process, kind in kinds.items() if kind == "shard"}
+    sockets = {}
+    for line in subprocess.check_output(["ss", "-tipnOH"], text=True).splitlines():
+        pid, size = re.search(r"pid=(\d+)", line), re.search(r"bytes_received:(\d+)", line)
+        if pid and size and int(pid[1]) in coordinators:
+            sockets[tuple(line.split()[3:5])] = coordinators[int(pid[1])], int(size[1])
+    return sum(
+        size_bytes
+        for (local, peer), (coordinator, size_bytes) in sockets.items()
+        if (peer, local) in sockets and sockets[peer, local][0] != coordinator
+    )
+
+
 def count_samples(directory):
     stages, leaves = collections.Counter(), collections.Counter()
     for path in directory.iterdir():
@@ -78,6 +94,7 @@ def main():
         initial, client_s = measure_cpu(kinds), sum(psutil.Process().cpu_times()[:2])
         elapsed_s, cpu_s, sent_bytes, received_bytes = run.run_batch(pairs)
         totals, client_s = measure_cpu(kinds) - initial, sum(psutil.Process().cpu_times()[:2]) - client_s
+        peer_bytes = count_peer_bytes(kinds)
         for sampler in samplers:
             sampler.send_signal(signal.SIGINT)
             sampler.wait()
@@ -85,7 +102,7 @@ def main():
     count, shard_s = len(pairs), totals["shard user"] + totals["shard system"]
     print(
         f"{elapsed_s:.1f} s; a job: {sent_bytes / count / 1e9:.3f} GB out, "
-        f"{received_bytes / count / 1e9:.3f} GB in"
+        f"{received_bytes / count / 1e9:.3f} GB in, {peer_bytes / count / 1e6:.1f} MB between coordinators"
     )
     print(
         f"CPU-s a job: {cpu_s / count:.3f}, client {client_s / count:.3f};",

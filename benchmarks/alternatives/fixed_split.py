@@ -13,10 +13,11 @@ import numpy as np
 
 from benchmarks.alternatives.master import Shares, get_tile_size
 from benchmarks.hostile_fleet.scenarios import build_profile
-from privmm.coding.decoding import decode_stripe
+from privmm.coding.decoding import decode_packed_stripe
 from privmm.coding.masks import draw_keys
 from privmm.coding.parameters import Code, Partition, divide_up
 from privmm.coding.sharing import Sharing, Source
+from privmm.field.packing import pack_residues
 from privmm.field.primes import count_primes
 from privmm.scheduling.specs import ShareSpec
 
@@ -109,8 +110,12 @@ async def run_night(master, case, swings, parameters, a_list, b_list):
             first = [await finished.get() for _ in range(code.recovery_threshold)]
             for task in tasks:
                 task.cancel()
-        pieces = np.stack([task.result() for task in first], axis=1)
-        return decode_stripe(a, b, [tasks[task] for task in first], pieces)
+        pieces, product = (
+            [pack_residues(task.result()) for task in first],
+            np.empty((a.width, b.width), np.int64),
+        )
+        decode_packed_stripe(a, b, [tasks[task] for task in first], pieces, product)
+        return product
 
     jobs = list_jobs(case)
     return dict(zip(jobs, await asyncio.gather(*itertools.starmap(run_job, jobs)), strict=True))

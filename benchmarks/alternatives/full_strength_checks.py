@@ -20,10 +20,11 @@ from privmm.coding.verification import (
     CheckSecret,
     Projector,
     StripeVerifier,
+    compute_expected_values,
 )
 from privmm.field.compilation import compile_kernels
 from privmm.field.gemm import multiply
-from privmm.field.packing import unpack_residues
+from privmm.field.packing import pack_residues, unpack_residues
 
 ROW_COUNT, INNER, COLUMN_COUNT = 200_000, 20_000, 4_000
 STRIPE_COUNT = 96
@@ -41,7 +42,7 @@ def measure_cpu(durations_s, stage):
 
 
 def project_side(code, side, values, durations_s):
-    """Return the share at POINT and a CheckedSide for each strength. The strengths alternate by tile."""
+    """Return the share at POINT and each strength's CheckedSide and projection. Strengths alternate."""
     partition = Partition(code, side, False, (0, len(values)), (0, INNER), (1 << 22) // 64)
     sharing, source = Sharing(side, partition, 0, draw_keys(1)), Source(0, values)
     secrets = {count: CheckSecret(sharing.key, count) for count in REPETITION_COUNTS}
@@ -59,7 +60,7 @@ def project_side(code, side, values, durations_s):
     sides = {}
     for count, projector in projectors.items():
         with measure_cpu(durations_s[count], f"project plaintext {side}"):
-            sides[count] = CheckedSide(sharing, secrets[count], projector.finish(source))
+            sides[count] = CheckedSide(sharing, secrets[count]), projector.finish(source)
     return np.concatenate(tiles, axis=-1), sides
 
 
@@ -67,15 +68,16 @@ def measure_stripe(code, a, b, product):
     durations_s, sizes_bytes = defaultdict(Counter), {}
     a_share, a_sides = project_side(code, "a", a, durations_s)
     b_share, b_sides = project_side(code, "b", b, durations_s)
-    piece = multiply(a_share, b_share.transpose(0, 2, 1))
+    piece = pack_residues(multiply(a_share, b_share.transpose(0, 2, 1)).reshape(code.prime_count, -1))
     for count in REPETITION_COUNTS:
+        sides, projections = zip(a_sides[count], b_sides[count], strict=True)
         with measure_cpu(durations_s[count], "expected values"):
-            verifier = StripeVerifier(a_sides[count], b_sides[count])
+            verifier = StripeVerifier(*sides, [compute_expected_values(code, *projections)])
         with measure_cpu(durations_s[count], "check pieces"):
-            assert all(verifier.check_piece(POINT, piece) for _ in range(code.recovery_threshold))
+            assert all(verifier.check_packed_piece(POINT, piece) for _ in range(code.recovery_threshold))
         with measure_cpu(durations_s[count], "check product"):
             assert verifier.check_product(product)
-        sizes_bytes[count] = [sum(x.nbytes for x in sides[count].projection) for sides in (a_sides, b_sides)]
+        sizes_bytes[count] = [sum(array.nbytes for array in projection) for projection in projections]
     return durations_s, sizes_bytes
 
 

@@ -2,17 +2,36 @@
 
 import numpy as np
 
-from privmm.coding.decoding import allocate_pieces, decode_stripe
+from privmm.coding.decoding import decode_packed_stripe
 from privmm.coding.parameters import Layout, Partition
 from privmm.coding.sharing import Sharing, Source
-from privmm.coding.verification import CheckedSide, CheckSecret, Projection, Projector, StripeVerifier
+from privmm.coding.verification import (
+    CheckedSide,
+    CheckSecret,
+    Projection,
+    Projector,
+    StripeVerifier,
+    compute_expected_values,
+)
 from privmm.field.gemm import multiply
-from privmm.field.packing import unpack_residues
+from privmm.field.packing import pack_residues, unpack_residues
 from privmm.field.primes import MAX_POINT
 
 
 def multiply_exactly(a, b):
     return np.asarray(a).astype(object) @ np.asarray(b).astype(object)
+
+
+def pack_piece(piece):
+    return pack_residues(piece.reshape(len(piece), -1))
+
+
+def check_piece(verifier, point, piece):
+    return verifier.check_packed_piece(point, pack_piece(piece))
+
+
+def check_pieces(verifier, points, pieces):
+    return [check_piece(verifier, point, piece) for point, piece in zip(points, pieces, strict=True)]
 
 
 def create_layout(code, a_bounds, inner_bounds, b_bounds, transposed=False, tile_size=64):
@@ -58,7 +77,7 @@ class EncodedSide:
         if repetition_count:
             secret = CheckSecret(self.sharing.key[::-1], repetition_count)
         parts = [Projector(self.sharing, tiles, secret).finish(source) for tiles, source in self.segments]
-        return CheckedSide(self.sharing, secret, Projection.concatenate(parts))
+        return CheckedSide(self.sharing, secret), parts
 
 
 class Stripe:
@@ -71,16 +90,26 @@ class Stripe:
         self.b = EncodedSide(rng, layout.b, b_index, b_values)
 
     def build_verifier(self, repetition_count=None):
-        return StripeVerifier(self.a.project(repetition_count), self.b.project(repetition_count))
+        """Each segment of side a is multiplied by its range of side b, as on the segment's shard."""
+        (a, a_parts), (b, b_parts) = self.a.project(repetition_count), self.b.project(repetition_count)
+        code, b_projection = a.sharing.code, Projection.concatenate(b_parts)
+        terms = [
+            compute_expected_values(
+                code, part, b_projection.slice_inner(*a.sharing.get_block_range(tiles), code.inner_splits)
+            )
+            for part, (tiles, _) in zip(a_parts, self.a.segments, strict=True)
+        ]
+        return StripeVerifier(a, b, terms)
 
     def compute_pieces(self, points):
         a_shares, b_shares = (np.concatenate(side.encode_tiles(points), -1) for side in (self.a, self.b))
         return [multiply(a, b.transpose(0, 2, 1)) for a, b in zip(a_shares, b_shares, strict=True)]
 
     def decode(self, points, pieces):
-        array = allocate_pieces(self.a.sharing, self.b.sharing)
-        array[:] = np.stack(pieces, 1).reshape(array.shape)
-        return decode_stripe(self.a.sharing, self.b.sharing, points, array)
+        a, b = self.a.sharing, self.b.sharing
+        product = np.empty((a.width, b.width), np.int64)
+        decode_packed_stripe(a, b, points, [pack_piece(piece) for piece in pieces], product)
+        return product
 
 
 def compute_blocks(rng, layout, left, right, block_indexes, out):
@@ -91,7 +120,7 @@ def compute_blocks(rng, layout, left, right, block_indexes, out):
             stripe = Stripe(rng, layout, left, right, block_index, part_index)
             points = draw_points(rng, layout.code.recovery_threshold)
             pieces, verifier = stripe.compute_pieces(points), stripe.build_verifier()
-            assert all(map(verifier.check_piece, points, pieces))
+            assert all(check_pieces(verifier, points, pieces))
             product = stripe.decode(points, pieces)
             assert verifier.check_product(product)
             total = total + product

@@ -7,6 +7,8 @@ with probability at most 2/p.
 
 A decoded stripe C is accepted if u'Cv = (u'A)(Bv) for other secret vectors, in the arithmetic of
 `privmm.field.integer_check`. That check alone carries the error bound; the test of pieces names liars.
+
+Both right-hand sides are sums over the inner dimension, so each range of it can be computed on another shard.
 """
 
 from collections.abc import Sequence
@@ -18,11 +20,11 @@ from numpy.typing import NDArray
 
 from privmm.coding.geometry import SharingGeometry
 from privmm.coding.masks import KeyStream, Purpose, fill_from_key
+from privmm.coding.parameters import Code
 from privmm.coding.sharing import Integers, Sharing, Source
 from privmm.field import integer_check
 from privmm.field.bilinear_forms import BilinearForms
 from privmm.field.gemm import PackedMatrix, multiply, pack_right
-from privmm.field.packing import pack_residues
 from privmm.field.polynomial import build_vandermonde
 from privmm.field.primes import PRIMES, Buffer, Bytes, Residues
 
@@ -66,6 +68,12 @@ class Projection(NamedTuple):
         return Projection(
             np.concatenate([part.coefficients for part in parts], axis=-1),
             np.concatenate([part.plaintext for part in parts]),
+        )
+
+    def slice_inner(self, start: int, stop: int, inner_splits: int) -> "Projection":
+        """Return a range of the share's inner dimension, counted from this projection's start."""
+        return Projection(
+            self.coefficients[..., start:stop], self.plaintext[start * inner_splits : stop * inner_splits]
         )
 
 
@@ -113,34 +121,44 @@ class Projector:
         return self.projection
 
 
+class ExpectedValues(NamedTuple):
+    """The right-hand sides of a cell's checks, or the terms that one inner range contributes to them."""
+
+    polynomial: NDArray[np.int64]
+    """The coefficients of (u'f(x)) (v'g(x))', unreduced, as (primes, repetitions, recovery threshold)."""
+    total: int
+    """(u'A)(Bv)."""
+
+
+def compute_expected_values(code: Code, a: Projection, b: Projection) -> ExpectedValues:
+    """Multiply the projections of one inner range."""
+    exponents = np.add.outer(code.get_exponents("a"), code.get_exponents("b")).ravel()
+    repetition_count = a.coefficients.shape[2]
+    polynomial = np.empty((code.prime_count, repetition_count, code.recovery_threshold), np.int64)
+    for repetition in range(repetition_count):
+        left, right = a.coefficients[:, :, repetition], b.coefficients[:, :, repetition]
+        for prime_index, terms in enumerate(multiply(left, right.transpose(0, 2, 1))):
+            polynomial[prime_index, repetition] = np.bincount(exponents, terms.ravel())
+    return ExpectedValues(polynomial, integer_check.multiply_vectors(a.plaintext, b.plaintext))
+
+
 class CheckedSide(NamedTuple):
     sharing: Sharing
     secret: CheckSecret
-    projection: Projection
 
 
 class StripeVerifier:
-    def __init__(self, a: CheckedSide, b: CheckedSide) -> None:
+    def __init__(self, a: CheckedSide, b: CheckedSide, terms: Sequence[ExpectedValues]) -> None:
+        """`terms` come from inner ranges that cover the sharings exactly once."""
         self.a_sharing, self.b_sharing = a.sharing, b.sharing
-        code = a.sharing.code
         self._forms = BilinearForms(*(side.secret.build_piece_vectors(side.sharing) for side in (a, b)))
         self._a_integer_vector = a.secret.build_integer_vector(a.sharing)
         self._b_integer_vector = b.secret.build_integer_vector(b.sharing)
-        self._expected_total = integer_check.multiply_vectors(a.projection.plaintext, b.projection.plaintext)
-        exponents = np.add.outer(code.get_exponents("a"), code.get_exponents("b")).ravel()
-        shape = (code.prime_count, a.secret.repetition_count, code.recovery_threshold)
-        polynomial = np.empty(shape, np.int64)
-        for repetition in range(a.secret.repetition_count):
-            left, right = (side.projection.coefficients[:, :, repetition] for side in (a, b))
-            for prime_index, terms in enumerate(multiply(left, right.transpose(0, 2, 1))):
-                polynomial[prime_index, repetition] = np.bincount(exponents, terms.ravel())
-        primes = np.array(PRIMES[: code.prime_count])[:, None, None]
+        self._expected_total = sum(term.total for term in terms) % integer_check.CHECK_MODULUS
+        polynomial = np.sum([term.polynomial for term in terms], axis=0)
+        primes = np.array(PRIMES[: len(polynomial)])[:, None, None]
         self._expected_polynomial = ((polynomial + primes // 2) % primes - primes // 2).astype(np.int16)
         self._expected_values: dict[int, NDArray[np.int64]] = {}
-
-    def check_piece(self, point: int, piece: Residues) -> bool:
-        """Test a piece of canonical residues, of shape (primes, a's block_width, b's block_width)."""
-        return self.check_packed_piece(point, pack_residues(piece.reshape(len(piece), -1)))
 
     def check_packed_piece(self, point: int, packed: Buffer) -> bool:
         """Test an untrusted piece in its 12-bit wire form: its length, its range and Freivalds' test."""

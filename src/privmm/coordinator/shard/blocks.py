@@ -12,7 +12,6 @@ from privmm.chunks.format import Frame
 from privmm.chunks.replication import FRAME_COUNT, ChunkReplicator
 from privmm.chunks.routing import ChunkNotFoundError
 from privmm.chunks.server import respond_with_frame
-from privmm.coding.verification import StripeVerifier
 from privmm.coordinator import messages
 from privmm.coordinator.shard.cell import CellPieces
 from privmm.coordinator.shard.collector import Collector
@@ -20,6 +19,7 @@ from privmm.coordinator.shard.failures import retry_while_unavailable
 from privmm.coordinator.shard.operands import SharingRetiredError
 from privmm.coordinator.shard.products import BlockProduct, build_range_error
 from privmm.coordinator.shard.segments import Segment, SegmentStore
+from privmm.coordinator.shard.verifiers import VerifierBuilder
 from privmm.errors import PrivmmError
 from privmm.metadata.records import Chunk
 from privmm.scheduling.commands import Message, OpenCell
@@ -40,6 +40,7 @@ class BlockRunner:
         self,
         collector: Collector,
         segments: SegmentStore,
+        verifiers: VerifierBuilder,
         chunks: ChunkReplicator,
         data_address: str,
         send_event: Callable[[Message], None],
@@ -47,7 +48,7 @@ class BlockRunner:
     ) -> None:
         self._collector, self._segments, self._chunks = collector, segments, chunks
         self._send_event, self._report_failure = send_event, report_failure
-        self._data_address = data_address
+        self._verifiers, self._data_address = verifiers, data_address
         self._blocks: dict[int, _Block] = {}
         self._placements: dict[int, list[list[SegmentSpec]]] = {}
         """By cell ID: the segments of both sides."""
@@ -105,8 +106,7 @@ class BlockRunner:
         )
         with self._collector.collect_pieces(command.cell_id, cell):
             await cell.has_piece.wait()  # By now, encoding has done the projections.
-            sides = await asyncio.gather(*map(self._segments.project_sharing, specs))
-            verifier = await run_computation(sides[0].projection.coefficients.nbytes, StripeVerifier, *sides)
+            verifier = await self._verifiers.build_verifier(*specs)
             cell.set_verifier(verifier)
             await cell.is_complete.wait()
         pieces = [piece.data for piece in cell.accepted.values()]
@@ -130,7 +130,7 @@ class BlockRunner:
         for side in sides:
             side[0].operand.is_retired = True
         try:
-            verifier = StripeVerifier(*[await self._segments.project_with_new_secret(side) for side in sides])
+            verifier = await self._verifiers.build_full_verifier(*sides)
             forged = [
                 item
                 for point, item in cell.accepted.items()

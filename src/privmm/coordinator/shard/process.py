@@ -19,7 +19,8 @@ from privmm.coordinator.shard.failures import describe_failure
 from privmm.coordinator.shard.link_probe import LINK_PROBE_ROUTE, LinkProber
 from privmm.coordinator.shard.operands import OperandStore
 from privmm.coordinator.shard.scheduler_link import SchedulerLink
-from privmm.coordinator.shard.segments import PROJECTION_ROUTE, SegmentStore
+from privmm.coordinator.shard.segments import SegmentStore
+from privmm.coordinator.shard.verifiers import EXPECTED_VALUES_ROUTE, PROJECTION_ROUTE, VerifierBuilder
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.protocol import messages as worker_messages
 from privmm.protocol.connection import encode_frame
@@ -46,8 +47,9 @@ class Shard:
         self._chunks = ChunkReplicator(config)
         self._sessions = SessionTable(self, worker_messages.DataReport)
         self._operands = OperandStore(self._main.send_message)
-        self._segments = SegmentStore(
-            self._chunks, self._operands, self._name, config.shard_memory_bytes, self._link.silence
+        self._segments = SegmentStore(self._chunks, self._operands, config.shard_memory_bytes)
+        self._verifiers = VerifierBuilder(
+            self._segments, self._chunks.session, self._name, config.shard_memory_bytes, self._link.silence
         )
         send_event = self._link.send_event
         self._distributor = Distributor(
@@ -63,6 +65,7 @@ class Shard:
         self._blocks = BlockRunner(
             self._collector,
             self._segments,
+            self._verifiers,
             self._chunks,
             _get_data_url(config.endpoint, index).raw_authority,
             send_event,
@@ -77,7 +80,8 @@ class Shard:
         await self._has_view.wait()  # No peer is admitted before exclusions and revocations are known.
         config = self._config
         application = create_data_application(config, self._chunks, self._sessions.is_revoked)
-        application.router.add_get(PROJECTION_ROUTE, self._segments.send_projection)
+        application.router.add_post(PROJECTION_ROUTE, self._verifiers.send_projection)
+        application.router.add_post(EXPECTED_VALUES_ROUTE, self._verifiers.send_expected_values)
         application.router.add_get(
             HELD_CHUNK_ROUTE, self._blocks.send_held_chunk, name="held", allow_head=False
         )
@@ -161,6 +165,7 @@ class Shard:
                 self._operands.receive_reply(message)
             case messages.SetsDeleted(set_ids):
                 self._segments.forget_sets(set_ids)
+                self._verifiers.forget_sets(set_ids)
 
     def _apply_view(self, view: messages.ClusterView) -> None:
         self._sessions.set_view(view)
@@ -170,7 +175,7 @@ class Shard:
             for record in view.coordinators
             for index in range(record.shard_count)
         }
-        self._segments.shard_urls = {
+        self._verifiers.shard_urls = {
             name: _get_data_url(endpoint, index) for name, (endpoint, index) in shards.items()
         }
         leader = view.leader
