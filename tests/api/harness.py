@@ -101,7 +101,7 @@ class Node:
         coordinators = catalog.get_all(CoordinatorRecord)
         catalog.subscribe(lambda *_: chunks.set_coordinators(list(coordinators.values())))
         membership = Membership(msgspec.structs.replace(self.config, etcd=None), catalog)
-        streams = Streams(JobTable(1, lambda message: None))
+        streams = Streams(JobTable(1, lambda message: None), None)
         context = Context(self.config, catalog, membership, chunks, lambda: self.telemetry, lambda: streams)
         applications = (
             create_api_application(context),

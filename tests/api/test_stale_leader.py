@@ -15,7 +15,9 @@ def test_consumer_leaves_a_leader_without_a_quorum(harness):
     connection = harness.connect([stale, successor])._connection
 
     def poll_blocks(version):
-        poll = StreamPoll(session_id="session", delivered_rows={}, version=version, wait_s=0.01)
+        poll = StreamPoll(
+            session_id="session", delivered_rows={}, reading_run_ids=(), version=version, wait_s=0.01
+        )
         return connection.request("POST", "/v1/consumers/consumer", StreamReply, poll).version
 
     version = poll_blocks(-1)

@@ -155,6 +155,76 @@ def test_slow_consumer_slows_only_its_own_part(cluster, client):
         assert slow_part.result() == 1
 
 
+def run_products_of_two_sizes(client, consume_blocks):
+    """Either cohort's products alone fill the memory for consumers. The smaller cohort's run first."""
+    a, b, expected = draw_inputs(0, 60_000, 40, 100)
+    features = {"large": a, "small": a[:7000]}
+
+    def check_product(product, blocks):
+        rows = np.concatenate(consume_blocks(f"{product.features}/{product.weights}", blocks))
+        assert np.array_equal(rows, expected[: len(features[product.features])])
+
+    weights = {"b0": b, "b1": b.copy()}
+    summary = client.run_batch(features, weights, consumer=check_product, deadline_s=TIMEOUT_S)
+    assert (summary.succeeded_count, summary.failures) == (4, {})
+
+
+def test_consumer_calls_that_wait_for_their_turn_finish(client):
+    """Each call reads one array before it waits, and the first turn is that of the last product to run."""
+    names, turn = ["large/b1", "large/b0", "small/b1", "small/b0"], threading.Condition()
+
+    def consume_in_turn(name, blocks):
+        first_rows = next(blocks)
+        with turn:
+            assert turn.wait_for(lambda: names[0] == name, TIMEOUT_S)
+            arrays = [first_rows, *blocks]
+            names.pop(0)
+            turn.notify_all()
+        return arrays
+
+    run_products_of_two_sizes(client, consume_in_turn)
+
+
+def test_consumer_that_handles_one_product_at_a_time_finishes(client):
+    """The call that holds the lock reads a large product, while the small ones are unread."""
+    lock, has_large_started = threading.Lock(), threading.Event()
+
+    def consume_under_lock(name, blocks):
+        if name.startswith("small"):
+            assert has_large_started.wait(TIMEOUT_S)
+        with lock:
+            has_large_started.set()
+            return list(blocks)
+
+    run_products_of_two_sizes(client, consume_under_lock)
+
+
+def test_blocked_consumers_give_their_memory_to_another_batch(cluster, client):
+    (a, b, expected), may_continue, jobs = draw_inputs(0, *SHAPE), threading.Event(), []
+
+    def check_product(product, blocks):
+        rows = [next(blocks)]
+        jobs.append(product.job)
+        assert may_continue.wait(TIMEOUT_S)
+        assert np.array_equal(np.concatenate([*rows, *blocks]), expected)
+
+    def run_blocked_batch(_):
+        with cluster.connect() as other_client:
+            return other_client.run_batch({"a": a}, {"b": b}, consumer=check_product).succeeded_count
+
+    def wait_for_suspensions(_):
+        wait_until(lambda: all("not read" in (job.get_status().delay_cause or "") for job in jobs))
+
+    with ThreadPoolExecutor(4) as executor:
+        counts = executor.map(run_blocked_batch, range(4))
+        try:
+            wait_until(lambda: len(jobs) == 4)
+            stream_product(cluster, client, interrupt=wait_for_suspensions)
+        finally:
+            may_continue.set()
+        assert list(counts) == [1] * 4
+
+
 def test_wide_window_reads_the_blocks_of_its_last_cohort_first(cluster, client, monkeypatch):
     """The last job is of a smaller size class, so it runs first, and it fills the memory for consumers."""
     monkeypatch.setattr(batch_plan, "GROUP_BYTES", 1)

@@ -208,7 +208,9 @@ async def test_absent_consumers_are_forgotten_while_the_cluster_is_busy(leader, 
     directory = leader.dispatcher.streams
     await leader.start_job(await leader.create_inputs(SHAPE))
     for consumer_id in map(str, range(100)):
-        await directory.poll(consumer_id, StreamPoll(session_id="session", delivered_rows={}))
+        await directory.poll(
+            consumer_id, StreamPoll(session_id="session", delivered_rows={}, reading_run_ids=())
+        )
     await leader.create_inputs(SHAPE)  # Any change wakes the leader's timers.
     await leader.wait_until(lambda: not directory._consumers)
 
@@ -219,7 +221,9 @@ async def test_absent_consumers_are_forgotten_while_the_cluster_is_busy(leader, 
 )
 async def test_timeout_of_a_job_that_makes_progress_blames_no_worker(leader, consumer_id, cause):
     leader.set_fleet(POINTS, shard_memory_bytes=64 << 20)
-    await leader.dispatcher.streams.poll("consumer", StreamPoll(session_id="session", delivered_rows={}))
+    await leader.dispatcher.streams.poll(
+        "consumer", StreamPoll(session_id="session", delivered_rows={}, reading_run_ids=())
+    )
     spec = await leader.start_job(await leader.create_inputs(SHAPE), deadline_s=3, consumer_id=consumer_id)
     assert spec.run.consumer_id == consumer_id
     leader.report_block(spec, 0)
@@ -234,7 +238,9 @@ async def test_plan_for_a_consumer_is_not_transposed_for_a_small_gain(leader, mo
         planner, "_get_penalty", lambda c, problem: get_penalty(c, problem) / 1.5**c.transposed
     )
     monkeypatch.setattr(planner, "plan_product", planner.plan_product.__wrapped__)
-    await leader.dispatcher.streams.poll("consumer", StreamPoll(session_id="session", delivered_rows={}))
+    await leader.dispatcher.streams.poll(
+        "consumer", StreamPoll(session_id="session", delivered_rows={}, reading_run_ids=())
+    )
     stored = await leader.start_job(await leader.create_inputs((2000, 500, 2000)))
     streamed = await leader.start_job(await leader.create_inputs((2000, 500, 2000)), consumer_id="consumer")
     assert stored.layout.a.transposed and streamed.run.consumer_id == "consumer"

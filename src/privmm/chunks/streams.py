@@ -27,6 +27,8 @@ class StreamPoll(Request, frozen=True, kw_only=True):
     """Random for each run of the consumer. A new one starts its unfinished jobs from their first rows."""
     delivered_rows: Annotated[dict[str, Dimension], msgspec.Meta(max_length=MAX_UNFINISHED_JOB_COUNT)]
     """By run ID. The blocks above these rows are freed."""
+    reading_run_ids: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_UNFINISHED_JOB_COUNT)]
+    """The products whose next rows the consumer has asked for."""
     lost_block_ids: tuple[int, ...] = ()
     """Blocks that could not be read. They are computed again."""
     version: int = -1
@@ -37,7 +39,7 @@ class StreamPoll(Request, frozen=True, kw_only=True):
 class StreamReply(Reply, frozen=True):
     version: int
     blocks: dict[str, list[HeldBlock]]
-    """By run ID."""
+    """By run ID. An empty list is a suspended job, which resumes once it is in `reading_run_ids`."""
 
 
 class StreamDirectory(Protocol):

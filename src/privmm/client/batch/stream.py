@@ -21,7 +21,6 @@ from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.protocol.api import JobInfo
 
 _POLL_WAIT_S = 0.5
-_MAX_UNCONSUMED_COUNT = 8
 
 
 class BlockStream:
@@ -30,12 +29,11 @@ class BlockStream:
         self._path, self._session_id = create_path("consumers", consumer_id), secrets.token_hex(8)
         self._blocks: dict[str, list[HeldBlock]] = {}
         self._delivered_rows: dict[str, int] = {}
+        self._reading_run_ids: set[str] = set()
         self._lost_ids: set[int] = set()
         self._error: BaseException | None = None
         self._changed, self._has_news = asyncio.Event(), asyncio.Event()
         self._reader: BlockReader
-        self.read_slots = asyncio.Semaphore(_MAX_UNCONSUMED_COUNT)
-        """Bounds the unconsumed rows. The caller of `iterate_rows` releases one for each array."""
         self.outcomes: dict[str, JobInfo | None] = {}
         """By run ID: the watched jobs that have ended, or None for a deleted one."""
 
@@ -61,9 +59,10 @@ class BlockStream:
         self._connection.watcher.unsubscribe([run_id], self._record_outcome)
         for entries in (self.outcomes, self._delivered_rows):
             entries.pop(run_id, None)
+        self._reading_run_ids.discard(run_id)
 
     async def wait_for_jobs(self, run_ids: Collection[str]) -> list[str]:
-        """Return those of the watched `run_ids` that have a block or have ended, once there is one."""
+        """Return those of the watched `run_ids` that can be read or have ended, once there is one."""
 
         def list_available() -> list[str]:
             return [run_id for run_id in self._blocks | self.outcomes if run_id in run_ids]
@@ -74,6 +73,7 @@ class BlockStream:
     async def iterate_rows(self, run_id: str, shape: tuple[int, int]) -> AsyncIterator[Rows]:
         """Yield consecutive rows of a product, to its end or until the job ends in another way."""
         row, failed_at = 0, None
+        self._reading_run_ids.add(run_id)
         while row < shape[0]:
             await self._wait_until(lambda: run_id in self.outcomes or self._find_band(run_id, row, shape[1]))  # noqa: B023
             if run_id in self.outcomes:
@@ -82,7 +82,10 @@ class BlockStream:
                 async for rows in self._read_rows(run_id, row, shape[1]):
                     row, failed_at = row + len(rows), None
                     self._delivered_rows[run_id] = row
+                    self._reading_run_ids.discard(run_id)
                     yield rows
+                    if row < shape[0]:
+                        self._reading_run_ids.add(run_id)
             except (PrivmmError, aiohttp.ClientError, OSError) as error:
                 failed_at = failed_at or time.monotonic()
                 if self._error or time.monotonic() > failed_at + self._connection.transport.retry_timeout_s:
@@ -121,7 +124,6 @@ class BlockStream:
                     if task.exception() and self._find_band(run_id, item.rows[0], column_count) == item.band:
                         self._lost_ids |= {block.id for block in item.band}
                     rows = task.result()
-                    await self.read_slots.acquire()
                     reader.end_read(*reads.popleft(), has_waited)
                     has_waited = False
                     yield rows
@@ -161,6 +163,7 @@ class BlockStream:
         poll = StreamPoll(
             session_id=self._session_id,
             delivered_rows=self._delivered_rows,
+            reading_run_ids=tuple(self._reading_run_ids),
             lost_block_ids=tuple(self._lost_ids),
             version=version,
             wait_s=wait_s,

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Generator
-from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -13,8 +12,11 @@ from privmm.client.batch.block_reader import Rows
 from privmm.client.batch.stream import BlockStream
 from privmm.client.job import Job
 from privmm.client.transport import create_path
-from privmm.errors import InvalidInputError, PrivmmError
+from privmm.errors import InvalidInputError
 from privmm.protocol.api import JobStatus
+
+_MAX_UNCONSUMED_COUNT = 2
+"""Arrays of one product. A limit over all products would let an unread one block the others."""
 
 
 class StreamedJob(Job):
@@ -40,36 +42,24 @@ class StreamedJob(Job):
         if self._is_read:
             raise InvalidInputError(f"the product of job {self.id!r} is streamed, and can be read only once")
         self._is_read, row = True, 0
-        connection, stream, arrays = self._connection, self._stream, asyncio.Queue[Rows | Exception | None]()
+        connection, arrays = self._connection, asyncio.Queue[Rows | Exception | None](_MAX_UNCONSUMED_COUNT)
 
         async def read_rows() -> None:
             try:
-                async for rows in stream.iterate_rows(self.info.run_id, self.shape):
-                    arrays.put_nowait(rows)
-                arrays.put_nowait(None)
+                async for rows in self._stream.iterate_rows(self.info.run_id, self.shape):
+                    await arrays.put(rows)
+                await arrays.put(None)
             except Exception as error:
-                arrays.put_nowait(error)
-
-        async def take_rows() -> Rows | None:
-            if isinstance(item := await arrays.get(), Exception):
-                raise item
-            if item is not None:
-                stream.read_slots.release()
-            return item
-
-        def discard_rows() -> None:
-            while not arrays.empty():
-                if isinstance(arrays.get_nowait(), np.ndarray):
-                    stream.read_slots.release()
+                await arrays.put(error)
 
         reader = connection.start(read_rows())
         try:
-            while (rows := connection.run(take_rows())) is not None:
+            while (rows := connection.run(arrays.get())) is not None:
+                if isinstance(rows, Exception):
+                    raise rows
                 row += len(rows)
                 yield rows
         finally:
             reader.cancel()
-            with suppress(PrivmmError):
-                connection.schedule(discard_rows)
         if row < self.shape[0]:  # The job has failed, or has gone on as a stored job.
             yield from super()._iterate_blocks(super()._wait_for_manifest(None), row)

@@ -47,7 +47,7 @@ class Dispatcher:
         self._context, self._catalog = context, context.catalog
         self._table, self._sharings = JobTable(epoch, send_to_scheduler), SharingIndex(context.catalog)
         self._planner = JobPlanner(context, self._sharings)
-        self.streams = Streams(self._table)
+        self.streams = Streams(self._table, self._planner)
         self._link_rates = LinkRateKeeper(context, self._table)
         self._starter = JobStarter(context, self._table, self._planner, self.streams, self._link_rates)
         self._committer = Committer(context, self._table)

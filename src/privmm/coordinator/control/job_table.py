@@ -51,7 +51,7 @@ class JobTable:
         self.started: dict[str, ActiveJob] = {}
         self.consumer_job_counts = Counter[str | None]()
         self._held_jobs = defaultdict[str | int, set[ActiveJob]](set)
-        """By the ID of the consumer whose result space they await, or by the number of workers they need."""
+        """By the key of `hold_job`."""
         self.queue = JobQueue()
         self.may_start = asyncio.Event()
         self.on_stop: Callable[[JobRecord], None] = lambda record: None
@@ -92,7 +92,12 @@ class JobTable:
         asyncio.get_running_loop().call_later(delay_s, self.requeue_job, job)
 
     def hold_job(self, job: ActiveJob, key: str | int) -> None:
-        """Keep the job until `resume_jobs` gets `key`: a consumer's ID, or the number of workers it needs."""
+        """Keep the job from the scheduler until `resume_jobs` gets `key`.
+
+        The key is the number of workers that the job needs, the ID of the consumer whose result space it
+        awaits, or its own run ID while it awaits a reader.
+        """
+        self._stop_job(job)
         job.hold_key = key
         self._held_jobs[key].add(job)
 

@@ -120,7 +120,7 @@ class JobStarter:
         )
 
     async def _hand_over(self, job: ActiveJob) -> None:
-        consumer_id = self._streams.choose_consumer(job, self._planner)
+        consumer_id = self._streams.choose_consumer(job)
         shortage = None if consumer_id else await self._find_space_shortage(job)
         record, plan = job.record, job.record.plan
         if not (

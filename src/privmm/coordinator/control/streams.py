@@ -2,6 +2,10 @@
 
 A consumer holds its lease by polling. All of this is soft state: after a failover, each consumer says how
 far it has read, and the rest is computed again.
+
+A consumer that stops reading must not keep other jobs from the shards' memory, its own included: the code
+that reads one product may be waiting for another. So its jobs are suspended, which discards their blocks.
+Each resumes when the consumer asks for its next rows.
 """
 
 import asyncio
@@ -21,6 +25,10 @@ from privmm.scheduling.window import CONSUMER_MEMORY_FRACTION
 
 _MAX_BAND_BYTES = 1 << 30
 _LEASE_CHECK_INTERVAL_S = 1.0
+_READ_TIMEOUT_S = 5.0
+"""A consumer that has read no row for this long is blocked."""
+_MAX_READ_TIMEOUT_S = 80.0
+"""The timeout doubles up to this value, so that the blocks of a very slow reader are seldom discarded."""
 
 
 @dataclass
@@ -30,6 +38,12 @@ class _Consumer:
     """None before the first poll, and after the lease has lapsed."""
     has_lapsed: bool = False
     delivered_rows: dict[str, int] = field(default_factory=dict)
+    reading_run_ids: set[str] = field(default_factory=set)
+    suspended_run_ids: set[str] = field(default_factory=set)
+    progressed_at: float = 0.0
+    """When it last read a row, or had no block to read."""
+    read_timeout_s: float = _READ_TIMEOUT_S
+    """Applies while it asks for no rows."""
     blocks: dict[str, dict[int, HeldBlock]] = field(default_factory=dict)
     """By run ID and block ID."""
     version: int = 0
@@ -39,8 +53,8 @@ class _Consumer:
 
 
 class Streams:
-    def __init__(self, table: JobTable) -> None:
-        self._table = table
+    def __init__(self, table: JobTable, planner: JobPlanner) -> None:
+        self._table, self._planner = table, planner
         self._consumers: dict[str, _Consumer] = {}
         self._consumer_ids: dict[str, str] = {}
         """By run ID, for the jobs that have stored products."""
@@ -72,17 +86,14 @@ class Streams:
             )
         return True
 
-    def choose_consumer(self, job: ActiveJob, planner: JobPlanner) -> str | None:
+    def choose_consumer(self, job: ActiveJob) -> str | None:
         """Return the job's consumer if that is present, and can read the plan's blocks in row order."""
         record = job.record
         if not (record.consumer_id and record.plan and self._get_consumer(record.consumer_id).session_id):
             return None
-        layout, fleet = record.plan.layout, planner.summarize_fleet()
-        capacity_bytes = CELL_MEMORY_FRACTION * fleet.shard_memory_bytes * fleet.shard_count
+        layout = record.plan.layout
         band_bytes = get_product_buffer_bytes(layout.a.bounds[1], record.shape[2])
-        is_streamable = not layout.a.transposed and band_bytes <= min(
-            _MAX_BAND_BYTES, CONSUMER_MEMORY_FRACTION * capacity_bytes
-        )
+        is_streamable = not layout.a.transposed and band_bytes <= min(_MAX_BAND_BYTES, self._get_pool_bytes())
         return record.consumer_id if is_streamable and not job.entry_count else None
 
     def release_space(self, run_id: str) -> None:
@@ -109,6 +120,8 @@ class Streams:
         if job and job.run == report.run and report.run.consumer_id:
             consumer = self._consumers[report.run.consumer_id]
             block = HeldBlock(report.block_id, report.rows, report.columns, tuple(report.chunks))
+            if not any(consumer.blocks.values()):
+                consumer.progressed_at = time.monotonic()
             consumer.blocks.setdefault(report.run.run_id, {})[block.id] = block
             self._release_blocks(consumer, set())
             _announce_change(consumer)
@@ -125,17 +138,17 @@ class Streams:
             self._restart_jobs(consumer_id, poll.session_id)
         consumer.polled_at = time.monotonic()
         for run_id in poll.delivered_rows.keys() & self._table.jobs.keys():
-            consumer.delivered_rows[run_id] = max(
-                poll.delivered_rows[run_id], consumer.delivered_rows.get(run_id, 0)
-            )
+            if poll.delivered_rows[run_id] > consumer.delivered_rows.get(run_id, 0):
+                consumer.delivered_rows[run_id] = poll.delivered_rows[run_id]
+                consumer.progressed_at = consumer.polled_at
+        consumer.reading_run_ids = set(poll.reading_run_ids)
+        self._resume_jobs(consumer, consumer.reading_run_ids)
         self._release_blocks(consumer, set(poll.lost_block_ids))
         if poll.wait_s and poll.version == consumer.version:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(consumer.changed.wait(), poll.wait_s)
-        return StreamReply(
-            consumer.version,
-            {run_id: list(blocks.values()) for run_id, blocks in consumer.blocks.items() if blocks},
-        )
+        held = {run_id: list(blocks.values()) for run_id, blocks in consumer.blocks.items() if blocks}
+        return StreamReply(consumer.version, {run_id: [] for run_id in consumer.suspended_run_ids} | held)
 
     def expire_leases(self) -> float:
         """Let the jobs of absent consumers go on as stored jobs. Return the seconds until the next check."""
@@ -147,6 +160,10 @@ class Streams:
             consumer.delivered_rows = {
                 key: row for key, row in consumer.delivered_rows.items() if key in self._table.jobs
             }
+            consumer.suspended_run_ids &= self._table.jobs.keys()
+            timeout_s = _READ_TIMEOUT_S if consumer.reading_run_ids else consumer.read_timeout_s
+            if now > consumer.progressed_at + timeout_s:
+                self._suspend_unread_jobs(consumer_id)
             if not consumer.has_lapsed and now > consumer.polled_at + CONSUMER_LEASE_S:
                 self._restart_jobs(consumer_id, None)
             if consumer.has_lapsed and not (
@@ -161,12 +178,53 @@ class Streams:
             self._consumers[consumer_id] = _Consumer(time.monotonic(), version=self._table.epoch << 24)
         return self._consumers[consumer_id]
 
+    def _get_pool_bytes(self) -> float:
+        """Return the shards' memory for the blocks of all consumers."""
+        fleet = self._planner.summarize_fleet()
+        return CONSUMER_MEMORY_FRACTION * CELL_MEMORY_FRACTION * fleet.shard_memory_bytes * fleet.shard_count
+
+    def _suspend_unread_jobs(self, consumer_id: str) -> None:
+        """Free a blocked consumer's memory, if it holds much of its quota and some other job has to wait."""
+        consumer, started = self._consumers[consumer_id], self._table.started
+        unread = {
+            run_id: blocks
+            for run_id, blocks in consumer.blocks.items()
+            if blocks and run_id not in consumer.reading_run_ids
+        }
+        unread_bytes = sum(
+            get_product_buffer_bytes(block.rows[1] - block.rows[0], block.columns[1] - block.columns[0])
+            for blocks in unread.values()
+            for block in blocks.values()
+        )
+        if not unread or len(unread) == len(started):
+            return
+        if 2 * unread_bytes < self._get_pool_bytes() / len(self._consumers):
+            return
+        # Jobs without a block are suspended too. They would only fill the quota again, and the reply then
+        # names them, so that the consumer can ask for any of them.
+        for run_id, job in list(started.items()):
+            is_finished = self.get_delivered_rows(job) == job.record.shape[0]
+            is_streamed = job.run is not None and job.run.consumer_id == consumer_id
+            if is_streamed and not is_finished and run_id not in consumer.reading_run_ids:
+                job.delay_cause = "its batch has not read the finished rows"
+                self._table.hold_job(job, run_id)
+                consumer.suspended_run_ids.add(run_id)
+        if not consumer.reading_run_ids:
+            consumer.read_timeout_s = min(2 * consumer.read_timeout_s, _MAX_READ_TIMEOUT_S)
+        _announce_change(consumer)
+
+    def _resume_jobs(self, consumer: _Consumer, run_ids: set[str]) -> None:
+        for run_id in consumer.suspended_run_ids & run_ids:
+            consumer.suspended_run_ids.remove(run_id)
+            self._table.resume_jobs(run_id)
+
     def _restart_jobs(self, consumer_id: str, session_id: str | None) -> None:
         consumer = self._consumers[consumer_id]
         consumer.session_id, consumer.has_lapsed, consumer.delivered_rows = session_id, session_id is None, {}
         for job in list(self._table.started.values()):
             if job.run and job.run.consumer_id == consumer_id:
                 self._table.requeue_job(job)
+        self._resume_jobs(consumer, consumer.suspended_run_ids)
         self._table.resume_jobs(consumer_id)
 
     def _forget_blocks(self, record: JobRecord) -> None:
