@@ -19,7 +19,7 @@ from privmm.coding.parameters import Code, Partition, divide_up
 from privmm.coding.sharing import Sharing, Source
 from privmm.field.packing import pack_residues
 from privmm.field.primes import count_primes
-from privmm.scheduling.specs import ShareSpec
+from privmm.protocol.specs import ShareSpec
 
 _WINDOW_STRIPE_COUNT = 48
 

@@ -14,11 +14,10 @@ import numpy as np
 
 from privmm.coding.geometry import get_set_id
 from privmm.field.packing import unpack_residues
-from privmm.protocol import messages
+from privmm.protocol import commands, messages
 from privmm.protocol.connection import Connection
 from privmm.protocol.identity import create_server_context, get_peer_identity
-from privmm.scheduling import commands
-from privmm.scheduling.specs import ShareSpec
+from privmm.protocol.specs import ShareSpec
 
 _TILE_S = 0.5
 _MAX_SHARES_IN_TRANSIT = 2

@@ -23,7 +23,7 @@ from privmm.field.crt import combine_residues, reduce_integers
 from privmm.field.gemm import multiply, multiply_and_pack
 from privmm.field.polynomial import build_interpolation_matrix, build_vandermonde
 from privmm.field.primes import PRIMES, count_primes
-from privmm.scheduling.specs import ShareSpec
+from privmm.protocol.specs import ShareSpec
 from privmm.testing.simulator.cluster import PRIME_COUNT
 
 _FIRST_NODE = 2001  # Lagrange nodes are above every worker's point.

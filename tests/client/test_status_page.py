@@ -10,8 +10,8 @@ from playwright.sync_api import expect
 
 from privmm.client import serve_status_page
 from privmm.coordinator.telemetry import WorkerReport
+from privmm.protocol.counters import Counters
 from privmm.protocol.operations_api import Revocation
-from privmm.scheduling.counters import Counters
 from tests.client.browser import PHONE_SIZE, find_overflow
 
 MARKUP = "<img src=x onerror=alert(1)>"

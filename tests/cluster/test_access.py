@@ -13,11 +13,10 @@ import pytest
 
 from privmm.coordinator import messages as trusted_messages
 from privmm.coordinator.sessions import WorkerSession
-from privmm.protocol import messages
+from privmm.protocol import commands, messages
 from privmm.protocol.connection import encode_frame
 from privmm.protocol.identity import create_client_context
-from privmm.scheduling import commands
-from privmm.scheduling.specs import WorkerStatus
+from privmm.protocol.specs import WorkerStatus
 from tests.cluster.support import TIMEOUT_S, check_result, run_job, start_slow_job
 
 PORTS = ["shard", "scheduler"]

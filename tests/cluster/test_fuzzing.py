@@ -13,12 +13,10 @@ import psutil
 import pytest
 
 from privmm.coordinator.sessions import MAX_CONNECTIONS_PER_WORKER
-from privmm.protocol import messages
+from privmm.protocol import commands, messages
 from privmm.protocol.connection import encode_frame
 from privmm.protocol.identity import create_client_context
-from privmm.scheduling import commands
-from privmm.scheduling.share_cache import MAX_SHARE_COUNT
-from privmm.scheduling.specs import WorkerStatus
+from privmm.protocol.specs import MAX_SHARE_COUNT, WorkerStatus
 from tests.cluster.support import (
     SMALL_SHARD_MEMORY_BYTES,
     check_result,

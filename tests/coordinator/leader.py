@@ -17,8 +17,8 @@ from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import Chunk, CoordinatorRecord, JobRecord, MatrixRecord
 from privmm.metadata.sqlite import SqliteStore
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
+from privmm.protocol.specs import WorkerStatus
 from privmm.scheduling.fleet import measure_pace
-from privmm.scheduling.specs import WorkerStatus
 
 TIMEOUT_S = 120
 

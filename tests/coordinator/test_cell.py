@@ -11,7 +11,7 @@ from privmm.coordinator.shard.cell import CellPieces, ReceivedPiece
 from privmm.coordinator.shard.failures import ProductRangeError
 from privmm.coordinator.shard.products import BlockProduct
 from privmm.field.packing import pack_residues
-from privmm.scheduling.specs import Run
+from privmm.protocol.specs import Run
 from tests.coding.pipeline import Stripe, create_layout
 
 RUN = Run("job", "0" * 32, "plan", "a", "b", 64)

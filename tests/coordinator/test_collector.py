@@ -4,8 +4,8 @@ from unittest.mock import Mock
 
 from privmm.coordinator.shard.cell import CellPieces
 from privmm.coordinator.shard.collector import Collector
+from privmm.protocol.counters import Counters
 from privmm.protocol.messages import Grant, Offer
-from privmm.scheduling.counters import Counters
 
 
 async def test_task_that_is_revoked_and_given_again_gets_a_second_grant():

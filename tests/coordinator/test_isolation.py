@@ -8,8 +8,8 @@ import pytest
 from privmm.coordinator import messages
 from privmm.coordinator.scheduler.shards import ShardLinks
 from privmm.coordinator.silence import MIN_MISSED_HEARTBEAT_COUNT, SilenceLimit
+from privmm.protocol.specs import WorkerStatus
 from privmm.scheduling.scheduler import Scheduler
-from privmm.scheduling.specs import WorkerStatus
 
 EPOCH = 7
 SILENCE_S = 100.0

@@ -19,9 +19,9 @@ from privmm.coordinator.control.holders import add_holders, count_holders
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord
 from privmm.metadata.records import JobRecord, MatrixRecord, ResultRecord, SharingSetRecord
 from privmm.planning import planner
-from privmm.scheduling.counters import Counters
+from privmm.protocol.counters import Counters
+from privmm.protocol.specs import ShareSpec
 from privmm.scheduling.job_queue import MAX_RUNNING_JOB_COUNT
-from privmm.scheduling.specs import ShareSpec
 from tests.coordinator.leader import start_leader
 
 SHAPE = (3000, 1000, 500)

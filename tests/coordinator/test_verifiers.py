@@ -17,7 +17,7 @@ from privmm.coding.verification import CheckSecret, Projector
 from privmm.coordinator.shard.segments import Segment
 from privmm.coordinator.shard.verifiers import EXPECTED_VALUES_ROUTE, PROJECTION_ROUTE, VerifierBuilder
 from privmm.coordinator.silence import SilenceLimit
-from privmm.scheduling.specs import SegmentSpec
+from privmm.protocol.specs import SegmentSpec
 from tests.coding.pipeline import Stripe, check_pieces, create_layout
 
 CODE = Code(3, 2, 2, 2, 2, 4)

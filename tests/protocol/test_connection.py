@@ -10,8 +10,7 @@ import pytest
 
 from privmm.protocol import messages
 from privmm.protocol.connection import Connection, encode_frame
-from privmm.scheduling.share_cache import MAX_SHARE_COUNT
-from privmm.scheduling.specs import WorkerStatus
+from privmm.protocol.specs import MAX_SHARE_COUNT, WorkerStatus
 
 STATUS = WorkerStatus(1 << 30, 0, 1, 1e9, 1e8)
 DISCARDED_CELL_ID = 13

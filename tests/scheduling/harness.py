@@ -6,9 +6,9 @@ By default R is 7, there are 20 workers, and a task is expected to take 1 s.
 from msgspec.structs import replace
 
 from privmm.coding.parameters import Code, Layout, Partition
-from privmm.scheduling.commands import Cancel, OpenCell, SendSegment, Task
+from privmm.protocol.commands import Cancel, OpenCell, SendSegment, Task
+from privmm.protocol.specs import JobSpec, Run, WorkerStatus
 from privmm.scheduling.scheduler import Scheduler
-from privmm.scheduling.specs import JobSpec, Run, WorkerStatus
 
 CODE = Code(2, 1, 1, 2, 2, 4)
 RECOVERY_THRESHOLD = CODE.recovery_threshold

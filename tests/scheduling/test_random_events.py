@@ -10,7 +10,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from privmm.scheduling import commands
+from privmm.protocol import commands
 from privmm.scheduling.scheduler import Scheduler
 from tests.scheduling.harness import RECOVERY_THRESHOLD, STATUS, build_spec
 

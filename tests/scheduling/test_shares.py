@@ -2,7 +2,7 @@
 
 import collections
 
-from privmm.scheduling.commands import CancelSegment, Forget, OpenCell, PlaceSegments, SendSegment
+from privmm.protocol.commands import CancelSegment, Forget, OpenCell, PlaceSegments, SendSegment
 from tests.scheduling.harness import RECOVERY_THRESHOLD as R
 from tests.scheduling.harness import SHARE_BYTES, Harness, build_spec, list_sharing_ids
 

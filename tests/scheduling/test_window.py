@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from privmm.scheduling.commands import OpenCell, Preload
+from privmm.protocol.commands import OpenCell, Preload
 from privmm.scheduling.fleet import measure_pace, summarize_fleet
 from tests.scheduling.harness import STATUS, Harness
 

@@ -7,7 +7,7 @@ from privmm.field.gemm import multiply
 from privmm.field.packing import pack_residues
 from privmm.protocol.connection import PeerError
 from privmm.protocol.messages import ShareHeld, ShareLost
-from privmm.scheduling.specs import ShareSpec
+from privmm.protocol.specs import ShareSpec
 from privmm.worker.share_files import ShareFiles
 from privmm.worker.share_store import ShareStore
 from tests.waiting import wait_until_async

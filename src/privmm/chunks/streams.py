@@ -6,7 +6,7 @@ import msgspec
 
 from privmm.metadata.records import Chunk
 from privmm.protocol.api import MAX_UNFINISHED_JOB_COUNT, Dimension, Reply, Request
-from privmm.scheduling.counters import Counters
+from privmm.protocol.counters import Counters
 
 CONSUMER_LEASE_S = 15.0
 """This long after a consumer's last poll, its jobs go on as stored jobs."""

@@ -14,12 +14,12 @@ import msgspec
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.metadata.records import Chunk, CoordinatorRecord, ExclusionRecord, SharingSetRecord
+from privmm.protocol.commands import Message, ShardCommand
 from privmm.protocol.connection import Connection
+from privmm.protocol.counters import Counters
 from privmm.protocol.messages import Heartbeat, Probe
-from privmm.scheduling.commands import Message, ShardCommand
-from privmm.scheduling.counters import Counters
+from privmm.protocol.specs import JobSpec, Run
 from privmm.scheduling.fleet import Pace
-from privmm.scheduling.specs import JobSpec, Run
 
 HOLDER_ID_BYTES = 8
 

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from privmm.scheduling.counters import Counters
+from privmm.protocol.counters import Counters
 
 
 class WorkerReport(msgspec.Struct):

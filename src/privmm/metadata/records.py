@@ -7,7 +7,7 @@ import msgspec
 from privmm.coding.parameters import Layout, Partition
 from privmm.config import Endpoint
 from privmm.planning.cost_model import Limit
-from privmm.scheduling.counters import Counters as Counters
+from privmm.protocol.counters import Counters as Counters
 
 JobState = Literal["queued", "running", "succeeded", "failed", "cancelled"]
 

@@ -7,9 +7,8 @@ from typing import Annotated
 
 import msgspec
 
-from privmm.scheduling.commands import Message, WorkerCommand
-from privmm.scheduling.share_cache import MAX_SHARE_COUNT
-from privmm.scheduling.specs import Rate, ShareSpec, WorkerStatus
+from privmm.protocol.commands import Message, WorkerCommand
+from privmm.protocol.specs import MAX_SHARE_COUNT, Rate, ShareSpec, WorkerStatus
 
 PROTOCOL_VERSION = 3
 STATUS_INTERVAL_S = 3.0

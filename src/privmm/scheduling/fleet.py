@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from privmm.planning.cost_model import FleetSummary
 from privmm.planning.memory import CELL_MEMORY_FRACTION
-from privmm.scheduling.specs import WorkerStatus
+from privmm.protocol.specs import WorkerStatus
 
 SHARD_BYTES_PER_SECOND = 5e8
 """The nominal rate at which one shard sends shares or receives pieces."""

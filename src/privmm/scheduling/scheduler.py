@@ -10,12 +10,12 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from privmm.scheduling.commands import Outbox
-from privmm.scheduling.counters import Counters
+from privmm.protocol.commands import Outbox
+from privmm.protocol.counters import Counters
+from privmm.protocol.specs import JobSpec, WorkerStatus, get_piece_size
 from privmm.scheduling.fleet import Fleet, Shard, Worker
 from privmm.scheduling.prefetch import Prefetcher
 from privmm.scheduling.shares import ShareTracker
-from privmm.scheduling.specs import JobSpec, WorkerStatus, get_piece_size
 from privmm.scheduling.state import Block, Share
 from privmm.scheduling.tasks import TaskAssigner
 from privmm.scheduling.window import Window

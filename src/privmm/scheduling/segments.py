@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from privmm.coding.parameters import divide_up
 from privmm.planning.memory import SOURCE_MEMORY_FRACTION
-from privmm.scheduling.commands import CancelSegment, Outbox, PlaceSegments, SendSegment
+from privmm.protocol.commands import CancelSegment, Outbox, PlaceSegments, SendSegment
+from privmm.protocol.specs import SegmentSpec
 from privmm.scheduling.fleet import SHARD_BYTES_PER_SECOND, Fleet, Shard
-from privmm.scheduling.specs import SegmentSpec
 from privmm.scheduling.state import Share
 
 ORDER_LATENCY_S = 0.05

@@ -5,8 +5,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from privmm.planning.memory import FETCH_MEMORY_FRACTION
-
-MAX_SHARE_COUNT = 4096
+from privmm.protocol.specs import MAX_SHARE_COUNT
 
 
 @dataclass(eq=False)

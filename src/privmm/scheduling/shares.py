@@ -7,11 +7,11 @@ from dataclasses import dataclass, field
 from privmm.coding.geometry import SharingGeometry, get_set_id
 from privmm.coding.parameters import Side
 from privmm.planning.memory import FETCH_MEMORY_FRACTION
-from privmm.scheduling.commands import Forget, Outbox
-from privmm.scheduling.counters import Counters
+from privmm.protocol.commands import Forget, Outbox
+from privmm.protocol.counters import Counters
+from privmm.protocol.specs import ShareSpec
 from privmm.scheduling.fleet import SHARD_BYTES_PER_SECOND, Fleet, Shard, Worker
 from privmm.scheduling.segments import ORDER_LATENCY_S, SegmentDispatcher
-from privmm.scheduling.specs import ShareSpec
 from privmm.scheduling.state import Holders, Job, Share
 
 _FREE_LOSS_COUNT = 2

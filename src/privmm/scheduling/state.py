@@ -4,9 +4,9 @@ import enum
 from dataclasses import dataclass, field
 
 from privmm.coding.geometry import SharingGeometry
-from privmm.scheduling.commands import Task
+from privmm.protocol.commands import Task
+from privmm.protocol.specs import JobSpec, Run, SegmentSpec, ShareSpec
 from privmm.scheduling.fleet import Fleet, Shard, Worker
-from privmm.scheduling.specs import JobSpec, Run, SegmentSpec, ShareSpec
 
 
 @dataclass(eq=False)

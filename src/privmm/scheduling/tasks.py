@@ -4,10 +4,10 @@ import bisect
 import math
 from dataclasses import dataclass, field
 
-from privmm.scheduling.commands import Cancel, Outbox
+from privmm.protocol.commands import Cancel, Outbox
+from privmm.protocol.specs import count_task_macs, get_piece_size
 from privmm.scheduling.fleet import SHARD_BYTES_PER_SECOND, Fleet, Worker
 from privmm.scheduling.shares import ShareTracker
-from privmm.scheduling.specs import count_task_macs, get_piece_size
 from privmm.scheduling.state import Assignment, Cell, Timing
 from privmm.scheduling.window import Window
 

@@ -8,10 +8,10 @@ from collections import Counter
 from collections.abc import Iterator
 
 from privmm.planning.memory import get_piece_buffer_bytes, get_product_buffer_bytes
-from privmm.scheduling.commands import CloseBlock, OpenCell, Outbox, Preload, Task
+from privmm.protocol.commands import CloseBlock, OpenCell, Outbox, Preload, Task
+from privmm.protocol.specs import JobSpec
 from privmm.scheduling.fleet import Fleet, Shard
 from privmm.scheduling.shares import ShareTracker
-from privmm.scheduling.specs import JobSpec
 from privmm.scheduling.state import Block, Cell, Job, Share
 
 _MIN_WINDOW_CELL_COUNT = 48

@@ -8,7 +8,7 @@ from typing import Literal
 import msgspec
 
 from privmm.errors import InvalidInputError
-from privmm.scheduling.specs import WorkerStatus
+from privmm.protocol.specs import WorkerStatus
 
 STALL_FACTOR = 10
 Behavior = Literal[

@@ -17,9 +17,9 @@ from privmm.field.gemm import PackedMatrix
 from privmm.field.packing import pack_residues, unpack_residues
 from privmm.field.primes import MAX_POINT, PRIMES, Bytes, Residues
 from privmm.protocol import messages
+from privmm.protocol.commands import Task
+from privmm.protocol.specs import ShareSpec, WorkerStatus
 from privmm.runtime import configure_logging, run_service
-from privmm.scheduling.commands import Task
-from privmm.scheduling.specs import ShareSpec, WorkerStatus
 from privmm.testing.profile import STALL_FACTOR, TraceEvent, WorkerProfile, falsify_status, load_profile
 from privmm.testing.throttling import ThrottledConnection, ThrottledLink
 from privmm.worker.connector import CoordinatorConnection

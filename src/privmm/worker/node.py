@@ -19,12 +19,11 @@ from privmm.field.compilation import compile_kernels
 from privmm.field.gemm import PackedMatrix, multiply, pack_right
 from privmm.field.primes import Bytes, Residues, get_packed_size
 from privmm.field.tasks import multiply_shares
-from privmm.protocol import messages
+from privmm.protocol import commands, messages
 from privmm.protocol.identity import load_identity
+from privmm.protocol.specs import ShareSpec, WorkerStatus, count_task_macs
 from privmm.runtime import configure_logging, run_service, run_until_stopped, wait_for_event
-from privmm.scheduling import commands
 from privmm.scheduling.grants import MIN_GRANTED_BYTES
-from privmm.scheduling.specs import ShareSpec, WorkerStatus, count_task_macs
 from privmm.worker.budgets import choose_budgets
 from privmm.worker.connector import Connector, CoordinatorConnection
 from privmm.worker.meters import LinkMeter, RateMeter

@@ -11,11 +11,11 @@ from privmm.coding.geometry import get_set_id
 from privmm.field.gemm import PackedMatrix
 from privmm.field.primes import Residues
 from privmm.field.tasks import unpack_tile
+from privmm.protocol.commands import Message
 from privmm.protocol.connection import PeerError
 from privmm.protocol.messages import ShareHeld, ShareLost
-from privmm.scheduling.commands import Message
+from privmm.protocol.specs import ShareSpec
 from privmm.scheduling.share_cache import CachedShare, ShareCache
-from privmm.scheduling.specs import ShareSpec
 from privmm.worker.share_files import ShareFiles
 
 

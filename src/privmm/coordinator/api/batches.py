@@ -21,8 +21,8 @@ from privmm.protocol.batch_api import (
     BatchStatus,
     PartReport,
 )
+from privmm.protocol.specs import WorkerStatus
 from privmm.scheduling.fleet import measure_pace, summarize_fleet
-from privmm.scheduling.specs import WorkerStatus
 
 routes = RouteTable()
 

@@ -13,7 +13,7 @@ from privmm.chunks.streams import MAX_POLL_WAIT_S, StreamDirectory, StreamPoll, 
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.membership import find_leader
 from privmm.errors import ClusterUnavailableError
-from privmm.scheduling.counters import Counters
+from privmm.protocol.counters import Counters
 
 ReplyT = TypeVar("ReplyT")
 _FORWARDING_TIMEOUT_S = MAX_POLL_WAIT_S + 3

@@ -15,9 +15,9 @@ from privmm.config import CoordinatorConfig
 from privmm.coordinator import messages
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.errors import PrivmmError
+from privmm.protocol.commands import Message
 from privmm.protocol.messages import Heartbeat
 from privmm.runtime import HEAP_ENVIRONMENT
-from privmm.scheduling.commands import Message
 
 _START_TIMEOUT_S = 600.0  # A shard may compile the kernels.
 _SILENCE_TIMEOUTS_S = {"scheduler": 2.4, "shard": 20.0}

@@ -9,7 +9,7 @@ from privmm.coordinator.control.job_table import JobTable
 from privmm.coordinator.control.write_group import WriteGroup
 from privmm.coordinator.messages import BlockReport
 from privmm.metadata.records import JobRecord, ResultRecord
-from privmm.scheduling.counters import Counters
+from privmm.protocol.counters import Counters
 
 
 class Committer:

@@ -32,9 +32,9 @@ from privmm.metadata.records import (
     ResultRecord,
     SharingSetRecord,
 )
+from privmm.protocol.commands import Message
+from privmm.protocol.counters import sum_counters
 from privmm.runtime import run_until_stopped, wait_for_event
-from privmm.scheduling.commands import Message
-from privmm.scheduling.counters import sum_counters
 
 _WRITE_RETRY_DELAY_S = 0.1
 _REPLAN_GROWTH_FACTOR = 1.5

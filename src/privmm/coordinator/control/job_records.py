@@ -11,7 +11,7 @@ from privmm.coordinator.messages import PlanFailed
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import JobRecord, JobState, ResultRecord, SharingSetRecord
 from privmm.metadata.transactions import Transaction, run_transaction
-from privmm.scheduling.counters import Counters, sum_counters
+from privmm.protocol.counters import Counters, sum_counters
 
 _MAX_PLAN_FAILURE_COUNT = 8
 

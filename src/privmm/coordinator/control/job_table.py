@@ -8,10 +8,10 @@ from dataclasses import dataclass, field
 from privmm.coordinator.control.job_records import count_entries
 from privmm.coordinator.messages import StopJob
 from privmm.metadata.records import JobRecord, ResultRecord
-from privmm.scheduling.commands import Message
-from privmm.scheduling.counters import Counters
+from privmm.protocol.commands import Message
+from privmm.protocol.counters import Counters
+from privmm.protocol.specs import Run
 from privmm.scheduling.job_queue import JobQueue
-from privmm.scheduling.specs import Run
 
 
 @dataclass(eq=False)

@@ -24,7 +24,7 @@ from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.metadata.access_records import POLICY_KEY, get_policy
 from privmm.metadata.records import JobRecord, SharingSetRecord
 from privmm.protocol.api import MAX_MANIFEST_BYTES
-from privmm.scheduling.specs import JobSpec, Run
+from privmm.protocol.specs import JobSpec, Run
 
 RETRY_DELAY_S = 1.0
 _logger = logging.getLogger(__name__)

@@ -20,7 +20,7 @@ from privmm.coordinator.control.job_table import ActiveJob, JobTable
 from privmm.coordinator.messages import BlockReport, ReleaseBlock
 from privmm.metadata.records import JobRecord
 from privmm.planning.memory import CELL_MEMORY_FRACTION, get_product_buffer_bytes
-from privmm.scheduling.counters import Counters
+from privmm.protocol.counters import Counters
 from privmm.scheduling.window import CONSUMER_MEMORY_FRACTION
 
 _MAX_BAND_BYTES = 1 << 30

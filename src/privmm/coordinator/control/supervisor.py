@@ -26,12 +26,12 @@ from privmm.metadata.records import (
     RevocationRecord,
     SharingSetRecord,
 )
+from privmm.protocol.commands import Message
+from privmm.protocol.counters import sum_counters
 from privmm.protocol.identity import create_transport_context
 from privmm.protocol.messages import Heartbeat
 from privmm.protocol.tls_sockets import open_tls_connection
 from privmm.runtime import run_until_stopped, wait_for_event
-from privmm.scheduling.commands import Message
-from privmm.scheduling.counters import sum_counters
 
 _RETRY_DELAY_S = 0.2
 _logger = logging.getLogger(__name__)

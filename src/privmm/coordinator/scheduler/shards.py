@@ -7,9 +7,9 @@ from collections.abc import Callable
 from privmm.coordinator import messages
 from privmm.coordinator.scheduler.workers import WorkerLinks
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S, MIN_MISSED_HEARTBEAT_COUNT, SilenceLimit
+from privmm.protocol.commands import Message
 from privmm.protocol.identity import Identity
 from privmm.protocol.messages import Probe
-from privmm.scheduling.commands import Message
 from privmm.scheduling.scheduler import Scheduler
 
 _SUSPICION_S = 2 * HEARTBEAT_INTERVAL_S

@@ -11,10 +11,10 @@ from privmm.coordinator import messages
 from privmm.coordinator.scheduler.shards import ShardConnection, ShardLinks
 from privmm.coordinator.scheduler.workers import WorkerLinks
 from privmm.coordinator.sessions import WorkerSession
+from privmm.protocol.commands import CloseBlock, Message, ShardCommand, WorkerCommand
 from privmm.protocol.identity import Identity
-from privmm.scheduling.commands import CloseBlock, Message, ShardCommand, WorkerCommand
+from privmm.protocol.specs import Run
 from privmm.scheduling.scheduler import Scheduler
-from privmm.scheduling.specs import Run
 
 _MIN_ADVANCE_INTERVAL_S = 0.001
 _MAX_ADVANCE_INTERVAL_S = 0.008

@@ -7,8 +7,8 @@ from collections.abc import Callable, Sequence
 from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.protocol import messages
+from privmm.protocol.commands import Message
 from privmm.protocol.connection import PeerError, encode_frame
-from privmm.scheduling.commands import Message
 from privmm.scheduling.scheduler import Scheduler
 
 SILENCE_TIMEOUT_S = 4 * messages.STATUS_INTERVAL_S

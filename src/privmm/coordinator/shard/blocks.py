@@ -22,8 +22,8 @@ from privmm.coordinator.shard.segments import Segment, SegmentStore
 from privmm.coordinator.shard.verifiers import VerifierBuilder
 from privmm.errors import PrivmmError
 from privmm.metadata.records import Chunk
-from privmm.scheduling.commands import Message, OpenCell
-from privmm.scheduling.specs import Run, SegmentSpec, ShareSpec, get_piece_size
+from privmm.protocol.commands import Message, OpenCell
+from privmm.protocol.specs import Run, SegmentSpec, ShareSpec, get_piece_size
 
 HELD_CHUNK_ROUTE = "/held/{chunk_id}"
 

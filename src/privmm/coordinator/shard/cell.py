@@ -7,7 +7,7 @@ from typing import NamedTuple
 from privmm.coding.verification import StripeVerifier
 from privmm.field.primes import Buffer
 from privmm.protocol.identity import Identity
-from privmm.scheduling.specs import Run
+from privmm.protocol.specs import Run
 
 
 class ReceivedPiece(NamedTuple):

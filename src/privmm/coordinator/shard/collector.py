@@ -14,11 +14,11 @@ from privmm.coordinator import messages
 from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.coordinator.shard.cell import CellPieces, ReceivedPiece
 from privmm.metadata.records import ExclusionRecord
+from privmm.protocol.commands import Message
+from privmm.protocol.counters import Counters
 from privmm.protocol.messages import Grant, Offer
-from privmm.scheduling.commands import Message
-from privmm.scheduling.counters import Counters
+from privmm.protocol.specs import Run
 from privmm.scheduling.grants import GrantWindow
-from privmm.scheduling.specs import Run
 
 _REPORT_DELAY_S = 0.003
 """Verdicts are gathered for this long, except a cell's last."""

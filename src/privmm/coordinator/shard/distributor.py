@@ -25,11 +25,11 @@ from privmm.coordinator.shard.send_window import SendWindow
 from privmm.field.primes import Residues
 from privmm.planning.cost_model import S_PER_COEFFICIENT
 from privmm.planning.memory import BUFFER_MEMORY_FRACTION
+from privmm.protocol.commands import CancelSegment, Message, SendSegment
+from privmm.protocol.counters import Counters
 from privmm.protocol.messages import Tile
+from privmm.protocol.specs import Run, SegmentSpec, ShareSpec
 from privmm.runtime import wait_for_event
-from privmm.scheduling.commands import CancelSegment, Message, SendSegment
-from privmm.scheduling.counters import Counters
-from privmm.scheduling.specs import Run, SegmentSpec, ShareSpec
 
 _SENDER_COUNT = 2  # One encodes while the other sends.
 _FULL_WAVE_FRACTION = 0.9

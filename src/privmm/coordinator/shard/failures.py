@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from privmm.coordinator.messages import PlanFailed
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
-from privmm.scheduling.specs import Run
+from privmm.protocol.specs import Run
 
 ResultT = TypeVar("ResultT")
 _RETRY_DELAY_S = 0.25

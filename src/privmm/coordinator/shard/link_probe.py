@@ -17,8 +17,8 @@ from numpy.typing import NDArray
 from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.planning.cost_model import LinkRates
 from privmm.protocol.authorization import IDENTITY_KEY
+from privmm.protocol.counters import Counters
 from privmm.protocol.messages import ECHO_FILLER, Echo
-from privmm.scheduling.counters import Counters
 
 LINK_PROBE_ROUTE = "/link-probe"
 _SAMPLE_WORKER_COUNT = 24

@@ -11,7 +11,7 @@ from weakref import WeakValueDictionary
 from privmm.coding.sharing import Sharing
 from privmm.coordinator import messages
 from privmm.errors import PrivmmError
-from privmm.scheduling.commands import Message
+from privmm.protocol.commands import Message
 
 _MAX_CACHED_SET_COUNT = 512
 

@@ -22,14 +22,14 @@ from privmm.coordinator.shard.scheduler_link import SchedulerLink
 from privmm.coordinator.shard.segments import SegmentStore
 from privmm.coordinator.shard.verifiers import EXPECTED_VALUES_ROUTE, PROJECTION_ROUTE, VerifierBuilder
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
+from privmm.protocol import commands
 from privmm.protocol import messages as worker_messages
 from privmm.protocol.connection import encode_frame
+from privmm.protocol.counters import Counters
 from privmm.protocol.identity import create_transport_context
+from privmm.protocol.specs import Run
 from privmm.protocol.tls_sockets import serve_tls
 from privmm.runtime import run_until_stopped, wait_for_event
-from privmm.scheduling import commands
-from privmm.scheduling.counters import Counters
-from privmm.scheduling.specs import Run
 
 _MIN_REPORT_INTERVAL_S = 0.05
 

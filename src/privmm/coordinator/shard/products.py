@@ -25,7 +25,7 @@ from privmm.coordinator.shard.failures import ProductRangeError
 from privmm.errors import InvalidInputError
 from privmm.field.primes import Buffer
 from privmm.metadata.records import Chunk
-from privmm.scheduling.specs import Run
+from privmm.protocol.specs import Run
 
 
 def build_range_error(run: Run) -> ProductRangeError:

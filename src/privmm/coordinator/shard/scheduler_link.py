@@ -8,11 +8,11 @@ from privmm.config import CoordinatorConfig
 from privmm.coordinator import messages
 from privmm.coordinator.silence import SilenceLimit
 from privmm.errors import PrivmmError
+from privmm.protocol.commands import Message
 from privmm.protocol.identity import create_transport_context, get_peer_identity
 from privmm.protocol.messages import Address
 from privmm.protocol.tls_sockets import open_tls_connection
 from privmm.runtime import run_until_stopped
-from privmm.scheduling.commands import Message
 
 _RETRY_DELAY_S = 0.05
 _CONNECT_TIMEOUT_S = 2.0

@@ -25,7 +25,7 @@ from privmm.coordinator.shard.memory import LruCache, MemoryBudget
 from privmm.coordinator.shard.operands import LiveOperand, OperandStore
 from privmm.coordinator.stored_masks import get_mask_rows
 from privmm.planning.memory import PROJECTION_MEMORY_FRACTION, SOURCE_MEMORY_FRACTION
-from privmm.scheduling.specs import SegmentSpec
+from privmm.protocol.specs import SegmentSpec
 
 OWN_PROJECTION_FRACTION = 0.7
 """Of the memory for projections. The rest holds those of other shards, which are far cheaper to replace."""

@@ -33,7 +33,7 @@ from privmm.coordinator.shard.segments import OWN_PROJECTION_FRACTION, Segment, 
 from privmm.coordinator.silence import SilenceLimit
 from privmm.field.integer_check import CHECK_DTYPE, CHECK_WIDTH
 from privmm.planning.memory import PROJECTION_MEMORY_FRACTION
-from privmm.scheduling.specs import SegmentSpec
+from privmm.protocol.specs import SegmentSpec
 
 PROJECTION_ROUTE = "/internal/projections"
 EXPECTED_VALUES_ROUTE = "/internal/expected-values"

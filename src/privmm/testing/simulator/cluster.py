@@ -12,12 +12,12 @@ from privmm.coding.geometry import SharingGeometry
 from privmm.coding.parameters import Code, Partition
 from privmm.planning.cost_model import LinkRates
 from privmm.planning.planner import Choice, Factor, Problem, get_min_recovery_threshold, plan_product
-from privmm.scheduling.commands import ShardCommand, Task, WorkerCommand
-from privmm.scheduling.counters import Counters
+from privmm.protocol.commands import ShardCommand, Task, WorkerCommand
+from privmm.protocol.counters import Counters
+from privmm.protocol.specs import JobSpec, Run, SegmentSpec
 from privmm.scheduling.fleet import summarize_fleet
 from privmm.scheduling.job_queue import JobQueue
 from privmm.scheduling.scheduler import Scheduler
-from privmm.scheduling.specs import JobSpec, Run, SegmentSpec
 from privmm.testing.simulator.clock import MESSAGE_LATENCY_S, Clock
 from privmm.testing.simulator.links import UNLIMITED_RATES, Link, SimulatedClient
 from privmm.testing.simulator.shard import SimulatedShard

@@ -8,9 +8,9 @@ from typing import TYPE_CHECKING
 from privmm.coding.geometry import SharingGeometry
 from privmm.coding.verification import get_projection_size
 from privmm.planning.cost_model import S_PER_COEFFICIENT, S_PER_MESSAGE, S_PER_PIECE_BYTE, S_PER_SHARE_BYTE
-from privmm.scheduling.commands import CancelSegment, CloseBlock, OpenCell, SendSegment, ShardCommand, Task
+from privmm.protocol.commands import CancelSegment, CloseBlock, OpenCell, SendSegment, ShardCommand, Task
+from privmm.protocol.specs import SegmentSpec, ShareSpec, count_task_macs, get_piece_size
 from privmm.scheduling.grants import GrantWindow
-from privmm.scheduling.specs import SegmentSpec, ShareSpec, count_task_macs, get_piece_size
 from privmm.testing.simulator.clock import Resource
 from privmm.testing.simulator.links import Link
 from privmm.testing.simulator.worker import SimulatedWorker

@@ -5,10 +5,10 @@ from collections import Counter, deque
 from typing import TYPE_CHECKING, NamedTuple
 
 from privmm.coding.geometry import get_set_id
-from privmm.scheduling.commands import Cancel, Forget, Task, WorkerCommand
+from privmm.protocol.commands import Cancel, Forget, Task, WorkerCommand
+from privmm.protocol.specs import SegmentSpec, ShareSpec, WorkerStatus, count_task_macs, get_piece_size
 from privmm.scheduling.grants import MIN_GRANTED_BYTES
 from privmm.scheduling.share_cache import CachedShare, ShareCache
-from privmm.scheduling.specs import SegmentSpec, ShareSpec, WorkerStatus, count_task_macs, get_piece_size
 from privmm.testing.profile import STALL_FACTOR, falsify_status
 from privmm.testing.simulator.clock import MESSAGE_LATENCY_S, Resource
 

@@ -5,7 +5,7 @@ from typing import Protocol
 
 import msgspec
 
-from privmm.scheduling.specs import Run, SegmentSpec, ShareSpec
+from privmm.protocol.specs import Run, SegmentSpec, ShareSpec
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
