@@ -1,9 +1,7 @@
 """Turns a queued job and the state of the fleet into a Plan and its sharing sets."""
 
 import heapq
-import math
 import secrets
-import statistics
 import time
 from collections import OrderedDict
 from collections.abc import Hashable, Sequence
@@ -27,8 +25,6 @@ _MIN_REMAINING_LIFETIME = 0.25
 _MIN_ELIGIBLE_FRACTION = 0.9
 """Of the usable workers. A set whose holder limit shuts out more serves no new plan."""
 _MAX_BATCH_COUNT = 1024
-_MAX_USEFUL_FRACTION = 1 / 3
-"""Of the workers' arithmetic, in a fleet of 10T. The rest goes into masks."""
 
 
 class JobPlanner:
@@ -57,14 +53,16 @@ class JobPlanner:
         )._replace(shard_rates=get_shard_rates(self._catalog))
 
     def estimate_new_batch_duration(self, job: JobRecord) -> float:
-        """Return the least seconds that the workers need for the job's batch, or 0 if it has a code."""
+        """Return the seconds that the job's batch would take, or 0 if the batch has its code already."""
         if job.plan or 0 in job.shape or self._get_batch_key(job) in self._batch_codes:
             return 0.0
-        fleet, use_counts = self.summarize_fleet(), self._sharings.use_counts
-        job_count = max(job.a_use_count, use_counts[job.a_id]) * max(job.b_use_count, use_counts[job.b_id])
-        thread_count = fleet.usable_count * statistics.mean(fleet.thread_counts)
-        mac_count = job_count * math.prod(job.shape) * self._count_primes(job)
-        return mac_count / (_MAX_USEFUL_FRACTION * thread_count * fleet.macs_per_second)
+        problem = self._build_problem(job, self._list_usable_sets(job, ()), has_reported_block=False)
+        try:
+            return (
+                problem.job_count * planner.plan_product(problem, self.summarize_fleet()).estimate.healthy_s
+            )
+        except Exception:  # `plan_job` raises it again, and fails the job.
+            return 0.0
 
     def get_min_worker_count(self, job: JobRecord) -> int:
         return planner.get_min_recovery_threshold(*map(self._get_mask_count, self._get_inputs(job)))
@@ -85,48 +83,8 @@ class JobPlanner:
     ) -> tuple[Plan, list[SharingSetRecord]]:
         """Return a plan and its new sharing sets. `unsaved_sets` are those of the same transaction."""
         now, (left, right), policy = time.time(), self._get_inputs(job), get_policy(self._catalog)
-        # A plan may have stalled for the very workers that a holder limit shuts out.
-        min_eligible_count = (1.0 if job.worker_limit else _MIN_ELIGIBLE_FRACTION) * len(self._holder_ids)
-        sets = [
-            record
-            for record in (
-                *self._sharings.list_sets(left.id),
-                *self._sharings.list_sets(right.id),
-                *unsaved_sets,
-            )
-            if record.matrix_id in (left.id, right.id)
-            and record.expires_at - now > _MIN_REMAINING_LIFETIME * self._config.sharing_lifetime_s
-            and count_eligible_workers(record, self._holder_ids) >= min_eligible_count
-        ]
-
-        def build_factor(matrix: MatrixRecord, is_left: bool, use_count: int) -> planner.Factor:
-            cached = (
-                s.partition
-                for s in sets
-                if s.matrix_id == matrix.id and s.partition.is_left_factor == is_left
-            )
-            # Rounded down to three significant bits, so that the jobs of a batch are one problem.
-            queued_count = self._sharings.use_counts[matrix.id]
-            shift = max(0, queued_count.bit_length() - 3)
-            reuse_count = max(use_count, queued_count >> shift << shift)
-            width = matrix.shape[0 if is_left else 1]
-            return create_factor(
-                width, matrix.value_bits, self._get_mask_count(matrix), reuse_count, tuple(cached)
-            )
-
-        batch = self._get_batch_key(job)
-        has_results = has_reported_block or bool(job_records.list_results(self._catalog, job))
-        problem = planner.Problem(
-            left=build_factor(left, True, job.a_use_count),
-            right=build_factor(right, False, job.b_use_count),
-            inner=job.shape[1],
-            prime_count=self._count_primes(job),
-            stores_masks=policy.entropy_device is not None,
-            batch_code=self._batch_codes.get(batch),
-            previous=job.plan.layout if job.plan and has_results else None,
-            min_stripe_count=1 if has_results else self._count_stripes_after_expiry(job.plan, now),
-            has_consumer=job.consumer_id is not None,
-        )
+        sets, batch = self._list_usable_sets(job, unsaved_sets), self._get_batch_key(job)
+        problem = self._build_problem(job, sets, has_reported_block)
         choice = planner.plan_product(problem, self._summarize_fleet_for_job(job))
         if (job.worker_limit or self.usable_count) >= self.usable_count:  # A stall sets no code for others.
             self._batch_codes[batch] = choice.layout.code
@@ -167,6 +125,56 @@ class JobPlanner:
             is_b_reused=b.reuse_count > 1 or choice.layout.b in b.cached,
         )
         return plan, new_sets
+
+    def _list_usable_sets(
+        self, job: JobRecord, unsaved_sets: Sequence[SharingSetRecord]
+    ) -> list[SharingSetRecord]:
+        now, (left, right) = time.time(), self._get_inputs(job)
+        # A plan may have stalled for the very workers that a holder limit shuts out.
+        min_eligible_count = (1.0 if job.worker_limit else _MIN_ELIGIBLE_FRACTION) * len(self._holder_ids)
+        return [
+            record
+            for record in (
+                *self._sharings.list_sets(left.id),
+                *self._sharings.list_sets(right.id),
+                *unsaved_sets,
+            )
+            if record.matrix_id in (left.id, right.id)
+            and record.expires_at - now > _MIN_REMAINING_LIFETIME * self._config.sharing_lifetime_s
+            and count_eligible_workers(record, self._holder_ids) >= min_eligible_count
+        ]
+
+    def _build_problem(
+        self, job: JobRecord, sets: Sequence[SharingSetRecord], has_reported_block: bool
+    ) -> planner.Problem:
+        def build_factor(matrix: MatrixRecord, is_left: bool, use_count: int) -> planner.Factor:
+            cached = (
+                s.partition
+                for s in sets
+                if s.matrix_id == matrix.id and s.partition.is_left_factor == is_left
+            )
+            # Rounded down to three significant bits, so that the jobs of a batch are one problem.
+            queued_count = self._sharings.use_counts[matrix.id]
+            shift = max(0, queued_count.bit_length() - 3)
+            reuse_count = max(use_count, queued_count >> shift << shift)
+            width = matrix.shape[0 if is_left else 1]
+            return create_factor(
+                width, matrix.value_bits, self._get_mask_count(matrix), reuse_count, tuple(cached)
+            )
+
+        now, (left, right), policy = time.time(), self._get_inputs(job), get_policy(self._catalog)
+        has_results = has_reported_block or bool(job_records.list_results(self._catalog, job))
+        return planner.Problem(
+            left=build_factor(left, True, job.a_use_count),
+            right=build_factor(right, False, job.b_use_count),
+            inner=job.shape[1],
+            prime_count=self._count_primes(job),
+            stores_masks=policy.entropy_device is not None,
+            batch_code=self._batch_codes.get(self._get_batch_key(job)),
+            previous=job.plan.layout if job.plan and has_results else None,
+            min_stripe_count=1 if has_results else self._count_stripes_after_expiry(job.plan, now),
+            has_consumer=job.consumer_id is not None,
+        )
 
     def _summarize_fleet_for_job(self, job: JobRecord) -> FleetSummary:
         """After a stall, the plan must also fit the smallest of the workers that any plan needs."""
