@@ -16,7 +16,8 @@ from privmm.coordinator.sessions import MAX_CONNECTIONS_PER_WORKER
 from privmm.protocol import commands, messages
 from privmm.protocol.connection import encode_frame
 from privmm.protocol.identity import create_client_context
-from privmm.protocol.specs import MAX_SHARE_COUNT, WorkerStatus
+from privmm.protocol.messages import MAX_SHARE_COUNT
+from privmm.protocol.specs import WorkerStatus
 from tests.cluster.support import (
     SMALL_SHARD_MEMORY_BYTES,
     check_result,

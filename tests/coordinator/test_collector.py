@@ -14,5 +14,5 @@ async def test_task_that_is_revoked_and_given_again_gets_a_second_grant():
     collector = Collector(Mock(active={session.key: session}), Counters(), Mock(), Mock())
     with collector.collect_pieces(5, CellPieces(Mock(), 1, 3, 1 << 20)):
         for _ in range(2):
-            collector.receive_offer(session, Offer(5, 1e8))
+            collector.state.receive_offer(session.key, Offer(5, 1e8))
     assert [call.args for call in session.send_message.call_args_list] == [(Grant(5),)] * 2

@@ -10,7 +10,8 @@ import pytest
 
 from privmm.protocol import messages
 from privmm.protocol.connection import Connection, encode_frame
-from privmm.protocol.specs import MAX_SHARE_COUNT, WorkerStatus
+from privmm.protocol.messages import MAX_SHARE_COUNT
+from privmm.protocol.specs import WorkerStatus
 
 STATUS = WorkerStatus(1 << 30, 0, 1, 1e9, 1e8)
 DISCARDED_CELL_ID = 13

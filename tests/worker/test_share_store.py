@@ -43,10 +43,10 @@ class Store(ShareStore):
     async def wait_for_disk(self):
         await wait_until_async(lambda: not any(share.is_busy for share in self.cache.resident.values()))
 
-    async def read_share(self, spec):
-        self.load_share(spec)
+    async def load_values(self, spec):
+        self.cache.load_share(spec)
         await self.wait_for_disk()
-        return self.load_share(spec)
+        return (share := self.cache.load_share(spec)) and share.buffer
 
     async def spill_shares(self):
         for index in range(2):
@@ -58,12 +58,12 @@ async def test_shares_give_the_same_product_after_a_spill_and_a_restart(tmp_path
     specs = [create_spec(f"{side}-0", side) for side in "ab"]
     for spec in specs:
         await store.receive_share(spec)
-    assert np.array_equal(multiply(*map(store.load_share, specs)), expected)
+    assert np.array_equal(multiply(*[store.cache.load_share(spec).buffer for spec in specs]), expected)
     await store.spill_shares()
     assert not store.cache.resident.keys() & {"a-0", "b-0"}
     assert {type(report) for report in store.reports} == {ShareHeld}
     restarted = Store(tmp_path)
-    assert np.array_equal(multiply(*[await restarted.read_share(spec) for spec in specs]), expected)
+    assert np.array_equal(multiply(*[await restarted.load_values(spec) for spec in specs]), expected)
 
 
 @pytest.mark.parametrize("payload", [b"\0" * 479, b"\0" * 481, b"\xff" * 480])
@@ -75,10 +75,10 @@ async def test_tile_with_a_wrong_length_or_range_is_refused(tmp_path, payload):
 @pytest.mark.parametrize("name", CORRUPTIONS)
 async def test_corrupt_file_is_a_miss(tmp_path, name):
     assert ShareFiles(tmp_path, 1).write_share("set-0", VALUES)
-    assert np.array_equal(await Store(tmp_path).read_share(create_spec("set-0")), VALUES)
+    assert np.array_equal(await Store(tmp_path).load_values(create_spec("set-0")), VALUES)
     store, [path] = Store(tmp_path), tmp_path.iterdir()
     path.write_bytes(CORRUPTIONS[name](path.read_bytes()))
-    assert await store.read_share(create_spec("set-0")) is None
+    assert await store.load_values(create_spec("set-0")) is None
     assert (store.cache.list_shares(), store.reports) == ([], [ShareLost("set-0")])
 
 
@@ -119,6 +119,6 @@ async def test_shares_are_deleted_by_set(tmp_path):
     store = Store(tmp_path, memory_bytes=VALUES.nbytes)
     for sharing_id in ("old-0", "old-1", "older-0"):
         await store.receive_share(create_spec(sharing_id))
-    store.forget_sets({"old"})
+    store.cache.forget_sets({"old"})
     await wait_until_async(lambda: [path.stem for path in tmp_path.iterdir()] == ["older-0"])
     assert store.cache.list_shares() == ["older-0"]

@@ -8,11 +8,15 @@ from typing import Annotated
 import msgspec
 
 from privmm.protocol.commands import Message, WorkerCommand
-from privmm.protocol.specs import MAX_SHARE_COUNT, Rate, ShareSpec, WorkerStatus
+from privmm.protocol.specs import Rate, ShareSpec, WorkerStatus
 
 PROTOCOL_VERSION = 3
 STATUS_INTERVAL_S = 3.0
 IDLE_STATUS_INTERVAL_S = 5.0
+MAX_SHARE_COUNT = 4096
+"""In a worker's memory, and again on its disk."""
+MIN_GRANTED_BYTES = 1 << 18
+"""A smaller piece is sent without an Offer."""
 LINK_PROBE_BYTES = 1 << 15
 ECHO_FILLER = memoryview(bytes(1 << 18))
 

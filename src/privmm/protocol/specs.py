@@ -9,9 +9,6 @@ from privmm.coding.parameters import Layout, Side, divide_up
 from privmm.field.primes import get_packed_size
 from privmm.planning.cost_model import Limit
 
-MAX_SHARE_COUNT = 4096
-"""In a worker's memory, and again on its disk."""
-
 Rate = Annotated[float, msgspec.Meta(ge=0, le=1e15)]
 _Size = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
 

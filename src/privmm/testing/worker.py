@@ -108,11 +108,11 @@ class ProfiledWorker(Worker):
             self._wrong_pieces[id(answer)] = answer
         return answer
 
-    def send_piece(self, connection: CoordinatorConnection, task: Task, piece: Bytes) -> None:
+    def send_piece(self, task: Task, piece: Bytes) -> None:
         if id(piece) in self._wrong_pieces:
             self._trace_event("lie", time.monotonic())
         if self._profile.behavior != "silent":
-            super().send_piece(connection, task, piece)
+            super().send_piece(task, piece)
 
     def store_tile(self, spec: ShareSpec, tile_index: int, payload: memoryview) -> None:
         if self._profile.share_log_directory is not None:

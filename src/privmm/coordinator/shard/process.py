@@ -13,6 +13,7 @@ from privmm.coordinator import messages
 from privmm.coordinator.serving import serve_application
 from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.coordinator.shard.blocks import HELD_CHUNK_ROUTE, BlockRunner
+from privmm.coordinator.shard.cell import ReceivedPiece
 from privmm.coordinator.shard.collector import Collector
 from privmm.coordinator.shard.distributor import Distributor
 from privmm.coordinator.shard.failures import describe_failure
@@ -151,9 +152,11 @@ class Shard:
             case worker_messages.Piece(cell_id) if payload is None:
                 self._collector.begin_piece(session, cell_id, 0)
             case worker_messages.Piece(cell_id) if payload:
-                self._collector.receive_piece(session, cell_id, payload)
+                self._collector.state.receive_piece(
+                    cell_id, ReceivedPiece(session.key, session.identity, payload)
+                )
             case worker_messages.Offer():
-                self._collector.receive_offer(session, message)
+                self._collector.state.receive_offer(session.key, message)
             case worker_messages.LinkProbe():
                 session.send_payload(message, memoryview(bytes(worker_messages.LINK_PROBE_BYTES)))
 
@@ -202,7 +205,7 @@ class Shard:
         worker_count = len(self._sessions.active) if self._link.is_serving else 0
         self._main.send_message(
             messages.ShardReport(
-                self._totals, len(self._collector.cells), worker_count, self._link.silent_epoch
+                self._totals, len(self._collector.state.cells), worker_count, self._link.silent_epoch
             )
         )
 

@@ -6,13 +6,17 @@ import math
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from privmm.coding.geometry import SharingGeometry
-from privmm.coding.parameters import Code, Partition
+from privmm.coding.geometry import SharingGeometry, get_set_id
+from privmm.coding.parameters import Code, Layout, Partition
+from privmm.config import DEFAULT_MAX_HOLDER_RATIO
+from privmm.coordinator.messages import CellOpened, PiecesChecked
 from privmm.planning.cost_model import LinkRates
 from privmm.planning.planner import Choice, Factor, Problem, get_min_recovery_threshold, plan_product
-from privmm.protocol.commands import ShardCommand, Task, WorkerCommand
+from privmm.protocol import messages
+from privmm.protocol.commands import Message, ShardCommand, Task, WorkerCommand
 from privmm.protocol.counters import Counters
 from privmm.protocol.specs import JobSpec, Run, SegmentSpec
 from privmm.scheduling.fleet import summarize_fleet
@@ -26,6 +30,8 @@ from privmm.testing.simulator.worker import SimulatedProfile, SimulatedWorker
 PRIME_COUNT = 4
 _COMMIT_LATENCY_S = 0.01
 _PRODUCT_ENTRY_BYTES = 6
+_MIN_ELIGIBLE_FRACTION = 0.9
+"""Of the usable workers. A set whose holder limit shuts out more serves no new plan."""
 _PAYLOAD_FRACTION = 0.78
 """Of a coordinator's raw TCP rates, as measured at full size. See journal/simulator.md."""
 
@@ -58,6 +64,34 @@ class SimulatedBatch:
         self.code: Code | None = None
 
 
+@dataclass
+class _ActiveJob:
+    job: SimulatedJob
+    batch: SimulatedBatch
+    layout: Layout | None = None
+    finished_regions: list[tuple[tuple[int, int], tuple[int, int]]] = field(default_factory=list)
+    """The rows and columns of the blocks that are delivered. A later plan subdivides them."""
+    worker_limit: int | None = None
+
+    def list_unfinished_blocks(self, layout: Layout) -> list[int]:
+        return [
+            index
+            for index, (rows, columns) in enumerate(map(layout.get_block_region, range(layout.block_count)))
+            if not any(r[0] <= rows[0] < r[1] and c[0] <= columns[0] < c[1] for r, c in self.finished_regions)
+        ]
+
+
+@dataclass
+class _SharingSet:
+    matrix_id: str
+    partition: Partition
+    holder_keys: set[str]
+    holder_limit: int
+
+    def count_eligible_workers(self, keys: set[str]) -> int:
+        return min(len(keys), len(keys & self.holder_keys) + self.holder_limit - len(self.holder_keys))
+
+
 class SimulatedCluster:
     def __init__(self, settings: Settings, profiles: Sequence[SimulatedProfile], seed: int = 0) -> None:
         self._settings, self.clock = settings, Clock(seed)
@@ -71,9 +105,8 @@ class SimulatedCluster:
         self.choices: dict[str, Choice] = {}
         self.finish_times: dict[str, float] = {}
         self._queue, self._run_ids = JobQueue(), map(str, itertools.count())
-        self._jobs: dict[str, tuple[SimulatedJob, SimulatedBatch]] = {}
-        self._worker_limits: dict[str, int] = {}
-        self._sets: dict[str, tuple[str, Partition]] = {}
+        self._jobs: dict[str, _ActiveJob] = {}
+        self._sets: dict[str, _SharingSet] = {}
         self._advance_at = math.inf
         self.links = [
             Link(self.clock, LinkRates(*(_PAYLOAD_FRACTION * rate for rate in rates)))
@@ -96,7 +129,7 @@ class SimulatedCluster:
     def add_worker(self, profile: SimulatedProfile) -> SimulatedWorker:
         key = str(len(self.workers))
         worker = self.workers[key] = SimulatedWorker(self, key, profile)
-        self.notify(self.scheduler.add_worker, key, worker.get_status(), [])
+        worker.state.register()
         for name in self.shards:
             self.notify(self.scheduler.set_link, name, key, True)
         return worker
@@ -114,7 +147,7 @@ class SimulatedCluster:
         batch = batch or SimulatedBatch(jobs)
         run_ids = list(itertools.islice(self._run_ids, len(jobs)))
         for run_id, job in zip(run_ids, jobs, strict=True):
-            self._jobs[run_id] = job, batch
+            self._jobs[run_id] = _ActiveJob(job, batch)
             self._queue.add_job(run_id, job.shape, (job.a_id, job.b_id), run_ids[0], job.consumer_id)
         self._start_jobs()
         return run_ids
@@ -135,7 +168,43 @@ class SimulatedCluster:
 
     def get_geometry(self, sharing_id: str) -> SharingGeometry:
         set_id, _, index = sharing_id.rpartition("-")
-        return SharingGeometry(set_id, self._sets[set_id][1], int(index))
+        return SharingGeometry(set_id, self._sets[set_id].partition, int(index))
+
+    def add_holders(self, sharing_id: str, keys: list[str]) -> set[str]:
+        """Return those of `keys` that the holder limit admits, and report the others."""
+        record = self._sets[get_set_id(sharing_id)]
+        new_keys = [key for key in keys if key not in record.holder_keys]
+        room_count = record.holder_limit - len(record.holder_keys)
+        record.holder_keys.update(new_keys[:room_count])
+        if refused_keys := new_keys[room_count:]:
+            self.notify(self.scheduler.abort_transfer, sharing_id, refused_keys, True)
+        return record.holder_keys.intersection(keys)
+
+    def receive_report(self, sender: str, message: Message) -> None:
+        """Pass a worker's or a shard's message to the scheduler."""
+        scheduler = self.scheduler
+        match message:
+            case PiecesChecked(cell_id, accepted_keys, duplicate_keys, is_backlogged):
+                self.notify(
+                    scheduler.record_pieces,
+                    cell_id,
+                    accepted_keys,
+                    duplicate_keys,
+                    is_backlogged,
+                    is_timed=True,
+                )
+            case CellOpened(cell_id):
+                self.notify(scheduler.confirm_cell, cell_id, is_timed=True)
+            case messages.Register(status, sharing_ids):
+                self.notify(scheduler.add_worker, sender, status, sharing_ids)
+            case messages.StatusReport(status):
+                self.notify(scheduler.update_worker, sender, status, is_timed=True)
+            case messages.ShareHeld(sharing_id):
+                self.notify(scheduler.add_share, sender, sharing_id)
+            case messages.ShareLost(sharing_id):
+                self.notify(scheduler.drop_share, sender, sharing_id, is_timed=True)
+            case messages.Release(cell_id):
+                self.notify(scheduler.release_task, sender, cell_id)
 
     def notify(self, event: Callable[..., object], *arguments: Any, is_timed: bool = False) -> None:
         """Send an event to the scheduler. With `is_timed`, its last argument is the time of arrival."""
@@ -144,6 +213,8 @@ class SimulatedCluster:
     def finish_cell(self, cell_id: int) -> None:
         if cell := self.scheduler.window.cells.get(cell_id):
             block = cell.block
+            for segment in cell.a.segments:
+                self.shards[segment.shard].fetch_projection(segment, cell.b.geometry.id)
             self.scheduler.close_cell(cell_id)
             if not block.cells and block.opened_part_count == block.job.spec.layout.a.part_count:
                 link, consumer_id = self.shards[block.shard.name].link, block.job.spec.run.consumer_id
@@ -175,8 +246,9 @@ class SimulatedCluster:
     def _release_block(self, block_id: int) -> None:
         if block := self.scheduler.window.blocks.get(block_id):
             self.scheduler.release_block(block_id)
+            run_id = block.job.spec.run.run_id
+            self._jobs[run_id].finished_regions.append(block.job.spec.layout.get_block_region(block.index))
             if not (block.job.blocks or block.job.pending):
-                run_id = block.job.spec.run.run_id
                 self.clock.call_at(self.clock.now + _COMMIT_LATENCY_S, self._finish_job, run_id)
 
     # The scheduler's Outbox.
@@ -214,16 +286,15 @@ class SimulatedCluster:
             self._schedule_advance(wakeup_at)
 
     def _replan_job(self, run: Run, responsive_count: int) -> None:
-        """Unlike the real leader, this one discards the finished blocks."""
         if (job := self.scheduler.window.jobs.get(run.run_id)) and job.spec.run == run:
             self.scheduler.remove_job(run.run_id)
-            self._worker_limits[run.run_id] = responsive_count
+            self._jobs[run.run_id].worker_limit = responsive_count
             self._queue.set_running(run.run_id, False)
             self._start_jobs()
 
     def _finish_job(self, run_id: str) -> None:
         self.finish_times[run_id] = self.clock.now
-        job, _ = self._jobs.pop(run_id)
+        job = self._jobs.pop(run_id).job
         self._queue.remove_job(run_id)
         self.notify(self.scheduler.remove_job, run_id)
         self._start_jobs()
@@ -240,18 +311,25 @@ class SimulatedCluster:
             )
 
     def _plan_job(self, run_id: str) -> JobSpec:
-        (job, batch), settings, fleet = self._jobs[run_id], self._settings, self.scheduler.fleet
+        active, settings, fleet = self._jobs[run_id], self._settings, self.scheduler.fleet
+        job, batch, keys = active.job, active.batch, set(fleet.list_keys(fleet.usable))
+        min_eligible_count = (1.0 if active.worker_limit else _MIN_ELIGIBLE_FRACTION) * len(keys)
+        set_ids = {
+            (record.matrix_id, record.partition): set_id
+            for set_id, record in self._sets.items()
+            if record.matrix_id in job[:2] and record.count_eligible_workers(keys) >= min_eligible_count
+        }
         left, right = (
             Factor(
                 width,
                 2,
                 settings.collusion_threshold,
                 batch.use_counts[key],
-                tuple(p for m, p in self._sets.values() if m == key),
+                tuple(partition for matrix_id, partition in set_ids if matrix_id == key),
             )
             for key, width in ((job.a_id, job.shape[0]), (job.b_id, job.shape[2]))
         )
-        usable_count = min(fleet.usable.bit_count(), self._worker_limits.pop(run_id, len(self.workers)))
+        usable_count = min(len(keys), active.worker_limit or len(keys))
         choice = self.choices[run_id] = plan_product(
             Problem(
                 left,
@@ -259,6 +337,7 @@ class SimulatedCluster:
                 job.shape[1],
                 PRIME_COUNT,
                 batch_code=batch.code,
+                previous=active.layout if active.finished_regions else None,
                 has_consumer=job.consumer_id is not None,
             ),
             summarize_fleet(
@@ -270,26 +349,32 @@ class SimulatedCluster:
             )._replace(shard_rates=settings.shard_rates),
         )
         layout, position = choice.layout, self._queue.get_position(run_id)
-        batch.code = layout.code
+        batch.code = layout.code if usable_count == len(keys) else batch.code
+        active.layout, active.worker_limit = layout, None
         a, b = (right, left) if layout.a.transposed else (left, right)
-        matrix_ids = [
-            job.a_id if partition.is_left_factor else job.b_id for partition in (layout.a, layout.b)
-        ]
-        set_ids = [self._get_set_id(entry) for entry in zip(matrix_ids, (layout.a, layout.b), strict=True)]
+
+        def choose_set_id(partition: Partition) -> str:
+            matrix_id = job.a_id if partition.is_left_factor else job.b_id
+            set_id = set_ids.get((matrix_id, partition), f"{matrix_id}.{len(self._sets)}")
+            holder_limit = int(DEFAULT_MAX_HOLDER_RATIO * len(keys))
+            self._sets.setdefault(set_id, _SharingSet(matrix_id, partition, set(keys), holder_limit))
+            return set_id
+
         return JobSpec(
-            Run(run_id, run_id, str(self.clock.now), set_ids[0], set_ids[1], 64, consumer_id=job.consumer_id),
+            Run(
+                run_id,
+                run_id,
+                str(self.clock.now),
+                choose_set_id(layout.a),
+                choose_set_id(layout.b),
+                64,
+                consumer_id=job.consumer_id,
+            ),
             layout,
             position.size_class,
             position.get_group(choice.interleave_count),
             choice.estimate.limit,
             a.reuse_count > 1 or layout.a in a.cached,
             b.reuse_count > 1 or layout.b in b.cached,
-            list(range(layout.block_count)),
+            active.list_unfinished_blocks(layout),
         )
-
-    def _get_set_id(self, entry: tuple[str, Partition]) -> str:
-        set_id = next(
-            (key for key, other in self._sets.items() if other == entry), f"{entry[0]}.{len(self._sets)}"
-        )
-        self._sets[set_id] = entry
-        return set_id

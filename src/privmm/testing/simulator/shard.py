@@ -1,128 +1,140 @@
-"""A simulated shard. Its processor serves pieces first, and encodes in the time that they leave."""
+"""A simulated shard: the production CollectorState, and a model of the encoding and sending of shares.
+
+Its processor serves pieces first, and encodes in the time that they leave.
+"""
 
 import functools
-import math
-from collections import Counter, deque
-from typing import TYPE_CHECKING
+from collections import deque
+from collections.abc import Callable
+from typing import TYPE_CHECKING, cast
 
 from privmm.coding.geometry import SharingGeometry
-from privmm.coding.verification import get_projection_size
+from privmm.coding.verification import StripeVerifier, get_projection_size
+from privmm.coordinator.shard.cell import CellPieces, ReceivedPiece
+from privmm.coordinator.shard.collector_state import CollectorState
 from privmm.planning.cost_model import S_PER_COEFFICIENT, S_PER_MESSAGE, S_PER_PIECE_BYTE, S_PER_SHARE_BYTE
-from privmm.protocol.commands import CancelSegment, CloseBlock, OpenCell, SendSegment, ShardCommand, Task
-from privmm.protocol.specs import SegmentSpec, ShareSpec, count_task_macs, get_piece_size
-from privmm.scheduling.grants import GrantWindow
-from privmm.testing.simulator.clock import Resource
+from privmm.protocol.commands import (
+    CancelSegment,
+    CloseBlock,
+    Message,
+    OpenCell,
+    SendSegment,
+    ShardCommand,
+    Task,
+)
+from privmm.protocol.identity import Identity
+from privmm.protocol.specs import Run, SegmentSpec, ShareSpec, count_task_macs, get_piece_size
+from privmm.testing.simulator.clock import TIMER_RESOLUTION_S, Resource
 from privmm.testing.simulator.links import Link
 from privmm.testing.simulator.worker import SimulatedWorker
 
 if TYPE_CHECKING:
     from privmm.testing.simulator.cluster import SimulatedCluster
 
-_REPORT_DELAY_S = 0.003
 _INPUT_ENTRY_BYTES = 2
-_CACHED_PROJECTION_COUNT = 8
+_CACHED_PROJECTION_COUNT = 32
+_RIGHT_PIECE, _WRONG_PIECE = b"right", b"wrong"
+
+
+class _Verifier:
+    def check_packed_piece(self, point: int, packed: bytes) -> bool:
+        return packed == _RIGHT_PIECE
 
 
 class SimulatedShard:
     def __init__(self, cluster: "SimulatedCluster", name: str, link: Link) -> None:
         self._cluster, self._clock, self._name, self.link = cluster, cluster.clock, name, link
-        self._projected_ids = deque[str](maxlen=_CACHED_PROJECTION_COUNT)
+        self.collector = CollectorState(self)
         self.processor = Resource(self._clock)
         self.encoding_s = 0.0
-        self._cells: dict[int, tuple[OpenCell, set[str]]] = {}
-        self.grants = GrantWindow()
-        self._grants_expire_at = math.inf
+        self._block_ids: dict[int, int] = {}
+        """By cell ID."""
         self._waves: dict[SegmentSpec, set[str]] = {}
         self._is_encoding = False
-        self._unchecked_counts = Counter[int]()
+        self._projections = deque[tuple[str, int]](maxlen=_CACHED_PROJECTION_COUNT)
 
     def receive_command(self, command: ShardCommand) -> None:
         match command:
-            case OpenCell(cell_id):
-                self._cells[cell_id] = command, set()
-                self._cluster.notify(self._cluster.scheduler.confirm_cell, cell_id, is_timed=True)
+            case OpenCell():
+                self._open_cell(command)
             case CloseBlock(block_id):
-                for cell_id in [key for key, (cell, _) in self._cells.items() if cell.block_id == block_id]:
+                for cell_id in [key for key, value in self._block_ids.items() if value == block_id]:
                     self._close_cell(cell_id)
             case SendSegment(_, segment, keys):
-                self._waves.setdefault(segment, set()).update(keys)
+                self._waves.setdefault(segment, set()).update(
+                    self._cluster.add_holders(segment.sharing_id, keys)
+                )
                 self._clock.call_at(self._clock.now, self._start_wave)
             case CancelSegment(segment, keys):
                 self._waves.get(segment, set()).difference_update(keys)
 
-    def receive_offer(self, worker: SimulatedWorker, task: Task, rate: float) -> None:
-        if task.cell_id in self._cells:
-            self.grants.add_offer(
-                (task.cell_id, worker.key), task.size_class, get_piece_size(task.a, task.b), rate
-            )
-            self._issue_grants()
-            if self.grants.waiting_counts[task.cell_id] == 1:
-                self._report_pieces(task.cell_id, [])
-
-    def receive_piece(self, worker: SimulatedWorker, task: Task, is_right: bool) -> None:
-        size_bytes = get_piece_size(task.a, task.b)
+    def begin_piece(self, key: str, cell_id: int, size_bytes: int) -> float:
+        """Return when the link has carried the piece."""
         self._cluster.totals.received_bytes += size_bytes
         self._cluster.byte_counts["pieces"] += size_bytes
-        checked_at = self.processor.reserve_time(S_PER_MESSAGE + size_bytes * S_PER_PIECE_BYTE / 2)
-        self._unchecked_counts[task.cell_id] += 1
-        if self._unchecked_counts[task.cell_id] == 1 and checked_at > self._clock.now + _REPORT_DELAY_S:
-            self._report_pieces(task.cell_id, [])
-        self._clock.call_at(checked_at, self._check_piece, worker, task, is_right)
+        self.collector.begin_piece(key, key, cell_id, size_bytes)
+        return self.link.receive_bytes(size_bytes)
 
-    def _issue_grants(self) -> None:
-        for cell_id, key in self.grants.iterate_grants(self._clock.now):
-            if not self._cluster.workers[key].is_connected:
-                self.grants.finish_transfer((cell_id, key))
-                self._clock.call_at(self._clock.now, self._issue_grants)
-            elif task := self._cluster.workers[key].tasks.get(cell_id):
-                self._clock.send_message(self._cluster.workers[key].send_piece, task)
-            if not self.grants.waiting_counts[cell_id]:
-                self._report_pieces(cell_id, [])
-        if not self._clock.now < self._grants_expire_at <= self.grants.next_expiry:
-            self._grants_expire_at = self.grants.next_expiry
-            if self._grants_expire_at < math.inf:
-                self._clock.call_at(self._grants_expire_at, self._issue_grants)
+    def receive_piece(self, key: str, task: Task, is_right: bool) -> None:
+        duration_s = S_PER_MESSAGE + get_piece_size(task.a, task.b) * S_PER_PIECE_BYTE / 2
+        self._clock.call_at(self.processor.reserve_time(duration_s), self._check_piece, key, task, is_right)
 
-    def _report_pieces(self, cell_id: int, keys: list[str]) -> None:
-        is_backlogged = self.grants.waiting_counts[cell_id] + self._unchecked_counts[cell_id] > 0
-        self._cluster.notify(
-            self._cluster.scheduler.record_pieces, cell_id, keys, [], is_backlogged, is_timed=True
+    def fetch_projection(self, a_segment: SegmentSpec, b_id: str) -> None:
+        """Fetch side b's projection for the inner range of `a_segment`. No cell waits for it."""
+        if (b_id, a_segment.first_tile) not in self._projections:
+            self._projections.append((b_id, a_segment.first_tile))
+            a, b = map(self._cluster.get_geometry, (a_segment.sharing_id, b_id))
+            size_bytes = get_projection_size(b, range(b.tile_count))
+            size_bytes = size_bytes * (a_segment.stop_tile - a_segment.first_tile) // a.tile_count
+            self._cluster.copy_bytes(
+                "projections", size_bytes, self._clock.random.choice(self._cluster.links), self.link
+            )
+
+    # The CollectorState's actions.
+
+    def get_time(self) -> float:
+        return self._clock.now
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
+        self._clock.call_at(self._clock.now + delay_s + TIMER_RESOLUTION_S, callback)
+
+    def send_event(self, message: Message) -> None:
+        self._cluster.receive_report(self._name, message)
+
+    def send_grant(self, worker_key: str, cell_id: int) -> bool:
+        worker = self._cluster.workers[worker_key]
+        self._clock.send_message(worker.state.receive_grant, cell_id)
+        return worker.is_connected
+
+    def accept_piece(self, worker_key: str) -> None:
+        self._cluster.totals.accepted_piece_count += 1
+
+    def reject_piece(self, run: Run, name: str, size_bytes: int, fault: str) -> None:
+        self._cluster.exclude_worker(name)
+
+    def _open_cell(self, command: OpenCell) -> None:
+        a, b = (
+            self._cluster.get_geometry(side[0].sharing_id)
+            for side in (command.a_segments, command.b_segments)
         )
+        size_bytes = get_piece_size(ShareSpec.from_geometry(a), ShareSpec.from_geometry(b))
+        cell = CellPieces(command.run, command.size_class, a.code.recovery_threshold, size_bytes)
+        cell.set_verifier(cast(StripeVerifier, _Verifier()))
+        self._block_ids[command.cell_id] = command.block_id
+        self.collector.open_cell(command.cell_id, cell)
 
-    def _check_piece(self, worker: SimulatedWorker, task: Task, is_right: bool) -> None:
-        self.grants.finish_transfer((task.cell_id, worker.key))
-        self._unchecked_counts[task.cell_id] -= 1
-        cluster, cell = self._cluster, self._cluster.scheduler.window.cells.get(task.cell_id)
-        if cell and task.cell_id in self._cells and not is_right:
-            cluster.exclude_worker(worker.key)
-            self._report_pieces(task.cell_id, [])
-        elif cell and task.cell_id in self._cells:
-            keys = self._cells[task.cell_id][1]
-            keys.add(worker.key)
-            if len(keys) == 1:
-                self._fetch_projections(cell.a.segments)
-                self._fetch_projections(cell.b.segments)
-            cluster.totals.accepted_piece_count += 1
-            self._report_pieces(task.cell_id, [worker.key])
-            if len(keys) == cell.recovery_threshold:
-                cluster.used_mac_count += len(keys) * count_task_macs(task.a, task.b)
-                self._close_cell(task.cell_id)
-                decode_s = len(keys) * get_piece_size(task.a, task.b) * S_PER_PIECE_BYTE / 2
-                self._clock.call_at(
-                    self.processor.reserve_time(decode_s), cluster.notify, cluster.finish_cell, task.cell_id
-                )
-        self._issue_grants()
-
-    def _fetch_projections(self, segments: list[SegmentSpec]) -> None:
-        """They load the links. The wait for them is not modelled."""
-        if segments[0].sharing_id not in self._projected_ids:
-            self._projected_ids.append(segments[0].sharing_id)
-            geometry = self._cluster.get_geometry(segments[0].sharing_id)
-            for segment in segments:
-                size_bytes = get_projection_size(geometry, range(segment.first_tile, segment.stop_tile))
-                self._cluster.copy_bytes(
-                    "projections", size_bytes, self._cluster.shards[segment.shard].link, self.link
-                )
+    def _check_piece(self, key: str, task: Task, is_right: bool) -> None:
+        cluster, sender = self._cluster, Identity("worker", key, int(key) + 1, key)
+        self.collector.receive_piece(
+            task.cell_id, ReceivedPiece(key, sender, _RIGHT_PIECE if is_right else _WRONG_PIECE)
+        )
+        if (cell := self.collector.cells.get(task.cell_id)) and cell.is_complete.is_set():
+            cluster.used_mac_count += len(cell.accepted) * count_task_macs(task.a, task.b)
+            self._close_cell(task.cell_id)
+            decode_s = len(cell.accepted) * cell.piece_size_bytes * S_PER_PIECE_BYTE / 2
+            self._clock.call_at(
+                self.processor.reserve_time(decode_s), cluster.notify, cluster.finish_cell, task.cell_id
+            )
 
     def _read_plaintext(self, geometry: SharingGeometry, segment: SegmentSpec) -> None:
         """Each chunk is on two coordinators."""
@@ -132,8 +144,8 @@ class SimulatedShard:
         self._cluster.copy_bytes("chunks", size_bytes, self._cluster.get_other_link(self.link), self.link)
 
     def _close_cell(self, cell_id: int) -> None:
-        del self._cells[cell_id]
-        self.grants.close_cell(cell_id)
+        del self._block_ids[cell_id]
+        self.collector.close_cell(cell_id)
 
     def _start_wave(self) -> None:
         while self._waves and not self._is_encoding:

@@ -1,16 +1,17 @@
-"""A simulated worker."""
+"""A simulated worker: the production WorkerState and ShareCache, on a modelled processor, disk and link."""
 
 import math
-from collections import Counter, deque
+from collections import deque
+from collections.abc import Callable
 from typing import TYPE_CHECKING, NamedTuple
 
-from privmm.coding.geometry import get_set_id
-from privmm.protocol.commands import Cancel, Forget, Task, WorkerCommand
+from privmm.protocol import messages
+from privmm.protocol.commands import Message, Task, WorkerCommand
 from privmm.protocol.specs import SegmentSpec, ShareSpec, WorkerStatus, count_task_macs, get_piece_size
-from privmm.scheduling.grants import MIN_GRANTED_BYTES
-from privmm.scheduling.share_cache import CachedShare, ShareCache
 from privmm.testing.profile import STALL_FACTOR, falsify_status
 from privmm.testing.simulator.clock import MESSAGE_LATENCY_S, Resource
+from privmm.worker.share_cache import CachedShare, ShareCache
+from privmm.worker.state import WorkerState, WorkerTask
 
 if TYPE_CHECKING:
     from privmm.testing.simulator.cluster import SimulatedCluster
@@ -20,6 +21,8 @@ TIMED_BEHAVIORS = ("stall_until_late", "stall_until_overdue")
 _HONEST_PIECE_COUNTS = {"late": 3, "replay": 1} | dict.fromkeys(
     ("random", "single_entry", "malformed", "coordinated"), 0
 )
+_DEAF_BEHAVIORS = ("hoard", "refetch", "paused")
+"""They take no task, and keep no tile."""
 _DISK_BYTES_PER_SECOND = 5e8
 
 
@@ -37,160 +40,133 @@ class SimulatedWorker:
     def __init__(self, cluster: "SimulatedCluster", key: str, profile: SimulatedProfile) -> None:
         self._cluster, self._clock, self.key = cluster, cluster.clock, key
         self.profile, self.is_connected = profile, True
-        self.cache = ShareCache(self, profile.memory_bytes, profile.disk_bytes, {})
+        self.cache = ShareCache(
+            self,
+            profile.memory_bytes,
+            profile.disk_bytes,
+            {},
+            self.send_report,
+            lambda: self.state.start_tasks(),
+        )
+        self.state: WorkerState = WorkerState(self, self.cache, cluster.shards)
+        self.state.record_speed_probe(profile.macs_per_second)
         self.downlink, self._disk = Resource(self._clock), Resource(self._clock)
-        self.tasks: dict[int, Task] = {}
-        self._queued: dict[int, Task] = {}
-        self._running: Task | None = None
+        self._computations: set[WorkerTask] = set()
         self._uploads = deque[Task]()
-        self._tile_counts = Counter[str]()
-        self._piece_count = 0
-
-    def get_status(self) -> WorkerStatus:
-        profile = self.profile
-        status = WorkerStatus(profile.memory_bytes, self.cache.disk_bytes, profile.thread_count, *profile[:2])
-        return falsify_status(status, int(self.key)) if profile.behavior == "misreport" else status
+        self._piece_count, self._reported_at = 0, 0.0
 
     def set_profile(self, profile: SimulatedProfile) -> None:
         self._piece_count *= profile.behavior == self.profile.behavior
         self.profile = profile
-        self._cluster.notify(
-            self._cluster.scheduler.update_worker, self.key, self.get_status(), is_timed=True
-        )
+        self.state.report_status()
 
     def receive_command(self, command: WorkerCommand) -> None:
-        match command:
-            case Task(cell_id, _, shard) if self.profile.behavior == "withhold":
-                self._clock.send_message(self._cluster.shards[shard].receive_offer, self, command, 1e15)
-            case Task() if self.profile.behavior not in ("hoard", "refetch", "paused"):
-                self.tasks[command.cell_id] = self._queued[command.cell_id] = command
-                self._pin_shares(command, 1)
-            case Cancel(cell_id) if cell_id in self.tasks:
-                task = self.tasks.pop(cell_id)
-                if self._queued.pop(cell_id, None):
-                    self._pin_shares(task, -1)
-                if self._running is task:
-                    self._running = None
-            case Forget(set_ids):
-                for sharing_id in self.cache.list_shares():
-                    if get_set_id(sharing_id) in set_ids:
-                        self.cache.discard_share(sharing_id)
-        self._start_task()
+        if isinstance(command, Task) and self.profile.behavior == "withhold":
+            self.send_offer(command.shard, messages.Offer(command.cell_id, 1e15))
+        elif not (isinstance(command, Task) and self.profile.behavior in _DEAF_BEHAVIORS):
+            self.state.receive_command(command)
 
     def receive_segment(self, spec: ShareSpec, segment: SegmentSpec) -> None:
-        sharing_id, scheduler = spec.sharing_id, self._cluster.scheduler
+        tiles = range(segment.first_tile, segment.stop_tile)
         if self.profile.behavior == "refetch":
-            self.report_loss(sharing_id)
-        if self.profile.behavior in ("hoard", "refetch", "paused"):
-            return
-        share = self.cache.resident.get(sharing_id) or self.cache.add_share(sharing_id, spec.resident_bytes)
-        self._tile_counts[sharing_id] += segment.stop_tile - segment.first_tile
-        if self._tile_counts[sharing_id] >= spec.tile_count:
-            self._finish_share(share)
-            self._cluster.notify(scheduler.add_share, self.key, sharing_id)
+            self.send_report(messages.ShareLost(spec.sharing_id))
+        if self.profile.behavior not in _DEAF_BEHAVIORS and (share := self.cache.begin_tiles(spec, tiles)):
+            self.cache.finish_tiles(share, tiles)
 
-    def send_piece(self, task: Task) -> None:
-        self._uploads.append(task)
-        if len(self._uploads) == 1:
-            self._start_upload()
+    # The ShareCache's storage.
 
-    # Actions of the ShareCache.
+    def allocate_buffer(self, spec: ShareSpec) -> None:
+        pass
 
     def write_share(self, share: CachedShare) -> None:
-        written_at = self._disk.reserve_time(share.size_bytes / _DISK_BYTES_PER_SECOND)
-        self._clock.call_at(written_at, self.cache.finish_write, share, True)
+        self._clock.call_at(self._reserve_disk(share), self.cache.finish_write, share, True)
 
-    def free_buffer(self, sharing_id: str) -> None:
-        self._tile_counts.pop(sharing_id, None)
+    def read_share(self, share: CachedShare) -> None:
+        self._clock.call_at(self._reserve_disk(share), self.cache.finish_read, share, True)
 
     def delete_file(self, sharing_id: str) -> None:
         pass
 
-    def report_loss(self, sharing_id: str) -> None:
-        self._cluster.notify(self._cluster.scheduler.drop_share, self.key, sharing_id, is_timed=True)
+    # The WorkerState's actions.
 
-    def _pin_shares(self, task: Task, count: int) -> None:
-        for spec in task.a, task.b:
-            self.cache.pin_share(spec.sharing_id, count)
+    def get_status(self) -> WorkerStatus:
+        profile = self.profile
+        speeds = self.state.compute_rate.get_rate(), profile.link_bytes_per_second
+        status = WorkerStatus(profile.memory_bytes, self.cache.disk_bytes, profile.thread_count, *speeds)
+        return falsify_status(status, int(self.key)) if profile.behavior == "misreport" else status
 
-    def _finish_share(self, share: CachedShare) -> None:
-        share.is_complete, share.is_busy = True, False
-        self.cache.write_back()
-        self._start_task()
+    def start_computation(self, task: WorkerTask, a: None, b: None) -> None:
+        duration_s = count_task_macs(task.command.a, task.command.b) / self.profile.macs_per_second
+        duration_s = self._clock.add_jitter(
+            duration_s * (STALL_FACTOR if self.profile.behavior == "stall" else 1)
+        )
+        self._computations.add(task)
+        self._clock.call_at(self._clock.now + duration_s, self._finish_computation, task, duration_s)
 
-    def _load_share(self, spec: ShareSpec) -> bool:
-        """Return whether the share is in memory, and otherwise start to read it if it is on disk."""
-        share = self.cache.resident.get(spec.sharing_id)
-        if share is None and spec.sharing_id in self.cache.files:
-            share = self.cache.add_share(spec.sharing_id, spec.resident_bytes)
-            share.is_busy = True
-            read_at = self._disk.reserve_time(share.size_bytes / _DISK_BYTES_PER_SECOND)
-            self._clock.call_at(read_at, self._finish_share, share)
-        return share is not None and share.is_complete
+    def cancel_computation(self, task: WorkerTask) -> None:
+        self._clock.call_at(self._clock.now, self._finish_computation, task, 0.0)
 
-    def _start_task(self) -> None:
-        ready = [
-            task for task in self._queued.values() if self._load_share(task.a) & self._load_share(task.b)
-        ]
-        if self._running is None and ready:
-            task = self._running = min(ready, key=lambda task: (task.size_class, task.cell_id))
-            duration_s = self._clock.add_jitter(
-                count_task_macs(task.a, task.b) / self.profile.macs_per_second
-            )
-            duration_s *= STALL_FACTOR if self.profile.behavior == "stall" else 1
-            self._clock.call_at(self._clock.now + duration_s, self._finish_task, task)
+    def send_report(self, message: Message) -> None:
+        if self.is_connected:
+            self._cluster.receive_report(self.key, message)
 
-    def _finish_task(self, task: Task) -> None:
-        if self._running is task:
-            self._running = None
-            self._pin_shares(self._queued.pop(task.cell_id), -1)
-            if self.profile.behavior not in ("silent", "paused"):
-                self._offer_piece(task)
-            self._start_task()
+    def send_offer(self, shard: str, offer: messages.Offer) -> None:
+        if self._is_answer_due(offer.cell_id, self.send_offer, shard, offer):
+            self._clock.send_message(self._cluster.shards[shard].collector.receive_offer, self.key, offer)
 
-    def _get_answer_time(self, task: Task) -> float:
+    def send_piece(self, task: Task, piece: object) -> None:
+        is_granted = get_piece_size(task.a, task.b) >= messages.MIN_GRANTED_BYTES
+        if self.profile.behavior != "silent" and (
+            is_granted or self._is_answer_due(task.cell_id, self.send_piece, task, piece)
+        ):
+            self._uploads.append(task)
+            if len(self._uploads) == 1:
+                self._start_upload()
+
+    def _reserve_disk(self, share: CachedShare) -> float:
+        return self._disk.reserve_time(share.spec.resident_bytes / _DISK_BYTES_PER_SECOND)
+
+    def _finish_computation(self, task: WorkerTask, duration_s: float) -> None:
+        if task in self._computations and self.profile.behavior != "paused":
+            self._computations.remove(task)
+            self.state.finish_computation(task, b"", duration_s)
+            if self._clock.now > self._reported_at + messages.STATUS_INTERVAL_S:
+                self._reported_at = self._clock.now
+                self.state.report_status()
+
+    def _is_answer_due(self, cell_id: int, retry: Callable[..., None], *arguments: object) -> bool:
+        """Return False, and call `retry` later, while a timed behavior can still delay its answer."""
+        if self.profile.behavior not in TIMED_BEHAVIORS:
+            return True
         scheduler = self._cluster.scheduler
-        cell, worker = scheduler.window.cells.get(task.cell_id), scheduler.fleet.workers.get(self.key)
-        if not (self.profile.behavior in TIMED_BEHAVIORS and cell and worker and worker in cell.assignments):
-            return -math.inf
+        cell, worker = scheduler.window.cells.get(cell_id), scheduler.fleet.workers.get(self.key)
+        if not (cell and worker and worker in cell.assignments):
+            return False
         assignment = cell.assignments[worker]
         deadline = scheduler.tasks.get_deadlines(cell, assignment)[
             TIMED_BEHAVIORS.index(self.profile.behavior)
         ]
-        upload_s = get_piece_size(task.a, task.b) / self.profile.link_bytes_per_second
-        return deadline - 0.05 * (deadline - assignment.assigned_at) - upload_s
-
-    def _offer_piece(self, task: Task) -> None:
-        if (wait_s := self._get_answer_time(task) - self._clock.now) > MESSAGE_LATENCY_S:
-            # The deadline may move while it waits.
-            self._clock.call_at(self._clock.now + wait_s / 4 + MESSAGE_LATENCY_S, self._offer_piece, task)
-        elif get_piece_size(task.a, task.b) < MIN_GRANTED_BYTES:
-            self.send_piece(task)
-        else:
-            rate = self.get_status().link_bytes_per_second
-            self._clock.send_message(self._cluster.shards[task.shard].receive_offer, self, task, rate)
+        upload_s = get_piece_size(cell.task.a, cell.task.b) / self.profile.link_bytes_per_second
+        wait_s = deadline - 0.05 * (deadline - assignment.assigned_at) - upload_s - self._clock.now
+        if wait_s > MESSAGE_LATENCY_S:  # The deadline may move while it waits.
+            self._clock.call_at(self._clock.now + wait_s / 4 + MESSAGE_LATENCY_S, retry, *arguments)
+        return wait_s <= MESSAGE_LATENCY_S
 
     def _start_upload(self) -> None:
-        while self._uploads and self._uploads[0].cell_id not in self.tasks:
-            self._uploads.popleft()
         if self._uploads and self.is_connected:
             task = self._uploads[0]
-            self._cluster.shards[task.shard].grants.begin_transfer((task.cell_id, self.key))
-            duration_s = get_piece_size(task.a, task.b) / self.profile.link_bytes_per_second
-            arrived_at = self._cluster.shards[task.shard].link.receive_bytes(get_piece_size(task.a, task.b))
-            self._clock.call_at(
-                self._clock.now + self._clock.add_jitter(duration_s), self._finish_upload, arrived_at
-            )
+            size_bytes = get_piece_size(task.a, task.b)
+            carried_at = self._cluster.shards[task.shard].begin_piece(self.key, task.cell_id, size_bytes)
+            duration_s = self._clock.add_jitter(size_bytes / self.profile.link_bytes_per_second)
+            self._clock.call_at(self._clock.now + duration_s, self._finish_upload, carried_at)
 
-    def _finish_upload(self, arrived_at: float) -> None:
-        """`arrived_at` is when the coordinator's link has carried the piece."""
+    def _finish_upload(self, carried_at: float) -> None:
+        """`carried_at` is when the coordinator's link has carried the piece."""
         task = self._uploads.popleft()
-        self.tasks.pop(task.cell_id, None)
         self._piece_count += 1
         is_right = self._piece_count <= _HONEST_PIECE_COUNTS.get(self.profile.behavior, math.inf)
         if self.is_connected:
-            arrived_at = max(arrived_at, self._clock.now) + MESSAGE_LATENCY_S
-            self._clock.call_at(
-                arrived_at, self._cluster.shards[task.shard].receive_piece, self, task, is_right
-            )
+            arrived_at = max(carried_at, self._clock.now) + MESSAGE_LATENCY_S
+            shard = self._cluster.shards[task.shard]
+            self._clock.call_at(arrived_at, shard.receive_piece, self.key, task, is_right)
         self._start_upload()

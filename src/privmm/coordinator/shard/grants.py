@@ -10,8 +10,6 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-MIN_GRANTED_BYTES = 1 << 18
-"""A smaller piece is sent without an offer."""
 _WINDOW_BYTES = 16 << 20
 _ROUND_S = 0.1
 """A transfer takes up no more of the window than its link carries in this time."""

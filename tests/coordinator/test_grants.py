@@ -1,6 +1,6 @@
 import math
 
-from privmm.scheduling.grants import GrantWindow
+from privmm.coordinator.shard.grants import GrantWindow
 
 PIECE_BYTES = 4 << 20
 

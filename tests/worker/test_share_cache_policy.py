@@ -1,35 +1,51 @@
 import random
+from types import SimpleNamespace
 
 import pytest
 
-from privmm.scheduling.share_cache import MAX_SHARE_COUNT, ShareCache
+from privmm.protocol.messages import MAX_SHARE_COUNT, ShareLost
+from privmm.worker.share_cache import ShareCache
+
+
+def create_spec(sharing_id, size_bytes=10):
+    dimensions = {"side": "a", "prime_count": 1, "width": size_bytes, "inner": 2}
+    return SimpleNamespace(sharing_id=sharing_id, resident_bytes=size_bytes, tile_count=2, **dimensions)
 
 
 class Store:
-    """Tracks what the cache's actions leave in memory and on disk."""
+    """Tracks what the cache's actions leave on disk."""
 
     def __init__(self, memory_bytes, disk_bytes, files=None):
-        self.buffers, self.files, self.writes, self.losses = {}, dict(files or {}), [], []
-        self.cache = ShareCache(self, memory_bytes, disk_bytes, dict(self.files))
+        self.files, self.writes, self.reports = dict(files or {}), [], []
+        self.cache = ShareCache(
+            self, memory_bytes, disk_bytes, dict(self.files), self.reports.append, lambda: None
+        )
+
+    @property
+    def buffers(self):
+        return {key: share.spec.resident_bytes for key, share in self.cache.resident.items()}
+
+    @property
+    def losses(self):
+        return [report.sharing_id for report in self.reports if isinstance(report, ShareLost)]
+
+    def allocate_buffer(self, spec):
+        return object()
 
     def write_share(self, share):
-        self.files[share.id] = share.size_bytes
+        self.files[share.id] = share.spec.resident_bytes
         self.writes.append(share)
 
-    def free_buffer(self, sharing_id):
-        del self.buffers[sharing_id]
+    def read_share(self, share):
+        self.cache.finish_read(share, True)
 
     def delete_file(self, sharing_id):
         del self.files[sharing_id]
 
-    def report_loss(self, sharing_id):
-        self.losses.append(sharing_id)
-
-    def receive_shares(self, sharing_ids, size_bytes=10):
+    def receive_shares(self, sharing_ids, size_bytes=10, tiles=range(2)):
         for sharing_id in sharing_ids:
-            self.cache.add_share(sharing_id, size_bytes).is_complete = True
-            self.buffers[sharing_id] = size_bytes
-            self.cache.write_back()
+            if share := self.cache.begin_tiles(create_spec(sharing_id, size_bytes), tiles):
+                self.cache.finish_tiles(share, tiles)
 
     def finish_writes(self, is_written=True):
         while self.writes:
@@ -66,15 +82,33 @@ def test_a_share_that_is_being_written_keeps_its_buffer():
 
 def test_a_share_on_disk_is_evicted_first_then_the_least_recently_used_and_a_partial_one_last():
     store = Store(42, 9, {"disk": 9})
-    store.cache.add_share("partial", 10)
-    store.buffers["partial"] = 10
-    for sharing_id, size_bytes in ("other", 12), ("same", 10), ("disk", 9):
+    store.receive_shares(["partial"], tiles=range(1))
+    for sharing_id, size_bytes in ("other", 12), ("same", 10):
         store.receive_shares([sharing_id], size_bytes)
+    assert store.cache.load_share(create_spec("disk", 9))
     store.receive_shares(["new"])
     assert ("disk" not in store.buffers, store.losses) == (True, [])
     store.cache.pin_share("new", 1)
     store.receive_shares(["last"])
     assert store.losses == ["other"]
+
+
+def test_a_tile_that_arrives_after_its_set_was_forgotten_takes_no_memory():
+    store = Store(100, 0)
+    store.receive_shares(["old-0"], tiles=range(1))
+    store.cache.forget_sets(["old"])
+    store.receive_shares(["old-0", "old-1", "new-0"], tiles=range(1, 2))
+    assert list(store.buffers) == ["new-0"]
+
+
+def test_a_new_share_takes_over_the_buffer_of_an_evicted_one_of_its_dimensions():
+    store = Store(10, 0)
+    store.receive_shares("a")
+    buffer = store.cache.resident["a"].buffer
+    store.receive_shares("b")
+    assert store.cache.resident["b"].buffer is buffer
+    store.receive_shares("c", 9)
+    assert store.cache.resident["c"].buffer is not buffer
 
 
 def test_a_failed_write_caps_the_disk_at_what_it_holds():
@@ -100,11 +134,11 @@ def test_budgets_hold_and_every_loss_is_reported(seed):
     for index in range(300):
         if held and generator.random() < 0.2:
             sharing_id = generator.choice(sorted(held))
-            store.cache.discard_share(sharing_id)
+            store.cache.forget_sets([sharing_id.removesuffix("-0")])
             held.remove(sharing_id)
         else:
-            store.receive_shares([str(index)], generator.randint(1, 25))
-            held.add(str(index))
+            store.receive_shares([f"{index}-0"], generator.randint(1, 25))
+            held.add(f"{index}-0")
         store.finish_writes()
         held -= set(store.losses)
         assert held == set(store.cache.list_shares()) == store.buffers.keys() | store.files.keys()

@@ -1,0 +1,135 @@
+"""A shard's decisions about pieces: which to grant, and what to tell the scheduler of them.
+
+It does no I/O. `shard.collector` drives it with connections, and the simulator with modelled ones.
+"""
+
+import functools
+import math
+from collections.abc import Callable
+from typing import Protocol
+
+from privmm.coordinator import messages
+from privmm.coordinator.shard.cell import CellPieces, ReceivedPiece
+from privmm.coordinator.shard.grants import GrantWindow
+from privmm.protocol.commands import Message
+from privmm.protocol.messages import Offer
+from privmm.protocol.specs import Run
+
+_REPORT_DELAY_S = 0.003
+"""Verdicts are gathered for this long, except a cell's last."""
+
+
+class CollectorActions(Protocol):
+    def get_time(self) -> float: ...
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None: ...
+
+    def send_event(self, message: Message) -> None:
+        """Send to the scheduler."""
+
+    def send_grant(self, worker_key: str, cell_id: int) -> bool:
+        """Return whether the worker is still connected."""
+
+    def accept_piece(self, worker_key: str) -> None: ...
+
+    def reject_piece(self, run: Run, name: str, size_bytes: int, fault: str) -> None:
+        """Exclude the worker `name`. `fault` completes the phrase "a piece that it returned"."""
+
+
+class CollectorState:
+    def __init__(self, actions: CollectorActions) -> None:
+        self._actions = actions
+        self.cells: dict[int, CellPieces] = {}
+        self._grants = GrantWindow()
+        self._grant_timer_at = math.inf
+        self._verdicts: dict[int, tuple[list[str], list[str]]] = {}
+        """By cell: the accepted and the duplicate pieces' worker keys that are not yet reported."""
+        self._backlogged_ids: set[int] = set()
+
+    def open_cell(self, cell_id: int, cell: CellPieces) -> None:
+        cell.on_verdict = functools.partial(self._record_verdict, cell_id, cell.run)
+        self.cells[cell_id] = cell
+        self._actions.send_event(messages.CellOpened(cell_id))
+
+    def close_cell(self, cell_id: int) -> None:
+        self._report_verdicts()
+        del self.cells[cell_id]
+        self._backlogged_ids.discard(cell_id)
+        self._grants.close_cell(cell_id)
+        self._issue_grants()
+
+    def receive_offer(self, worker_key: str, offer: Offer) -> None:
+        if cell := self.cells.get(offer.cell_id):
+            self._grants.add_offer(
+                (offer.cell_id, worker_key),
+                cell.size_class,
+                cell.piece_size_bytes,
+                offer.link_bytes_per_second,
+            )
+            self._issue_grants()
+            self._note_backlog(offer.cell_id)
+
+    def begin_piece(self, worker_key: str, name: str, cell_id: int, size_bytes: int) -> bool:
+        """The first bytes of a piece have arrived. Return whether to receive the rest."""
+        self._grants.begin_transfer((cell_id, worker_key))
+        cell = self.cells.get(cell_id)
+        if cell and size_bytes != cell.piece_size_bytes:
+            fault = f"has {size_bytes} bytes, not {cell.piece_size_bytes}"
+            self._actions.reject_piece(cell.run, name, size_bytes, fault)
+            return False
+        return cell is not None
+
+    def receive_piece(self, cell_id: int, piece: ReceivedPiece) -> None:
+        self._grants.finish_transfer((cell_id, piece.worker_key))
+        self._issue_grants()
+        if cell := self.cells.get(cell_id):
+            cell.add_piece(piece)
+            self._note_backlog(cell_id)
+
+    def _record_verdict(self, cell_id: int, run: Run, piece: ReceivedPiece, is_valid: bool | None) -> None:
+        accepted_keys, duplicate_keys = self._get_verdicts(cell_id)
+        if is_valid is None:
+            duplicate_keys.append(piece.worker_key)
+        elif is_valid:
+            accepted_keys.append(piece.worker_key)
+            self._actions.accept_piece(piece.worker_key)
+        else:
+            fault = "is out of range, or fails Freivalds' test"
+            self._actions.reject_piece(run, piece.sender.name, len(piece.data), fault)
+
+    def _is_backlogged(self, cell_id: int) -> bool:
+        """Whether pieces of the cell wait for this shard, so that no worker is to blame for the delay."""
+        return bool(self._grants.waiting_counts[cell_id] or self.cells[cell_id].unchecked)
+
+    def _note_backlog(self, cell_id: int) -> None:
+        if self._is_backlogged(cell_id) != (cell_id in self._backlogged_ids):
+            self._get_verdicts(cell_id)
+
+    def _get_verdicts(self, cell_id: int) -> tuple[list[str], list[str]]:
+        if not self._verdicts:
+            self._actions.call_later(_REPORT_DELAY_S, self._report_verdicts)
+        return self._verdicts.setdefault(cell_id, ([], []))
+
+    def _report_verdicts(self) -> None:
+        for cell_id, keys in self._verdicts.items():
+            is_backlogged = self._is_backlogged(cell_id)
+            (self._backlogged_ids.add if is_backlogged else self._backlogged_ids.discard)(cell_id)
+            self._actions.send_event(messages.PiecesChecked(cell_id, *keys, is_backlogged))
+        self._verdicts.clear()
+
+    def _issue_grants(self) -> None:
+        now = self._actions.get_time()
+        for cell_id, key in self._grants.iterate_grants(now):
+            if not self._actions.send_grant(key, cell_id):
+                self._grants.finish_transfer((cell_id, key))
+                self._actions.call_later(0, self._issue_grants)
+            self._note_backlog(cell_id)
+        if self._grants.next_expiry < self._grant_timer_at:
+            self._grant_timer_at = self._grants.next_expiry
+            callback = functools.partial(self._run_grant_timer, self._grant_timer_at)
+            self._actions.call_later(self._grant_timer_at - now, callback)
+
+    def _run_grant_timer(self, time_s: float) -> None:
+        if time_s == self._grant_timer_at:
+            self._grant_timer_at = math.inf
+            self._issue_grants()

@@ -1,0 +1,206 @@
+"""A worker's account of its shares: which are in memory or on disk, and which to write back or evict.
+
+It does no I/O, and never looks into a buffer.
+"""
+
+from collections import Counter, OrderedDict, deque
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from privmm.coding.geometry import get_set_id
+from privmm.planning.memory import FETCH_MEMORY_FRACTION
+from privmm.protocol.commands import Message
+from privmm.protocol.messages import MAX_SHARE_COUNT, ShareHeld, ShareLost
+from privmm.protocol.specs import ShareSpec
+
+_MAX_FORGOTTEN_SET_COUNT = 256
+
+
+@dataclass(eq=False)
+class CachedShare:
+    spec: ShareSpec
+    buffer: Any
+    missing_tiles: set[int]
+    is_busy: bool = False
+    """Whether the disk is reading or writing its buffer."""
+
+    @property
+    def id(self) -> str:
+        return self.spec.sharing_id
+
+    @property
+    def is_complete(self) -> bool:
+        return not self.missing_tiles
+
+
+class ShareStorage(Protocol):
+    def allocate_buffer(self, spec: ShareSpec) -> Any: ...
+
+    def write_share(self, share: CachedShare) -> None:
+        """Start to copy a share to disk. `ShareCache.finish_write` follows."""
+
+    def read_share(self, share: CachedShare) -> None:
+        """Start to fill a share's buffer from disk. `ShareCache.finish_read` follows."""
+
+    def delete_file(self, sharing_id: str) -> None: ...
+
+
+class ShareCache:
+    """Least recently used first out. Shares are written back early, so that an eviction never waits."""
+
+    def __init__(
+        self,
+        storage: ShareStorage,
+        memory_bytes: int,
+        disk_bytes: int,
+        files: dict[str, int],
+        send_report: Callable[[Message], None],
+        on_usable_share: Callable[[], None],
+    ) -> None:
+        self._storage, self._memory_bytes = storage, memory_bytes
+        self._send_report, self._on_usable_share = send_report, on_usable_share
+        self.disk_bytes = disk_bytes
+        self.resident = OrderedDict[str, CachedShare]()
+        self.files = OrderedDict(files)
+        """The size of each share on disk."""
+        self.forgotten_set_ids = deque[str](maxlen=_MAX_FORGOTTEN_SET_COUNT)
+        """Their tiles may still arrive, because a Forget comes on another connection."""
+        self._resident_bytes, self._file_bytes = 0, sum(files.values())
+        self._pins = Counter[str]()
+        self._make_disk_room(0)
+
+    def list_shares(self) -> list[str]:
+        return sorted(self.files.keys() | {key for key, share in self.resident.items() if share.is_complete})
+
+    def pin_share(self, sharing_id: str, count: int) -> None:
+        """A pinned share is never evicted. A negative `count` unpins."""
+        self._pins[sharing_id] += count
+        if not self._pins[sharing_id]:
+            del self._pins[sharing_id]
+        for entries in (self.resident, self.files):
+            if sharing_id in entries:
+                entries.move_to_end(sharing_id)
+
+    def begin_tiles(self, spec: ShareSpec, tiles: range) -> CachedShare | None:
+        """Return the share to write `tiles` to, or None if they are not needed. `finish_tiles` follows."""
+        sharing_id, share = spec.sharing_id, self.resident.get(spec.sharing_id)
+        if sharing_id in self.files or (share and share.is_complete):
+            if 0 in tiles:  # A scheduler that is new, or that cancelled the transfer, sent it again.
+                self._send_report(ShareHeld(sharing_id))
+            return None
+        if share:
+            return None if share.missing_tiles.isdisjoint(tiles) else share
+        return None if get_set_id(sharing_id) in self.forgotten_set_ids else self._add_share(spec)
+
+    def finish_tiles(self, share: CachedShare, tiles: range) -> None:
+        share.missing_tiles.difference_update(tiles)
+        if share.is_complete:
+            self._send_report(ShareHeld(share.id))
+            self._finish_share()
+
+    def load_share(self, spec: ShareSpec) -> CachedShare | None:
+        """Return a share if it is complete and in memory. If it is on disk, start to read it."""
+        share = self.resident.get(spec.sharing_id)
+        if not share and spec.sharing_id in self.files:
+            share = self._add_share(spec)
+            share.is_busy = True
+            self._storage.read_share(share)
+        return share if share and share.is_complete else None
+
+    def finish_read(self, share: CachedShare, is_intact: bool) -> None:
+        share.is_busy = False
+        if self.resident.get(share.id) is share and is_intact:
+            share.missing_tiles.clear()
+            self._finish_share()
+        elif self.resident.get(share.id) is share:
+            self._discard_share(share.id)
+            self._send_report(ShareLost(share.id))
+
+    def finish_write(self, share: CachedShare, is_written: bool) -> None:
+        share.is_busy = False
+        if is_written and self.resident.get(share.id) is share:
+            self.files[share.id] = share.spec.resident_bytes
+            return
+        self._file_bytes -= share.spec.resident_bytes
+        self._storage.delete_file(share.id)
+        if not is_written:  # The disk is full or broken, so it holds no more than it has.
+            self.disk_bytes = self._file_bytes
+
+    def forget_sets(self, set_ids: Collection[str]) -> None:
+        self.forgotten_set_ids.extend(set_ids)
+        forgotten_ids = set(set_ids)
+        for sharing_id in self.resident.keys() | self.files.keys():
+            if get_set_id(sharing_id) in forgotten_ids:
+                self._discard_share(sharing_id)
+
+    def _add_share(self, spec: ShareSpec) -> CachedShare:
+        """Make room for a share. An evicted buffer is reused, because the kernel must zero every new page."""
+        buffer = None
+        if not self._has_room(spec.resident_bytes):
+            victims = [
+                share for share in self.resident.values() if not (share.is_busy or share.id in self._pins)
+            ]
+            # A share that is on disk costs no download.
+            victims.sort(key=lambda share: (not share.is_complete, share.id not in self.files))
+            for victim in victims:
+                self._free_buffer(victim.id)
+                if victim.id not in self.files:
+                    self._send_report(ShareLost(victim.id))
+                if _get_dimensions(victim.spec) == _get_dimensions(spec):
+                    buffer = victim.buffer
+                victim.buffer = None
+                if self._has_room(spec.resident_bytes):
+                    break
+        buffer = self._storage.allocate_buffer(spec) if buffer is None else buffer
+        share = self.resident[spec.sharing_id] = CachedShare(spec, buffer, set(range(spec.tile_count)))
+        self._resident_bytes += spec.resident_bytes
+        return share
+
+    def _finish_share(self) -> None:
+        self._write_back()
+        self._on_usable_share()
+
+    def _write_back(self) -> None:
+        """Keep the least recently used shares on disk too, so that those in transit can take their memory."""
+        needed_bytes = self._resident_bytes - (1 - 2 * FETCH_MEMORY_FRACTION) * self._memory_bytes
+        for share in list(self.resident.values()) if needed_bytes > 0 else ():
+            size_bytes = share.spec.resident_bytes
+            if needed_bytes > 0 and share.is_complete and size_bytes <= self.disk_bytes:
+                needed_bytes -= size_bytes
+                if share.id not in self.files and not share.is_busy:
+                    share.is_busy = True
+                    self._make_disk_room(size_bytes)
+                    self._file_bytes += size_bytes
+                    self._storage.write_share(share)
+
+    def _has_room(self, size_bytes: int) -> bool:
+        return (
+            self._resident_bytes + size_bytes <= self._memory_bytes and len(self.resident) < MAX_SHARE_COUNT
+        )
+
+    def _make_disk_room(self, size_bytes: int) -> None:
+        while self.files and (
+            self._file_bytes + size_bytes > self.disk_bytes or len(self.files) >= MAX_SHARE_COUNT
+        ):
+            sharing_id = next(iter(self.files))
+            self._delete_file(sharing_id)
+            if sharing_id not in self.resident:
+                self._send_report(ShareLost(sharing_id))
+
+    def _discard_share(self, sharing_id: str) -> None:
+        self._delete_file(sharing_id)
+        self._free_buffer(sharing_id)
+
+    def _free_buffer(self, sharing_id: str) -> None:
+        if share := self.resident.pop(sharing_id, None):
+            self._resident_bytes -= share.spec.resident_bytes
+
+    def _delete_file(self, sharing_id: str) -> None:
+        if sharing_id in self.files:
+            self._file_bytes -= self.files.pop(sharing_id)
+            self._storage.delete_file(sharing_id)
+
+
+def _get_dimensions(spec: ShareSpec) -> tuple[str, int, int, int]:
+    return spec.side, spec.prime_count, spec.width, spec.inner

@@ -1,0 +1,153 @@
+"""A worker's decisions: a state machine from events to actions, with no I/O and no clock.
+
+`worker.node` drives it with connections and kernels, and the simulator with modelled ones.
+"""
+
+from collections.abc import Container
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from privmm.protocol import commands, messages
+from privmm.protocol.specs import WorkerStatus, count_task_macs, get_piece_size
+from privmm.worker.meters import RateMeter
+from privmm.worker.share_cache import ShareCache
+
+_PROBE_WEIGHT_S = 1e-5
+"""The start-up probe counts as a task of this duration, so that the first real task outweighs it."""
+_SPEED_CHANGE_FACTOR = 2.0
+"""A speed that has changed by this factor is reported at once."""
+
+
+@dataclass(eq=False)
+class WorkerTask:
+    command: commands.Task
+    is_started: bool = False
+    piece: Any = None
+    """Set once it is computed, until it is sent."""
+
+    @property
+    def is_express(self) -> bool:
+        return self.command.size_class == 0
+
+
+class WorkerActions(Protocol):
+    """No method may call the WorkerState before it returns."""
+
+    def get_status(self) -> WorkerStatus: ...
+
+    def start_computation(self, task: WorkerTask, a: Any, b: Any) -> None:
+        """Multiply the buffers of two shares. `WorkerState.finish_computation` follows."""
+
+    def cancel_computation(self, task: WorkerTask) -> None:
+        """The piece of a running task will be discarded, so the computation may end early."""
+
+    def send_report(self, message: commands.Message) -> None:
+        """Send to the scheduler, if there is one."""
+
+    def send_offer(self, shard: str, offer: messages.Offer) -> None: ...
+
+    def send_piece(self, task: commands.Task, piece: Any) -> None: ...
+
+
+class WorkerState:
+    def __init__(self, actions: WorkerActions, cache: ShareCache, shard_names: Container[str]) -> None:
+        """`shard_names` is a live view of the shards that the worker is connected to."""
+        self._actions, self._cache, self._shard_names = actions, cache, shard_names
+        self.tasks: dict[int, WorkerTask] = {}
+        """By cell ID."""
+        self._running: dict[bool, WorkerTask] = {}
+        """By `is_express`: an express task runs beside one other."""
+        self.compute_rate = RateMeter()
+        self._reported_status = WorkerStatus(0, 0)
+
+    def record_speed_probe(self, macs_per_second: float) -> None:
+        self.compute_rate.add_sample(macs_per_second * _PROBE_WEIGHT_S, _PROBE_WEIGHT_S)
+
+    def register(self) -> None:
+        """A control connection has opened. Its scheduler knows no earlier task."""
+        self.cancel_tasks()
+        self._cache.forgotten_set_ids.clear()
+        self._reported_status = self._actions.get_status()
+        self._actions.send_report(messages.Register(self._reported_status, self._cache.list_shares()))
+
+    def report_status(self) -> None:
+        self._reported_status = self._actions.get_status()
+        self._actions.send_report(messages.StatusReport(self._reported_status))
+
+    def receive_command(self, command: commands.WorkerCommand) -> None:
+        match command:
+            case commands.Task(cell_id) if cell_id not in self.tasks:
+                self.tasks[cell_id] = WorkerTask(command)
+                self._pin_shares(command, 1)
+                self.start_tasks()
+            case commands.Cancel(cell_id) if cell_id in self.tasks:
+                self._end_task(self.tasks[cell_id])
+            case commands.Preload(spec):
+                self._cache.load_share(spec)
+            case commands.Forget(set_ids):
+                self._cache.forget_sets(set_ids)
+
+    def receive_grant(self, cell_id: int) -> None:
+        if (task := self.tasks.get(cell_id)) and task.piece is not None:
+            self._deliver_piece(task, is_granted=True)
+
+    def release_stranded_pieces(self) -> None:
+        """A connection has closed. Give up the pieces whose offers it carried."""
+        for task in list(self.tasks.values()):
+            if task.piece is not None and task.command.shard not in self._shard_names:
+                self._deliver_piece(task, is_granted=False)
+
+    def cancel_tasks(self) -> None:
+        for task in list(self.tasks.values()):
+            self._end_task(task)
+
+    def start_tasks(self) -> None:
+        """Read the shares of all queued tasks, and run the most urgent task that has its own."""
+        queued = (task for task in self.tasks.values() if not task.is_started)
+        for task in sorted(queued, key=lambda task: (task.command.size_class, task.command.cell_id)):
+            a, b = self._cache.load_share(task.command.a), self._cache.load_share(task.command.b)
+            if a and b and task.is_express not in self._running:
+                task.is_started, self._running[task.is_express] = True, task
+                self._actions.start_computation(task, a.buffer, b.buffer)
+
+    def finish_computation(self, task: WorkerTask, piece: Any, duration_s: float) -> None:
+        command = task.command
+        del self._running[task.is_express]
+        self._pin_shares(command, -1)
+        self.start_tasks()
+        if self.tasks.get(command.cell_id) is not task:
+            return
+        task.piece = piece
+        self._deliver_piece(task, get_piece_size(command.a, command.b) < messages.MIN_GRANTED_BYTES)
+        if not task.is_express:
+            self.compute_rate.add_sample(count_task_macs(command.a, command.b), duration_s)
+        old, new = self._reported_status, self._actions.get_status()
+        rates = (
+            (old.macs_per_second, new.macs_per_second),
+            (old.link_bytes_per_second, new.link_bytes_per_second),
+        )
+        if any(max(pair) > _SPEED_CHANGE_FACTOR * min(pair) for pair in rates):
+            self.report_status()
+
+    def _deliver_piece(self, task: WorkerTask, is_granted: bool) -> None:
+        command = task.command
+        if command.shard not in self._shard_names:
+            self._actions.send_report(messages.Release(command.cell_id))
+            self._end_task(task)
+        elif is_granted:
+            self._actions.send_piece(command, task.piece)
+            self._end_task(task)
+        else:
+            rate = self._actions.get_status().link_bytes_per_second
+            self._actions.send_offer(command.shard, messages.Offer(command.cell_id, rate))
+
+    def _end_task(self, task: WorkerTask) -> None:
+        del self.tasks[task.command.cell_id]
+        if not task.is_started:  # The kernel reads a started task's shares until it returns.
+            self._pin_shares(task.command, -1)
+        elif task.piece is None:
+            self._actions.cancel_computation(task)
+
+    def _pin_shares(self, command: commands.Task, count: int) -> None:
+        for spec in command.a, command.b:
+            self._cache.pin_share(spec.sharing_id, count)
