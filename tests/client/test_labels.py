@@ -54,11 +54,6 @@ def test_missing_or_duplicate_names_are_refused_by_name(client, columns, index, 
     assert client.list_matrices() == []
 
 
-def test_unlabelled_or_counted_rows_match_by_position(client):
-    assert client.multiply(FEATURES, WEIGHTS.to_numpy())[0, 0] == 210
-    assert client.multiply(FEATURES, WEIGHTS.set_axis(["1", "2"]))[0, 0] == 210
-
-
 def test_labels_outlive_the_inputs_until_the_job_is_deleted(harness, client, tmp_path):
     a, b = client.upload(FEATURES), client.upload(WEIGHTS)
     client.submit(a, b, job_id="j").result()
@@ -79,9 +74,7 @@ def test_unrecognized_numeric_ids_of_weights_are_not_matched_by_position(harness
     features = client.upload(pd.DataFrame({"101": [1], "205": [2]}))
     path = tmp_path / "weights.csv"
     path.write_text(f"{header}205,10\n101,100\n")
-    with pytest.raises(InvalidInputError, match=r"first column of the weights.*id_column=0"):
+    with pytest.raises(InvalidInputError, match="id_column"):
         client.submit(features, client.upload(path, fractional_bits=2))
     assert client.submit(features, client.upload(path, id_column=0)).result().tolist() == [[120]]
     assert client.submit(features, client.upload(path, id_column=False)).result().tolist() == [[407, 210]]
-    path.write_text(f"{header}3,10\n4,100\n")
-    assert client.submit(features, client.upload(path)).result().tolist() == [[11, 210]]

@@ -56,21 +56,21 @@ def test_decimal_codes_are_row_ids(score):
     ],
 )
 def test_codes_in_any_other_column_are_refused(score, weights, id_column):
-    with pytest.raises(InvalidInputError, match=f"id_column={id_column!r}"):
+    with pytest.raises(InvalidInputError, match="id_column"):
         score(CODE_FEATURES, weights)
     assert score(CODE_FEATURES, weights, id_column=id_column) == [1, 2]
 
 
 def test_float32_codes_are_refused(score):
     weights = pd.DataFrame({"icd": np.float32([401.9, 428, 250]), "risk": [2, 3, 1]})
-    with pytest.raises(InvalidInputError, match="id_column=0"):
+    with pytest.raises(InvalidInputError, match="id_column"):
         score(CODE_FEATURES, weights)
 
 
 @pytest.mark.parametrize("id_name", ["code", "icd"])
 def test_header_of_codes_is_not_a_patient(score, id_name):
     features, weights = "250,401,428\n1,0,0\n0,1,0\n", f"{id_name},risk\n401,2\n428,3\n250,1\n"
-    with pytest.raises(InvalidInputError, match=r"first row of the features.*header=True"):
+    with pytest.raises(InvalidInputError, match="header=True"):
         score(features, weights)
     assert score(features, weights, {"header": True}, id_column=0) == [1, 2]
 
@@ -115,7 +115,7 @@ def test_default_column_names_align_as_in_pandas(client, upload, score, tmp_path
     ids=["default_index", "square"],
 )
 def test_permuted_features_do_not_meet_implied_row_ids_by_position(score, features, weights):
-    with pytest.raises(InvalidInputError, match="id_column=False"):
+    with pytest.raises(InvalidInputError, match="match_by_position"):
         score(features, weights)
     assert (
         score(features, weights, id_column=False) == (features.values @ weights.values).reshape(-1).tolist()
@@ -123,7 +123,7 @@ def test_permuted_features_do_not_meet_implied_row_ids_by_position(score, featur
 
 
 def test_other_spellings_of_a_counter_are_not_matched_by_position(score):
-    with pytest.raises(InvalidInputError, match=r"no weight row: '2\.0'"):
+    with pytest.raises(InvalidInputError, match=r"'2\.0'.*match_by_position"):
         score("id,2.0,1.0\na,1,0\n", "id,w\n1,5\n2,7\n")
 
 
@@ -177,7 +177,8 @@ def test_text_columns_do_not_make_a_row_a_header(score):
     ],
 )
 def test_delimiter_is_not_part_of_a_number(score, weights, options):
-    assert score("rs11,rs22\n1,0\n0,1\n", weights, **options) == [0.5, -0.25]
+    features = "rs11,rs22\n1,0\n0,1\n" if "rs11" in weights else np.eye(2)
+    assert score(features, weights, **options) == [0.5, -0.25]
 
 
 def test_semicolon_weights_are_not_split_at_their_decimal_commas(score):

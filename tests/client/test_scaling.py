@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 
 from privmm import InvalidInputError
-from privmm.client.pairing import Pairer
+from privmm.client.pairing import read_manifest
 from privmm.field.primes import count_primes
 from privmm.metadata.records import JobRecord
 
@@ -164,11 +164,11 @@ def test_cohorts_of_other_column_orders_get_their_own_weights(client, tmp_path):
 def test_scaling_hides_no_labels_that_were_read_as_values(client, tmp_path):
     (tmp_path / "a.csv").write_text("250,401,428\n1,0,0.5\n0,1,0\n")
     (tmp_path / "b.csv").write_text("code,risk\n401,2.5\n428,3\n250,1\n")
-    with pytest.raises(InvalidInputError, match="first row of the features"):
+    with pytest.raises(InvalidInputError, match="header=True"):
         client.multiply(tmp_path / "a.csv", tmp_path / "b.csv", as_float=True)
     features = pd.DataFrame([[1, 0, 0.5]], columns=["250", "401", "428"])
     weights = pd.DataFrame({"x": [401, 428, 250], "risk": [2.5, 3, 1]})
-    with pytest.raises(InvalidInputError, match="first column of the weights"):
+    with pytest.raises(InvalidInputError, match="no row IDs of the weights"):
         client.multiply(features, weights, as_float=True)
 
 
@@ -179,7 +179,10 @@ def test_public_matrix_shows_nothing_of_the_private_one(client):
         def read_input(product, blocks):
             matrix = client.get_matrix(product.job.info.a_id if side == "features" else product.job.info.b_id)
             assert matrix.public
-            integers.append(Pairer(client._connection).create_operand(matrix).read_values(*matrix.shape))
+            connection, (row_count, column_count) = client._connection, matrix.shape
+            chunks = read_manifest(connection, matrix.id)[0].chunks
+            region = connection.transport.chunks.read_region(chunks, (0, row_count), (0, column_count))
+            integers.append(connection.run(region))
 
         options = {f"{side}_public": True, "as_float": True, "tolerance": float("inf")}
         client.run_batch({"a": features}, {"b": weights}, consumer=read_input, **options)

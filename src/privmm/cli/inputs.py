@@ -22,6 +22,7 @@ _SCORING_FLAGS = {
     "tolerance": "--tolerance ERROR",
     "intercept": "--intercept NAME",
     "missing_weights": "--missing-weights zero",
+    "match_by_position": "--match-by-position",
 }
 _UNTYPED_OPTIONS = (
     "header",

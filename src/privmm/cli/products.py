@@ -47,6 +47,9 @@ result_bits_option = add_option(
     type=click.IntRange(1, 64),
     help="Public bound on the product's integers, sign included; fewer bits run faster.",
 )
+match_by_position_option = add_option(
+    "--match-by-position", is_flag=True, help="Accept a table of weights that lacks the features' names."
+)
 run_options = combine_options(
     add_option(
         "--precision-bits",
@@ -58,6 +61,7 @@ run_options = combine_options(
     add_option(
         "--missing-weights", type=click.Choice(["zero"]), help="For the features that a model does not list."
     ),
+    match_by_position_option,
     add_option("--fill-missing", metavar="VALUE", help="Replaces each missing feature value."),
     result_bits_option,
     tolerance_option,

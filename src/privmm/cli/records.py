@@ -12,6 +12,7 @@ from privmm.cli.output import format_shape, format_time, print_line, print_recor
 from privmm.cli.products import (
     as_float_option,
     deadline_option,
+    match_by_position_option,
     result_bits_option,
     save_product,
     tolerance_option,
@@ -33,10 +34,12 @@ matrix_group = click.Group("matrix", help="Upload, inspect and delete stored mat
 @deadline_option
 @tolerance_option
 @result_bits_option
+@match_by_position_option
 @pass_client
 def submit_job(client: "Client", a_name: str, b_name: str, **options: Any) -> None:
     """Submit the product of two stored matrices, and print the job's ID."""
-    print_line(client.submit(a_name, b_name, **options).id)
+    with explain_flags():
+        print_line(client.submit(a_name, b_name, **options).id)
 
 
 @job_group.command("list")

@@ -161,6 +161,7 @@ class Client(ClusterOperations):
         expected_use_counts: UseCounts | None = None,
         tolerance: float | None = None,
         result_bits: int | None = None,
+        match_by_position: bool = False,
     ) -> Job:
         """Submit the product of two matrices, or matrix names. The job is acknowledged on return.
 
@@ -172,6 +173,7 @@ class Client(ClusterOperations):
         bound is larger is refused. The default is 1% of the mean sum of |a| x |b| in the entry's column.
         `result_bits` is a public bound on the product's integers, sign included, which can save primes.
         A job whose product passes it fails.
+        `match_by_position` accepts a table `b` whose row IDs hold none of the column names of `a`.
         """
         [job] = self.submit_grid(
             [a],
@@ -182,6 +184,7 @@ class Client(ClusterOperations):
             expected_use_counts=expected_use_counts,
             tolerance=tolerance,
             result_bits=result_bits,
+            match_by_position=match_by_position,
         )
         return job
 
@@ -196,6 +199,7 @@ class Client(ClusterOperations):
         expected_use_counts: UseCounts | None = None,
         tolerance: float | None = None,
         result_bits: int | None = None,
+        match_by_position: bool = False,
     ) -> list[Job]:
         """Submit every pair, with `a_list` outermost. If one pair is invalid, none is submitted."""
         a_list, b_list = list(a_list), list(b_list)
@@ -212,6 +216,7 @@ class Client(ClusterOperations):
             expected_use_counts=expected_use_counts,
             tolerance=tolerance,
             result_bits=result_bits,
+            match_by_position=match_by_position,
         )
 
     def submit_pairs(
@@ -224,6 +229,7 @@ class Client(ClusterOperations):
         expected_use_counts: UseCounts | None = None,
         tolerance: float | None = None,
         result_bits: int | None = None,
+        match_by_position: bool = False,
         batch_id: str | None = None,
         consumer: Consumer | None = None,
     ) -> list[Job]:
@@ -240,7 +246,7 @@ class Client(ClusterOperations):
             self._resolve_matrix(matrix).id: _check_use_count(count)
             for matrix, count in (expected_use_counts or {}).items()
         }
-        pairer = Pairer(self._connection)
+        pairer = Pairer(self._connection, check_flag("match_by_position", match_by_position))
         specifications = [
             pairer.specify_job(check_name("job_id", job_id), a, b)
             for job_id, (a, b) in zip(job_ids, pairs, strict=True)

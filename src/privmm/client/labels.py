@@ -6,8 +6,7 @@ from typing import Literal
 
 import msgspec
 
-from privmm.client.formats.alignment import is_counter
-from privmm.client.formats.names import DefaultNames
+from privmm.client.formats.names import DefaultNames, is_counter
 from privmm.client.transport import Transport
 from privmm.metadata.records import Chunk, LabelDigest
 
@@ -18,7 +17,7 @@ class Labels(msgspec.Struct, frozen=True, kw_only=True):
     row_id_name: str | None = None
     column_names: list[str] | None = None
     may_hide_ids: bool = False
-    """Whether the source was a table that may have row IDs which the reader did not recognize."""
+    """Whether the source was a table that may have labels which the reader took for values."""
     has_default_column_names: bool = False
     """Whether the columns are 0, 1, ... of a pandas frame. column_names is then None."""
 

@@ -2,78 +2,62 @@
 
 import hashlib
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from privmm.chunks.format import get_chunk_shape, get_item_dtype, get_item_size
 from privmm.chunks.manifests import Manifest, Matrix
 from privmm.client.connection import Connection
-from privmm.client.formats import get_row_order
-from privmm.client.hidden_labels import Operand, check_hidden_labels
 from privmm.client.labels import Labels, compute_digest, read_labels
+from privmm.client.matching import get_feature_names, get_row_order
 from privmm.client.transport import NotFoundError, create_path
 from privmm.client.upload import MAX_BLOCK_BYTES, Upload
 from privmm.errors import InvalidInputError
 from privmm.metadata.records import LabelDigest
-from privmm.protocol.api import JobSpecification
+from privmm.protocol.api import JobSpecification, check_inner_dimension
+
+
+def read_manifest(connection: Connection, matrix_id: str) -> tuple[Manifest, Labels]:
+    manifest = connection.request("GET", create_path("matrices", matrix_id, "manifest"), Manifest)
+    connection.schedule(connection.transport.set_coordinators, manifest.coordinators)
+    return manifest, connection.run(read_labels(connection.transport, manifest.row_label_chunks))
 
 
 class Pairer:
     """Serves one submission, and aligns each matrix of weights once for each order of features."""
 
-    def __init__(self, connection: Connection) -> None:
-        self._connection = connection
+    def __init__(self, connection: Connection, match_by_position: bool) -> None:
+        self._connection, self._match_by_position = connection, match_by_position
         self._aligned_ids: dict[tuple[LabelDigest | str, str], str] = {}
-        self._manifests: dict[str, tuple[Manifest, Labels]] = {}
+        self._read_manifest = cache(partial(read_manifest, connection))
 
     def specify_job(self, job_id: str, a: Matrix, b: Matrix) -> JobSpecification:
         features, weights = a.column_labels, b.row_labels
-        is_unlabelled = features is None and weights is None and b.column_labels is None
-        is_aligned = features and features == weights and not (features.has_duplicates or features.is_counter)
-        if is_unlabelled or is_aligned:
+        if features == weights and not (features and features.has_duplicates):
             return JobSpecification(a.id, b.id, job_id)
         key = (features or a.id, b.id)
         if key not in self._aligned_ids:
             self._aligned_ids[key] = self._align_weights(a, b)
-        aligned_id = self._aligned_ids[key]
-        is_positional = aligned_id == b.id and None not in (features, weights) and features != weights
-        return JobSpecification(a.id, aligned_id, job_id, match_by_position=is_positional)
-
-    def create_operand(self, matrix: Matrix) -> Operand:
-        transport, (manifest, labels) = self._connection.transport, self._read_manifest(matrix)
-        resolution = 2.0**-matrix.fractional_bits
-
-        def read_values(row_count: int, column_count: int) -> NDArray[np.float64]:
-            read = partial(transport.chunks.read_region, manifest.chunks, (0, row_count), (0, column_count))
-            return self._connection.run(transport.retry_transfer(read)).astype(np.float64) * resolution
-
-        return Operand(labels, matrix.shape, read_values, resolution)
+        return JobSpecification(a.id, self._aligned_ids[key], job_id)
 
     def _align_weights(self, a: Matrix, b: Matrix) -> str:
-        """Return the ID of `b`, or of its copy in the order of the features."""
-        feature_names = self._read_labels(a).column_names
-        if (
-            feature_names is None
-            and b.row_labels is not None
-            and self._read_labels(a).has_default_column_names
-        ):
-            feature_names = list(map(str, range(a.shape[1])))
-        order = get_row_order(feature_names, self._read_labels(b).row_ids) if feature_names else None
-        if order is None:
-            check_hidden_labels(self.create_operand(a), self.create_operand(b))
+        """Return the ID of `b`, or of its copy with the order and the names of the features."""
+        (_, features), (manifest, labels) = self._read_manifest(a.id), self._read_manifest(b.id)
+        order = get_row_order(features, labels, a.shape[1], self._match_by_position)
+        check_inner_dimension(a.shape[1], b.shape[0])
+        positions = list(range(b.shape[0]))
+        if order in (None, positions) and None in (a.column_labels, b.row_labels):
             return b.id
+        feature_names = get_feature_names(features, a.shape[1])
         # The name is a function of the pair, so that every client and every retry finds the same copy.
         digest = compute_digest(feature_names)
         name = "aligned-" + hashlib.sha256(f"{b.id}/{digest and digest.sha256}".encode()).hexdigest()
         if copy := self._find_matrix(name):
             return copy.id
-        manifest, labels = self._read_manifest(b)
         try:
             labels = msgspec.structs.replace(labels, row_ids=feature_names)
-            return self._copy_rows(b, manifest, order, labels, name).id
+            return self._copy_rows(b, manifest, order or positions, labels, name).id
         except InvalidInputError:
             if copy := self._find_matrix(name):
                 return copy.id
@@ -83,18 +67,6 @@ class Pairer:
         with suppress(NotFoundError):
             return self._connection.request("GET", create_path("matrices", name), Matrix)
         return None
-
-    def _read_labels(self, matrix: Matrix) -> Labels:
-        return self._read_manifest(matrix)[1]
-
-    def _read_manifest(self, matrix: Matrix) -> tuple[Manifest, Labels]:
-        if matrix.id not in self._manifests:
-            connection = self._connection
-            manifest = connection.request("GET", create_path("matrices", matrix.id, "manifest"), Manifest)
-            connection.schedule(connection.transport.set_coordinators, manifest.coordinators)
-            labels = connection.run(read_labels(connection.transport, manifest.row_label_chunks))
-            self._manifests[matrix.id] = manifest, labels
-        return self._manifests[matrix.id]
 
     def _copy_rows(
         self, b: Matrix, manifest: Manifest, order: list[int], labels: Labels, name: str

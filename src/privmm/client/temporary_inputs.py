@@ -104,7 +104,6 @@ def open_temporary_job(
                     )
             with explain_errors("features"):
                 check_shapes(*sources.values())
-                preparer.check_pair(features, weights)
             report_progress = resources.enter_context(open_progress(progress, "Uploading rows"))
             executor = resources.enter_context(ThreadPoolExecutor(2))
             resources.callback(has_failed.set)
@@ -120,6 +119,7 @@ def open_temporary_job(
                 job_id=job_id,
                 result_ttl_s=TEMPORARY_LIFETIME_S,
                 tolerance=scoring.tolerance,
+                match_by_position=scoring.match_by_position,
                 result_bits=preparer.mode.get_result_bits(features, weights, matrices[0].shape[1]),
             )
         # The job pins its inputs, so their deletion can overlap it.

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 
 from privmm.chunks.manifests import Matrix
 from privmm.client.batch.budget import MAX_HELD_JOB_COUNT, JobBudget
+from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.delivery import Delivery, deliver_product
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger import Ledger
@@ -64,6 +65,7 @@ class BatchRunner:
         self._plan = plan
         self._ledger = ledger
         self._matrices = matrices
+        self._order_checker = OrderChecker(client._connection, plan)
         self._budget = JobBudget()
         self._consumer = Consumer(f"{ledger.batch_id}-{plan.part_index}", result_limit_bytes)
         self._stream = BlockStream(client._connection, client.config, self._consumer.id)
@@ -187,7 +189,10 @@ class BatchRunner:
             for slot in self._slots[product]:
                 if error := matrices.get_error(slot):
                     raise InvalidInputError(error)
-            matrices.preparer.check_pair(*product.inputs)
+            features, weights = self._get_pair(product)
+            # Two arrays have no names to compare, so their sources are not opened again.
+            if features.column_labels or weights.row_labels or matrices.preparer.is_active:
+                self._order_checker.check_pair(*product.inputs)
 
         products = self._select_valid(products, find_slots)
         pairs = [self._slots[product] for product in products]
@@ -237,6 +242,7 @@ class BatchRunner:
                 result_ttl_s=LIFETIME_S,
                 expected_use_counts=use_counts,
                 tolerance=self._plan.scoring.tolerance,
+                match_by_position=self._plan.scoring.match_by_position,
                 result_bits=self._get_result_bits(products[0]),
                 batch_id=self._ledger.batch_id,
                 consumer=self._consumer,

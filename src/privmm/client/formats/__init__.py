@@ -1,6 +1,5 @@
 """Streaming readers and writers of matrices. docs/formats.md states the rules."""
 
-from privmm.client.formats.alignment import align_rows, get_row_order
 from privmm.client.formats.inputs import open_source
 from privmm.client.formats.locations import FileStatus, Location, PathOrUrl, parse_location
 from privmm.client.formats.options import ReadOptions
@@ -16,9 +15,7 @@ __all__ = [
     "MatrixSource",
     "PathOrUrl",
     "ReadOptions",
-    "align_rows",
     "check_output_path",
-    "get_row_order",
     "get_stem",
     "open_source",
     "parse_location",

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from numbers import Integral
 
-from privmm.client.formats.alignment import format_names
+from privmm.client.formats.names import format_names
 from privmm.client.formats.options import ReadOptions
 from privmm.errors import InvalidInputError
 

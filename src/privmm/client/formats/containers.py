@@ -10,12 +10,11 @@ from typing import Any, BinaryIO, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.client.formats.alignment import format_names
 from privmm.client.formats.arrays import NpyStream, create_slice_reader
 from privmm.client.formats.datasets import open_dataset
 from privmm.client.formats.extras import import_extra
 from privmm.client.formats.locations import Location
-from privmm.client.formats.names import check_label_count, format_row_ids
+from privmm.client.formats.names import check_label_count, format_names, format_row_ids
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.source import MatrixReader
 from privmm.errors import InvalidInputError

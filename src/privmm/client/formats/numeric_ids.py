@@ -2,10 +2,7 @@
 
 import itertools
 import re
-from collections.abc import Collection, Iterator, Sequence
-
-import numpy as np
-from numpy.typing import NDArray
+from collections.abc import Iterator, Sequence
 
 from privmm.errors import InvalidInputError
 
@@ -53,17 +50,3 @@ def _has_long_ids(first: Sequence[str], others: Sequence[Sequence[str]]) -> bool
         and all(len(cell) == digit_count and _ID_PATTERN.fullmatch(cell) for cell in first)
         and not any(long_number.match(cell) for column in others for cell in column)
     )
-
-
-def holds_labels(values: NDArray[np.float64], labels: Collection[float], resolution: float) -> bool:
-    """Return whether `values`, which were rounded to `resolution`, hold most of the numeric `labels`."""
-    numbers, values = np.array(sorted(labels)), np.unique(values)
-    tolerance = resolution / 2 + np.where(numbers % 1, np.abs(numbers) * np.finfo(np.float32).eps, 0)
-    first, last = (
-        np.searchsorted(values, numbers - tolerance),
-        np.searchsorted(values, numbers + tolerance, "right"),
-    )
-    match_count = len(np.unique(first[first < last]))
-    if np.array_equal(numbers, np.arange(len(numbers))):  # Small weights often are some of 0, 1, 2, ...
-        return match_count >= max(3, len(numbers))
-    return match_count > max(1, len(numbers) // 2)

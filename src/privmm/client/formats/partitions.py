@@ -10,10 +10,9 @@ from urllib.parse import unquote
 
 import numpy as np
 
-from privmm.client.formats.alignment import check_unique_names, format_names
 from privmm.client.formats.columns import is_id_name
 from privmm.client.formats.locations import FileStatus, Location
-from privmm.client.formats.names import format_row_ids
+from privmm.client.formats.names import check_unique_names, format_names, format_row_ids
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader, translate_read_errors

@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from privmm.client.formats.alignment import check_unique_names
+from privmm.client.formats.names import check_unique_names
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.provenance import Provenance
 

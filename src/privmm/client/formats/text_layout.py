@@ -8,8 +8,8 @@ from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import NamedTuple
 
-from privmm.client.formats.alignment import format_names, is_counter
 from privmm.client.formats.columns import ColumnSelection, is_id_name, select_columns
+from privmm.client.formats.names import format_names, is_counter
 from privmm.client.formats.numeric_ids import check_numeric_ids
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.text_delimiter import detect_delimiter

@@ -1,5 +1,6 @@
 """An input that can be read several times, as fixed-point integers or as float64."""
 
+import collections
 import os
 from collections.abc import Iterator, Mapping
 from typing import Any, cast
@@ -7,10 +8,13 @@ from typing import Any, cast
 from numpy.typing import NDArray
 
 from privmm.chunks.manifests import Matrix
+from privmm.client.connection import Connection
 from privmm.client.formats import Location, MatrixSource, open_source, parse_location
 from privmm.client.formats.source import READ_SIZE_BYTES
 from privmm.client.formats.suffixes import TEXT_SUFFIXES, get_suffix
 from privmm.client.formats.values import MAX_VALUE_BITS, FloatConverter
+from privmm.client.labels import Labels
+from privmm.client.pairing import read_manifest
 from privmm.client.upload import UploadSource
 
 
@@ -35,6 +39,15 @@ class Factor:
         options = {name: value for name, value in self.options.items() if name != "public"}
         source = self.source() if callable(self.source) else self.source
         return open_source(source, converter=FloatConverter() if as_float else None, **options)
+
+    def read_labels(self, connection: Connection) -> tuple[Labels, int]:
+        """Return the labels and the column count. The row IDs are complete only for weights."""
+        if isinstance(self.source, Matrix):
+            return read_manifest(connection, self.source.id)[1], self.source.shape[1]
+        with self.open_source(as_float=True) as source:
+            if self.side == "weights" and source.row_ids is not None:
+                collections.deque(iterate_blocks(source), 0)
+            return UploadSource(source).get_labels(), source.column_count
 
     def has_decimal_type(self) -> bool:
         """Return whether the input could hold decimals, whatever values it does hold."""

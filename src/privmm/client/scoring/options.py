@@ -27,6 +27,7 @@ class ScoringKeywords(TypedDict, total=False):
             width, sign included.
         intercept: The ID of the weight row that is added to every score.
         missing_weights: "zero" gives a weight of 0 to each feature that a model does not list.
+        match_by_position: Accept a table of weights that holds none of the features' names.
         fill_missing: The number that replaces each missing feature value.
         tolerance, result_bits: As in `Client.submit`.
     """
@@ -44,6 +45,7 @@ class ScoringKeywords(TypedDict, total=False):
     precision_bits: int | None
     intercept: str | None
     missing_weights: Literal["zero"] | None
+    match_by_position: bool
     fill_missing: float | str | None
     tolerance: float | None
     result_bits: int | None
@@ -63,6 +65,7 @@ class ScoringOptions:
                 raise InvalidInputError("fractional_bits is short for weights_fractional_bits: give one")
             keywords["weights_fractional_bits"] = keywords["fractional_bits"]
         self.as_float = check_flag("as_float", keywords.get("as_float"))
+        self.match_by_position = check_flag("match_by_position", keywords.get("match_by_position"))
         self.tolerance = check_tolerance(keywords.get("tolerance"))
         self.result_bits = check_result_bits(keywords.get("result_bits"))
         self.features_options = _get_upload_options("features", keywords)
@@ -98,7 +101,7 @@ class ScoringOptions:
             )
 
     def describe_model(self) -> object:
-        return self.intercept, self.missing_weights, self.precision_bits
+        return self.intercept, self.missing_weights, self.match_by_position, self.precision_bits
 
     def list_job_settings(self) -> list[tuple[str, object]]:
         """Return the settings beside the inputs that a job depends on, except those that are unset."""
@@ -107,6 +110,7 @@ class ScoringOptions:
             "result_bits": self.result_bits,
             "intercept": self.intercept,
             "missing_weights": self.missing_weights,
+            "match_by_position": self.match_by_position or None,
             "precision_bits": self._precision_bits,
         }
         return [(name, value) for name, value in settings.items() if value is not None]

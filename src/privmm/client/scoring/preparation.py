@@ -7,7 +7,6 @@ are aligned here, once for each layout of features, so that a feature and its we
 import contextlib
 import functools
 import hashlib
-import itertools
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple, TypeVar
@@ -16,14 +15,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.chunks.manifests import Matrix
 from privmm.client.connection import Connection
 from privmm.client.formats import MatrixSource
-from privmm.client.hidden_labels import Operand, check_hidden_labels
 from privmm.client.labels import Labels
-from privmm.client.pairing import Pairer
 from privmm.client.scoring.factors import Factor, iterate_blocks
-from privmm.client.scoring.models import align_weights, create_operand, split_intercept
+from privmm.client.scoring.models import align_weights
 from privmm.client.scoring.modes import Mode
 from privmm.client.scoring.options import ScoringOptions
 from privmm.client.scoring.scaling import FeatureScales, Floats, choose_feature_scales
@@ -48,15 +44,14 @@ class Layout(NamedTuple):
     column_count: int
     column_names: tuple[str, ...] | None
     has_default_column_names: bool
+    may_hide_header: bool
 
-    def create_operand(self) -> Operand:
-        names = None if self.column_names is None else list(self.column_names)
-        labels = Labels(column_names=names, has_default_column_names=self.has_default_column_names)
-        return create_operand(labels, (1, self.column_count), np.empty((0, 0)), 0.0)
-
-
-def _get_resolution(source: MatrixSource) -> float:
-    return 0.0 if source.dtype.kind == "f" else 2.0**-source.fractional_bits
+    def create_labels(self) -> Labels:
+        return Labels(
+            column_names=None if self.column_names is None else list(self.column_names),
+            has_default_column_names=self.has_default_column_names,
+            may_hide_ids=self.may_hide_header,
+        )
 
 
 class Preparer:
@@ -96,15 +91,6 @@ class Preparer:
             return hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:12]
 
         return self._memoize(("variant", layout), compute_variant)
-
-    def check_pair(self, features: Factor, weights: Factor) -> None:
-        """Refuse features whose first row holds the weights' IDs, which only the unscaled values show."""
-        if (
-            self.is_active
-            and self._get_layout(features).column_names is None
-            and self._get_head(features).shape[0]
-        ):
-            check_hidden_labels(self._get_head(features), self._get_head(weights))
 
     @contextlib.contextmanager
     def open_input(self, factor: Factor, features: Factor) -> Iterator[UploadSource]:
@@ -165,40 +151,17 @@ class Preparer:
         if names is not None and self._scoring.intercept in names:
             raise InvalidInputError(f"the features have a column {self._scoring.intercept!r}: omit intercept")
         layout = Layout(
-            column_count, None if names is None else tuple(names), labels.has_default_column_names
+            column_count,
+            None if names is None else tuple(names),
+            labels.has_default_column_names,
+            labels.may_hide_ids and names is None,
         )
         return self._layouts.setdefault(layout, layout)
 
     def _get_layout(self, features: Factor) -> Layout:
-        def read_layout() -> Layout:
-            if isinstance(features.source, Matrix):
-                return self._create_layout(self._get_head(features).labels, features.source.shape[1])
-            with features.open_source(self._is_scaled(features)) as source:
-                return self._create_layout(UploadSource(source).get_labels(), source.column_count)
-
-        return self._memoize(("layout", features), read_layout)
-
-    def _get_head(self, factor: Factor) -> Operand:
-        """Return the labels, with the first row of features or the first column of weights."""
-
-        def read_head() -> Operand:
-            if isinstance(factor.source, Matrix):
-                return Pairer(self._connection).create_operand(factor.source)
-            with factor.open_source(self._is_scaled(factor)) as source:
-                if factor.side == "weights":
-                    blocks = [block[:, :1].copy() for block in iterate_blocks(source)]
-                else:
-                    blocks = [
-                        block.copy()
-                        for block in itertools.islice(source.iterate_blocks(1), source.may_hide_ids)
-                    ]
-            values = np.concatenate(blocks) if blocks else np.empty((0, 0))
-            labels = UploadSource(source).get_labels()
-            if factor.side == "weights" and self._scoring.intercept in (labels.row_ids or []):
-                labels, values, _ = split_intercept(labels, values, self._scoring)
-            return create_operand(labels, (len(values), source.column_count), values, _get_resolution(source))
-
-        return self._memoize(("head", factor), read_head)
+        return self._memoize(
+            ("layout", features), lambda: self._create_layout(*features.read_labels(self._connection))
+        )
 
     def _read_weights(self, weights: Factor, layout: Layout) -> tuple[MatrixSource, NDArray[Any]]:
         with weights.open_source(self._is_scaled(weights)) as source:
@@ -207,7 +170,7 @@ class Preparer:
             )
         labels = UploadSource(source).get_labels()
         return source, align_weights(
-            layout.create_operand(), labels, values, _get_resolution(source), self._scoring
+            layout.create_labels(), layout.column_count, labels, values, self._scoring
         )
 
     def _get_scales(self, layout: Layout) -> FeatureScales | None:

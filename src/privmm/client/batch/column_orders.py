@@ -1,0 +1,62 @@
+"""The check that an input without names is matched by position with only one order of features."""
+
+import functools
+from collections.abc import Sequence
+
+from privmm.client.batch.plan import BatchPlan
+from privmm.client.connection import Connection
+from privmm.client.formats.names import is_counter
+from privmm.client.matching import get_feature_names, is_matched_by_name
+from privmm.client.scoring.factors import Factor
+from privmm.errors import InvalidInputError
+
+
+class OrderChecker:
+    """Compares all inputs of the batch, so that every part and every rerun decides alike."""
+
+    def __init__(self, connection: Connection, plan: BatchPlan) -> None:
+        self._connection, self._plan = connection, plan
+        self._get_names = functools.cache(self._read_names)
+        self._get_conflict = functools.cache(self._find_conflict)
+
+    def check_pair(self, features: Factor, weights: Factor) -> None:
+        names = self._get_names(features)
+        is_named = names is not None and not is_counter(names, [0])
+        side, order = ("features", names) if is_named else ("weights", self._get_names(weights))
+        conflict = order and self._get_conflict(side, len(order))
+        if conflict and not is_matched_by_name(names, self._get_names(weights)):
+            other_side = "weights" if is_named else "features"
+            raise InvalidInputError(
+                f"the {other_side} are matched by position, but the {side} {conflict}. "
+                f"Save the {other_side} as a table with the features' names"
+            )
+
+    def _find_conflict(self, side: str, feature_count: int) -> str | None:
+        """Describe two inputs of `side` that one order of `feature_count` features cannot both fit."""
+        factors_by_order: dict[tuple[str, ...], Factor] = {}
+        for factor in self._plan.features if side == "features" else self._plan.weights:
+            names = self._get_names(factor)
+            if names and len(names) == feature_count and not is_counter(names, [0]):
+                factors_by_order.setdefault(tuple(names), factor)
+        first_uses: dict[str, tuple[int, Factor]] = {}
+        for order, factor in factors_by_order.items():
+            for index, name in enumerate(order):
+                first_index, first = first_uses.setdefault(name, (index, factor))
+                if first_index != index and first is not factor:
+                    return f"{first.name!r} and {factor.name!r} have {name!r} at different positions"
+        if side == "features" and len(factors_by_order) > 1 and not self._plan.scoring.match_by_position:
+            first, second, *_ = factors_by_order.values()
+            return (
+                f"{first.name!r} and {second.name!r} have different column names, "
+                "and match_by_position=True does not declare that they mean the same"
+            )
+        return None
+
+    def _read_names(self, factor: Factor) -> Sequence[str] | None:
+        try:
+            labels, column_count = factor.read_labels(self._connection)
+        except InvalidInputError:
+            return None  # Its upload reports the error.
+        if factor.side == "features":
+            return get_feature_names(labels, column_count)
+        return labels.row_ids and [name for name in labels.row_ids if name != self._plan.scoring.intercept]

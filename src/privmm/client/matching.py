@@ -1,0 +1,88 @@
+"""The rule that gives each feature its row of weights: by name, by position, or not at all."""
+
+import re
+from collections.abc import Sequence
+
+from privmm.client.formats.names import check_unique_names, format_names, is_counter
+from privmm.client.labels import Labels
+from privmm.errors import InvalidInputError
+
+_INTERCEPT_PATTERN = re.compile(r"[\W_]*(intercept|const(ant)?|cons|bias)[\W_]*", re.IGNORECASE)
+_NUMBER_PATTERN = re.compile(r"[-+]?[0-9.,]+")
+
+
+def get_feature_names(features: Labels, column_count: int) -> list[str] | None:
+    return list(map(str, range(column_count))) if features.has_default_column_names else features.column_names
+
+
+def is_matched_by_name(names: Sequence[str] | None, row_ids: Sequence[str] | None) -> bool:
+    """Return whether the sides share a label, and are not merely pandas' counter and R's."""
+    if not names or not row_ids or set(names).isdisjoint(row_ids):
+        return False
+    return names == row_ids or not (len(names) == len(row_ids) and is_counter(names) and is_counter(row_ids))
+
+
+def get_row_order(
+    features: Labels, weights: Labels, column_count: int, match_by_position: bool
+) -> list[int] | None:
+    """Return the index of each feature's weight row, or None if the rows are matched by position."""
+    names, row_ids = get_feature_names(features, column_count), weights.row_ids
+    if names and row_ids and is_matched_by_name(names, row_ids):
+        return _order_by_name(names, row_ids)
+    if not match_by_position and (problem := _find_position_problem(features, weights)):
+        raise InvalidInputError(f"{problem}, or set match_by_position=True if both have the same order.")
+    return None
+
+
+def _find_position_problem(features: Labels, weights: Labels) -> str | None:
+    """Return the evidence that a table has, or may hide, labels that a match by position would ignore."""
+    names, row_ids, header = features.column_names, weights.row_ids, weights.column_names or []
+    if names is None:
+        is_headerless = features.may_hide_ids and not features.has_default_column_names
+        has_numeric_ids = row_ids and all(map(_NUMBER_PATTERN.fullmatch, row_ids))
+        if is_headerless and has_numeric_ids and not is_counter(row_ids or [], [0]):
+            return (
+                "The weights' row IDs are numbers, so the first row of the features may be a header. "
+                "If it is, set header=True for the features"
+            )
+        return None
+    if row_ids is None and not weights.may_hide_ids:
+        return None  # A bare array.
+    if is_counter(names, [0]):  # pandas' default names, in a file.
+        has_no_labels = is_counter(row_ids) if row_ids else len(header) < 2 or is_counter(header)
+        if has_no_labels:
+            return None
+    if not is_counter(header) and not set(names).isdisjoint(header):
+        return "The weights have feature names in their header. Transpose them, to give each feature a row"
+    if row_ids is None or is_counter(row_ids):
+        return (
+            f"The features have names ({format_names(names)}), but no row IDs of the weights hold them. "
+            "Add a column of those names to the weights, set id_column if they have one"
+        )
+    return (
+        f"The feature names ({format_names(names)}) and the weights' row IDs ({format_names(row_ids)}) "
+        "have nothing in common. Use the same names in both"
+    )
+
+
+def _order_by_name(names: Sequence[str], row_ids: Sequence[str]) -> list[int]:
+    check_unique_names(names, "feature name")
+    check_unique_names(row_ids, "weight row ID")
+    index_by_id, name_set = {row_id: index for index, row_id in enumerate(row_ids)}, set(names)
+    missing_names = [name for name in names if name not in index_by_id]
+    unused_ids = [row_id for row_id in row_ids if row_id not in name_set]
+    if not missing_names and not unused_ids:
+        return [index_by_id[name] for name in names]
+    problems = []
+    if missing_names:
+        problems.append(f"features with no weight row: {format_names(missing_names)}")
+    if unused_ids:
+        problems.append(f"weight rows with no feature: {format_names(unused_ids)}")
+    advice = "Use the same names in both"
+    # Any other row without a feature may be a misspelt one, whose weight both options would misapply.
+    if len(unused_ids) < 2 and all(map(_INTERCEPT_PATTERN.fullmatch, unused_ids)):
+        settings = [f"intercept={row_id!r}" for row_id in unused_ids]
+        settings += ["missing_weights='zero' for a model of only some columns"] if missing_names else []
+        advice += f". Or, in multiply or a batch, set {' and '.join(settings)}"
+        advice += ". Name a column of row IDs in id_column" if missing_names else ""
+    raise InvalidInputError(f"Feature names and weight row IDs differ; {'; '.join(problems)}. {advice}.")

@@ -1,0 +1,134 @@
+"""Weights meet features by name. A match by position needs a bare array, or match_by_position."""
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pytest
+
+from privmm import InvalidInputError
+
+NAMED = "patient_id,age,visits\np1,54,2\n"
+NUMBERED = "patient_id,1,2,3\np1,1,10,100\n"
+FROM_ZERO = "patient_id,0,1,2\np1,1,10,100\n"
+
+
+@pytest.fixture
+def create_source(harness, tmp_path):
+    harness.finishes_jobs = True
+
+    def create(source, name):
+        if not isinstance(source, str):
+            return source
+        (tmp_path / f"{name}.csv").write_text(source)
+        return tmp_path / f"{name}.csv"
+
+    return create
+
+
+@pytest.fixture(params=["multiply", "scaled", "submit"])
+def score(request, client, create_source):
+    """Stored matrices and scaled inputs are aligned by different callers."""
+
+    def compute_scores(features, weights, **options):
+        a, b = create_source(features, "features"), create_source(weights, "weights")
+        if request.param == "submit":
+            return client.submit(client.upload(a), client.upload(b), **options).result().ravel().tolist()
+        scaling = {"as_float": True, "precision_bits": 24} if request.param == "scaled" else {}
+        return pytest.approx(client.multiply(a, b, **scaling, **options).ravel().tolist(), rel=1e-4)
+
+    return compute_scores
+
+
+@pytest.mark.parametrize(
+    ("features", "weights", "expected"),
+    [
+        (NAMED, "k,risk\n2,5\n1,25\n", [110, 320]),
+        (NAMED, "risk\n5\n25\n", [320]),
+        (NAMED, "2,-5\n1,25\n", [110, -220]),
+        (NAMED, ",risk\n0,5\n1,25\n", [320]),
+        (NAMED, '"","x"\n"1",5\n"2",25\n', [320]),
+        (NAMED, "feature,risk\nAlter,5\nBesuche,25\n", [320]),
+        (NAMED, pd.Series([5, 25]), [320]),
+        (NAMED, pl.DataFrame({"risk": [5, 25]}), [320]),
+        (NAMED, "age,visits\n1,2\n3,4\n", [60, 116]),
+        (NAMED, "model,age,visits\nrisk,1,2\ncost,3,4\n", [60, 116]),
+        (NAMED, ",age,visits\n0,1,2\n1,3,4\n", [60, 116]),
+        (NUMBERED, "feature,risk\nX3,2\nX1,3\nX2,1\n", [132]),
+        (NUMBERED, "k,risk\n3,2\n1,3\n2,1\n", [213, 132]),
+        (FROM_ZERO, "feature,risk\nx2,2\nx0,3\nx1,1\n", [132]),
+        (FROM_ZERO, "k,risk\n2,2\n0,3\n1,1\n", [102, 132]),
+        ("id,2,0,1\np1,1,10,100\n", pd.Series([2, 3, 1]), [132]),
+        ("7,3\n5,4\n", "feature,risk\n3,1\n7,2\n", [13, 13]),
+        ("1,2\n5,4\n", "feature,risk\n1,1\n2,2\n", [5, 13]),
+    ],
+    ids=lambda value: value.split("\n")[0] if isinstance(value, str) else "",
+)
+def test_table_without_the_feature_names_needs_match_by_position(score, features, weights, expected):
+    with pytest.raises(InvalidInputError, match="match_by_position"):
+        score(features, weights)
+    assert score(features, weights, match_by_position=True) == expected
+
+
+@pytest.mark.parametrize(
+    ("features", "weights", "expected"),
+    [
+        (NAMED, "feature,risk\nvisits,25\nage,5\n", [320]),
+        (NAMED, np.array([[5], [25]]), [320]),
+        (NAMED, [[5], [25]], [320]),
+        ("54,2\n", "feature,risk\nage,5\nvisits,25\n", [320]),
+        ("54,2\n", "5\n25\n", [320]),
+        (np.array([[54, 2]]), "risk\n5\n25\n", [320]),
+        (pd.DataFrame([[54, 2]]), pd.DataFrame({"risk": [5, 25], "cost": [1, 0]}), [320, 54]),
+        (pd.DataFrame([[54, 2]]), pd.Series({"age": 5, "visits": 25}), [320]),
+        (FROM_ZERO, pd.DataFrame([[2, 0], [3, 0], [1, 1]]), [132, 100]),
+        (FROM_ZERO, pd.Series([2, 3, 1], name="risk"), [132]),
+        (FROM_ZERO, '"","x"\n"1",2\n"2",3\n"3",1\n', [132]),
+        (NUMBERED, "feature,risk\n3,2\n1,3\n2,1\n", [213]),
+    ],
+    ids=lambda value: value.split("\n")[0] if isinstance(value, str) else "",
+)
+def test_unambiguous_pair_needs_no_option(score, features, weights, expected):
+    assert score(features, weights) == expected
+
+
+def test_match_by_position_never_overrides_a_shared_name(score):
+    assert score(NAMED, "feature,risk\nvisits,25\nage,5\n", match_by_position=True) == [320]
+    with pytest.raises(InvalidInputError, match="no weight row: 'visits'"):
+        score(NAMED, "feature,risk\nVisits,25\nage,5\n", match_by_position=True)
+
+
+@pytest.mark.parametrize(
+    ("columns", "index", "message"),
+    [("ab", "bb", "Duplicate weight row ID: 'b'"), ("ab", "abc", "no feature: 'c'"), ("12", "23", "row: '1'")],
+)
+def test_duplicate_or_unmatched_names_are_refused_by_name(score, columns, index, message):
+    with pytest.raises(InvalidInputError, match=message):
+        score(pd.DataFrame([[1, 2]], columns=list(columns)), pd.Series(1, list(index)))
+
+
+@pytest.mark.parametrize("weights", ["visits,age\n25,5\n1,0\n", "model,visits,age\nrisk,25,5\ncost,1,0\n"])
+def test_transposed_weights_are_named_as_the_cause(score, weights, tmp_path):
+    with pytest.raises(InvalidInputError, match="Transpose"):
+        score(NAMED, weights)
+    assert score(NAMED, pd.read_csv(tmp_path / "weights.csv")[["visits", "age"]].T) == [320, 2]
+
+
+@pytest.mark.parametrize(
+    ("weights", "options", "expected"),
+    [
+        ("age,5\nvisits,25\n(Intercept),1", {"intercept": "(Intercept)"}, 321),
+        ("age,5\nconst,1", {"intercept": "const", "missing_weights": "zero"}, 271),
+        ("age,5", {"missing_weights": "zero"}, 270),
+        ("age,5\nvisits,25\nbmi,1", {}, None),
+        ("age,5\nvisit,25", {}, None),
+    ],
+)
+def test_error_advises_only_options_that_give_right_scores(client, create_source, weights, options, expected):
+    sources = create_source(NAMED, "features"), create_source(f"feature,risk\n{weights}\n", "weights")
+    with pytest.raises(InvalidInputError) as error:
+        client.multiply(*sources)
+    advice = {name for name in ("intercept", "missing_weights") if f"{name}=" in str(error.value)}
+    assert advice == options.keys()
+    assert all(f"{name}={value!r}" in str(error.value) for name, value in options.items())
+    if options:
+        assert client.multiply(*sources, **options).tolist() == [[expected]]
