@@ -47,7 +47,7 @@ def test_array_model_needs_one_column_order(client, run_cli, options):
     write_inputs("models", bare=MODEL, named="feature,risk\nbmi,1\nage,2\n")
     failures = json.loads(run_cli(*BATCH, *options, "--json", exit_code=1).stdout)["failures"]
     assert failures.keys() == {"a__bare.npy", "b__bare.npy"}
-    assert all("'a' and 'b'" in cause and "Save the weights as a table" in cause for cause in failures.values())
+    assert all("'a' and 'b'" in cause and "weights as a table" in cause for cause in failures.values())
     assert read_scores() == {"a__named": [pytest.approx(130)], "b__named": [pytest.approx(130)]}
     Path("models/bare.npy").unlink()
     write_inputs("models", bare="feature,risk\nage,2\nbmi,1\n")

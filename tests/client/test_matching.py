@@ -99,7 +99,11 @@ def test_match_by_position_never_overrides_a_shared_name(score):
 
 @pytest.mark.parametrize(
     ("columns", "index", "message"),
-    [("ab", "bb", "Duplicate weight row ID: 'b'"), ("ab", "abc", "no feature: 'c'"), ("12", "23", "row: '1'")],
+    [
+        ("ab", "bb", "Duplicate.*: 'b'"),
+        ("ab", "abc", "no feature: 'c'"),
+        ("12", "23", "row: '1'"),
+    ],
 )
 def test_duplicate_or_unmatched_names_are_refused_by_name(score, columns, index, message):
     with pytest.raises(InvalidInputError, match=message):

@@ -34,7 +34,8 @@ class OrderChecker:
     def _find_conflict(self, side: str, feature_count: int) -> str | None:
         """Describe two inputs of `side` that one order of `feature_count` features cannot both fit."""
         factors_by_order: dict[tuple[str, ...], Factor] = {}
-        for factor in self._plan.features if side == "features" else self._plan.weights:
+        factors: Sequence[Factor] = self._plan.features if side == "features" else self._plan.weights
+        for factor in factors:
             names = self._get_names(factor)
             if names and len(names) == feature_count and not is_counter(names, [0]):
                 factors_by_order.setdefault(tuple(names), factor)

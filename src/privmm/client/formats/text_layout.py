@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from privmm.client.formats.columns import ColumnSelection, is_id_name, select_columns
 from privmm.client.formats.names import format_names, is_counter
-from privmm.client.formats.numeric_ids import check_numeric_ids
+from privmm.client.formats.numeric_ids import describe_codes, describe_counting, describe_long_ids
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.text_delimiter import detect_delimiter
 from privmm.client.formats.text_numbers import (
@@ -74,12 +74,13 @@ def detect_layout(
     )
     if names and options.get("header") is None:
         _check_single_header(description, [names[index] for index in selection.value_indexes])
-    if selection.may_hide_ids and selection.id_index is None and len(selection.value_indexes) > 1:
-        first_columns = (
-            [_get_cell(row, index) for row in filled_rows]
-            for index in selection.value_indexes[:_SAMPLE_COLUMN_COUNT]
-        )
-        check_numeric_ids(description, selection.value_indexes[0], first_columns)
+    values = [
+        [_get_cell(row, i) for i in selection.value_indexes[:_SAMPLE_COLUMN_COUNT]] for row in filled_rows
+    ]
+    if len(values) > 1 and selection.may_hide_ids and selection.id_index is None and len(values[0]) > 1:
+        _check_first_column(description, selection.value_indexes[0], values)
+    if len(values) > 1 and options.get("header") is None:
+        _check_first_row(description, filled_rows[0].line_number, values, names is not None)
     if names is None:
         selection = replace(selection, id_name=None)
     return TextLayout(
@@ -93,6 +94,33 @@ def detect_layout(
         options.get("id_column") is None,
         selection.id_index is not None or bool(options.get("skip_empty_rows")),
     )
+
+
+def _check_first_column(description: str, index: int, values: list[list[str]]) -> None:
+    cells, next_cells = [row[0] for row in values], [row[1] for row in values]
+    other_cells = [cell for row in values for cell in row[1:]]
+    if evidence := describe_counting(cells, next_cells) or describe_long_ids(cells, other_cells):
+        raise InvalidInputError(
+            f"{description}: column {index} (zero-based) holds {evidence}, as row IDs do. "
+            f"Set id_column={index} if it holds row IDs, or id_column=False if it holds values."
+        )
+
+
+def _check_first_row(description: str, line_number: int, values: list[list[str]], has_header: bool) -> None:
+    evidence = describe_counting(values[0], values[1])
+    if evidence and has_header:
+        raise InvalidInputError(
+            f"{description}, line {line_number} holds {evidence}, as the second of two header rows does. "
+            f"Set header=True if it holds data, or header=True and skip_rows={line_number - 1} if it holds "
+            "the column names."
+        )
+    if not has_header and (
+        evidence := evidence or describe_codes(values[0], [cell for row in values[1:] for cell in row])
+    ):
+        raise InvalidInputError(
+            f"{description}, line {line_number} holds {evidence}, as a header of years or codes does. "
+            "Set header=True if it holds column names, or header=False if it holds data."
+        )
 
 
 def _parse_records(lines: Sequence[str], first_line: int, delimiter: str) -> list[_Record]:
