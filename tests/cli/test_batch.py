@@ -313,7 +313,7 @@ def test_local_batch_shows_a_bar_on_a_terminal(start_cli, monkeypatch):
     check_outputs()
 
 
-@pytest.mark.parametrize("name", ["features/_temporary/part-0.csv", "features/south.xlsx", "weights/w2"])
+@pytest.mark.parametrize("name", ["features/_staging/part-0.csv", "features/south.xlsx", "weights/w2"])
 def test_input_that_is_not_scored_is_a_failure(run_cli, client, name):
     Path(name).parent.mkdir(exist_ok=True)
     Path(name).write_text("1,2\n")

@@ -6,6 +6,7 @@ import numpy as np
 import psutil
 import pytest
 import scipy.sparse
+import xarray as xr
 import zarr
 
 from privmm.client.formats import INPUT_SUFFIXES, arrays, get_stem, open_source
@@ -127,3 +128,39 @@ def test_memory_does_not_grow_with_the_file(tmp_path, is_mapped):
         samples = [(block.max(), process.memory_info().rss) for block in matrix.iterate_blocks(1000)]
     assert len(samples) == 100
     assert max(rss_bytes for _, rss_bytes in samples) - initial_bytes < 50 << 20
+
+
+@pytest.mark.parametrize(
+    ("options", "lost_path"),
+    [
+        ({"zarr_format": 2}, "values/1.0"),
+        ({"zarr_format": 2}, "values/2.2"),
+        ({"zarr_format": 2}, "row/1"),
+        ({"zarr_format": 2, "consolidated": True}, "values/0.0"),
+    ],
+)
+def test_absent_zarr_chunk_without_a_fill_value(tmp_path, options, lost_path):
+    dataset = xr.Dataset({"values": (("row", "column"), VALUES)}, {"row": np.arange(100, 153)})
+    encoding = {"values": {"chunks": (20, 3)}, "row": {"chunks": (20,)}}
+    dataset.to_zarr(tmp_path / "a.zarr", encoding=encoding, **{"consolidated": False} | options)
+    assert read_matrix(tmp_path / "a.zarr")[0] == VALUES.tolist()
+    (tmp_path / "a.zarr" / lost_path).unlink()
+    for source in (tmp_path / "a.zarr", zarr.open(tmp_path / "a.zarr"))[: 1 + ("values" in lost_path)]:
+        with pytest.raises(InvalidInputError, match="no fill value, and lacks 1 of"):
+            read_matrix(source["values"] if isinstance(source, zarr.Group) else source, fill_missing=1)
+
+
+def test_zarr_chunk_of_zeros_that_its_writer_omitted(tmp_path):
+    def save(**options):
+        zarr.create_array(
+            tmp_path / "a.zarr", data=values, chunks=(1, 2), zarr_format=2, overwrite=True, **options
+        )
+
+    values = np.array([[0, 0], [1, 2]])
+    save(fill_value=None)
+    with pytest.raises(InvalidInputError, match=r"write_empty_chunks=True.*raw_values=True"):
+        read_matrix(tmp_path / "a.zarr")
+    assert read_matrix(tmp_path / "a.zarr", raw_values=True)[0] == values.tolist()
+    for options in ({"fill_value": None, "config": {"write_empty_chunks": True}}, {"fill_value": 0}):
+        save(**options)
+        assert read_matrix(tmp_path / "a.zarr")[0] == values.tolist()

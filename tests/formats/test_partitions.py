@@ -1,5 +1,6 @@
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -46,7 +47,8 @@ def test_spark_and_hive_directories(write_dataset):
     assert (matrix.row_ids, matrix.row_id_name) == (["007", "7", "655"], "patient_id")
     rows, matrix = read_matrix(path, partition_columns=["year"])
     assert (rows, matrix.column_names) == ([[54, 2, 2], [61, 0, 2], [47, 5, 10]], ["age", "visits", "year"])
-    assert read_matrix(path, id_column="site", ignore_columns="patient_id")[1].row_ids == ["a", "a", "b/c"]
+    _, matrix = read_matrix(path, id_column="site", ignore_columns="patient_id", allow_duplicate_ids=True)
+    assert matrix.row_ids == ["a", "a", "b/c"]
     with pytest.raises(InvalidInputError, match=r"partition_columns.*'a' is not a number"):
         read_matrix(path, partition_columns=["site"])
     with pytest.raises(InvalidInputError, match="no directory month=VALUE"):
@@ -103,3 +105,167 @@ def test_arrow_dataset_with_a_linked_partition(tmp_path):
 def test_directory_without_data_is_refused(write_dataset):
     with pytest.raises(InvalidInputError, match="no Parquet or text file"):
         read_matrix(write_dataset({"_SUCCESS": b""}))
+
+
+def encode_csv(frame):
+    return frame.to_csv(index=False).encode()
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"a.parquet": FRAME, "a (1).parquet": FRAME[1:2]},
+        {"a.parquet": FRAME[1:2], "a.csv": encode_csv(FRAME)},
+        {"a.parquet": FRAME[1:2], "backup/a.parquet": FRAME},
+        {"day=1/a.parquet": FRAME[:2], "day=2/a.parquet": FRAME[2:], "day=3/a.parquet": FRAME[1:2]},
+    ],
+    ids=["copy", "two_formats", "backup", "snapshots"],
+)
+def test_row_id_in_two_files_is_refused(write_dataset, files):
+    path = write_dataset(files)
+    with pytest.raises(InvalidInputError, match=r"row ID '7' is in .*cohort/.* and .*allow_duplicate_ids"):
+        read_matrix(path)
+    assert sorted(read_matrix(path, allow_duplicate_ids=True)[1].row_ids) == ["007", "655", "7", "7"]
+
+
+def test_row_id_may_repeat_within_a_file(write_dataset):
+    path = write_dataset({"a.parquet": FRAME.iloc[[0, 0]], "b.parquet": FRAME[1:2]})
+    assert read_matrix(path)[1].row_ids == ["007", "007", "7"]
+
+
+VALUES = FRAME.drop(columns="patient_id")
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "patient_id={}/year=2026/a.parquet",
+        "year=2026/patient_id={}/a.parquet",
+        "patient_id={}/year=2026/month=1/a.csv",
+        "PATNO={}/a.csv",
+    ],
+)
+def test_partition_key_is_the_row_id(write_dataset, template):
+    parts = {template.format(name): VALUES[row : row + 1] for row, name in enumerate(["a", "b", "c"])}
+    files = {name: encode_csv(part) if name.endswith(".csv") else part for name, part in parts.items()}
+    rows, matrix = read_matrix(write_dataset(files))
+    assert (rows, matrix.row_ids) == (ROWS, ["a", "b", "c"])
+
+
+@pytest.mark.parametrize(
+    ("names", "key"),
+    [
+        (["PATNO=a/year=1", "PATNO=b/year=1"], "PATNO"),
+        (["site_id=1/patient_id=a", "site_id=1/patient_id=b"], "patient_id"),
+        (["patient_id=a/visit_id=1", "patient_id=b/visit_id=1"], "patient_id"),
+        (["site=a", "site=b"], "site"),
+        (["site_id=a", "site_id=b"], "site_id"),
+    ],
+)
+def test_key_that_may_not_be_the_row_id_needs_id_column(write_dataset, names, key):
+    path = write_dataset({f"{names[0]}/0.pq": VALUES[:1], f"{names[1]}/0.pq": VALUES[1:]})
+    with pytest.raises(InvalidInputError, match="id_column"):
+        read_matrix(path)
+    assert read_matrix(path, id_column=key)[1].row_ids == ["a", "b", "b"]
+    rows, matrix = read_matrix(path, id_column=False)
+    assert (rows, matrix.row_ids) == (ROWS, None)
+
+
+def test_row_numbers_do_not_replace_an_id_key(write_dataset):
+    path = write_dataset({f"patient_id=p{row}/0.csv": VALUES[row:][:1].to_csv().encode() for row in range(3)})
+    with pytest.raises(InvalidInputError, match="id_column"):
+        read_matrix(path)
+    assert read_matrix(path, id_column="patient_id")[1].row_ids == ["p0", "p1", "p2"]
+
+
+@pytest.mark.parametrize(
+    "index",
+    [
+        pd.RangeIndex(100, 103, name="patient_id"),
+        pd.RangeIndex(3, name="patient_id"),
+        pd.RangeIndex(10, 40, 10, name="PATNO"),
+        pd.RangeIndex(1, 4),
+    ],
+    ids=str,
+)
+def test_index_that_pandas_dropped_is_refused(tmp_path, index):
+    frame = VALUES.assign(site=list("aba")).set_axis(index)
+    frame.to_parquet(tmp_path / "dropped", partition_cols=["site"])
+    with pytest.raises(InvalidInputError, match=r"index=True.*id_column=False"):
+        read_matrix(tmp_path / "dropped")
+    assert read_matrix(tmp_path / "dropped", id_column=False)[0] == [ROWS[0], ROWS[2], ROWS[1]]
+    frame.to_parquet(tmp_path / "kept", partition_cols=["site"], index=True)
+    rows, matrix = read_matrix(tmp_path / "kept")
+    assert dict(zip(matrix.row_ids, rows, strict=True)) == dict(zip(map(str, index), ROWS, strict=True))
+
+
+def test_dropped_row_numbers_need_no_option(tmp_path):
+    frame = FRAME.assign(site=list("aab")).set_axis(pd.RangeIndex(5, 8))
+    frame.to_parquet(tmp_path / "a", partition_cols=["site"])
+    assert read_matrix(tmp_path / "a")[1].row_ids == ["007", "7", "655"]
+
+
+@pytest.mark.parametrize("sites", [list("aab"), [1, 1, 2], [pd.Timestamp(2026, 1, day) for day in (1, 1, 2)]])
+@pytest.mark.parametrize("options", [{}, {"ignore_columns": "site"}])
+def test_key_that_is_also_in_the_files(tmp_path, sites, options):
+    frame = pl.from_pandas(FRAME.assign(site=sites)).select("site", *FRAME.columns)
+    frame.write_parquet(tmp_path / "a", partition_by="site")
+    rows, matrix = read_matrix(tmp_path / "a", **options)
+    assert (rows, matrix.row_ids) == (ROWS, ["007", "7", "655"])
+
+
+def test_key_in_the_files_as_a_feature_or_the_row_id(tmp_path):
+    pl.from_pandas(FRAME).write_parquet(tmp_path / "a", partition_by="age")
+    rows, matrix = read_matrix(tmp_path / "a", partition_columns="age")
+    assert (rows, matrix.column_names) == (sorted(ROWS), ["age", "visits"])
+    pl.from_pandas(FRAME).write_parquet(tmp_path / "b", partition_by="patient_id")
+    assert sorted(read_matrix(tmp_path / "b")[1].row_ids) == ["007", "655", "7"]
+
+
+@pytest.mark.parametrize(
+    ("dtypes", "age", "value_bits"),
+    [
+        (("int32", "float64"), 2**40, 64),
+        (("int8", "int16"), 300, 16),
+        (("int16", "uint16"), 40000, 17),
+        (("int16", "int16"), 47, 16),
+    ],
+)
+def test_value_bits_cover_every_file(write_dataset, dtypes, age, value_bits):
+    first, last = VALUES.astype(dtypes[0]), VALUES.assign(age=age).astype(dtypes[1])
+    rows, matrix = read_matrix(write_dataset({"a.pq": first, "b.pq": first, "c.pq": last}))
+    assert (rows[-1], matrix.value_bits) == ([age, 5], value_bits)
+
+
+@pytest.mark.parametrize("empty_name", ["part-0.csv", "part-2.csv"])
+@pytest.mark.parametrize("header", [b"who,age,visits\n", b"who,age,visits", b"who,age,visits\r\n\r\n"])
+def test_text_part_with_only_a_header(write_dataset, empty_name, header):
+    path = write_dataset({empty_name: header, "part-1.csv": b"who,age,visits\np1,54,2\np2,61,0\n"})
+    rows, matrix = read_matrix(path)
+    assert (rows, matrix.row_ids) == (ROWS[:2], ["p1", "p2"])
+
+
+def test_parquet_part_without_rows_does_not_set_the_types(write_dataset):
+    empty = FRAME[:0].astype(object)
+    path = write_dataset({"a.pq": empty, "b.pq": FRAME.astype({"age": "int8", "visits": "int8"})})
+    rows, matrix = read_matrix(path)
+    assert (rows, matrix.value_bits) == (ROWS, 8)
+
+
+@pytest.mark.parametrize("suffix", [".c000", ".c001.snappy", ".parq", ".parquet.gzip"])
+def test_parquet_part_may_have_any_suffix(write_dataset, suffix):
+    assert read_matrix(write_dataset({f"part-0{suffix}": FRAME[:1], f"part-1{suffix}": FRAME[1:]}))[0] == ROWS
+
+
+@pytest.mark.parametrize(
+    ("suffix", "codec"),
+    [(".tsv.bgz", "gzip"), (".txt.bgz", "gzip"), (".tsv.bz2", "bz2"), (".csv.zst", "zstd")],
+)
+def test_compressed_text_of_several_members(write_dataset, suffix, codec):
+    text, data = FRAME.to_csv(index=False, sep="\t").encode(), b""
+    for member in (text[:30], text[30:], b""):  # bgzip ends a file with an empty member.
+        with pa.CompressedOutputStream(sink := pa.BufferOutputStream(), codec) as stream:
+            stream.write(member)
+        data += sink.getvalue().to_pybytes()
+    path = write_dataset({f"a{suffix}": data})
+    assert read_matrix(path)[0] == read_matrix(f"{path}/a{suffix}")[0] == ROWS

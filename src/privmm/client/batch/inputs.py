@@ -15,6 +15,7 @@ import xxhash
 from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
 from privmm.client.formats import INPUT_SUFFIXES, FileStatus, Location, get_stem, parse_location
+from privmm.client.formats.directories import check_directory
 from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.suffixes import get_suffix
 from privmm.client.scoring.factors import Factor, iterate_blocks
@@ -219,6 +220,7 @@ class InputListing:
             raise InvalidInputError(f"{self._side} {directory} is not a directory")
         if output_directory and is_same_location(directory, output_directory):
             raise InvalidInputError(f"the output {directory} is also an input directory: choose another")
+        check_directory(directory)
         for location in directory.list_children():
             name, suffix = location.name, get_suffix(location)
             if _NON_DATA_PATTERN.fullmatch(name) or (
@@ -228,9 +230,7 @@ class InputListing:
             elif not suffix and not location.is_directory():
                 self.failures[str(location)] = "it is not a matrix file: convert it, or move it elsewhere"
             elif not suffix and name.startswith("_") and "=" not in name:
-                self.failures[str(location)] = (
-                    "it belongs to an unfinished write or a table's log: move it elsewhere"
-                )
+                self.failures[str(location)] = "a leading _ marks a writer's own files: rename or delete it"
             elif not suffix and not location.list_children():
                 self.ignored_paths.append(str(location))
             else:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from numbers import Integral
 
 from privmm.client.formats.names import format_names
-from privmm.client.formats.options import ReadOptions
+from privmm.client.formats.options import PartitionKey, ReadOptions
 from privmm.errors import InvalidInputError
 
 _ID_NAME_PATTERN = re.compile(
@@ -54,6 +54,7 @@ def select_columns(
     ignore_columns = options.get("ignore_columns") or ()
     if isinstance(ignore_columns, str | int):
         ignore_columns = [ignore_columns]
+    ignore_columns = [key for key in ignore_columns if not isinstance(key, PartitionKey) or key in names]
     ignored = {_find_column(description, names, "ignore_columns", key) for key in ignore_columns}
     levels = [index for index, name in enumerate(names) if _INDEX_LEVEL_PATTERN.fullmatch(name)]
     index_columns = [index for index in dict.fromkeys([*index_columns, *levels]) if index not in ignored]
@@ -64,6 +65,8 @@ def select_columns(
         return ColumnSelection(None, None, candidates)
     if len(candidates) > 1 and _UNNAMED_PATTERN.fullmatch(names[candidates[0]]):
         index_columns = [*index_columns, candidates.pop(0)]
+    if isinstance(id_column, PartitionKey):
+        return ColumnSelection(None, None, candidates)
     if id_column is None:
         id_index = _detect_id_column(description, names, has_text, index_columns, candidates)
     else:

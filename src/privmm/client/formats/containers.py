@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.formats.arrays import NpyStream, create_slice_reader
-from privmm.client.formats.datasets import open_dataset
+from privmm.client.formats.datasets import check_chunks, open_dataset
 from privmm.client.formats.extras import import_extra
 from privmm.client.formats.locations import Location
 from privmm.client.formats.names import check_label_count, format_names, format_row_ids
@@ -106,6 +106,7 @@ def _add_labels(
                 )
             vector = vectors[names[0]] if names else None
         if vector is not None:
+            check_chunks(vector, reader.description, options)
             labels = format_row_ids(reader.description, vector[:].tolist())
             check_label_count(reader.description, option_name, labels, length or 0)
             setattr(reader, option_name, labels)

@@ -20,6 +20,7 @@ def open_dataset(array: Any, description: str, options: ReadOptions) -> MatrixRe
     if getattr(array, "is_virtual", False):
         _check_virtual_sources(array, description)
     is_raw = options.get("raw_values")
+    check_chunks(array, description, options)
     attributes = {} if is_raw else array.attrs
     categories = {} if is_raw else (array.dtype.metadata or {}).get("enum")
     if categories or "_Unsigned" in attributes:
@@ -47,6 +48,18 @@ def open_dataset(array: Any, description: str, options: ReadOptions) -> MatrixRe
 
     dtype = np.dtype(float) if is_packed else array.dtype
     return create_slice_reader(description, array.shape, dtype, read_rows, array.chunks and array.chunks[0])
+
+
+def check_chunks(array: Any, description: str, options: ReadOptions) -> None:
+    """Zarr 2 does not define an absent chunk if there is no fill value, but its library returns zeros."""
+    if getattr(array, "fill_value", 0) is not None or options.get("raw_values") or not array.size:
+        return
+    if absent_count := array.nchunks - array.nchunks_initialized:
+        raise InvalidInputError(
+            f"{description} has no fill value, and lacks {absent_count} of the {array.nchunks} chunks of "
+            f"{array.name!r}. They were lost, or held only zeros. Save it with write_empty_chunks=True, "
+            "or set raw_values=True to read the stored numbers, unscaled, with 0 for those chunks."
+        )
 
 
 def _get_missing_values(array: Any) -> list[Any]:

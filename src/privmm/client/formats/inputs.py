@@ -16,7 +16,7 @@ from privmm.client.formats.locations import FileStatus, Location, RemoteLocation
 from privmm.client.formats.missing import parse_fill_value
 from privmm.client.formats.names import DefaultNames, check_label_count, format_row_ids
 from privmm.client.formats.options import ReadOptions
-from privmm.client.formats.partitions import open_partitions
+from privmm.client.formats.partitions import PartitionedTable
 from privmm.client.formats.source import MatrixReader, MatrixSource, translate_read_errors
 from privmm.client.formats.suffixes import (
     HDF5_SUFFIXES,
@@ -54,7 +54,7 @@ def open_source(
         raise InvalidInputError(
             f"Unknown reader option {unknown_names[0]!r}. Use {', '.join(ReadOptions.__annotations__)}."
         )
-    for name in ("header", "skip_empty_rows", "raw_values"):
+    for name in ("header", "skip_empty_rows", "raw_values", "allow_duplicate_ids"):
         if not isinstance(options.get(name), bool | None):
             raise InvalidInputError(f"{name} must be True or False, not {options.get(name)!r}.")
     fill_value = parse_fill_value(options.get("fill_missing"))
@@ -62,7 +62,7 @@ def open_source(
         if isinstance(source, str | os.PathLike | Location):
             location = parse_location(source)
             with translate_read_errors(str(location)):
-                reader = _open_location(location, options, resources)
+                reader = _open_location(location, options, resources, not (value_bits or converter))
         else:
             with translate_read_errors(f"the {type(source).__name__}"):
                 reader = _open_object(source, options)
@@ -134,12 +134,14 @@ def _open_object(source: Any, options: ReadOptions) -> MatrixReader:
     return open_sequence(source)
 
 
-def _open_location(location: Location, options: ReadOptions, resources: ExitStack) -> MatrixReader:
+def _open_location(
+    location: Location, options: ReadOptions, resources: ExitStack, needs_dtype_bits: bool
+) -> MatrixReader:
     status, suffix, description = location.get_status(), get_suffix(location), str(location)
     if suffix == ".zarr" and (isinstance(location, RemoteLocation) or status or location.is_directory()):
         return open_zarr(location, options)
     if status is None and location.is_directory():
-        return open_partitions(location, options, _open_table)
+        return PartitionedTable(location, options, _open_table).create_reader(needs_dtype_bits)
     if status is None:
         raise InvalidInputError(f"{location} does not exist.")
     if suffix == ".npy":
@@ -174,5 +176,5 @@ def _open_table(status: FileStatus, options: ReadOptions, resources: ExitStack) 
     from privmm.client.formats.parquet import open_parquet
     from privmm.client.formats.text import open_text
 
-    is_text = get_suffix(status.location) in TEXT_SUFFIXES  # Hive's Parquet files have no suffix.
+    is_text = get_suffix(status.location) in TEXT_SUFFIXES  # A Parquet part may have any suffix, or none.
     return (open_text if is_text else open_parquet)(status, options, resources)

@@ -12,7 +12,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from datetime import datetime
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import Any, BinaryIO, NamedTuple
 
 from privmm.client.formats.remote_files import RemoteFile, write_in_background
@@ -57,8 +57,16 @@ class Location(ABC):
         """Return the files and directories in this directory, sorted by name."""
 
     @abstractmethod
+    def list_tree(self) -> dict[str, FileStatus | None]:
+        """Return everything below this directory by its relative path. A directory has the value None."""
+
     def list_files(self) -> list[FileStatus]:
         """Return this file, or every file below this directory, in no particular order."""
+        return [status] if (status := self.get_status()) else list(filter(None, self.list_tree().values()))
+
+    def resolve(self) -> "Location":
+        """Return the absolute location, without symbolic links."""
+        return self
 
     @abstractmethod
     def open_input(self, status: FileStatus | None = None) -> BinaryIO:
@@ -159,10 +167,16 @@ class LocalLocation(Location):
     def list_children(self) -> list[Location]:
         return [LocalLocation(path) for path in sorted(self.path.iterdir())]
 
-    def list_files(self) -> list[FileStatus]:
-        if not self.is_directory():
-            return [self._read_status()]
-        return [status for child in self.list_children() for status in child.list_files()]
+    def list_tree(self) -> dict[str, FileStatus | None]:
+        tree: dict[str, FileStatus | None] = {}
+        for child in map(LocalLocation, self.path.iterdir()):
+            tree[child.name] = None if child.is_directory() else child._read_status()
+            if tree[child.name] is None:
+                tree |= {f"{child.name}/{path}": status for path, status in child.list_tree().items()}
+        return tree
+
+    def resolve(self) -> Location:
+        return LocalLocation(self.path.resolve())
 
     def open_input(self, status: FileStatus | None = None) -> BinaryIO:
         return self.path.open("rb")
@@ -208,37 +222,43 @@ class RemoteLocation(Location):
 
     @property
     def parent(self) -> Location:
+        if "/" not in self.path:  # A bucket is a root.
+            return self
         return RemoteLocation(self.file_system, posixpath.dirname(self.path), posixpath.dirname(self._url))
 
     def __truediv__(self, name: str) -> Location:
         return RemoteLocation(self.file_system, f"{self.path}/{name}", f"{self._url}/{name}")
 
     def get_status(self) -> FileStatus | None:
-        with suppress(FileNotFoundError), self._make_request():
-            info = self.file_system.info(self.path)
-            return None if info["type"] == "directory" else _create_status(self, info)
-        return None
+        info = self._read_info()
+        return _create_status(self, info) if info and info["type"] != "directory" else None
 
     def is_directory(self) -> bool:
+        return self._read_info().get("type") == "directory"
+
+    def _read_info(self) -> dict[str, Any]:
+        """Some tools mark a directory with an empty object of the same name."""
         with suppress(FileNotFoundError), self._make_request():
-            return bool(self.file_system.info(self.path)["type"] == "directory")
-        return False
+            info: dict[str, Any] = self.file_system.info(self.path)
+            is_empty_object = self._is_object_store and info["type"] == "file" and info["size"] == 0
+            return {"type": "directory"} if is_empty_object and self.list_children() else info
+        return {}
 
     def list_children(self) -> list[Location]:
         with self._make_request():
             paths = self.file_system.ls(self.path, detail=False)
         return [self / name for name in sorted({path[len(self.path) :].strip("/") for path in paths}) if name]
 
-    def list_files(self) -> list[FileStatus]:
-        if status := self.get_status():
-            return [status]
+    def list_tree(self) -> dict[str, FileStatus | None]:
         with self._make_request():
-            infos = self.file_system.find(self.path, detail=True)
-        return [
-            _create_status(self / path[len(self.path) :].lstrip("/"), info)
-            for path, info in infos.items()
-            if info["type"] != "directory" and not path.endswith("/")
-        ]
+            infos = self.file_system.find(self.path, detail=True, withdirs=True)
+        tree: dict[str, FileStatus | None] = {}
+        for full_path, info in sorted(infos.items()):
+            if path := full_path[len(self.path) :].strip("/"):
+                is_file = info["type"] != "directory" and not full_path.endswith("/")
+                tree[path] = _create_status(self / path, info) if is_file else None
+                tree |= dict.fromkeys(map(str, PurePosixPath(path).parents[:-1]))
+        return tree
 
     def open_input(self, status: FileStatus | None = None) -> BinaryIO:
         return self.open_file(status).open_stream()

@@ -4,6 +4,10 @@ from collections.abc import Iterable, Sequence
 from typing import Literal, TypedDict
 
 
+class PartitionKey(str):
+    """A column in id_column or ignore_columns that a directory holds, so a part file need not have it."""
+
+
 class ReadOptions(TypedDict, total=False):
     """Options that resolve an ambiguous input. None selects the default; other formats ignore an option.
 
@@ -22,6 +26,7 @@ class ReadOptions(TypedDict, total=False):
             or a text file with one name a line. False reads none from a container.
         row_ids: The same for the rows (arrays and containers).
         partition_columns: The keys of key=value directories that are read as columns of values.
+        allow_duplicate_ids: Whether a row ID may occur in two files of a directory.
         fill_missing: The number that replaces each missing value.
         raw_values: Whether to read the stored numbers, whatever scale or missing value the file declares.
     """
@@ -39,5 +44,6 @@ class ReadOptions(TypedDict, total=False):
     column_names: Iterable[object] | str | Literal[False] | None
     row_ids: Iterable[object] | str | Literal[False] | None
     partition_columns: Sequence[str] | None
+    allow_duplicate_ids: bool | None
     fill_missing: float | str | None
     raw_values: bool | None

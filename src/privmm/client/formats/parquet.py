@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
+from pyarrow import ArrowInvalid
 
 from privmm.client.formats.bands import Band, assemble_rows
 from privmm.client.formats.locations import FileStatus
@@ -16,6 +17,7 @@ from privmm.client.formats.parquet_sources import RowGroups, open_row_groups
 from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.tables import ArrowLayout, get_batch_values
 from privmm.client.formats.values import IntegerBlock, ValueConverter
+from privmm.errors import InvalidInputError
 
 _BAND_WIDTH = 128
 _BAND_BATCH_ROW_COUNT = 1 << 15
@@ -50,7 +52,13 @@ class _ReaderPool:
 
 
 def open_parquet(status: FileStatus, options: ReadOptions, resources: ExitStack) -> MatrixReader:
-    metadata, schema, iterate_spans = open_row_groups(status, resources)
+    try:
+        metadata, schema, iterate_spans = open_row_groups(status, resources)
+    except ArrowInvalid as error:
+        raise InvalidInputError(
+            f"{status.location} is not Parquet, or is incomplete ({error}). "
+            "Write it again as Parquet, or give it the suffix .csv or .tsv if it is text."
+        ) from error
     layout = ArrowLayout(str(status.location), schema, metadata.num_rows, options)
     # Arrow holds a page of every column that it reads. It numbers the leaves of nested columns separately.
     uses_bands = len(layout.value_indexes) > 2 * _BAND_WIDTH and metadata.num_columns == len(schema)

@@ -1,42 +1,25 @@
-"""Reader of a directory of tables, as Spark, Hive, Dask and Arrow write it."""
+"""Reader of a directory of tables, as Spark, Hive, Dask, Polars and Arrow write it."""
 
+import itertools
 import math
-import re
-from collections.abc import Callable, Generator, Iterable
-from contextlib import ExitStack, closing, suppress
+from collections.abc import Callable, Generator, Iterable, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
 from decimal import Decimal, InvalidOperation
-from typing import NamedTuple
-from urllib.parse import unquote
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from privmm.client.formats.columns import is_id_name
+from privmm.client.formats.directories import Part, list_parts
 from privmm.client.formats.locations import FileStatus, Location
 from privmm.client.formats.names import check_unique_names, format_names, format_row_ids
-from privmm.client.formats.options import ReadOptions
+from privmm.client.formats.options import PartitionKey, ReadOptions
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader, translate_read_errors
-from privmm.client.formats.suffixes import PARQUET_SUFFIXES, TEXT_SUFFIXES, get_suffix
-from privmm.client.formats.values import MAX_VALUE_BITS, IntegerBlock, ValueConverter
+from privmm.client.formats.values import MAX_VALUE_BITS, FloatConverter, IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
 
-_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
-_IGNORED_NAME_PATTERN = re.compile(r"\..*|_[^=]*|.*_\$folder\$")
-_TABLE_LOG = "is a table whose log says which files are current. Export a snapshot as Parquet"
-_REFUSED_DIRECTORIES = {
-    "_temporary": "is still being written, or its writer failed. Wait for the writer, or run it again",
-    "_delta_log": _TABLE_LOG,
-    "_spark_metadata": _TABLE_LOG,
-    ".hoodie": _TABLE_LOG,
-}
-
 TableOpener = Callable[[FileStatus, ReadOptions, ExitStack], MatrixReader]
-
-
-class Part(NamedTuple):
-    status: FileStatus
-    keys: dict[str, str | None]
-    """The key=value directories above the file."""
 
 
 class _OpenPart(NamedTuple):
@@ -45,123 +28,167 @@ class _OpenPart(NamedTuple):
     resources: ExitStack
 
 
-def list_parts(directory: Location) -> list[Part]:
-    """Return the data files, in the order of their paths with numbers compared by value."""
-    parts, statuses = [], directory.list_files()
-    for status in sorted(statuses, key=lambda item: _get_sort_key(str(item.location))):
-        names = str(status.location).removeprefix(f"{directory}/").split("/")
-        if problem := next(
-            (_REFUSED_DIRECTORIES[name] for name in names if name in _REFUSED_DIRECTORIES), None
-        ):
-            raise InvalidInputError(f"{directory} {problem}.")
-        suffix = get_suffix(status.location)
-        if any(map(_IGNORED_NAME_PATTERN.fullmatch, names)) or (
-            suffix in TEXT_SUFFIXES and not status.size_bytes
-        ):
-            continue
-        if suffix not in (*PARQUET_SUFFIXES, *TEXT_SUFFIXES) and "." in names[-1]:
-            raise InvalidInputError(f"{status.location} is not Parquet or text. Move it out of {directory}.")
-        pairs = [map(unquote, name.split("=", 1)) for name in names[:-1] if "=" in name]
-        parts.append(Part(status, {key: None if value == _NULL_PARTITION else value for key, value in pairs}))
-    if not parts:
-        raise InvalidInputError(f"{directory} is a directory with no Parquet or text file.")
-    return parts
+class PartitionedTable:
+    """Concatenates the rows of the files. Their columns are matched by name with those of the first."""
 
-
-def _get_sort_key(path: str) -> list[str | int]:
-    return [int(token) if index % 2 else token for index, token in enumerate(re.split(r"([0-9]+)", path))]
-
-
-def open_partitions(directory: Location, options: ReadOptions, open_table: TableOpener) -> MatrixReader:
-    """Concatenate the rows of the files. Their columns are matched by name."""
-    parts = list_parts(directory)
-    keys, requested_keys = list(parts[0].keys), options.get("partition_columns") or []
-    value_keys = [requested_keys] if isinstance(requested_keys, str) else list(requested_keys)
-    id_column, ignore_columns = options.get("id_column"), options.get("ignore_columns") or []
-    id_key = id_column if isinstance(id_column, str) and id_column in keys else None
-    ignore_columns = [ignore_columns] if isinstance(ignore_columns, str | int) else ignore_columns
-    part_options: ReadOptions = {
-        **options,
-        "id_column": False if id_key else id_column,
-        "ignore_columns": [column for column in ignore_columns if column not in keys],
-    }
-    with ExitStack() as resources, translate_read_errors(str(parts[0].status.location)):
-        first = open_table(parts[0].status, part_options, resources)
-    if (
-        first.row_ids is None
-        and id_column is None
-        and keys
-        and (first.row_count == 1 or is_id_name(keys[-1]))
-    ):
-        id_key = keys[-1]
-    for part in parts:
-        if absent_keys := [key for key in (*value_keys, id_key) if key and key not in part.keys]:
+    def __init__(self, directory: Location, options: ReadOptions, open_table: TableOpener) -> None:
+        self._directory, self._options, self._open_table = directory, options, open_table
+        self._parts = list_parts(directory)
+        keys, id_column = list(self._parts[0].keys), options.get("id_column")
+        value_keys = _convert_to_list(options.get("partition_columns"))
+        ignore_columns = _convert_to_list(options.get("ignore_columns"))
+        if absent_keys := [key for key in value_keys if key not in keys]:
             raise InvalidInputError(
-                f"{part.status.location} is in no directory {absent_keys[0]}=VALUE. "
-                "Move it, or change partition_columns or id_column."
+                f"{self._parts[0].status.location} is in no directory {absent_keys[0]}=VALUE. "
+                "Change partition_columns."
             )
+        self._id_key = id_column if isinstance(id_column, str) and id_column in keys else None
+        self._part_options: ReadOptions = {
+            **options,
+            "id_column": PartitionKey(self._id_key) if self._id_key else id_column,
+            # Polars also stores each key as a column of the files.
+            "ignore_columns": [column for column in ignore_columns if column not in keys]
+            + [PartitionKey(key) for key in keys if key not in value_keys],
+        }
+        self._first, has_one_row = self._open_first_part()
+        if id_column is None:
+            unused_keys = [key for key in keys if key not in (*value_keys, *ignore_columns)]
+            self._id_key = self._detect_id_key(unused_keys, has_one_row)
+        if value_keys and self._first.column_names is None:
+            raise InvalidInputError(
+                f"partition_columns needs files with a header, but {self._first.description} has none."
+            )
+        self._value_keys = [key for key in value_keys if key not in (self._first.column_names or ())]
 
-    def open_part(part: Part, converter: ValueConverter, preferred_row_count: int) -> _OpenPart:
-        """Runs on a thread. A small file is also decoded, so that several are decoded at once."""
+    def create_reader(self, needs_dtype_bits: bool) -> MatrixReader:
+        """With `needs_dtype_bits`, each file is opened to find the widest type."""
+        first = self._first
+        self._reader = MatrixReader(
+            str(self._directory),
+            None,
+            first.column_count + len(self._value_keys),
+            self._find_dtype_bits() if needs_dtype_bits and not self._value_keys else MAX_VALUE_BITS,
+            self._read_blocks,
+            first.column_names and [*first.column_names, *self._value_keys],
+            [] if self._id_key or first.row_ids is not None else None,
+            self._id_key or first.row_id_name,
+            first.may_hide_ids and not self._id_key,
+        )
+        return self._reader
+
+    @contextmanager
+    def _open_part(self, part: Part) -> Iterator[MatrixReader]:
         with ExitStack() as resources, translate_read_errors(str(part.status.location)):
-            table = open_table(part.status, part_options, resources)
-            table.fill_value = reader.fill_value
-            blocks = _read_part(
-                first, table, [part.keys[key] for key in value_keys], converter, preferred_row_count
-            )
-            cell_count = math.inf if table.row_count is None else table.row_count * table.column_count
-            if cell_count * converter.dtype.itemsize <= READ_SIZE_BYTES // 4:
-                return _OpenPart(table, list(blocks), ExitStack())
-            return _OpenPart(table, resources.enter_context(closing(blocks)), resources.pop_all())
+            yield self._open_table(part.status, self._part_options, resources)
 
-    def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
-        open_parts = map_in_threads(lambda part: open_part(part, converter, preferred_row_count), parts)
-        for part, (table, blocks, resources) in zip(parts, open_parts, strict=True):
+    def _open_first_part(self) -> tuple[MatrixReader, bool]:
+        """Return the first file with rows, which alone shows the layout, and whether it has exactly one."""
+        for part in self._parts:
+            with self._open_part(part) as table:
+                row_count = table.row_count
+                if row_count is None:
+                    table.fill_value = 0
+                    with (
+                        suppress(InvalidInputError),
+                        closing(table.read_blocks(FloatConverter(), 2)) as blocks,
+                    ):
+                        row_count = len(list(itertools.islice(itertools.chain.from_iterable(blocks), 2)))
+            if row_count != 0:
+                break
+        return table, row_count == 1
+
+    def _detect_id_key(self, keys: list[str], has_one_row: bool) -> str | None:
+        first = self._first
+        if is_id_name(first.row_id_name or ""):
+            return None
+        candidates = [key for key in keys if is_id_name(key)]
+        if not candidates and first.row_ids is None and has_one_row:
+            candidates = keys
+        if candidates and first.row_ids is not None:
+            candidates = [*candidates, first.row_id_name or "the files' index"]
+        if len(candidates) > 1:
+            raise InvalidInputError(
+                f"{self._directory} has several possible row IDs: {format_names(candidates)}. "
+                "Set id_column to one, or to False, or list the other keys in ignore_columns."
+            )
+        return candidates[0] if candidates else None
+
+    def _find_dtype_bits(self) -> int:
+        def read_dtype_bits(part: Part) -> int:
+            with self._open_part(part) as table:
+                return 1 if table.row_count == 0 else table.dtype_bits
+
+        if self._first.dtype_bits == MAX_VALUE_BITS:
+            return MAX_VALUE_BITS
+        return max(self._first.dtype_bits, *map_in_threads(read_dtype_bits, self._parts))
+
+    def _read_blocks(self, converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
+        def start_part(part: Part) -> _OpenPart:
+            """Runs on a thread. A small file is also decoded, so that several are decoded at once."""
+            with ExitStack() as resources:
+                table = resources.enter_context(self._open_part(part))
+                table.fill_value = self._reader.fill_value
+                blocks = self._read_part(part, table, converter, preferred_row_count)
+                cell_count = math.inf if table.row_count is None else table.row_count * table.column_count
+                if cell_count * converter.dtype.itemsize <= READ_SIZE_BYTES // 4:
+                    return _OpenPart(table, list(blocks), ExitStack())
+                return _OpenPart(table, resources.enter_context(closing(blocks)), resources.pop_all())
+
+        paths_by_id: dict[str, str] = {}
+        open_parts = map_in_threads(start_part, self._parts)
+        for part, (table, blocks, resources) in zip(self._parts, open_parts, strict=True):
             row_count = 0
-            with resources, translate_read_errors(table.description):
+            with resources:
                 for block in blocks:
                     row_count += len(block)
                     yield block
-            if reader.row_ids is not None and id_key:
-                reader.row_ids += format_row_ids(table.description, [part.keys[id_key]] * row_count)
-            elif reader.row_ids is not None:
-                reader.row_ids += table.row_ids or []
+            if self._reader.row_ids is not None:
+                row_ids = self._get_row_ids(part, table, row_count)
+                if not self._options.get("allow_duplicate_ids"):
+                    _record_row_ids(paths_by_id, row_ids, table.description)
+                self._reader.row_ids += row_ids
+        if list_parts(self._directory) != self._parts:
+            raise InvalidInputError(f"{self._directory} changed while it was read. Wait for its writer.")
 
-    if value_keys and first.column_names is None:
-        raise InvalidInputError(
-            f"partition_columns needs files with a header, but {first.description} has none."
+    def _get_row_ids(self, part: Part, table: MatrixReader, row_count: int) -> list[str]:
+        if not self._id_key:
+            return table.row_ids or []
+        if row_count > 1 and self._options.get("id_column") is None:
+            raise InvalidInputError(
+                f"{table.description} has {row_count} rows, so its key {self._id_key!r} may name a group. "
+                f"Set id_column={self._id_key!r} if it is the ID of each row, or else id_column=False."
+            )
+        return format_row_ids(table.description, [part.keys[self._id_key]] * row_count)
+
+    def _read_part(
+        self, part: Part, table: MatrixReader, converter: ValueConverter, preferred_row_count: int
+    ) -> Generator[IntegerBlock]:
+        """Yield the blocks of `table` with the columns of the first file, followed by the keys' values."""
+        texts = [part.keys[key] for key in self._value_keys]
+        cells = [table.fill_value if text is None else _parse_key_value(text) for text in texts]
+        constants = converter.convert_block(
+            np.array([cells], object), lambda row, column: f"{table.description}, partition_columns[{column}]"
         )
-    reader = MatrixReader(
-        str(directory),
-        None,
-        first.column_count + len(value_keys),
-        MAX_VALUE_BITS if value_keys else first.dtype_bits,
-        read_blocks,
-        first.column_names and [*first.column_names, *value_keys],
-        [] if id_key or first.row_ids is not None else None,
-        id_key or first.row_id_name,
-        first.may_hide_ids and not id_key,
-    )
-    return reader
+        with closing(table.read_blocks(converter, preferred_row_count)) as all_blocks:
+            for index, block in enumerate(filter(len, all_blocks)):
+                if index == 0:  # A file without rows has no values that show its layout.
+                    order = _get_column_order(self._first, table)
+                block = block if order is None else block.take(order, axis=1)
+                yield np.hstack([block, constants.repeat(len(block), axis=0)]) if cells else block
 
 
-def _read_part(
-    first: MatrixReader,
-    table: MatrixReader,
-    key_values: list[str | None],
-    converter: ValueConverter,
-    preferred_row_count: int,
-) -> Generator[IntegerBlock]:
-    """Yield the blocks of `table` with the columns of `first`, followed by the partition values."""
-    order = _get_column_order(first, table)
-    cells = [table.fill_value if value is None else _parse_key_value(value) for value in key_values]
-    constants = converter.convert_block(
-        np.array([cells], object), lambda row, column: f"{table.description}, partition_columns[{column}]"
-    )
-    with closing(table.read_blocks(converter, preferred_row_count)) as blocks:
-        for block in blocks:
-            block = block if order is None else block.take(order, axis=1)
-            yield np.hstack([block, constants.repeat(len(block), axis=0)]) if key_values else block
+def _convert_to_list(value: Any) -> list[Any]:
+    return [value] if isinstance(value, str | int) else list(value or ())
+
+
+def _record_row_ids(paths_by_id: dict[str, str], row_ids: list[str], path: str) -> None:
+    for row_id in row_ids:
+        if paths_by_id.setdefault(row_id, path) != path:
+            raise InvalidInputError(
+                f"The row ID {row_id!r} is in {paths_by_id[row_id]} and in {path}, so one file may be stale. "
+                "Write the table to an empty directory, set id_column if these are not its row IDs, "
+                "or set allow_duplicate_ids=True if an ID has several rows."
+            )
 
 
 def _parse_key_value(text: str) -> object:
@@ -174,12 +201,11 @@ def _parse_key_value(text: str) -> object:
 def _get_column_order(first: MatrixReader, table: MatrixReader) -> list[int] | None:
     """Return the index in `table` of each column of `first`, or None if they are in the same order."""
     expected_names, names = first.column_names or [], table.column_names or []
-    lacks_ids = first.row_ids is not None and table.row_ids is None and table.row_count != 0
     if differing_names := sorted({*expected_names} ^ {*names}):
         problem = f"only one has {format_names(differing_names)}"
     elif table.column_count != first.column_count:
         problem = f"they have {first.column_count} and {table.column_count}"
-    elif lacks_ids or table.row_id_name != first.row_id_name:
+    elif table.row_id_name != first.row_id_name or (table.row_ids is None and first.row_ids is not None):
         problem = "their row IDs come from different columns, so set id_column"
     elif names == expected_names:
         return None

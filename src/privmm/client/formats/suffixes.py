@@ -4,11 +4,11 @@ from pathlib import PurePath
 
 from privmm.client.formats.locations import PathOrUrl, parse_location
 
-_DELIMITED_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz")
-TEXT_SUFFIXES = (*_DELIMITED_SUFFIXES, ".txt", ".txt.gz")
-PARQUET_SUFFIXES = (".parquet", ".pq")
+_CODECS = {"": None, ".gz": "gzip", ".bgz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
+TEXT_SUFFIXES = tuple(suffix + compression for compression in _CODECS for suffix in (".csv", ".tsv", ".txt"))
+PARQUET_SUFFIXES = (".parquet", ".pq", ".c000")
 HDF5_SUFFIXES = (".h5", ".hdf5")
-OUTPUT_SUFFIXES = (".npy", *PARQUET_SUFFIXES, *_DELIMITED_SUFFIXES)
+OUTPUT_SUFFIXES = (".npy", ".parquet", ".pq", ".csv", ".tsv", ".csv.gz", ".tsv.gz")
 INPUT_SUFFIXES = (".npy", *PARQUET_SUFFIXES, *TEXT_SUFFIXES, ".npz", *HDF5_SUFFIXES, ".zarr")
 
 
@@ -16,6 +16,11 @@ def get_suffix(path: PathOrUrl) -> str:
     """Return the member of INPUT_SUFFIXES that ends the name, in any letter case, or ""."""
     name = parse_location(path).name.lower()
     return next((suffix for suffix in INPUT_SUFFIXES if name.endswith(suffix)), "")
+
+
+def get_codec(path: PathOrUrl) -> str | None:
+    """Return Arrow's name for the compression of a text file."""
+    return _CODECS.get(PurePath(parse_location(path).name.lower()).suffix)
 
 
 def get_stem(path: PathOrUrl) -> str:

@@ -115,6 +115,13 @@ class ArrowLayout(TableLayout):
         selection = select_columns(
             description, names, lambda index: get_arrow_dtype(types[index]) is None, options, index_columns
         )
+        has_lost_index = not is_default_index and row_count not in (0, len(range_ids))
+        is_id_expected = range_index.get("name") is not None or selection.id_index is None
+        if has_lost_index and is_id_expected and options.get("id_column") is None:
+            raise InvalidInputError(
+                f"{description} has {row_count} of the {len(range_ids)} rows of a pandas frame, whose index "
+                "was not saved. Write the frame with index=True, or set id_column=False to read no row IDs."
+            )
         super().__init__(description, names, selection, lambda index: get_arrow_dtype(types[index]))
         self._range_ids = range_ids if selection.id_index == len(schema) else None
 

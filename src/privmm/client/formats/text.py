@@ -20,7 +20,7 @@ from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.provenance import read_fractional_bits
 from privmm.client.formats.source import MatrixReader, check_unscaled
-from privmm.client.formats.suffixes import get_suffix
+from privmm.client.formats.suffixes import get_codec, get_suffix
 from privmm.client.formats.text_layout import (
     ZERO_PADDED_PATTERN,
     TextLayout,
@@ -46,7 +46,7 @@ def open_text(status: FileStatus, options: ReadOptions, resources: ExitStack) ->
         options = {**options, "delimiter": "\t"}
     is_remote = isinstance(status.location, RemoteLocation)
     source = resources.enter_context(status.location.open_input(status)) if is_remote else description
-    stream = resources.enter_context(pa.input_stream(source, "gzip" if suffix.endswith(".gz") else None))
+    stream = resources.enter_context(pa.input_stream(source, get_codec(status.location)))
     file = io.TextIOWrapper(
         io.BufferedReader(stream, _SEGMENT_LENGTH), options.get("encoding") or "utf-8-sig"
     )
