@@ -47,7 +47,7 @@ class CompoundFault(Fault):
         os.kill(self._node.pid, signal.SIGSTOP)
         try:
             for connection, call, request_id in zip(retries, calls, request_ids, strict=True):
-                send_request(connection, *call, {"Privmm-Request-Id": request_id, "Privmm-Retry": "1"})
+                send_request(connection, *call, {"Privmm-Request-Id": request_id})
             request = {"id": job_id, "a": a.name, "b": b.name, "deadline_s": LONG_DEADLINE_S}
             with history.record_call("submit", **request) as event:
                 event.reply = describe_job(SimpleNamespace(**send_first_attempt(0)[0]))

@@ -251,8 +251,7 @@ def test_ended_upload_cannot_be_revived(harness, client, monkeypatch, ending):
 
 def test_retried_creation_returns_the_same_upload(harness):
     headers = {api.REQUEST_ID_HEADER: "request"}
-    attempts = [headers, headers | {api.RETRY_HEADER: "1"}, headers | {api.RETRY_HEADER: "1"}, headers]
-    matrix_ids = {create_upload(harness, headers=attempt) for attempt in attempts}
+    matrix_ids = {create_upload(harness, headers=headers) for _ in range(4)}
     assert len(matrix_ids) == 1 and harness.get_records(UploadRecord).keys() == matrix_ids
 
 

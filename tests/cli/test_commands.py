@@ -130,7 +130,8 @@ def test_exclusion_shrinks_the_fleet_and_its_reason_cannot_control_the_terminal(
         run_cli("worker", "exclude", name, "--reason", "[bold]\x1b]0;title\x07")
     for listing in (run_cli("worker", "list"), run_cli("cluster", "audit")):
         assert r"[bold]\x1b]0;title\x07" in listing.stdout
-    assert "needs 3" in run_cli("multiply", "a.npy", "b.npy", "-o", "c.npy", exit_code=1).stderr
+    result = run_cli("multiply", "a.npy", "b.npy", "-o", "c.npy", "--retry-timeout-s", 1, exit_code=1)
+    assert "needs 3: start more workers" in result.stderr
     status = run_cli("cluster", "status", exit_code=1).stdout
     assert status.startswith("No job can run\n  2 workers") and "excluded: worker-0, worker-1" in status
     assert not json.loads(run_cli("cluster", "status", "--json", exit_code=1).stdout)["can_run_jobs"]

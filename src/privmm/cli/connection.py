@@ -3,6 +3,8 @@
 import contextlib
 import dataclasses
 import functools
+import itertools
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -19,12 +21,15 @@ from privmm.cli.options import (
     directory_option,
     load_node_config,
 )
+from privmm.cli.output import print_line
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 
 if TYPE_CHECKING:
     from privmm.client import Client
     from privmm.config import ClientConfig, Endpoint
     from privmm.deploy.deployment import Deployment
+
+_STATUS_POLL_PERIOD_S = 0.25
 
 
 @dataclasses.dataclass(frozen=True)
@@ -148,12 +153,28 @@ def open_client(
         if get_source(name) is click.core.ParameterSource.COMMANDLINE:
             raise click.UsageError(f"--{name.replace('_', '-')} configures a temporary cluster: add --local")
     with target.connect() as client:
+        if not wait_for_workers:
+            _require_workers(client, target.retry_timeout_s)
+        yield client
+
+
+def _require_workers(client: "Client", timeout_s: float) -> None:
+    """Wait for 2T + 1 active workers, because during a failover none is active until it has reconnected."""
+    clock = client._connection.transport.clock
+    deadline = clock.get_time() + timeout_s
+    for poll_index in itertools.count():
         status = client.get_cluster_status()
         active_count, required_count = status.worker_counts["active"], 2 * status.collusion_threshold + 1
-        if active_count < required_count and not wait_for_workers:
-            raise ClusterUnavailableError(
-                f"{active_count} workers are active, and the collusion threshold of "
-                f"{status.collusion_threshold} needs {required_count}: start more workers, "
-                "or add --wait-for-workers"
-            )
-        yield client
+        if active_count >= required_count:
+            return
+        problem = (
+            f"{active_count} workers are active, and the collusion threshold of "
+            f"{status.collusion_threshold} needs {required_count}"
+        )
+        if clock.get_time() >= deadline:
+            has_leader = any(coordinator.is_leader for coordinator in status.coordinators)
+            advice = "start more workers, or add --wait-for-workers" if has_leader else "no leader answers"
+            raise ClusterUnavailableError(f"{problem}: {advice}")
+        if poll_index == 0:
+            print_line(f"{problem}. Waiting up to {timeout_s:g} s.", is_diagnostic=True)
+        time.sleep(_STATUS_POLL_PERIOD_S)

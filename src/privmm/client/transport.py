@@ -21,11 +21,12 @@ from yarl import URL
 
 from privmm.chunks.routing import SUSPICION_DURATION_S
 from privmm.chunks.transfer import ChunkTransfer
+from privmm.client.retry_clock import RetryClock
 from privmm.config import ClientConfig, Endpoint
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.attempts import create_request_id
 from privmm.metadata.records import CoordinatorRecord
-from privmm.protocol.api import REQUEST_ID_HEADER, RETRY_HEADER, ErrorReply
+from privmm.protocol.api import REQUEST_ID_HEADER, ErrorReply
 from privmm.protocol.identity import create_client_context, load_certificate
 
 HEDGE_DELAY_S = 1.0
@@ -54,6 +55,7 @@ class Transport:
         if not config.coordinators:
             raise InvalidInputError("the client profile lists no coordinators: add at least one")
         self.retry_timeout_s = retry_timeout_s
+        self.clock = RetryClock()
         self._config = config
         self._expires_at = load_certificate(config.credential_directory).not_valid_after_utc
         self._check_expiry()
@@ -93,7 +95,7 @@ class Transport:
     ) -> ResultT:
         """Return the first definite answer. `wait_s` is the time that a healthy coordinator may take."""
         timeout_s = self.retry_timeout_s if timeout_s is None else timeout_s
-        deadline = time.monotonic() + timeout_s + wait_s
+        deadline = self.clock.get_time() + timeout_s + wait_s
         payload = None if body is None else msgspec.json.encode(body)
         offset_s = self._clock_offset_s
         request_id = create_request_id(
@@ -105,7 +107,7 @@ class Transport:
         causes: dict[Endpoint, Exception] = {}
         hedge_at = 0.0
         try:
-            while (now := time.monotonic()) < deadline:
+            while (now := self.clock.get_time()) < deadline:
                 idle = [endpoint for endpoint in self._endpoints if endpoint not in attempts.values()]
                 endpoint = min(idle, key=lambda item: retry_times.get(item, 0.0), default=None)
                 start_at = deadline if endpoint is None else max(hedge_at, retry_times.get(endpoint, 0.0))
@@ -115,7 +117,6 @@ class Transport:
                     attempts[asyncio.create_task(self._send(method, url, payload, headers, wait_s))] = (
                         endpoint
                     )
-                    headers = headers | {RETRY_HEADER: "1"}
                     hedge_at = now + HEDGE_DELAY_S + wait_s
                     continue
                 delay_s = min(start_at, deadline) - now
@@ -131,7 +132,7 @@ class Transport:
                         return self._decode_reply(task.result(), reply_type)
                     causes[endpoint], retry_times[endpoint], hedge_at = (
                         error,
-                        time.monotonic() + RETRY_DELAY_S,
+                        self.clock.get_time() + RETRY_DELAY_S,
                         0.0,
                     )
                     self._check_credential(causes)
@@ -157,11 +158,13 @@ class Transport:
             try:
                 return await transfer()
             except ClusterUnavailableError:
-                deadline = deadline or time.monotonic() + self.retry_timeout_s
-                if time.monotonic() + RETRY_DELAY_S >= deadline:
+                deadline = deadline or self.clock.get_time() + self.retry_timeout_s
+                if self.clock.get_time() + RETRY_DELAY_S >= deadline:
                     raise
             await asyncio.sleep(RETRY_DELAY_S)
-            await (refresh or self.refresh_coordinators)(max(deadline - time.monotonic(), 2 * HEDGE_DELAY_S))
+            await (refresh or self.refresh_coordinators)(
+                max(deadline - self.clock.get_time(), 2 * HEDGE_DELAY_S)
+            )
 
     async def refresh_coordinators(self, timeout_s: float | None = None) -> None:
         path = create_path("coordinators")
