@@ -17,7 +17,7 @@ from privmm import ClusterUnavailableError, InvalidInputError, Job, LocalCluster
 from privmm.client.batch import matrices, plan
 from privmm.client.batch.budget import choose_result_limit
 from privmm.client.batch.ledger import Ledger
-from privmm.client.batch.ledger_stores import LEDGER_FILE_NAME
+from privmm.client.batch.ledger_store import STORE_NAME
 from privmm.client.upload import UploadSource
 from privmm.config import Endpoint
 from tests.deploy.helpers import create_factors
@@ -56,7 +56,7 @@ def record_uploads(monkeypatch):
 
 
 def check_outputs(scale=1):
-    expected_names = {LEDGER_FILE_NAME}
+    expected_names = {STORE_NAME}
     for features in Path("features").glob("*.npy"):
         for weights in Path("weights").glob("*.npy"):
             name = f"{features.stem}__{weights.stem}.npy"
@@ -217,7 +217,7 @@ def test_failed_jobs_are_summarized_and_retried(run_batch, cluster, client):
     finally:
         for worker in cluster.workers:
             worker.resume()
-    assert os.listdir("scores") == [LEDGER_FILE_NAME]
+    assert os.listdir("scores") == [STORE_NAME]
     assert run_batch("--wait-for-workers") == (6, 0, 0)
     check_outputs()
 

@@ -8,7 +8,6 @@ import pandas as pd
 import pyarrow.parquet as pq
 import pytest
 
-from privmm.client.batch import ledger_stores
 from tests.formats.conftest import bucket_url, s3
 
 __all__ = ["bucket_url", "s3"]
@@ -41,8 +40,7 @@ def read_table(s3, url):
         return pq.read_table(file)
 
 
-def test_batch_reads_writes_and_resumes_through_s3(batch, s3, bucket_url, monkeypatch):
-    monkeypatch.setattr(ledger_stores, "_MAX_OBJECT_COUNT", 2)
+def test_batch_reads_writes_and_resumes_through_s3(batch, s3, bucket_url):
     assert batch() == (4, 0)
     table = read_table(s3, f"{bucket_url}/scores/south__heart.parquet")
     assert table.to_pandas().values.tolist() == SCORES
@@ -50,7 +48,7 @@ def test_batch_reads_writes_and_resumes_through_s3(batch, s3, bucket_url, monkey
     assert (metadata[b"privmm.cohort"], metadata[b"privmm.model"]) == (b"south", b"heart")
     assert float(metadata[b"privmm.error_bound"]) == 0
     assert batch() == (0, 4)
-    assert len(s3.ls(f"{bucket_url}/scores/.privmm-batch-1")) == 1
+    assert len(s3.ls(f"{bucket_url}/scores/.privmm-batch-2")) == 1
     s3.rm(f"{bucket_url}/scores/north__heart.parquet")
     s3.pipe(f"{bucket_url}/models/kidney.csv", WEIGHTS.replace("0.5", "1.5").encode())
     assert batch() == (3, 1)

@@ -67,7 +67,7 @@ def group(as_json: bool, dry_run: bool, **arguments: Any) -> None:
             raise click.UsageError(f"put the options after `{context.invoked_subcommand}`")
         return
     from privmm.cli.batch_progress import ProgressDisplay
-    from privmm.cli.batch_reports import print_estimate, print_failures, print_summary
+    from privmm.cli.batch_reports import print_estimate, print_failures, print_stale_paths, print_summary
     from privmm.client.batch.estimate import estimate_batch
     from privmm.client.batch.options import BatchOptions
     from privmm.client.batch.plan import BatchPlan
@@ -93,7 +93,7 @@ def group(as_json: bool, dry_run: bool, **arguments: Any) -> None:
             estimate = estimate_batch(plan, client)
         print_json(estimate) if as_json else print_estimate(estimate)
         if estimate.failures:
-            print_failures(plan, estimate.failures)
+            print_failures(estimate.failures)
             raise click.ClickException(f"{len(estimate.failures)} would fail")
         return
     try:
@@ -104,8 +104,9 @@ def group(as_json: bool, dry_run: bool, **arguments: Any) -> None:
             print_line("The complete outputs are kept, and a rerun resumes the batch.", is_diagnostic=True)
         raise
     print_json(summary) if as_json else print_summary(plan, summary)
+    print_stale_paths(summary.stale_paths)
     if summary.failures:
-        print_failures(plan, summary.failures)
+        print_failures(summary.failures)
         raise click.ClickException(f"{len(summary.failures)} failed; a rerun retries only these")
 
 

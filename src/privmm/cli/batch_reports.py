@@ -8,6 +8,7 @@ from privmm.client.batch.reporting import group_failures
 from privmm.client.batch.summary import BatchSummary
 
 _SIDES = ["features", "weights"]
+_MAX_LISTED_COUNT = 10
 _LOCAL_IS_CHEAPER = "Multiplying locally is cheaper for this batch."
 
 
@@ -66,13 +67,18 @@ def print_summary(plan: BatchPlan, summary: BatchSummary) -> None:
         print_line(_LOCAL_IS_CHEAPER)
 
 
-def print_failures(plan: BatchPlan, failures: dict[str, str]) -> None:
-    for cause, names in group_failures(failures).items():
-        directory = plan.output_directory
-        is_outdated = directory and any(
-            (directory / name).get_status() for name in names if name not in plan.input_failures
+def print_stale_paths(paths: list[str]) -> None:
+    if paths:
+        omitted = f" and {len(paths) - _MAX_LISTED_COUNT} more" if len(paths) > _MAX_LISTED_COUNT else ""
+        print_line(
+            f"These outputs are not from the present inputs and options, and were left as they are: "
+            f"{', '.join(paths[:_MAX_LISTED_COUNT])}{omitted}.",
+            is_diagnostic=True,
         )
-        note = " Existing files of these names are outdated." if is_outdated else ""
+
+
+def print_failures(failures: dict[str, str]) -> None:
+    for cause, names in group_failures(failures).items():
         sides = [side for side in _SIDES if cause.startswith(side)] or _SIDES
         cause = add_flag_hint(cause, *sides)
-        print_line(f"Failed {', '.join(names)}: {cause.rstrip('.')}.{note}", is_diagnostic=True)
+        print_line(f"Failed {', '.join(names)}: {cause.rstrip('.')}.", is_diagnostic=True)

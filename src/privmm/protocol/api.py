@@ -29,7 +29,6 @@ MAX_SAMPLE_ENTRY_COUNT = 1 << 26
 
 MATRIX_ID_PATTERN = r"m-[0-9a-f]{32}"
 REQUEST_ID_HEADER = "Privmm-Request-Id"
-RETRY_HEADER = "Privmm-Retry"
 
 JobState = Literal["queued", "running", "succeeded", "failed", "cancelled"]
 Duration = Annotated[float, msgspec.Meta(gt=0, le=MAX_DURATION_S)]
@@ -157,6 +156,8 @@ class JobInfo(Reply, frozen=True, kw_only=True):
     is_scaled: bool = False
     """Whether each row and column of the integers has its own scale, which only the Python client applies."""
     batch_id: str | None = None
+    is_delivered: bool = False
+    """Whether the product was streamed to its batch's client, so that the cluster has no copy."""
 
 
 class PlanInfo(Reply, frozen=True, kw_only=True):

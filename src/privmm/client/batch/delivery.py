@@ -39,7 +39,7 @@ def deliver_product(
     except (JobFailedError, CancelledError, InvalidInputError) as error:
         delivery = Delivery(None, str(error))
     else:
-        ledger.record_output(product, job.info.error_bound, job.fractional_bits)
+        ledger.record_output(product, job.info.error_bound or 0.0, job.fractional_bits)
         delivery = Delivery(None, None)
         with suppress(NotFoundError):
             delivery = Delivery(job.acknowledge() if isinstance(job, StreamedJob) else job.get_status(), None)

@@ -14,7 +14,7 @@ from privmm.chunks.manifests import Matrix
 from privmm.client.batch.budget import get_result_size
 from privmm.client.batch.costs import BatchWork, Hardware, Uploads
 from privmm.client.batch.inputs import Input
-from privmm.client.batch.ledger import read_ledger
+from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.summary import measure_blas_speed
 from privmm.client.scoring.factors import iterate_blocks
@@ -221,7 +221,7 @@ class _Estimator:
 
 
 def estimate_batch(plan: BatchPlan, client: "Client") -> BatchEstimate:
-    ledger = read_ledger(plan)
+    ledger = Ledger(plan)
     products = [product for product in plan.products if not ledger.is_complete(product)]
     estimate = BatchEstimate(
         missing_count=len(products),

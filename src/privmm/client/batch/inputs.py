@@ -26,6 +26,7 @@ _NON_DATA_PATTERN = re.compile(
     r"|_SUCCESS|(_common)?_metadata|_(started|committed)_[0-9]+|.*_\$folder\$",
     re.IGNORECASE,
 )
+_HASHED_PREFIX_BYTES = 1 << 20
 _MAX_COUNTED_ENTRY_COUNT = 1 << 22
 """A table that does not state its row count is read this far to count its rows. A longer one has no size."""
 
@@ -64,6 +65,10 @@ class Input(Factor):
         if "_key" not in vars(self):  # cached_property would let one input be hashed at a time.
             self._key = compute_key(self.side, self._get_version(), self._describe_options())
         return self._key
+
+    def get_v1_key(self) -> str:
+        """Return the key under which a ledger of format 1 knows the input."""
+        return self.key
 
     def compute_portable_key(self) -> str:
         """Return a key that is also the same for a copy of the input on another machine."""
@@ -136,9 +141,12 @@ class FileInput(Input):
             return row_count * row_bytes
         return 0  # The upload reports the cause.
 
+    def get_v1_key(self) -> str:
+        return compute_key(self.side, self._list_versions(), self._describe_options())
+
     def compute_portable_key(self) -> str:
         if not isinstance(self._location, LocalLocation):
-            return compute_key(str(self._location), self.key)  # Every machine sees the same versions.
+            return self.key  # Every machine sees the same URL and versions.
         digest = xxhash.xxh3_128()
         for name, status in self._files.items():
             digest.update(ascii((name.partition("/")[2], status.size_bytes)).encode())
@@ -153,6 +161,19 @@ class FileInput(Input):
             raise InvalidInputError(f"{self._location} changed while the batch ran")
 
     def _get_version(self) -> object:
+        """Sizes and times alone do not identify a file: a checkout gives many files the same ones.
+
+        So the version also has the resolved path, and a hash of each local file's start.
+        """
+        if not isinstance(self._location, LocalLocation):
+            return str(self._location), self._list_versions()
+        digest = xxhash.xxh3_128()
+        for status in self._files.values():
+            with contextlib.suppress(OSError), status.location.open_input() as file:  # The upload reports it.
+                digest.update(file.read(_HASHED_PREFIX_BYTES))
+        return os.path.realpath(self._location), self._list_versions(), digest.digest()
+
+    def _list_versions(self) -> object:
         """Any write changes a file's ctime, even one that keeps the size and restores the mtime."""
         if any(status.version == ("None",) for status in self._files.values()):
             return secrets.token_hex()  # Its server states no version, so it may have changed.

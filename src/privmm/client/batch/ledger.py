@@ -1,75 +1,71 @@
 """The record, in the output directory, of which inputs each output was computed from.
 
 The order of writes makes a crash safe: the output is renamed into place, then recorded here, and only then
-is its job deleted. A crash in between costs one download, and never a recomputation or a wrong output.
+is its job deleted. A crash in between costs one download or recomputation, and never a wrong output.
+An output that misses the tolerance is never written, and so never recorded.
 """
 
 import contextlib
 import secrets
 import threading
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Any
+from collections.abc import Iterator, Mapping
+from typing import Any, NamedTuple
 
 from privmm.client.batch.inputs import Input, compute_key
-from privmm.client.batch.ledger_stores import Entries, open_local_store, open_remote_store, read_stores
+from privmm.client.batch.ledger_store import LedgerStore, lock_part, read_stores
 from privmm.client.batch.plan import BatchPlan, Product
-from privmm.client.formats.locations import LocalLocation
+from privmm.client.formats.locations import LocalLocation, get_temporary_prefix
+
+
+class OutputRecord(NamedTuple):
+    version: str | None
+    """A key of the inputs, the options and the output file. None if there is no such file."""
+    error_bound: float
+    fractional_bits: int
 
 
 class Ledger:
-    """Thread-safe. Every write is durable on return. `others` are the directory's other ledgers."""
+    """Thread-safe. Every write is durable on return. Without a `store`, nothing is written."""
 
-    def __init__(
-        self,
-        plan: BatchPlan,
-        entries: Entries,
-        store_entries: Callable[[Mapping[str, object]], object],
-        others: Sequence[Entries] = (),
-    ) -> None:
-        self._directory = plan.output_directory
-        self._entries = entries
-        self._store_entries = store_entries
-        self._all_entries = [entries, *others]
+    def __init__(self, plan: BatchPlan, store: LedgerStore | None = None) -> None:
+        self._directory, self._store = plan.output_directory, store
+        self._entries = store.entries if store else {}
+        others = read_stores(self._directory, plan.options.part if store else None) if self._directory else []
+        self._all_entries = [self._entries, *others]
         self._lock = threading.Lock()
-        if "batch_id" not in entries:
+        self.records: dict[Product, OutputRecord] = {}
+        """Of the products that are known to be complete."""
+        self.is_new = "batch_id" not in self._entries
+        if self.is_new:
             self._write_entries({"batch_id": secrets.token_hex(6)})
-        self.id: str = entries["batch_id"]
+        self.id: str = self._entries["batch_id"]
         self.batch_id = plan.shared_id if plan.part_count > 1 else self.id
         self.name_prefix = f"batch-{self.id}-"
         """Starts the name of each matrix and job that belongs to this ledger alone."""
 
     @property
     def has_cluster_data(self) -> bool:
-        """Whether an interrupted run may have left matrices or jobs on the cluster."""
+        """Whether the last run was interrupted, and so may have left matrices or jobs on the cluster."""
         return bool(self._entries.get("has_cluster_data"))
 
     def record_cluster_data(self, has_cluster_data: bool) -> None:
         self._write_entries({"has_cluster_data": has_cluster_data})
 
     def is_complete(self, product: Product) -> bool:
-        """Return whether the output is the unchanged product of the current inputs."""
-        versions = self._find_values(compute_key(product.output_name))
-        return bool(versions and (version := self._compute_output_version(product)) and version in versions)
+        """Return whether the output is the unchanged product of the current inputs and options."""
+        if records := [OutputRecord(*item) for item in self._find_values(f"output/{product.output_name}")]:
+            version = self._compute_output_version(product, product.output_key)
+            for record in records:
+                if version and record.version == version:
+                    self.records[product] = record
+        else:
+            self._convert_v1_record(product)
+        return product in self.records
 
-    def record_output(self, product: Product, error_bound: float | None, fractional_bits: int) -> None:
-        self._write_entries(
-            {
-                compute_key(product.output_name): self._compute_output_version(product),
-                compute_key("error_bound", product.output_key): error_bound,
-                compute_key("fractional_bits", product.output_key): fractional_bits,
-            }
-        )
-
-    def get_error_bound(self, product: Product) -> float | None:
-        """Return None for a rounded output of version 0.1.0, which computed no bound."""
-        default = None if any(map(self.get_rounding_error, product.inputs)) else 0.0
-        return max(self._find_values(compute_key("error_bound", product.output_key)), default=default)
-
-    def get_fractional_bits(self, product: Product) -> int:
-        default = sum(item.options["fractional_bits"] or 0 for item in product.inputs)
-        return int(
-            max(self._find_values(compute_key("fractional_bits", product.output_key)), default=default)
-        )
+    def record_output(self, product: Product, error_bound: float, fractional_bits: int) -> None:
+        version = self._compute_output_version(product, product.output_key)
+        self.records[product] = OutputRecord(version, error_bound, fractional_bits)
+        self._write_entries({f"output/{product.output_name}": self.records[product]})
 
     def get_rounding_error(self, item: Input) -> float:
         return float(max(self._find_values(item.key), default=0.0))
@@ -85,37 +81,50 @@ class Ledger:
             self._write_entries({name: item.compute_portable_key()})
         return str(self._entries[name])
 
+    def _convert_v1_record(self, product: Product) -> None:
+        """Keep an output of format 1 only if it is exact, because its tolerance was looser or absent."""
+        if not (versions := self._find_values(compute_key(product.output_name))):
+            return
+        input_keys, scoring = [item.get_v1_key() for item in product.inputs], product.scoring
+        key = compute_key(*input_keys, scoring.as_float, *scoring.list_job_settings())
+        error_names = [*input_keys, compute_key("error_bound", key)]
+        is_exact = not any(error for name in error_names for error in self._find_values(name))
+        if is_exact and self._compute_output_version(product, key) in versions:
+            declared_bits = sum(item.options["fractional_bits"] or 0 for item in product.inputs)
+            bits = max(self._find_values(compute_key("fractional_bits", key)), default=declared_bits)
+            self.record_output(product, 0.0, bits)
+
     def _find_values(self, key: str) -> list[Any]:
         return [entries[key] for entries in self._all_entries if entries.get(key) is not None]
 
     def _write_entries(self, entries: Mapping[str, object]) -> None:
         with self._lock:
-            self._store_entries(entries)
-            self._entries.update(entries)
+            self._store.write_entries(entries) if self._store else self._entries.update(entries)
 
-    def _compute_output_version(self, product: Product) -> str | None:
+    def _compute_output_version(self, product: Product, output_key: str) -> str | None:
         if self._directory is None or not (status := (self._directory / product.output_name).get_status()):
             return None
-        return compute_key(product.output_key, status.size_bytes, status.version[0])
-
-
-def read_ledger(plan: BatchPlan) -> Ledger:
-    """Return a ledger that knows the complete outputs, and takes no lock and writes nothing."""
-    directory = plan.output_directory
-    return Ledger(plan, {}, lambda entries: None, read_stores(directory) if directory else [])
+        return compute_key(output_key, status.size_bytes, status.version[0])
 
 
 @contextlib.contextmanager
 def open_ledger(plan: BatchPlan) -> Iterator[Ledger]:
-    directory = plan.output_directory
-    if directory is None:
-        yield Ledger(plan, {}, lambda entries: None)
+    """On a local disk, lock the part, and remove the partial files that a killed run of it left.
+
+    An object store has no lock. Two runs of one part can fail each other's products there, but corrupt none.
+    """
+    if (directory := plan.output_directory) is None:
+        yield Ledger(plan)
         return
     directory.create_directory()
-    part = (plan.part_index, plan.part_count)
-    if not isinstance(directory, LocalLocation):
-        directory.check_writable()
-        yield Ledger(plan, *open_remote_store(directory, part))
-        return
-    with open_local_store(directory.path, part, [product.output_name for product in plan.products]) as store:
-        yield Ledger(plan, *store)
+    directory.check_writable()
+    with contextlib.ExitStack() as resources:
+        if isinstance(directory, LocalLocation):
+            resources.enter_context(lock_part(directory.path, plan.options.part))
+            prefixes = tuple(get_temporary_prefix(product.output_name) for product in plan.products)
+            for partial_path in directory.path.glob(".privmm-*.tmp"):
+                if plan.part_count == 1 or partial_path.name.startswith(prefixes):
+                    partial_path.unlink()
+        store = LedgerStore(directory, plan.options.part)
+        yield Ledger(plan, store)
+        store.merge_files()

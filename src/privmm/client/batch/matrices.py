@@ -56,7 +56,7 @@ class BatchMatrices:
 
     def recover_matrices(self, products: Iterable[Product]) -> None:
         """Adopt the matrices of an earlier run that are still needed, and delete the others."""
-        if not self._ledger.has_cluster_data:
+        if self._ledger.is_new:
             return
         inputs = {item for product in products for item in product.inputs}
         inputs_by_name = {self._get_name(Slot(item, "")): item for item in inputs}

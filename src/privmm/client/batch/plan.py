@@ -92,6 +92,7 @@ class BatchPlan:
         own_weights = set(self.weights[self.part_index :: self.part_count])
         self.products = [product for product in all_products if product.weights in own_weights]
         """This part's."""
+        self.output_names = {product.output_name for product in all_products}
         self.product_count = len(all_products)
         self.product_counts = Counter(product.features for product in all_products)
         """Of all parts, by left factor."""

@@ -19,6 +19,7 @@ from privmm.client.batch.reporting import PartReporter
 from privmm.client.batch.runner import BatchRunner
 from privmm.client.batch.shared_matrices import SharedMatrices
 from privmm.client.batch.summary import BatchSummary, CpuMeter, measure_blas_speed
+from privmm.client.formats import OUTPUT_SUFFIXES
 from privmm.client.transport import create_path
 from privmm.errors import ClusterUnavailableError, PrivmmError
 
@@ -103,11 +104,10 @@ class _Run:
 
     def summarize_outputs(self) -> BatchSummary:
         ledger, summary = self._ledger, self._summary
-        complete = [product for product in self._plan.products if product.output_name not in summary.failures]
-        if complete:
-            bounds = list(map(ledger.get_error_bound, complete))
-            summary.error_bound = None if None in bounds else max(bound or 0.0 for bound in bounds)
-            summary.fractional_bits = max(map(ledger.get_fractional_bits, complete))
+        summary.stale_paths = self._list_stale_paths()
+        if complete := ledger.records:
+            summary.error_bound = max(record.error_bound for record in complete.values())
+            summary.fractional_bits = max(record.fractional_bits for record in complete.values())
             worst = max(
                 (item for product in complete for item in product.inputs), key=ledger.get_rounding_error
             )
@@ -116,6 +116,17 @@ class _Run:
                 worst.description,
             )
         return summary
+
+    def _list_stale_paths(self) -> list[str]:
+        """The outputs of other parts are left to those parts."""
+        plan, current_names = self._plan, self._plan.output_names - self._summary.failures.keys()
+        return [
+            str(location)
+            for location in (plan.output_directory.list_children() if plan.output_directory else [])
+            if "__" in location.name
+            and location.name.endswith(OUTPUT_SUFFIXES)
+            and location.name not in current_names
+        ]
 
     @contextlib.contextmanager
     def _delete_unless_resumable(self, client: "Client") -> Iterator[None]:

@@ -131,16 +131,12 @@ class BatchRunner:
     def _recover_jobs(self, products: Sequence[Product]) -> dict[Product, Job]:
         """Adopt the jobs of an earlier run that are still needed, and delete the others."""
         jobs: dict[Product, Job] = {}
-        if not self._ledger.has_cluster_data:
+        if self._ledger.is_new:  # After a finished run, a restored backup can bring its jobs back.
             return jobs
         products_by_id = {self._get_job_id(product): product for product in products}
         for job in self._client.list_jobs():
             product = products_by_id.get(job.id)
-            # Version 0.1.0 accepted a rounded job without a bound on its error.
-            is_checked = job.info.error_bound is not None or (
-                product and self._ledger.get_error_bound(product) == 0
-            )
-            if product and is_checked and job.info.state not in ("failed", "cancelled"):
+            if product and job.info.state not in ("failed", "cancelled") and not job.info.is_delivered:
                 jobs[product] = job
                 self._budget.add_existing()
             elif job.id.startswith(self._ledger.name_prefix):

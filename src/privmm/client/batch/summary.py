@@ -38,6 +38,8 @@ class BatchSummary(msgspec.Struct, kw_only=True):
     """The cause, by the name of an output or by the path of an input that is not a matrix."""
     ignored_paths: list[str]
     """Hidden files and the like in an input directory."""
+    stale_paths: list[str] = []
+    """The files in the output directory that are named like outputs, and are not from the present inputs."""
     elapsed_s: float
     uploaded_bytes: int = 0
     downloaded_bytes: int = 0
@@ -51,8 +53,8 @@ class BatchSummary(msgspec.Struct, kw_only=True):
     client_cpu_s: float = 0.0
     local_cpu_s: float = 0.0
     """An estimate for the computed products with float64 BLAS, at the speed of this machine's cores."""
-    error_bound: float | None = 0.0
-    """The largest of all complete outputs. None if version 0.1.0 computed a rounded one."""
+    error_bound: float = 0.0
+    """The largest of all complete outputs."""
     fractional_bits: int = 0
     max_rounding_error: float = 0.0
     max_rounding_file: str = ""

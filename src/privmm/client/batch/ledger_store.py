@@ -1,0 +1,117 @@
+"""A ledger's entries, in a hidden directory beside the outputs: one JSON file for each write.
+
+This needs only atomic writes of whole files, so it serves local disks and object stores alike. Later files
+override earlier ones. Each part has its own store, and reads the others once.
+"""
+
+import contextlib
+import fcntl
+import itertools
+import json
+import os
+import re
+import secrets
+import sqlite3
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+from privmm.client.formats import Location
+from privmm.client.formats.parallel import map_in_threads
+from privmm.errors import InvalidInputError
+from privmm.private_files import lock_directory
+
+STORE_NAME = ".privmm-batch-2"
+"""The number is the format's version. On a local disk, version 1 is one SQLite file."""
+_STORE_PATTERN = re.compile(r"\.privmm-batch-[12](?P<part_suffix>(\.part-[0-9]+-of-[0-9]+)?)(\.sqlite)?")
+
+Entries = dict[str, Any]
+
+
+def _get_part_suffix(part: tuple[int, int]) -> str:
+    return "" if part[1] == 1 else f".part-{part[0]}-of-{part[1]}"
+
+
+def _list_files(directory: Location) -> dict[str, list[Location]]:
+    """Return the files of each store in `directory`, oldest first, by the suffix of the store's part."""
+    files: dict[str, list[Location]] = {}
+    for store in directory.list_children() if directory.is_directory() else []:
+        if match := _STORE_PATTERN.fullmatch(store.name):
+            children = [store] if store.name.endswith(".sqlite") else store.list_children()
+            files.setdefault(match["part_suffix"], []).extend(children)
+    return files
+
+
+def _read_file(location: Location) -> Entries:
+    try:
+        if location.name.endswith(".sqlite"):
+            with contextlib.closing(sqlite3.connect(str(location))) as connection:
+                return dict(connection.execute("SELECT key, value FROM entries"))
+        return dict(json.loads(location.read_bytes())) if location.name.endswith(".json") else {}
+    except (sqlite3.Error, ValueError, TypeError) as error:
+        raise InvalidInputError(
+            f"cannot use {location}: {error}. Delete it, and the outputs that it records are recomputed"
+        ) from error
+
+
+def _read_files(locations: list[Location]) -> Entries:
+    return {key: value for entries in map_in_threads(_read_file, locations) for key, value in entries.items()}
+
+
+def read_stores(directory: Location, excluded_part: tuple[int, int] | None = None) -> list[Entries]:
+    """A store that is unreadable, or that its part is merging, only costs a recomputation."""
+    stores = []
+    for suffix, locations in _list_files(directory).items():
+        if excluded_part is None or suffix != _get_part_suffix(excluded_part):
+            with contextlib.suppress(OSError, InvalidInputError):
+                stores.append(_read_files(locations))
+    return stores
+
+
+class LedgerStore:
+    """The store of one part. The caller serializes its writes."""
+
+    def __init__(self, directory: Location, part: tuple[int, int]) -> None:
+        self._location = directory / f"{STORE_NAME}{_get_part_suffix(part)}"
+        self._location.create_directory()
+        self._files = _list_files(directory).get(_get_part_suffix(part), [])
+        self.entries = _read_files(self._files)
+        numbers = [int(match[0]) for file in self._files if (match := re.match("[0-9]+", file.name))]
+        self._numbers = itertools.count(max(numbers, default=-1) + 1)
+
+    def write_entries(self, entries: Mapping[str, object]) -> None:
+        location = self._location / f"{next(self._numbers):012}-{secrets.token_hex(4)}.json"
+        location.write_bytes(json.dumps(entries).encode())
+        self._files.append(location)
+        self.entries.update(entries)
+
+    def merge_files(self) -> None:
+        """Replace the store's files with one. A credential may be allowed to write and not to delete."""
+        if len(old_files := self._files) > 1:
+            self._files = []
+            self.write_entries(self.entries)
+            with contextlib.suppress(PermissionError):
+                list(map_in_threads(lambda location: location.delete_file(), old_files))
+
+
+@contextlib.contextmanager
+def lock_part(directory: Path, part: tuple[int, int]) -> Iterator[None]:
+    """The parts share the directory's lock, which a batch without parts takes alone."""
+    with contextlib.ExitStack() as resources:
+        if part[1] == 1:
+            resources.callback(os.close, lock_directory(directory))
+            yield
+            return
+        for path, flags, mode in (
+            (directory, os.O_RDONLY, fcntl.LOCK_SH),
+            (directory / f"{STORE_NAME}{_get_part_suffix(part)}.lock", os.O_RDWR | os.O_CREAT, fcntl.LOCK_EX),
+        ):
+            descriptor = os.open(path, flags, 0o666)
+            resources.callback(os.close, descriptor)
+            try:
+                fcntl.flock(descriptor, mode | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise InvalidInputError(
+                    f"another privmm process runs this part in {directory}: stop it, or choose another part"
+                ) from None
+        yield

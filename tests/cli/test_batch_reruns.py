@@ -1,0 +1,219 @@
+"""A rerun keeps an output only if it is the product of the present inputs and options."""
+
+import json
+import os
+import shutil
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import fsspec
+import numpy as np
+import pytest
+
+from privmm import Client, ClusterUnavailableError, InvalidInputError
+from privmm.client.batch.inputs import compute_key
+from privmm.client.batch.ledger_store import STORE_NAME
+from privmm.client.batch.streamed_job import StreamedJob
+from privmm.client.formats.locations import FileStatus, LocalLocation
+
+FEATURES = np.array([[1, 2], [3, 4]], np.int16)
+OLD_WEIGHTS, NEW_WEIGHTS = np.array([[1], [1]], np.int16), np.array([[5], [7]], np.int16)
+
+
+@pytest.fixture(autouse=True)
+def create_inputs(isolate_environment, monkeypatch):
+    """All files have the same times, as after a `git clone` or in a read-only image."""
+    read_status = LocalLocation._read_status
+
+    def read_constant_times(location):
+        status = read_status(location)
+        return status if "scores" in str(location) else FileStatus(location, status.size_bytes, (1, 1))
+
+    monkeypatch.setattr(LocalLocation, "_read_status", read_constant_times)
+    for path, values in (("cohorts/a", FEATURES), ("v1/m", OLD_WEIGHTS), ("v2/m", NEW_WEIGHTS)):
+        Path(path).parent.mkdir()
+        np.save(path, values)
+
+
+def check_scores(summary, weights, computed_count=1):
+    assert (summary.computed_count, summary.failures) == (computed_count, {})
+    np.testing.assert_array_equal(np.load("scores/a__m.npy"), FEATURES @ weights)
+
+
+def retarget_directory_link():
+    os.unlink("current")
+    os.symlink("v2", "current")
+
+
+def replace_file_with_link():
+    os.unlink("v1/m.npy")
+    os.symlink("../v2/m.npy", "v1/m.npy")
+
+
+def swap_directories():
+    os.rename("v1", "old")
+    os.rename("v2", "v1")
+
+
+@pytest.mark.parametrize(
+    "replace_model",
+    [
+        retarget_directory_link,
+        replace_file_with_link,
+        swap_directories,
+        lambda: os.replace("v2/m.npy", "v1/m.npy"),
+        lambda: np.save("v1/m.npy", NEW_WEIGHTS),
+    ],
+    ids=["directory link", "file link", "directory swap", "rename", "rewrite"],
+)
+def test_other_model_at_the_same_path_is_scored(client, replace_model):
+    os.symlink("v1", "current")
+    check_scores(client.run_batch("cohorts", "current", "scores"), OLD_WEIGHTS)
+    replace_model()
+    check_scores(client.run_batch("cohorts", "current", "scores"), NEW_WEIGHTS)
+
+
+@pytest.mark.parametrize("describe", [str, lambda name: {"m": f"{name}/m.npy"}], ids=["directory", "dict"])
+def test_model_of_another_directory_is_scored(client, describe):
+    for name, weights in (("v1", OLD_WEIGHTS), ("v2", NEW_WEIGHTS), ("v1", OLD_WEIGHTS)):
+        check_scores(client.run_batch("cohorts", describe(name), "scores"), weights)
+
+
+def test_large_cohort_that_differs_only_in_its_last_row_is_scored(client):
+    for value in (1, 2):
+        Path(f"large{value}").mkdir()
+        np.save(f"large{value}/a.npy", np.vstack([np.zeros((100_000, 2), int), [[value, 0]]]))
+        assert client.run_batch(f"large{value}", "v1", "scores").computed_count == 1
+        assert np.load("scores/a__m.npy")[-1, 0] == value
+
+
+def test_partitioned_cohort_of_another_directory_is_scored(client):
+    for value in (1, 2):
+        Path(f"day{value}/a").mkdir(parents=True)
+        Path(f"day{value}/a/part-0.csv").write_text(f"x,y\n{value},0\n")
+        assert client.run_batch(f"day{value}", "v1", "scores").computed_count == 1
+        assert np.load("scores/a__m.npy").tolist() == [[value]]
+
+
+def test_relative_path_is_resolved(client, monkeypatch, tmp_path):
+    for name, weights, computed_count in (("v1", OLD_WEIGHTS, 1), ("v2", NEW_WEIGHTS, 1)):
+        with monkeypatch.context() as patch:
+            patch.chdir(name)
+            summary = client.run_batch("../cohorts", ".", "../scores")
+        check_scores(summary, weights, computed_count)
+    check_scores(client.run_batch(tmp_path / "cohorts", tmp_path / "v2", "scores"), NEW_WEIGHTS, 0)
+
+
+def test_model_of_another_url_with_the_same_time_is_scored(client, tmp_path):
+    file_system = fsspec.filesystem("memory")
+    paths = [f"{tmp_path}/{name}/m.npy" for name in ("v1", "v2")]
+    for path in paths:
+        file_system.pipe(path, Path(path).read_bytes())
+        file_system.store[path].created = file_system.store[paths[0]].created
+    for name, weights in (("v1", OLD_WEIGHTS), ("v2", NEW_WEIGHTS)):
+        check_scores(client.run_batch("cohorts", f"memory://{tmp_path}/{name}", "scores"), weights)
+
+
+def test_part_does_not_trust_the_output_of_another_directory(client):
+    check_scores(client.run_batch("cohorts", "v1", "scores", part="0/2", name="v"), OLD_WEIGHTS)
+    check_scores(client.run_batch("cohorts", "v2", "scores"), NEW_WEIGHTS)
+
+
+def test_files_that_are_not_current_outputs_are_reported(client, run_cli):
+    for name in ("gone", "broken"):
+        np.save(f"cohorts/{name}.npy", FEATURES)
+    client.run_batch("cohorts", "v1", "scores", format="csv")
+    assert len(client.run_batch("cohorts", "v1", "scores").stale_paths) == 3
+    for path in Path("scores").glob("*.csv"):
+        path.unlink()
+    Path("scores/notes.csv").touch()
+    assert client.run_batch("cohorts", "v1", "scores").stale_paths == []
+    os.unlink("cohorts/gone.npy")
+    np.save("cohorts/broken.npy", np.full((2, 2), np.nan))
+    arguments = ("batch", "--features", "cohorts", "--weights", "v1", "--output", "scores")
+    summary = json.loads(run_cli(*arguments, "--json", exit_code=1).stdout)
+    assert summary["stale_paths"] == ["scores/broken__m.npy", "scores/gone__m.npy"]
+    os.unlink("cohorts/broken.npy")
+    result = run_cli(*arguments)
+    assert "1 already complete" in result.stdout
+    assert "not from the present inputs" in result.stderr and "scores/gone__m.npy" in result.stderr
+
+
+def test_outputs_of_other_parts_are_not_reported(client):
+    shutil.copy("v2/m.npy", "v1/n.npy")
+    for index in range(2):
+        assert client.run_batch("cohorts", "v1", "scores", part=(index, 2), name="both").stale_paths == []
+
+
+def write_v1_ledger(rounding_error, error_bound):
+    """Write the output and the entries of release 0.1.0. Its first build has no `error_bound`."""
+    Path("scores").mkdir()
+    np.save("scores/a__m.npy", FEATURES @ OLD_WEIGHTS)
+    options = [("fractional_bits", None), ("public", False), ("value_bits", None)]
+    keys = [
+        compute_key(side, [(path.name, path.stat().st_size, 1, 1)], options)
+        for side, path in (("features", Path("cohorts/a.npy")), ("weights", Path("v1/m.npy")))
+    ]
+    output_key, status = compute_key(*keys, False), os.stat("scores/a__m.npy")
+    entries = {
+        "batch_id": "0123456789ab",
+        keys[1]: rounding_error,
+        compute_key("a__m.npy"): compute_key(output_key, status.st_size, status.st_mtime_ns),
+        compute_key("error_bound", output_key): error_bound,
+    }
+    with closing(sqlite3.connect("scores/.privmm-batch-1.sqlite")) as connection, connection:
+        connection.execute("CREATE TABLE entries (key TEXT PRIMARY KEY, value)")
+        connection.executemany("INSERT INTO entries VALUES (?, ?)", entries.items())
+
+
+@pytest.mark.parametrize(
+    ("rounding_error", "error_bound", "computed_count"),
+    [(0.0, None, 0), (0.0, 0.0, 0), (0.25, None, 1), (0.0, 0.5, 1)],
+)
+def test_only_exact_outputs_of_an_old_ledger_are_kept(client, rounding_error, error_bound, computed_count):
+    write_v1_ledger(rounding_error, error_bound)
+    summary = client.run_batch("cohorts", "v1", "scores")
+    check_scores(summary, OLD_WEIGHTS, computed_count)
+    assert (summary.batch_id, summary.error_bound) == ("0123456789ab", 0.0)
+    check_scores(client.run_batch("cohorts", "v1", "scores"), OLD_WEIGHTS, 0)
+    check_scores(client.run_batch("cohorts", "v2", "scores"), NEW_WEIGHTS)
+
+
+def test_ledger_of_a_killed_run_is_merged_by_the_next(client):
+    client.run_batch("cohorts", "v1", "scores")
+    Path("scores", STORE_NAME, ".privmm-partial.tmp").write_text('{"batch_')
+    check_scores(client.run_batch("cohorts", "v1", "scores"), OLD_WEIGHTS, 0)
+    [path] = Path("scores", STORE_NAME).iterdir()
+    path.write_text("damaged")
+    with pytest.raises(InvalidInputError, match="Delete it"):
+        client.run_batch("cohorts", "v1", "scores")
+    path.unlink()
+    check_scores(client.run_batch("cohorts", "v1", "scores"), OLD_WEIGHTS)
+
+
+def test_job_that_was_delivered_and_not_deleted_is_computed_again(client, monkeypatch):
+    def fail_deletion(self, record):
+        raise ClusterUnavailableError("planted failure")
+
+    with monkeypatch.context() as patch, pytest.raises(ClusterUnavailableError):
+        patch.setattr(Client, "delete", fail_deletion)
+        client.run_batch("cohorts", "v1", "scores")
+    assert [job.info.state for job in client.list_jobs()] == ["succeeded"]
+    os.unlink("scores/a__m.npy")
+    check_scores(client.run_batch("cohorts", "v1", "scores"), OLD_WEIGHTS)
+    assert client.list_jobs() == client.list_matrices() == []
+
+
+@pytest.mark.parametrize("state", ["succeeded", "cancelled"])
+def test_rerun_replaces_jobs_that_reappear_after_a_finished_run(client, monkeypatch, state):
+    """The ledger says that the cluster holds nothing, as it does after a restore of an older backup."""
+    with monkeypatch.context() as patch:
+        patch.setattr(Client, "delete", lambda self, record: None)
+        if state == "cancelled":
+            patch.setattr(StreamedJob, "acknowledge", lambda job: job.cancel() and job.get_status())
+        client.run_batch("cohorts", "v1", "scores")
+    assert [job.info.state for job in client.list_jobs()] == [state]
+    os.unlink("scores/a__m.npy")
+    check_scores(client.run_batch("cohorts", "v1", "scores"), OLD_WEIGHTS)
+    assert client.list_jobs() == client.list_matrices() == []
