@@ -1,6 +1,7 @@
 """Moves chunks to and from the coordinators' data ports. Clients use it, so it must not import Numba."""
 
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 
 import aiohttp
 import msgspec
@@ -29,7 +30,7 @@ from privmm.chunks.statistics import ChunkReceipt
 from privmm.errors import InvalidInputError
 from privmm.metadata.records import Chunk, CoordinatorRecord
 
-__all__ = ["ChunkReceipt", "ChunkTransfer", "get_chunk_shape", "get_item_size"]
+__all__ = ["ChunkReceipt", "ChunkTransfer", "get_chunk_shape", "get_item_size", "is_exact_cover"]
 
 
 def _intersect(first: Interval, second: Interval) -> Interval:
@@ -42,6 +43,23 @@ def _get_length(interval: Interval) -> int:
 
 def _get_slice(interval: Interval, origin: int) -> slice:
     return slice(interval[0] - origin, interval[1] - origin)
+
+
+def is_exact_cover(
+    rectangles: Iterable[tuple[Interval, Interval]], rows: Interval, columns: Interval
+) -> bool:
+    """Return whether each entry of the region is in exactly one of `rectangles`, and no other entry in any.
+
+    The count of rectangles at an entry is a prefix sum of their signed corners. So it is 1 inside the region
+    and 0 outside only if those corners cancel the region's own.
+    """
+    corners: Counter[tuple[int, int]] = Counter()
+    for sign, ((top, bottom), (left, right)) in [(-1, (rows, columns)), *((1, item) for item in rectangles)]:
+        corners[top, left] += sign
+        corners[top, right] -= sign
+        corners[bottom, left] -= sign
+        corners[bottom, right] += sign
+    return not any(corners.values())
 
 
 class ChunkTransfer:
@@ -105,7 +123,7 @@ class ChunkTransfer:
             if chunk.rows[0] < rows[1] and rows[0] < chunk.rows[1]
         ]
         overlaps = [overlap for overlap in overlaps if _get_length(overlap[1]) and _get_length(overlap[2])]
-        if sum(_get_length(item[1]) * _get_length(item[2]) for item in overlaps) != shape[0] * shape[1]:
+        if not is_exact_cover([overlap[1:] for overlap in overlaps], rows, columns):
             raise InvalidInputError(f"the chunks do not cover rows {rows} and columns {columns} exactly once")
         result = np.empty(shape, dtype) if out is None else out
         if result.shape != shape or not np.can_cast(dtype, result.dtype):

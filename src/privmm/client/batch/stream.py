@@ -5,7 +5,6 @@ All methods run on the client's event loop.
 
 import asyncio
 import secrets
-import time
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import suppress
@@ -13,6 +12,7 @@ from contextlib import suppress
 import aiohttp
 
 from privmm.chunks.streams import HeldBlock, StreamPoll, StreamReply
+from privmm.chunks.transfer import is_exact_cover
 from privmm.client.batch.block_reader import BlockReader, RowRange, Rows, list_ranges
 from privmm.client.connection import Connection
 from privmm.client.transport import RETRY_DELAY_S, create_path
@@ -72,7 +72,7 @@ class BlockStream:
 
     async def iterate_rows(self, run_id: str, shape: tuple[int, int]) -> AsyncIterator[Rows]:
         """Yield consecutive rows of a product, to its end or until the job ends in another way."""
-        row, failed_at = 0, None
+        row, deadline = 0, None
         self._reading_run_ids.add(run_id)
         while row < shape[0]:
             await self._wait_until(lambda: run_id in self.outcomes or self._find_band(run_id, row, shape[1]))  # noqa: B023
@@ -80,15 +80,16 @@ class BlockStream:
                 return
             try:
                 async for rows in self._read_rows(run_id, row, shape[1]):
-                    row, failed_at = row + len(rows), None
+                    row, deadline = row + len(rows), None
                     self._delivered_rows[run_id] = row
                     self._reading_run_ids.discard(run_id)
                     yield rows
                     if row < shape[0]:
                         self._reading_run_ids.add(run_id)
             except (PrivmmError, aiohttp.ClientError, OSError) as error:
-                failed_at = failed_at or time.monotonic()
-                if self._error or time.monotonic() > failed_at + self._connection.transport.retry_timeout_s:
+                transport = self._connection.transport
+                deadline = deadline or transport.clock.get_time() + transport.retry_timeout_s
+                if self._error or transport.clock.get_time() > deadline:
                     raise self._error or ClusterUnavailableError(
                         f"cannot read a block from a shard: {error!r}"
                     ) from error
@@ -96,13 +97,15 @@ class BlockStream:
                 await asyncio.sleep(RETRY_DELAY_S / 5)
 
     def _find_band(self, run_id: str, row: int, column_count: int) -> list[HeldBlock]:
-        """Return the blocks that hold all of `row`, or nothing."""
-        band = [
-            b
-            for b in self._blocks.get(run_id, ())
-            if b.rows[0] <= row < b.rows[1] and b.id not in self._lost_ids
-        ]
-        return band if sum(block.columns[1] - block.columns[0] for block in band) == column_count else []
+        """Return blocks that hold each entry of `row` once, or nothing."""
+        band = {
+            block.columns: block
+            for block in self._blocks.get(run_id, ())
+            if block.rows[0] <= row < block.rows[1] and block.id not in self._lost_ids
+        }
+        rows = (row, row + 1)
+        is_whole = is_exact_cover([(rows, columns) for columns in band], rows, (0, column_count))
+        return list(band.values()) if is_whole else []
 
     async def _read_rows(self, run_id: str, row: int, column_count: int) -> AsyncIterator[Rows]:
         """Yield rows until the next block is missing. Reads run ahead, into the later blocks too."""
