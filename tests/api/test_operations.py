@@ -13,8 +13,9 @@ from privmm.coding.parameters import Code, Partition
 from privmm.config import Endpoint
 from privmm.coordinator.control import exclusions
 from privmm.coordinator.telemetry import WorkerReport
-from privmm.metadata.batch_records import BatchRecord
+from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.records import ExclusionRecord, SeenCoordinatorRecord, SharingSetRecord, WorkerRecord
+from privmm.protocol.batch_api import FailureCause, PartProgress
 from tests.deploy.helpers import send_request
 from tests.waiting import wait_until
 
@@ -193,3 +194,15 @@ def test_no_value_row_id_or_key_reaches_an_operator(harness, client, caplog):
         str(918273645546372**2),
     ):
         assert secret not in text
+
+
+def test_causes_that_an_old_release_stored_are_redacted(harness):
+    message = "features 'a': a.csv, row 'MRN-7' on line 3, column 'hiv': 0.5 is not a whole number."
+    failures = [FailureCause(message, 1, ["a__b.npy"])]
+    progress = PartProgress(ledger_id="l", run_id="r", sequence_number=1, state="finished", failures=failures)
+    record = BatchPartRecord(index=0, started_at=0.0, updated_at=0.0, progress=progress)
+    harness.run(harness.catalog.transact({}, {(BatchPartRecord, "old/0"): record}))
+    wait_until(lambda: "MRN" not in str(harness.get_records(BatchPartRecord)))
+    [failure] = harness.get_records(BatchPartRecord)["old/0"].progress.failures
+    assert failure.cause.startswith("features: a value that is not a whole number on line 3")
+    assert (failure.count, failure.names) == (1, ["a__b.npy"])

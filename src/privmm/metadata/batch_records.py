@@ -1,7 +1,10 @@
 """Records of batches. They outlive the batch's jobs and matrices."""
 
+from msgspec.structs import replace
+
 from privmm.metadata.records import Record
 from privmm.protocol.batch_api import PartProgress
+from privmm.protocol.failure_kinds import redact_cause
 
 
 class BatchRecord(Record, frozen=True, kw_only=True):
@@ -23,3 +26,9 @@ class BatchPartRecord(Record, frozen=True, kw_only=True):
     updated_at: float
     """A running part holds its lease until PART_LEASE_S after this time."""
     progress: PartProgress
+    is_redacted: bool = False
+    """False in a record of version 0.1.0, whose causes of failure may quote row IDs and values."""
+
+    def redact_causes(self) -> "BatchPartRecord":
+        failures = [replace(item, cause=redact_cause(item.cause)) for item in self.progress.failures]
+        return replace(self, progress=replace(self.progress, failures=failures), is_redacted=True)

@@ -20,6 +20,8 @@ if TYPE_CHECKING:
 class Delivery(NamedTuple):
     status: JobStatus | None
     failure_cause: str | None
+    job_error: str | None = None
+    """The cluster's own cause, if the job failed there. Unlike `failure_cause`, it quotes no input."""
 
 
 def deliver_product(
@@ -37,7 +39,7 @@ def deliver_product(
             with closing(job.iterate_blocks(as_float=plan.scoring.as_float)) as blocks:
                 plan.options.consumer(BatchProduct(*product.names, job), blocks)
     except (JobFailedError, CancelledError, InvalidInputError) as error:
-        delivery = Delivery(None, str(error))
+        delivery = Delivery(None, str(error), job.info.error)
     else:
         ledger.record_output(product, job.info.error_bound or 0.0, job.fractional_bits)
         delivery = Delivery(None, None)

@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 
+from privmm.client.batch.delivery import Delivery
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan
 from privmm.client.connection import CLEANUP_TIMEOUT_S, Connection
@@ -26,6 +27,7 @@ from privmm.protocol.batch_api import (
     PartProgress,
     PartReport,
 )
+from privmm.protocol.failure_kinds import redact_cause
 
 REPORT_PERIOD_S = PART_LEASE_S / 7
 
@@ -46,7 +48,7 @@ class PartReporter:
     """Thread-safe."""
 
     def __init__(self, connection: Connection, plan: BatchPlan, ledger: Ledger, skipped_count: int) -> None:
-        self._failures = dict(plan.input_failures)
+        self._failures = {name: redact_cause(cause) for name, cause in plan.input_failures.items()}
         self._succeeded_count = skipped_count
         self._connection = connection
         self._plan = plan
@@ -56,12 +58,12 @@ class PartReporter:
         )
         self._lock = threading.Lock()
 
-    def record_outcome(self, name: str, failure_cause: str | None) -> None:
+    def record_outcome(self, name: str, delivery: Delivery) -> None:
         with self._lock:
-            if failure_cause is None:
+            if delivery.failure_cause is None:
                 self._succeeded_count += 1
             else:
-                self._failures[name] = failure_cause
+                self._failures[name] = delivery.job_error or redact_cause(delivery.failure_cause)
 
     def update_progress(self, **fields: Any) -> None:
         """Change fields of PartProgress, for the next report."""

@@ -78,7 +78,7 @@ class _Run:
         )
 
         def report_delivery(product: Product, delivery: Delivery) -> None:
-            reporter.record_outcome(product.output_name, delivery.failure_cause)
+            reporter.record_outcome(product.output_name, delivery)
             self._record_delivery(product, delivery)
 
         self._report_progress("")

@@ -57,7 +57,7 @@ def _store_report(transaction: Transaction, batch_id: str, report: PartReport) -
             elif is_new_attempt:
                 transaction.delete(BatchPartRecord, f"{batch_id}/{index}")
     record = BatchPartRecord(
-        index=report.part_index, started_at=started_at, updated_at=now, progress=progress
+        index=report.part_index, started_at=started_at, updated_at=now, progress=progress, is_redacted=True
     )
     transaction.put(name, record)
 

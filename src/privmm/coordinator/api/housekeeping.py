@@ -13,6 +13,7 @@ from privmm.coordinator.api.routing import ApiState
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.attempts import HORIZON_NAME, HorizonRecord, parse_deadline
+from privmm.metadata.batch_records import BatchPartRecord
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.records import (
     AuditRecord,
@@ -122,6 +123,11 @@ def _build_batch(api: ApiState) -> Transaction:
         ):
             return transaction
         if len(transaction.writes) >= MAX_TRANSACTION_OPERATIONS - 1:
+            return transaction
+    for name, part in api.catalog.get_all(BatchPartRecord).items():
+        if part.progress.failures and not part.is_redacted:
+            transaction.get(BatchPartRecord, name)
+            transaction.put(name, part.redact_causes())
             return transaction
     for record_type, name in _find_expired_records(api, now):
         transaction.get(record_type, name)

@@ -1,0 +1,77 @@
+"""A batch's record outlives its data, so its causes of failure quote no row ID, column name or value."""
+
+import gzip
+from pathlib import Path
+
+import pandas as pd
+import pytest
+
+from privmm import JobFailedError
+
+FEATURES = "patient_id,age,hiv_load\nMRN-77001,54,2\nMRN-77002,61,{}\n"
+WEIGHTS = "feature,risk\nage,1\nhiv_load,{}\n"
+SECRETS = ("MRN-", "hiv_", "31337")
+CELL = "on line 3"
+CASES = {
+    "decimal": (FEATURES.format(31337.5), WEIGHTS.format(1), {}, f"not a whole number {CELL}"),
+    "empty": (FEATURES.format(""), WEIGHTS.format(1), {}, f"features: a missing value {CELL}"),
+    "text": (FEATURES.format("<31337"), WEIGHTS.format(1), {}, "features: "),
+    "infinite": (FEATURES.format("inf"), WEIGHTS.format(1), {}, f"not a finite number {CELL}"),
+    "range": (FEATURES.format(31337), WEIGHTS.format(1), {"features_value_bits": 8}, f"out of range {CELL}"),
+    "long row": (FEATURES.format("31337,1"), WEIGHTS.format(1), {}, "features: "),
+    "weight": (FEATURES.format(1), WEIGHTS.format(31337.5), {}, "weights: a value that is not a whole"),
+    "label": (FEATURES.format(1), WEIGHTS.format(1).replace("load", "status"), {}, "mismatched"),
+    "overflow": (FEATURES.format(31337 * 10**10), WEIGHTS.format(10**10), {}, "may overflow"),
+    "tolerance": (
+        FEATURES.format(31337),
+        WEIGHTS.format(0.3),
+        {"fractional_bits": 1, "tolerance": 1e-6},
+        "miss the tolerance",
+    ),
+}
+
+
+def read_metadata(client):
+    client.create_backup("backup")
+    return gzip.decompress(Path("backup/records.msgpack.gz").read_bytes())
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_cluster_stores_only_the_kind_and_position(client, name):
+    features, weights, options, expected_cause = CASES[name]
+    Path("features.csv").write_text(features)
+    Path("weights.csv").write_text(weights)
+    summary = client.run_batch({"a": "features.csv"}, {"b": "weights.csv"}, "scores", **options)
+    [failure] = client.get_batch_status(summary.batch_id).failures
+    assert not [secret for secret in SECRETS if secret in failure.cause]
+    assert expected_cause in failure.cause and failure.names == ["a__b.npy"]
+    assert summary.failures["a__b.npy"] != failure.cause
+    assert b"MRN-" not in read_metadata(client)
+
+
+def test_cause_has_the_indexes_of_a_cell(client):
+    features = pd.DataFrame({"age": [54, 61], "hiv_load": [2, 31337.5]}, ["MRN-77001", "MRN-77002"])
+    summary = client.run_batch({"a": features}, {"b": [[1], [1]]}, "scores")
+    [failure] = client.get_batch_status(summary.batch_id).failures
+    assert failure.cause.startswith("features: a value that is not a whole number in row 1, column 1 (")
+
+
+def test_error_of_a_consumer_is_not_stored(client):
+    def reject_product(product, blocks):
+        raise JobFailedError("MRN-77001 has the score 31337")
+
+    summary = client.run_batch({"a": [[1]]}, {"b": [[1]]}, consumer=reject_product)
+    assert "MRN-77001" in summary.failures["a__b.npy"]
+    assert b"MRN-" not in read_metadata(client)
+
+
+def test_jobs_that_fail_on_the_cluster_have_one_cause(cluster, client):
+    for worker in cluster.workers:
+        worker.pause()
+    try:
+        summary = client.run_batch({"a": [[1]], "b": [[2]]}, {"w": [[1]]}, "scores", deadline_s=0.5)
+    finally:
+        for worker in cluster.workers:
+            worker.resume()
+    [failure] = client.get_batch_status(summary.batch_id).failures
+    assert failure.count == 2 and "deadline" in failure.cause
