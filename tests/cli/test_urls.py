@@ -74,3 +74,11 @@ def test_single_products_take_urls(batch, s3, bucket_url, run_cli, client):
         assert np.load(file).tolist() == [[58], [61], [57]]
     assert client.multiply(a, b, as_float=True).tolist() == [[14.5], [15.25], [14.25]]
     assert os.listdir() == []
+
+
+def test_text_outputs_are_spooled_behind_a_url(batch, s3, bucket_url):
+    assert [batch("--format", "csv") for _ in range(2)] == [(4, 0), (0, 4)]
+    assert (
+        s3.cat(f"{bucket_url}/scores/south__heart.csv") == b"patient_id,risk\n007,14.5\n655,15.25\n9,14.25\n"
+    )
+    assert len(s3.find(f"{bucket_url}/scores/.privmm-batch-2")) == 1

@@ -7,7 +7,9 @@ from typing import TYPE_CHECKING, NamedTuple
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.options import BatchProduct
 from privmm.client.batch.plan import BatchPlan, Product
+from privmm.client.batch.spool import spool_product
 from privmm.client.batch.streamed_job import StreamedJob
+from privmm.client.formats.suffixes import TEXT_SUFFIXES
 from privmm.client.job import Job
 from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, JobFailedError
@@ -22,14 +24,19 @@ class Delivery(NamedTuple):
     failure_cause: str | None
     job_error: str | None = None
     """The cluster's own cause, if the job failed there. Unlike `failure_cause`, it quotes no input."""
+    is_spooled: bool = False
+    """Whether the product is durable here, and its output is yet to be formatted."""
 
 
 def deliver_product(
     client: "Client", plan: BatchPlan, ledger: Ledger, product: Product, job: Job
 ) -> Delivery:
     """Deliver a job that streams or has ended. After an exception the job remains, for a rerun."""
+    is_spooled = plan.output_directory is not None and product.output_name.endswith(TEXT_SUFFIXES)
     try:
-        if plan.output_directory is not None:
+        if is_spooled:
+            spool_product(ledger, product, job)
+        elif plan.output_directory is not None:
             job.save(
                 plan.output_directory / product.output_name,
                 as_float=plan.scoring.as_float,
@@ -41,9 +48,11 @@ def deliver_product(
     except (JobFailedError, CancelledError, InvalidInputError) as error:
         delivery = Delivery(None, str(error), job.info.error)
     else:
-        ledger.record_output(product, job.info.error_bound or 0.0, job.fractional_bits)
-        delivery = Delivery(None, None)
+        if not is_spooled:
+            ledger.record_output(product, job.info.error_bound or 0.0, job.fractional_bits)
+        status = None
         with suppress(NotFoundError):
-            delivery = Delivery(job.acknowledge() if isinstance(job, StreamedJob) else job.get_status(), None)
+            status = job.acknowledge() if isinstance(job, StreamedJob) else job.get_status()
+        delivery = Delivery(status, None, is_spooled=is_spooled)
     client.delete(job)
     return delivery

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger_store import LedgerStore, lock_part, read_stores
 from privmm.client.batch.plan import BatchPlan, Product
-from privmm.client.formats.locations import LocalLocation, get_temporary_prefix
+from privmm.client.formats.locations import LocalLocation, Location, get_temporary_prefix
 
 
 class OutputRecord(NamedTuple):
@@ -42,6 +42,11 @@ class Ledger:
         self.batch_id = plan.shared_id if plan.part_count > 1 else self.id
         self.name_prefix = f"batch-{self.id}-"
         """Starts the name of each matrix and job that belongs to this ledger alone."""
+
+    @property
+    def spool_directory(self) -> Location:
+        assert self._store
+        return self._store.spool_directory
 
     @property
     def has_cluster_data(self) -> bool:

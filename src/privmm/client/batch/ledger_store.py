@@ -24,6 +24,7 @@ from privmm.private_files import lock_directory
 STORE_NAME = ".privmm-batch-2"
 """The number is the format's version. On a local disk, version 1 is one SQLite file."""
 _STORE_PATTERN = re.compile(r"\.privmm-batch-[12](?P<part_suffix>(\.part-[0-9]+-of-[0-9]+)?)(\.sqlite)?")
+_SPOOL_NAME = "spool"
 
 Entries = dict[str, Any]
 
@@ -38,7 +39,9 @@ def _list_files(directory: Location) -> dict[str, list[Location]]:
     for store in directory.list_children() if directory.is_directory() else []:
         if match := _STORE_PATTERN.fullmatch(store.name):
             children = [store] if store.name.endswith(".sqlite") else store.list_children()
-            files.setdefault(match["part_suffix"], []).extend(children)
+            files.setdefault(match["part_suffix"], []).extend(
+                child for child in children if child.name != _SPOOL_NAME
+            )
     return files
 
 
@@ -74,6 +77,7 @@ class LedgerStore:
     def __init__(self, directory: Location, part: tuple[int, int]) -> None:
         self._location = directory / f"{STORE_NAME}{_get_part_suffix(part)}"
         self._location.create_directory()
+        self.spool_directory = self._location / _SPOOL_NAME
         self._files = _list_files(directory).get(_get_part_suffix(part), [])
         self.entries = _read_files(self._files)
         numbers = [int(match[0]) for file in self._files if (match := re.match("[0-9]+", file.name))]

@@ -18,6 +18,7 @@ from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.reporting import PartReporter
 from privmm.client.batch.runner import BatchRunner
 from privmm.client.batch.shared_matrices import SharedMatrices
+from privmm.client.batch.spool import TextFormatter, recover_spooled_products
 from privmm.client.batch.summary import BatchSummary, CpuMeter, measure_blas_speed
 from privmm.client.formats import OUTPUT_SUFFIXES
 from privmm.client.transport import create_path
@@ -48,6 +49,7 @@ def run_batch(plan: BatchPlan, connect: Connector) -> BatchSummary:
 class _Run:
     def __init__(self, plan: BatchPlan, ledger: Ledger) -> None:
         self.missing = [product for product in plan.products if not ledger.is_complete(product)]
+        self._spooled = recover_spooled_products(ledger, self.missing)
         self._plan = plan
         self._ledger = ledger
         self._lock = threading.Lock()
@@ -77,15 +79,23 @@ class _Run:
             CpuMeter(client),
         )
 
+        formatter = TextFormatter(plan, ledger)
+
         def report_delivery(product: Product, delivery: Delivery) -> None:
-            reporter.record_outcome(product.output_name, delivery)
-            self._record_delivery(product, delivery)
+            if delivery.is_spooled:
+                formatter.start_output(
+                    product, lambda cause: report_delivery(product, Delivery(delivery.status, cause))
+                )
+            else:
+                reporter.record_outcome(product.output_name, delivery)
+                self._record_delivery(product, delivery)
 
         self._report_progress("")
         with (
             ThreadPoolExecutor(1) as executor,
             meter.measure_cpu(status),
             reporter.hold_lease(),
+            formatter.finish_outputs(),
             self._delete_unless_resumable(client),
             type(client)(
                 client.config, retry_timeout_s=client._connection.transport.retry_timeout_s
@@ -98,7 +108,10 @@ class _Run:
                 if plan.part_count > 1
                 else BatchMatrices(own_client, plan, ledger)
             )
-            BatchRunner(own_client, plan, ledger, matrices, limit, report_delivery).run(self.missing)
+            for product in self._spooled:
+                report_delivery(product, Delivery(None, None, is_spooled=True))
+            uncomputed = [product for product in self.missing if product not in self._spooled]
+            BatchRunner(own_client, plan, ledger, matrices, limit, report_delivery).run(uncomputed)
         summary.uploaded_bytes, summary.trusted_cpu_s = sum(matrices.uploaded_sizes), meter.cpu_s
         summary.local_cpu_s = self._mac_count / blas_speed.result()
 

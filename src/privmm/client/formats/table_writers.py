@@ -72,7 +72,10 @@ def write_parquet(
     first_row = 0
     try:
         # Scores rarely repeat and are not sorted, so dictionaries and statistics would only cost time.
-        with pq.ParquetWriter(stream, schema, use_dictionary=False, write_statistics=False) as writer:
+        # The time to compress them depends on their values, and would show in the pace of workers' tasks.
+        with pq.ParquetWriter(
+            stream, schema, compression="none", use_dictionary=False, write_statistics=False
+        ) as writer:
             for row_count in _fill_row_groups(blocks, columns):
                 table = values if row_count == height else values.slice(0, row_count)
                 if labels.row_ids is not None:
