@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.cluster.support import check_result, draw_inputs, start_cluster
+from tests.cluster.support import check_result, draw_inputs, list_children, start_cluster
 from tests.waiting import wait_until
 
 SHAPE = (300, 500, 100)
@@ -50,8 +50,15 @@ def test_cached_shares_are_not_sent_again(small_cluster):
     a, b = draw_inputs(0, *SHAPE)[0], draw_inputs(1, *SHAPE)[1]
     status = check_result(client.submit(product.matrices[0], client.upload(b)), a.astype(int) @ b)
     assert status.sent_bytes == 3 * B_SHARE_BYTES
-    restart_nodes(small_cluster, small_cluster.coordinators)
+    [coordinator] = small_cluster.coordinators
+    children = [*list_children(coordinator, "scheduler"), *list_children(coordinator, "shard")]
+    for child in children:
+        child.kill()
+    wait_until(lambda: not any(child.is_running() for child in children))
+    small_cluster.wait_until_ready()
     assert product.count_sent_bytes() == 0
+    restart_nodes(small_cluster, [coordinator])  # Its data directory could now be an old copy.
+    assert product.count_sent_bytes() == 3 * (A_SHARE_BYTES + B_SHARE_BYTES)
 
 
 def test_spilled_shares_survive_a_restart_and_torn_files_are_fetched_again(small_cluster):

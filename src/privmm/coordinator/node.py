@@ -10,6 +10,7 @@ from privmm.config import CoordinatorConfig
 from privmm.coordinator.api import JOBS_KEY, create_api_application
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.erasure import erase_coordinator, wait_for_erasure_request
+from privmm.coordinator.control.holders import delete_sharings_after_cold_start
 from privmm.coordinator.control.maintenance import run_maintenance
 from privmm.coordinator.control.membership import Membership
 from privmm.coordinator.control.policy import admit_coordinator
@@ -37,6 +38,9 @@ async def serve_coordinator(config: CoordinatorConfig, store: MetadataStore) -> 
         await _check_external_etcd(config, store)
         await _retry_while_unavailable(lambda: restore_access_state(config, catalog))
         await _retry_while_unavailable(lambda: admit_coordinator(config, catalog))
+        await _retry_while_unavailable(
+            lambda: delete_sharings_after_cold_start(config, catalog, chunks.session)
+        )
         context = Context(
             config,
             catalog,

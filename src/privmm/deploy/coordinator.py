@@ -1,15 +1,22 @@
 """Runs a coordinator on its configured metadata store: SQLite, a hosted etcd member, or an external etcd."""
 
+import asyncio
 import contextlib
+import logging
 from collections.abc import AsyncIterator
 
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.node import serve_coordinator
 from privmm.deploy.etcd.member import open_etcd_store
 from privmm.field.compilation import compile_kernels
+from privmm.metadata.etcd.history import ROLLBACK_MESSAGE
+from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.sqlite import SqliteStore
 from privmm.metadata.store import MetadataStore
 from privmm.runtime import configure_logging, run_service, run_until_stopped
+
+_ROLLBACK_LOG_INTERVAL_S = 60.0
+_logger = logging.getLogger(__name__)
 
 
 def run_coordinator(config: CoordinatorConfig) -> None:
@@ -21,7 +28,13 @@ def run_coordinator(config: CoordinatorConfig) -> None:
 
 async def _serve(config: CoordinatorConfig) -> None:
     async with open_store(config) as store:
-        await serve_coordinator(config, store)
+        has_diverged = store.history.has_diverged if isinstance(store, EtcdStore) else asyncio.Event()
+        await run_until_stopped(has_diverged, serve_coordinator(config, store))
+        # After an exit, a service manager would restart the coordinator, which would then delete every chunk
+        # that the store does not list. An etcd that is empty by accident must not cause that.
+        while has_diverged.is_set():
+            _logger.error("metadata_rolled_back", extra={"error": ROLLBACK_MESSAGE})
+            await asyncio.sleep(_ROLLBACK_LOG_INTERVAL_S)
 
 
 @contextlib.asynccontextmanager

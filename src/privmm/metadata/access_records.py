@@ -3,7 +3,7 @@
 from privmm.config import Policy
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import Catalog, RecordKey
-from privmm.metadata.records import Record, SharingSetRecord
+from privmm.metadata.records import ExclusionRecord, Record, SharingSetRecord
 from privmm.protocol.operations_api import ErasureState, Revocation
 
 POLICY_NAME = "cluster"
@@ -50,6 +50,16 @@ class RevokedIdentityRecord(Record, frozen=True, kw_only=True):
 
     PREFIX = "revoked-identities/"
     revocation: Revocation
+
+
+class ReinstatementRecord(Record, frozen=True, kw_only=True):
+    """Named by `get_exclusion_id` of the exclusion that it ended, so that no old copy of that one returns."""
+
+    PREFIX = "reinstatements/"
+
+
+def get_exclusion_id(record: ExclusionRecord) -> str:
+    return f"{record.worker_name}@{record.excluded_at!r}"
 
 
 class JoinRecord(Record, frozen=True, kw_only=True):

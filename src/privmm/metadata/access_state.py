@@ -1,4 +1,4 @@
-"""Revocations and the policy, in files beside a coordinator's certificate.
+"""Revocations, exclusions and the policy, in files beside a coordinator's certificate.
 
 A data directory can be emptied or replaced by an old copy, and the metadata store with it. These files
 outlast that, and a coordinator writes them back to the store before it serves.
@@ -13,6 +13,7 @@ import msgspec
 from privmm.config import Policy
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import PolicyRecord
+from privmm.metadata.records import ExclusionRecord
 from privmm.private_files import write_private_file
 from privmm.protocol.operations_api import Revocation
 
@@ -25,6 +26,9 @@ AUTHORITY_FILE_NAME = "revocations.json"
 class AccessState(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     revocations: list[Revocation] = []
+    exclusions: list[ExclusionRecord] = []
+    reinstatements: list[str] = []
+    """The names of the ReinstatementRecords."""
     policy_record: PolicyRecord | None = None
     admitted_policy: Policy | None = None
 

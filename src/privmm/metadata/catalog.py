@@ -164,11 +164,6 @@ class Catalog:
 
     async def _load_snapshot(self) -> None:
         entries, revision = await self.store.read_all()
-        if revision < self._revision:
-            raise ClusterUnavailableError(
-                f"the metadata store went back from revision {self._revision} to {revision}: "
-                "restart this coordinator"
-            )
         changes = [entry for entry in entries if self._key_revisions.get(entry.key) != entry.revision]
         changes.sort(key=lambda entry: entry.revision)
         deleted_keys = self._key_revisions.keys() - {entry.key for entry in entries}

@@ -6,7 +6,7 @@ import time
 import msgspec
 
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
-from privmm.coordinator.control.exclusions import append_audit_record
+from privmm.coordinator.control.exclusions import add_exclusion, append_audit_record
 from privmm.coordinator.control.policy import combine_policies, describe_changes
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import POLICY_NAME, PolicyRecord
@@ -17,7 +17,7 @@ from privmm.metadata.backup_records import (
     decode_entry,
     get_backup_types,
 )
-from privmm.metadata.records import JobRecord, MatrixRecord
+from privmm.metadata.records import ExclusionRecord, JobRecord, MatrixRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.operations_api import HOLD_LIFETIME_S, BackupEntry, RestoreEntries, RestoreRequest
 
@@ -108,6 +108,8 @@ async def restore_records(call: Call, backup_id: str, body: RestoreEntries) -> N
         for (_, name), record in records.items():
             if isinstance(record, PolicyRecord):
                 _merge_policy(transaction, record, call.actor)
+            elif isinstance(record, ExclusionRecord):
+                add_exclusion(transaction, record)
             elif transaction.get(type(record), name) != record:
                 transaction.put(name, record)
 

@@ -60,7 +60,9 @@ async def list_coordinators(call: Call) -> list[CoordinatorRecord]:
 @routes.add("GET", "/v1/workers", role="analyst")
 async def list_workers(call: Call) -> list[WorkerInfo]:
     """List the workers that are connected, excluded or were seen in the last 7 days."""
-    return describe_workers(call.api.catalog, await read_reports(call.api))
+    workers = describe_workers(call.api.catalog, await read_reports(call.api))
+    await call.api.access_state.save_state()  # A listed exclusion survives the loss of the metadata store.
+    return workers
 
 
 @routes.add("GET", "/v1/audit")
@@ -76,6 +78,7 @@ async def exclude_worker(call: Call, name: str, body: ExcludeRequest) -> None:
     await _require_worker(call.api, name)
     record = ExclusionRecord(worker_name=name, excluded_at=time.time(), evidence=body.reason)
     await exclusions.exclude_worker(call.api.catalog, record, call.actor, call.get_attempt())
+    await call.api.access_state.save_state()
 
 
 @routes.add("POST", "/v1/workers/{name}/reinstate")
@@ -83,6 +86,7 @@ async def reinstate_worker(call: Call, name: str, body: ReinstateRequest) -> Non
     """End a worker's exclusion, if it has one."""
     await _require_worker(call.api, name)
     await exclusions.reinstate_worker(call.api.catalog, name, call.actor, call.get_attempt(), body.reason)
+    await call.api.access_state.save_state()
 
 
 @routes.add("POST", "/v1/workers/forget")

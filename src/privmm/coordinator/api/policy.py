@@ -7,9 +7,10 @@ import msgspec
 from privmm.config import Policy
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.exclusions import append_audit_record
-from privmm.coordinator.control.policy import combine_policies, delete_weaker_sharings, describe_changes
+from privmm.coordinator.control.holders import delete_sharings
+from privmm.coordinator.control.policy import combine_policies, describe_changes
 from privmm.metadata import access_records
-from privmm.metadata.access_records import POLICY_NAME, PolicyRecord
+from privmm.metadata.access_records import POLICY_NAME, PolicyRecord, is_below_policy
 from privmm.metadata.transactions import ConflictError, Transaction
 from privmm.protocol.operations_api import PolicyChange
 
@@ -52,5 +53,5 @@ async def set_policy(call: Call, body: PolicyChange) -> Policy:
 
     policy = await call.commit(build)
     await call.api.access_state.save_state()
-    await delete_weaker_sharings(catalog)
+    await delete_sharings(catalog, lambda record: is_below_policy(record, access_records.get_policy(catalog)))
     return policy

@@ -3,6 +3,7 @@
 import secrets
 import time
 
+from privmm.metadata.access_records import ReinstatementRecord, get_exclusion_id
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import AuditRecord, ExclusionRecord
 from privmm.metadata.transactions import Attempt, Transaction, run_transaction
@@ -22,14 +23,31 @@ def append_audit_record(
     transaction.put(f"{time.time_ns():020}-{secrets.token_hex(4)}", record)
 
 
+def add_exclusion(transaction: Transaction, record: ExclusionRecord) -> bool:
+    """Store `record`, unless its worker is excluded or an operator has ended it. Return whether it is new."""
+    is_ended = transaction.catalog.get(ReinstatementRecord, get_exclusion_id(record)) is not None
+    if is_ended or transaction.get(ExclusionRecord, record.worker_name):
+        return False
+    transaction.put(record.worker_name, record)
+    return True
+
+
+def add_reinstatement(transaction: Transaction, exclusion_id: str) -> None:
+    """End that exclusion, and no later one of its worker."""
+    record = transaction.get(ExclusionRecord, exclusion_id.rpartition("@")[0])
+    if record is not None and get_exclusion_id(record) == exclusion_id:
+        transaction.delete(ExclusionRecord, record.worker_name)
+    if transaction.get(ReinstatementRecord, exclusion_id) is None:
+        transaction.put(exclusion_id, ReinstatementRecord())
+
+
 async def exclude_worker(
     catalog: Catalog, record: ExclusionRecord, actor: str = "verification", attempt: Attempt | None = None
 ) -> None:
     """Store `record` and its audit entry atomically. An existing exclusion keeps its evidence."""
 
     def build(transaction: Transaction) -> None:
-        if transaction.get(ExclusionRecord, record.worker_name) is None:
-            transaction.put(record.worker_name, record)
+        if add_exclusion(transaction, record):
             append_audit_record(
                 transaction, "exclude", record.worker_name, actor, record.evidence, record.job_id
             )
@@ -41,8 +59,8 @@ async def reinstate_worker(
     catalog: Catalog, name: str, actor: str, attempt: Attempt | None = None, reason: str = ""
 ) -> None:
     def build(transaction: Transaction) -> None:
-        if transaction.get(ExclusionRecord, name) is not None:
-            transaction.delete(ExclusionRecord, name)
+        if record := transaction.get(ExclusionRecord, name):
+            add_reinstatement(transaction, get_exclusion_id(record))
             append_audit_record(transaction, "reinstate", name, actor, reason)
 
     await run_transaction(catalog, build, attempt)

@@ -13,11 +13,9 @@ from privmm.metadata.access_records import (
     AdmissionRecord,
     PolicyRecord,
     get_policy,
-    is_below_policy,
 )
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import CoordinatorRecord, InventoryRecord, JobRecord, SharingSetRecord
-from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import Transaction, run_transaction
 
 _logger = logging.getLogger(__name__)
@@ -90,15 +88,3 @@ def _create_record(config: CoordinatorConfig, catalog: Catalog) -> PolicyRecord:
         policy=replace(config.policy, collusion_threshold=max(mask_count, config.collusion_threshold)),
         founder_names=tuple(sorted(names.union(config.etcd.members if config.etcd else ()))),
     )
-
-
-async def delete_weaker_sharings(catalog: Catalog) -> None:
-    """Delete the sharing sets that are below the policy. Their running jobs are planned again."""
-    while set_ids := [
-        record.id
-        for record in catalog.get_all(SharingSetRecord).values()
-        if is_below_policy(record, get_policy(catalog))
-    ]:
-        await catalog.transact(
-            {}, {(SharingSetRecord, set_id): None for set_id in set_ids[:MAX_TRANSACTION_OPERATIONS]}
-        )

@@ -1,21 +1,23 @@
-"""Stores revocations, and keeps them and the policy in a file that outlasts the metadata store."""
+"""Stores revocations. Keeps them, the exclusions and the policy in a file that outlasts the store."""
 
 import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from typing import TypeVar
 
 from msgspec.structs import replace
 
 from privmm.config import CoordinatorConfig
-from privmm.coordinator.control.exclusions import append_audit_record
+from privmm.coordinator.control.exclusions import add_exclusion, add_reinstatement, append_audit_record
 from privmm.coordinator.control.policy import combine_policies
 from privmm.metadata.access_records import (
     POLICY_NAME,
     AdmissionRecord,
     PolicyRecord,
+    ReinstatementRecord,
     RevokedIdentityRecord,
 )
 from privmm.metadata.access_state import (
@@ -27,7 +29,7 @@ from privmm.metadata.access_state import (
 )
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.etcd.access import save_revocation_list
-from privmm.metadata.records import Record, RevocationRecord
+from privmm.metadata.records import ExclusionRecord, Record, RevocationRecord
 from privmm.metadata.transactions import Transaction, run_transaction
 from privmm.protocol.operations_api import Revocation
 from privmm.runtime import wait_for_event
@@ -35,7 +37,10 @@ from privmm.runtime import wait_for_event
 _BATCH_SIZE = 40
 """A revocation takes up to three of a transaction's 128 writes."""
 _RETRY_DELAY_S = 5.0
+_SAVED_TYPES = (RevocationRecord, RevokedIdentityRecord, ExclusionRecord, ReinstatementRecord, PolicyRecord)
 _logger = logging.getLogger(__name__)
+
+ItemT = TypeVar("ItemT")
 
 
 def list_revocations(catalog: Catalog) -> list[Revocation]:
@@ -72,9 +77,11 @@ async def store_revocations(catalog: Catalog, revocations: Iterable[Revocation],
 
 
 async def restore_access_state(config: CoordinatorConfig, catalog: Catalog) -> None:
-    """Store the revocations and the policy that this coordinator has seen, if the store lacks them."""
+    """Store what this coordinator's files hold and the metadata store lacks."""
     await store_revocations(catalog, load_revocations(config.credential_directory), config.name)
     state = load_access_state(config.credential_directory / COORDINATOR_FILE_NAME)
+    await _add_in_batches(catalog, add_reinstatement, state.reinstatements)
+    await _add_in_batches(catalog, add_exclusion, state.exclusions)
 
     def build(transaction: Transaction) -> None:
         stored, seen = transaction.get(PolicyRecord, POLICY_NAME), state.policy_record
@@ -88,14 +95,25 @@ async def restore_access_state(config: CoordinatorConfig, catalog: Catalog) -> N
     await run_transaction(catalog, build)
 
 
+async def _add_in_batches(
+    catalog: Catalog, add_item: Callable[[Transaction, ItemT], object], items: Sequence[ItemT]
+) -> None:
+    def build(batch: Sequence[ItemT], transaction: Transaction) -> None:
+        for item in batch:
+            add_item(transaction, item)
+
+    for start in range(0, len(items), _BATCH_SIZE):
+        await run_transaction(catalog, partial(build, items[start : start + _BATCH_SIZE]))
+
+
 class AccessStateWriter:
-    """Copies the mirror's revocations and policy to the credential directory."""
+    """Copies the mirror's revocations, exclusions and policy to the credential directory."""
 
     def __init__(self, config: CoordinatorConfig, catalog: Catalog) -> None:
         self.error: OSError | None = None
         """That of the last write."""
         self._config, self._catalog = config, catalog
-        self._saved_state: AccessState | None = None
+        self._change_count, self._saved_change_count = 1, 0
         self._lock = asyncio.Lock()
         self._changed = asyncio.Event()
         catalog.subscribe(self._observe_change)
@@ -108,13 +126,15 @@ class AccessStateWriter:
     async def save_state(self) -> None:
         """Return once the file holds what the mirror held at the call, or set `error`."""
         async with self._lock:
+            if (change_count := self._change_count) == self._saved_change_count:
+                return
             state = AccessState(
                 revocations=list_revocations(self._catalog),
+                exclusions=list(self._catalog.get_all(ExclusionRecord).values()),
+                reinstatements=list(self._catalog.get_all(ReinstatementRecord)),
                 policy_record=self._catalog.get(PolicyRecord, POLICY_NAME),
                 admitted_policy=self._config.policy,
             )
-            if state == self._saved_state:
-                return
             try:
                 await asyncio.to_thread(self._write_files, state)
             except OSError as error:
@@ -122,7 +142,7 @@ class AccessStateWriter:
                     _logger.error("access_state_not_saved", extra={"error": str(error)})
                 self.error = error
             else:
-                self._saved_state, self.error = state, None
+                self._saved_change_count, self.error = change_count, None
 
     def _write_files(self, state: AccessState) -> None:
         config = self._config
@@ -133,5 +153,6 @@ class AccessStateWriter:
             save_access_state(config.credential_directory / COORDINATOR_FILE_NAME, state)
 
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
-        if record_type in (RevocationRecord, RevokedIdentityRecord, PolicyRecord):
+        if record_type in _SAVED_TYPES:
+            self._change_count += 1
             self._changed.set()

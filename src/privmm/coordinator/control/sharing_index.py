@@ -69,6 +69,5 @@ class SharingIndex:
         return self._expiries[0][0] if self._expiries else math.inf
 
     def _review_set(self, record: SharingSetRecord) -> None:
-        # A set of version 0.1.0 has no limit, because its holders were never recorded.
-        if not record.holder_limit or is_below_policy(record, get_policy(self._catalog)):
+        if is_below_policy(record, get_policy(self._catalog)):
             self.obsolete_ids.add(record.id)

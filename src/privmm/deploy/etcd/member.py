@@ -157,6 +157,7 @@ class HostedMember:
         )
         member_id = await self._wait_until_serving(process, None)
         if seed.data_directory is not None:
+            await self._local.delete_sharings()
             await self._update_peer_url(member_id)
         await asyncio.to_thread(self.directory.mark_voter, path)
         await asyncio.to_thread(self.directory.delete_data_directories, path)

@@ -19,7 +19,8 @@ from privmm.metadata.etcd.gateway import (
     TransactionReply,
     cancel_tasks,
 )
-from privmm.metadata.records import RetirementRecord
+from privmm.metadata.etcd.history import create_history_write
+from privmm.metadata.records import RetirementRecord, SharingSetRecord
 
 LOCK_KEY = b"etcd/reconfiguration-lock"
 LOCK_TTL_S = 3
@@ -66,6 +67,14 @@ class Reconfigurator:
     async def change_member(self, action: str, **fields: object) -> MembersReply:
         path = f"cluster/member/{action}"
         return await self._gateway.post(self._url, path, fields, MembersReply, WRITE_TIMEOUT_S)
+
+    async def delete_sharings(self) -> None:
+        """A recovered log may be old, and so lack holders of its sharings."""
+        with contextlib.suppress(EtcdError):  # Past its quota, etcd accepts only deletions.
+            await self._gateway.post(self._url, "kv/put", create_history_write(), Reply, WRITE_TIMEOUT_S)
+        prefix = SharingSetRecord.PREFIX.encode()
+        request = {"key": prefix, "range_end": prefix + b"\xff"}
+        await self._gateway.post(self._url, "kv/deleterange", request, Reply, WRITE_TIMEOUT_S)
 
     async def can_remove_retired(self, members: Sequence[Member], retired_names: Set[str]) -> bool:
         """Whether the healthy voters that are not retired are at least three, and a majority afterwards."""

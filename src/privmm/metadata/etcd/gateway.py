@@ -17,7 +17,8 @@ REQUEST_TIMEOUT_S = 2.0
 
 # gRPC status codes that no retry changes: InvalidArgument, NotFound, ResourceExhausted and OutOfRange.
 NOT_FOUND_CODE = 5
-_PERMANENT_CODES = {3, NOT_FOUND_CODE, 8, 11}
+OUT_OF_RANGE_CODE = 11
+_PERMANENT_CODES = {3, NOT_FOUND_CODE, 8, OUT_OF_RANGE_CODE}
 
 ReplyT = TypeVar("ReplyT")
 

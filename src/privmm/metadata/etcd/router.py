@@ -55,7 +55,7 @@ class EtcdRouter:
         self._on_failover = on_failover
         self.gateway = gateway
         self.revision = 0
-        """The store's revision in the latest reply."""
+        """The store's revision in the latest reply. That of a lease request may lag."""
         self._initial_urls = list(urls)
         self._discovered_urls: list[str] = []
         self._members_listed_at = 0.0
@@ -135,7 +135,7 @@ class EtcdRouter:
             # Voters were counted for the route's term only, and a recovery starts a term with one voter.
             if reply.header.raft_term != route.raft_term:
                 raise EtcdError(f"{route.url}: the leader changed")
-            self.revision = max(self.revision, reply.header.revision)
+            self.revision = reply.header.revision
             return reply
 
     async def post_with_retries(self, path: str, body: object, reply_type: type[ReplyT]) -> ReplyT:
@@ -206,6 +206,6 @@ class EtcdRouter:
                 raise EtcdError(f"{url}: the only voting member, waiting for a second")
             self._discovered_urls = [url for member in voters for url in member.client_urls]
             self._members_listed_at = time.monotonic()
-        self.revision = max(self.revision, header.revision)
+        self.revision = header.revision
         self._errors.pop(url, None)
         return route

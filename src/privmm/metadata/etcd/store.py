@@ -10,6 +10,7 @@ import msgspec
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.etcd.gateway import (
     NOT_FOUND_CODE,
+    OUT_OF_RANGE_CODE,
     EtcdError,
     KeepAliveReply,
     KeyValue,
@@ -21,6 +22,7 @@ from privmm.metadata.etcd.gateway import (
     TransactionReply,
     decode_reply,
 )
+from privmm.metadata.etcd.history import HISTORY_KEY, HISTORY_READ, HistoryGuard, create_history_write
 from privmm.metadata.etcd.router import PROBE_READ, RETRY_DELAY_S, EtcdRouter, Route
 from privmm.metadata.store import Entry, Write
 
@@ -62,12 +64,16 @@ class EtcdStore:
         """`on_change` gets each key that a watch delivers."""
         self._on_change = on_change
         self._router = router
+        self.history = HistoryGuard()
         self._epoch = 0
         self._epoch_lock = asyncio.Lock()
         self._transaction_slots = asyncio.Semaphore(MAX_CONCURRENT_TRANSACTIONS)
 
     async def get_revision(self) -> int:
-        return (await self._router.post_with_retries("kv/range", PROBE_READ, RangeReply)).header.revision
+        position = self.history.position
+        reply = await self._router.post_with_retries("kv/range", HISTORY_READ, RangeReply)
+        self.history.check_reply(position, reply.header.revision, reply)
+        return reply.header.revision
 
     async def list_members(self) -> list[Member]:
         await self.get_revision()  # A member list is current only after a linearizable read.
@@ -86,13 +92,14 @@ class EtcdStore:
         return dict(zip(members, await asyncio.gather(*map(probe_member, members.values())), strict=True))
 
     async def read_all(self) -> tuple[list[Entry], int]:
-        revision = await self.get_revision()
+        revision = await self._verify_history()
         request = {**_ALL_KEYS, "limit": PAGE_ENTRY_COUNT, "revision": revision}
         entries: list[Entry] = []
         while True:
             page = await self._router.post_with_retries("kv/range", request, RangeReply)
             entries += [Entry(_decode_key(item.key), item.value, item.mod_revision) for item in page.kvs]
             if not page.more:
+                self.history.observe_entries(entries, 0, revision)
                 return entries, revision
             request["key"] = page.kvs[-1].key + b"\0"
 
@@ -101,13 +108,19 @@ class EtcdStore:
             _create_comparison(key.encode(), revision) for key, revision in expected_revisions.items()
         ]
         operations = [_create_operation(write) for write in writes]
+        if any(write.value is not None for write in writes):  # Past its quota, etcd accepts only deletions.
+            operations.append({"request_put": create_history_write()})
         async with self._router.limit_operation(), self._transaction_slots:
             while True:
-                epoch = self._epoch
+                epoch, position = self._epoch, self.history.position
                 request = {
-                    "compare": [_create_comparison(EPOCH_KEY, epoch), *comparisons],
+                    "compare": [
+                        _create_comparison(EPOCH_KEY, epoch),
+                        _create_comparison(HISTORY_KEY, position.history_id.mod_revision - 1, "GREATER"),
+                        *comparisons,
+                    ],
                     "success": operations,
-                    "failure": [{"request_range": {"key": EPOCH_KEY}}],
+                    "failure": [{"request_range": {"key": EPOCH_KEY}}, {"request_range": HISTORY_READ}],
                 }
                 try:
                     reply = await self._router.post_once("kv/txn", request, TransactionReply)
@@ -118,6 +131,7 @@ class EtcdStore:
                     continue
                 if reply.succeeded:
                     return reply.header.revision
+                self.history.check_reply(position, reply.header.revision, reply.responses[1].response_range)
                 stored_epoch = sum(item.mod_revision for item in reply.responses[0].response_range.kvs)
                 if stored_epoch == epoch:
                     return None
@@ -161,6 +175,20 @@ class EtcdStore:
                 reply = await self._router.post_with_retries("kv/put", {"key": EPOCH_KEY}, Reply)
                 self._epoch = reply.header.revision
 
+    async def _verify_history(self) -> int:
+        """Return the revision. A rollback ends the watch, so each new watch or snapshot calls this first."""
+        position = self.history.position
+        revision = await self.get_revision()
+        request = {**HISTORY_READ, "revision": position.revision}
+        try:
+            reply = await self._router.post_with_retries("kv/range", request, RangeReply)
+        except EtcdError as error:
+            if error.code != OUT_OF_RANGE_CODE:  # If that revision is compacted, a new snapshot follows.
+                raise
+        else:
+            self.history.check_reply(position, position.revision, reply)
+        return revision
+
     async def _stream_changes(self, route: Route, revision: int) -> AsyncGenerator[list[Entry], None]:
         # The stream starts at `revision` itself: a compaction at exactly the start revision removes that
         # revision's deletions, and etcd reports no error for it.
@@ -168,6 +196,7 @@ class EtcdStore:
         async with self._router.guard_route(route):
             response = await self._router.gateway.open_response(route.url, "watch", request)
         with contextlib.closing(response):
+            await self._verify_history()
             buffer = bytearray()
             while True:
                 is_behind = self._router.revision > revision
@@ -178,15 +207,20 @@ class EtcdStore:
                     except TimeoutError:
                         if is_behind:
                             raise
-                        continue
-                    if not data:
+                        data = None
+                    if data == b"":
                         raise EtcdError(f"{route.url}: the watch was closed")
+                if data is None:
+                    if self._router.revision < revision:  # A replaced machine closes no connection.
+                        await self.get_revision()
+                    continue
                 buffer += data
                 if b"\n" not in data:
                     continue
                 *lines, buffer = buffer.split(b"\n")
                 entries = [entry for line in lines for entry in _parse_changes(bytes(line), revision)]
                 if entries:
+                    self.history.observe_entries(entries, revision, entries[-1].revision)
                     revision = entries[-1].revision
                     yield entries
 
@@ -210,8 +244,8 @@ def _decode_key(key: bytes) -> str:
     return key.decode(errors="replace")
 
 
-def _create_comparison(key: bytes, revision: int) -> dict[str, Any]:
-    return {"key": key, "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+def _create_comparison(key: bytes, revision: int, relation: str = "EQUAL") -> dict[str, Any]:
+    return {"key": key, "target": "MOD", "result": relation, "mod_revision": revision}
 
 
 def _create_operation(write: Write) -> dict[str, Any]:

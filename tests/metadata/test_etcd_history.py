@@ -1,0 +1,173 @@
+"""A store client notices every history that lacks a write which it has seen, and no other."""
+
+import asyncio
+import contextlib
+import signal
+
+import pytest
+
+from privmm.config import CoordinatorConfig, Endpoint, EtcdConfig
+from privmm.deploy.coordinator import open_store
+from privmm.errors import ClusterUnavailableError
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.etcd.gateway import Reply
+from privmm.metadata.records import RevocationRecord
+from tests.metadata.etcd_cluster import TIMEOUT_S, EtcdCluster
+from tests.metadata.external_etcd import ExternalEtcd
+
+
+@pytest.fixture
+def etcd(tmp_path):
+    with ExternalEtcd(tmp_path) as started:
+        yield started
+
+
+@pytest.fixture
+async def open_catalog(etcd):
+    config = CoordinatorConfig(
+        name="observer",
+        endpoint=Endpoint("127.0.0.1", 1),
+        credential_directory=etcd.credential_directory,
+        data_directory=etcd.directory / "observer",
+        collusion_threshold=1,
+        etcd=EtcdConfig(credential_directory=etcd.credential_directory, external_urls=[etcd.url]),
+    )
+    async with contextlib.AsyncExitStack() as stack:
+
+        async def open_next_catalog():
+            catalog = Catalog(await stack.enter_async_context(open_store(config)))
+            await catalog.start()
+            stack.push_async_callback(catalog.close)
+            return catalog
+
+        yield open_next_catalog
+
+
+async def write_records(catalog, names):
+    for name in names:
+        assert await catalog.transact({}, {(RevocationRecord, name): RevocationRecord(revoked_at=1.0)})
+
+
+@contextlib.contextmanager
+def delay_new_watches(catalog):
+    """As in a paused coordinator, which others overtake."""
+    stream_changes, resumed = catalog.store._stream_changes, asyncio.Event()
+
+    async def stream_after_delay(*arguments):
+        await resumed.wait()
+        async for entries in stream_changes(*arguments):
+            yield entries
+
+    catalog.store._stream_changes = stream_after_delay
+    yield
+    resumed.set()
+
+
+async def compact_history(catalog):
+    request = {"revision": await catalog.store.get_revision(), "physical": True}
+    await catalog.store._router.post_with_retries("kv/compaction", request, Reply)
+
+
+async def check_divergence(catalog):
+    await asyncio.wait_for(catalog.store.history.has_diverged.wait(), TIMEOUT_S)
+    with pytest.raises(ClusterUnavailableError, match="has lost writes"):
+        await catalog.synchronize()
+
+
+@pytest.mark.parametrize(
+    ("later_names", "is_empty"), [("", False), ("bc", False), ("uvwxyz", False), ("", True), ("uvwxyz", True)]
+)
+async def test_restore_is_noticed_however_many_writes_follow(etcd, open_catalog, later_names, is_empty):
+    """Repeating the lost writes, "bc", gives the same records at the same revisions."""
+    catalog = await open_catalog()
+    await write_records(catalog, "a")
+    if not is_empty:
+        etcd.save_disk()
+    await write_records(catalog, "bc")
+    with delay_new_watches(catalog):
+        etcd.restore_disk()
+        await write_records(await open_catalog(), later_names)
+    await check_divergence(catalog)
+    assert set(catalog.get_all(RevocationRecord)) == set("abc")
+
+
+async def test_restore_with_a_raised_and_compacted_revision_is_noticed(etcd, open_catalog):
+    """As after `etcdutl snapshot restore --bump-revision --mark-compacted`."""
+    catalog = await open_catalog()
+    await write_records(catalog, "a")
+    etcd.save_disk()
+    await write_records(catalog, "b")
+    with delay_new_watches(catalog):
+        etcd.restore_disk()
+        other = await open_catalog()
+        for _ in range(10):
+            await other.store._router.post_with_retries("kv/put", {"key": b"other"}, Reply)
+        await compact_history(other)
+    await check_divergence(catalog)
+
+
+async def test_nothing_is_written_to_a_restored_store(etcd, open_catalog):
+    catalog = await open_catalog()
+    etcd.save_disk()
+    await write_records(catalog, "a")
+    with delay_new_watches(catalog):
+        etcd.restore_disk()
+        with pytest.raises(ClusterUnavailableError, match="has lost writes"):
+            await write_records(catalog, "b")
+    assert not (await open_catalog()).get_all(RevocationRecord)
+
+
+async def test_restore_is_noticed_if_the_watch_stays_open(etcd, open_catalog):
+    """A machine that is replaced closes no connection. Here the watch stays with the former etcd."""
+    catalog = await open_catalog()
+    await write_records(catalog, "a")
+    with ExternalEtcd(etcd.directory / "replacement", etcd.authority) as replacement:
+        gateway = catalog.store._router.gateway
+        open_response = gateway.open_response
+        gateway.open_response = lambda _, *arguments: open_response(replacement.url, *arguments)
+        await catalog.store.grant_lease(60)
+        await check_divergence(catalog)
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+async def test_restart_without_loss_raises_no_alarm(etcd, open_catalog, is_compacted):
+    catalog = await open_catalog()
+    await write_records(catalog, "a")
+    with delay_new_watches(catalog):
+        etcd.save_disk()
+        etcd.restore_disk()
+        await write_records(other := await open_catalog(), "bc")
+        if is_compacted:
+            await compact_history(other)
+    await write_records(catalog, "d")
+    assert set(catalog.get_all(RevocationRecord)) == set("abcd")
+    assert not catalog.store.history.has_diverged.is_set()
+
+
+async def test_lagging_members_and_failovers_under_load_raise_no_alarm(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.start_nodes()
+        catalogs, names = [], set()
+        for node in cluster.nodes:
+            cluster.members = {node.name: node.config.endpoint} | cluster.members
+            catalogs.append(await cluster.open_catalog())
+
+        async def write_batch(prefix):
+            batches = [[f"{prefix}-{index}-{step}" for step in range(20)] for index in range(6)]
+            await asyncio.gather(*map(write_records, catalogs * 2, batches))
+            names.update(*batches)
+
+        for node in await cluster.sort_by_leadership():
+            load = asyncio.create_task(write_batch(f"paused-{node.name}"))
+            node.send_signal(signal.SIGSTOP)
+            await load
+            node.send_signal(signal.SIGCONT)
+            for catalog in catalogs:  # The next requests go to the member that lags.
+                router = catalog.store._router
+                router._set_route(router._route._replace(url=node.client_url))
+            await write_batch(f"resumed-{node.name}")
+        leader = (await cluster.sort_by_leadership())[0]
+        await asyncio.gather(write_batch("killed"), leader.kill())
+        for catalog in catalogs:
+            await catalog.synchronize()
+            assert set(catalog.get_all(RevocationRecord)) == names
