@@ -85,3 +85,20 @@ def test_shares_of_deleted_matrices_leave_the_workers_disks(small_cluster):
     for matrix in client.list_matrices():
         client.delete(matrix)
     wait_until(lambda: not paths & list_cache_files(small_cluster))
+
+
+def test_a_worker_that_was_down_during_a_deletion_drops_those_shares_only(small_cluster):
+    client = small_cluster.connect()
+    spill_shares(client)
+    matrices, paths = client.list_matrices(), list_cache_files(small_cluster)
+    kept = Product(client, 3)
+    kept.count_sent_bytes()
+    spill_shares(client)
+    for worker in small_cluster.workers:
+        worker.kill()
+    for matrix in matrices:
+        client.delete(matrix)
+    assert paths & list_cache_files(small_cluster)
+    restart_nodes(small_cluster, small_cluster.workers)
+    wait_until(lambda: not paths & list_cache_files(small_cluster))
+    assert kept.count_sent_bytes() == 0

@@ -202,6 +202,12 @@ class SchedulerIsolated(Message, frozen=True):
     epoch: int
 
 
+class SetsReported(Message, frozen=True):
+    """A worker has registered with shares of these sets. SetsDeleted answers for those that are gone."""
+
+    set_ids: set[str]
+
+
 class SchedulerHeartbeat(Message, frozen=True):
     open_bytes: int
     """The open cells and the shares in transit, over all shards."""
@@ -218,6 +224,7 @@ ChildMessage = (
     | ShardReport
     | Heartbeat
     | SchedulerIsolated
+    | SetsReported
     | SchedulerReport
 )
 ShardEvent = (

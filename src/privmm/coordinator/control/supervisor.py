@@ -147,6 +147,9 @@ class Supervisor:
                     self._probe = self._start_task(lambda: self._probe_leader(message.silent_epoch))
             case messages.SchedulerIsolated(epoch):
                 self._depose_leader(epoch, "the workers do not reach its scheduler")
+            case messages.SetsReported(set_ids):
+                if unknown_ids := set_ids.difference(catalog.get_all(SharingSetRecord)):
+                    self._start_task(lambda: self._report_deleted_sets(unknown_ids))
             case messages.OperandRequest():
                 self._start_task(functools.partial(self._send_operand, child.get_reply_channel(), message))
             case messages.InvalidPieceReported(exclusion):
@@ -159,6 +162,12 @@ class Supervisor:
                 and message.epoch == self._epoch
             ):
                 self.dispatcher.receive_report(message)
+
+    async def _report_deleted_sets(self, set_ids: set[str]) -> None:
+        """A worker may have been offline during their deletion."""
+        await self._catalog.synchronize()
+        deleted_ids = set_ids.difference(self._catalog.get_all(SharingSetRecord))
+        self._scheduler.send_message(messages.SetsDeleted(list(deleted_ids)))
 
     async def _probe_leader(self, epoch: int) -> None:
         """Depose a silent leader, unless it is this coordinator that was cut off or paused."""

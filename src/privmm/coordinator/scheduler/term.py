@@ -31,7 +31,7 @@ class Term:
         self._loop = asyncio.get_running_loop()
         # Random, so that a piece for an earlier scheduler's cell matches none of this one's.
         self._scheduler = Scheduler(self, secrets.randbits(30) << 32)
-        self._workers = WorkerLinks(self._scheduler, self._request_advance)
+        self._workers = WorkerLinks(self._scheduler, self._request_advance, send_to_main)
         self._shards = ShardLinks(epoch, self._scheduler, self._workers, self._receive_from_shard)
         self.silence = self._shards.silence
         self._held_runs: dict[int, str] = {}

@@ -4,6 +4,8 @@ import logging
 import time
 from collections.abc import Callable, Sequence
 
+from privmm.coding.geometry import get_set_id
+from privmm.coordinator.messages import SetsReported
 from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.protocol import messages
@@ -16,8 +18,10 @@ _logger = logging.getLogger(__name__)
 
 
 class WorkerLinks:
-    def __init__(self, scheduler: Scheduler, on_event: Callable[[], None]) -> None:
-        self._scheduler, self._on_event = scheduler, on_event
+    def __init__(
+        self, scheduler: Scheduler, on_event: Callable[[], None], send_to_main: Callable[[Message], None]
+    ) -> None:
+        self._scheduler, self._on_event, self._send_to_main = scheduler, on_event, send_to_main
         self.table = SessionTable(self, messages.ControlReport)
 
     def send_message(self, keys: Sequence[str], message: Message) -> None:
@@ -90,6 +94,7 @@ class WorkerLinks:
             case messages.Register(status, sharing_ids) if not worker:
                 _logger.info("worker_connected", extra={"worker": session.identity.name})
                 scheduler.add_worker(key, status, sharing_ids)
+                self._send_to_main(SetsReported(set(map(get_set_id, sharing_ids))))
             case _:
                 return
         self._on_event()
