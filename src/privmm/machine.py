@@ -1,7 +1,9 @@
 """This machine's resources, and the default budgets of a local cluster."""
 
+import contextlib
 import os
 import resource
+from collections.abc import Iterator
 from pathlib import Path
 
 import psutil
@@ -10,26 +12,42 @@ from privmm.config import GIB
 
 _MIB = 1 << 20
 _CGROUP_DIRECTORY = Path("/sys/fs/cgroup")
+_MEMBERSHIP_PATH = Path("/proc/self/cgroup")
 
 
-def _read_cgroup_limit(file_name: str) -> list[int]:
-    """Return the numbers in a container's limit file, or nothing without a limit."""
-    try:
-        return [int(word) for word in (_CGROUP_DIRECTORY / file_name).read_text().split()]
-    except (OSError, ValueError):
-        return []
+def _list_cgroups(controller: str) -> list[Path]:
+    """Return the directories of this process's cgroups and their ancestors, all of whose limits apply.
+
+    A container may mount its own cgroup as the root, so that the other directories do not exist.
+    """
+    directories = []
+    with contextlib.suppress(FileNotFoundError):
+        for line in _MEMBERSHIP_PATH.read_text().splitlines():
+            _, controllers, name = line.split(":", 2)
+            if not controllers or controller in controllers.split(","):  # Version 2 names no controller.
+                root, path = _CGROUP_DIRECTORY / (controllers and controller), Path(name.lstrip("/"))
+                directories += [root / ancestor for ancestor in (path, *path.parents)]
+    return directories
+
+
+def _read_limits(controller: str, *file_names: str) -> Iterator[list[int]]:
+    """Yield the numbers in `file_names` for each cgroup that sets a limit there, not "max" or -1."""
+    for directory in _list_cgroups(controller):
+        with contextlib.suppress(OSError):
+            words = [word for name in file_names for word in (directory / name).read_text().split()]
+            if words and all(map(str.isdecimal, words)):
+                yield list(map(int, words))
 
 
 def count_cores() -> int:
-    core_count = len(os.sched_getaffinity(0))
-    if limit := _read_cgroup_limit("cpu.max"):
-        quota, period = limit
-        return max(1, min(core_count, quota // period))
-    return core_count
+    limits = [*_read_limits("cpu", "cpu.max"), *_read_limits("cpu", "cpu.cfs_quota_us", "cpu.cfs_period_us")]
+    return max(1, min([len(os.sched_getaffinity(0)), *(quota // period for quota, period in limits)]))
 
 
 def get_memory_bytes() -> int:
-    return min([psutil.virtual_memory().total, *_read_cgroup_limit("memory.max")])
+    file_names = ("memory.max", "memory.high", "memory.limit_in_bytes")
+    limits = (limit for name in file_names for (limit,) in _read_limits("memory", name))
+    return min([psutil.virtual_memory().total, *limits])
 
 
 def choose_shard_count(coordinator_count: int, worker_count: int) -> int:
