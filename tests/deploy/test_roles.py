@@ -6,6 +6,7 @@ import sqlite3
 
 import numpy as np
 import pytest
+from cryptography import x509
 
 import privmm
 from privmm.coordinator.api import enrollment
@@ -14,7 +15,7 @@ from privmm.coordinator.api.routing import RouteTable
 from privmm.deploy.credentials import registry
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.protocol.certificates import PEM, Signer, generate_key, serialize_key
-from privmm.protocol.identity import create_subject, load_identity
+from privmm.protocol.identity import create_subject, get_certificate_identity, load_identity
 from tests.deploy.helpers import check_product, enroll_node, send_request
 
 MONITOR_PATHS = {"/health", "/metrics"}
@@ -127,6 +128,48 @@ def test_the_worker_issuer_can_certify_only_workers(cluster, tmp_path):
         with pytest.raises(OSError):
             request_health(role, point)
     assert not list(cluster.coordinators[0].directory.rglob("ca-key.pem"))
+
+
+@pytest.mark.parametrize(
+    "subject",
+    [
+        "OU=worker,OU=client,CN=name,N=0",
+        "OU=worker,OU=coordinator,CN=name,N=0",
+        "OU=worker,CN=name,N=1,OU=client,N=0,T=operator",
+        "OU=worker,OU=token,CN=name,N=1",
+        "OU=worker,CN=name,CN=other,N=1",
+        "OU=worker,CN=name,N=1,N=2",
+        "OU=worker,OU=worker,CN=name,N=1",
+    ],
+)
+def test_a_subject_with_a_repeated_attribute_opens_nothing(cluster, tmp_path, subject):
+    config, key = cluster.coordinators[0].config, generate_key()
+    source = config.credential_directory
+    issuer = Signer.load(source / "worker-issuer.pem", source / "worker-issuer-key.pem")
+    oids = {"OU": "2.5.4.11", "CN": "2.5.4.3", "N": "2.5.4.5", "T": "2.5.4.12"}
+    pairs = (item.split("=") for item in subject.split(","))
+    name = x509.Name([x509.NameAttribute(x509.ObjectIdentifier(oids[kind]), value) for kind, value in pairs])
+    shutil.copy(source / "ca.pem", tmp_path)
+    (tmp_path / "key.pem").write_bytes(serialize_key(key))
+    certificate = issuer.sign_certificate(name, key.public_key(), 2**32)
+    (tmp_path / "certificate.pem").write_bytes(certificate.public_bytes(PEM))
+    for request in (
+        (config.endpoint.port, "GET", "/v1/audit"),
+        (config.endpoint.port, "POST", "/enrollment/join"),
+        (config.endpoint.port, "POST", "/enrollment/renew"),
+        (config.endpoint.get_data_port(0), "GET", "/ping"),
+    ):
+        status, body = send_request(tmp_path, *request)
+        assert status == 403 and b"repeats an attribute" in body
+
+
+@pytest.mark.parametrize(("role", "point"), [("client", 0), ("coordinator", 0), ("token", 1)])
+def test_only_the_root_issues_other_roles_whatever_the_handshake_accepts(cluster, role, point):
+    source = cluster.coordinators[0].config.credential_directory
+    issuer = Signer.load(source / "worker-issuer.pem", source / "worker-issuer-key.pem")
+    subject = create_subject(role, "name", point)
+    with pytest.raises(privmm.PrivmmError, match="the worker issuer signed"):
+        get_certificate_identity(issuer.sign_certificate(subject, generate_key().public_key(), 2**32))
 
 
 def test_a_registry_of_version_1_is_migrated(tmp_path):

@@ -31,6 +31,8 @@ KEY_FILE_NAME = "key.pem"
 ISSUER_FILE_NAME = "worker-issuer.pem"
 """In a coordinator's credential: a second trust anchor, whose name constraint admits only workers."""
 ISSUER_KEY_FILE_NAME = "worker-issuer-key.pem"
+ISSUER_LABEL = "privmm worker issuer"
+"""The start of the worker issuer's common name."""
 _SSL_MODE_ENABLE_PARTIAL_WRITE = 1
 
 # Subject attributes, under the names that `ssl.SSLObject.getpeercert` gives them.
@@ -61,7 +63,10 @@ def create_subject(role: str, name: str, point: int, client_role: ClientRole | N
 
 
 def _parse_identity(certificate: Mapping[str, Any]) -> Identity:
-    subject = dict(attribute for group in certificate["subject"] for attribute in group)
+    attributes = [attribute for group in certificate["subject"] for attribute in group]
+    subject = dict(attributes)
+    if len(subject) < len(attributes):  # The issuer's name constraint covers only the first of them.
+        raise PrivmmError("the certificate has no valid identity: its subject repeats an attribute")
     serial_number = int(certificate["serialNumber"], 16)
     role, name, point_text, title = (subject.get(key, "") for key in _ATTRIBUTE_NAMES.values())
     valid_points = range(1, MAX_POINT + 1) if role in ("worker", "token") else range(1)
@@ -75,19 +80,26 @@ def _parse_identity(certificate: Mapping[str, Any]) -> Identity:
         raise PrivmmError(
             f"the certificate has no valid identity: role={role!r}, name={name!r}, point={point_text!r}"
         )
+    issuer = dict(attribute for group in certificate["issuer"] for attribute in group)
+    if role != "worker" and issuer.get("commonName", "").startswith(ISSUER_LABEL):
+        raise PrivmmError(f"the certificate has no valid identity: the worker issuer signed role={role!r}")
     client_role = cast(ClientRole, title or "operator") if role == "client" else None
     # A TlsTransport gives the number, and the ssl module a text.
     expires_at = certificate.get("expires_at") or ssl.cert_time_to_seconds(certificate["notAfter"])
     return Identity(cast(Role, role), name, int(point_text), f"{serial_number:x}", expires_at, client_role)
 
 
+def _describe_name(name: x509.Name) -> list[list[tuple[str, str]]]:
+    return [[(_ATTRIBUTE_NAMES.get(item.oid, item.oid.dotted_string), str(item.value))] for item in name]
+
+
 def describe_certificate(certificate: x509.Certificate | None) -> dict[str, Any]:
-    """Return the subject and serial number in the form of `ssl.SSLObject.getpeercert`, and `expires_at`."""
+    """Return the names and the serial number in the form of `ssl.SSLObject.getpeercert`, and `expires_at`."""
     if certificate is None:
         return {}
-    subject = [[(_ATTRIBUTE_NAMES.get(item.oid, ""), str(item.value))] for item in certificate.subject]
     return {
-        "subject": subject,
+        "subject": _describe_name(certificate.subject),
+        "issuer": _describe_name(certificate.issuer),
         "serialNumber": f"{certificate.serial_number:x}",
         "expires_at": certificate.not_valid_after_utc.timestamp(),
     }
@@ -123,7 +135,7 @@ def _create_context(protocol: ssl._SSLMethod, credential_directory: Path) -> ssl
     if expires_at < datetime.datetime.now(datetime.UTC):
         raise InvalidInputError(
             f"the credential in {directory} expired on {expires_at:%Y-%m-%d %H:%M} UTC; "
-            "renew it with `privmm credential renew`, or give a worker a new join token"
+            "renew it with `privmm credential renew`, or give a worker a new token under the same name"
         )
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
