@@ -1,6 +1,8 @@
 """Worker certificates are short-lived, and only an operator or a local cluster extends them."""
 
+import contextlib
 import json
+import sqlite3
 import subprocess
 import time
 from pathlib import Path
@@ -102,7 +104,7 @@ def test_reconcile_revokes_the_workers_that_the_provider_does_not_list(cluster, 
 
     def reconcile(content, *options, exit_code=0):
         Path("list").write_bytes(content)
-        return run_cli("worker", "reconcile", "list", *options, exit_code=exit_code)
+        return run_cli("worker", "reconcile", "list", "--grace-s", 0, *options, exit_code=exit_code)
 
     for content, message in (
         (b" \n", "--allow-empty"),
@@ -126,6 +128,98 @@ def test_reconcile_revokes_the_workers_that_the_provider_does_not_list(cluster, 
     wait_until(lambda: list(get_worker_states(client).values()) == ["active", "offline", "active"])
     assert [worker.is_revoked for worker in client.list_workers()] == [False, True, False]
     assert json.loads(reconcile(text.encode(), "--json").stdout)["revoked"] == []
+
+
+def reconcile_names(run_cli, names, *options, exit_code=0):
+    Path("list").write_text("\n".join(names))
+    return run_cli("worker", "reconcile", "list", "--json", *options, exit_code=exit_code)
+
+
+def list_revoked_names(run_cli):
+    certificates = json.loads(run_cli("credential", "list", "--json").stdout)
+    return {item["name"] for item in certificates if item["is_revoked"]}
+
+
+def test_reconcile_with_a_truncated_list_revokes_nothing(cluster, run_cli):
+    client, workers = cluster.connect(), [cluster.add_worker(wait=False) for _ in range(10)]
+    cluster.wait_until_ready()
+    names = [worker.name for worker in workers]
+    for listed_names, options in (
+        (names[:1], ()),
+        (names[:1], ("--grace-s", 0)),
+        (names[:8], ("--dry-run",)),
+    ):
+        errors = reconcile_names(run_cli, listed_names, *options, exit_code=1).stderr
+        assert f"omits {10 - len(listed_names)} of 10 connected" in errors and "--allow-connected" in errors
+    assert [event.action for event in client.list_audit_events()] == ["renew"] * 2
+    for worker in workers:
+        worker.kill()
+    wait_until(lambda: set(get_worker_states(client).values()) == {"offline"})
+    assert "no worker is connected" in reconcile_names(run_cli, names[:1], exit_code=1).stderr
+    assert not list_revoked_names(run_cli)
+    for worker in workers[:5]:
+        worker.start()
+    cluster.wait_until_ready()
+    reconcile_names(run_cli, names[:5])
+    assert list_revoked_names(run_cli) == set(names[5:])
+    reconcile_names(run_cli, names[:1], "--allow-connected", "--grace-s", 0)
+    assert list_revoked_names(run_cli) == set(names[1:])
+
+
+def test_reconcile_keeps_workers_that_are_newer_than_the_list(cluster, run_cli, start_cli, monkeypatch):
+    client, names, now = cluster.connect(), [cluster.add_worker().name], time.time()
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: now - 3000)
+        token, _ = run_cli("worker", "token", "joined", "starting").stdout.split()
+        run_cli("worker", "token", "never-joined", "--lifetime-s", 60)
+        enroll_node(run_cli, cluster, "worker", "never-started")
+    start_cli("worker", "run", "--join", token)
+    enroll_node(run_cli, cluster, "worker", "enrolled")
+    wait_until(lambda: get_worker_states(client).get("joined") == "active")
+    assert json.loads(reconcile_names(run_cli, names).stdout)["pending"] == ["enrolled", "joined", "starting"]
+    assert list_revoked_names(run_cli) == {"never-joined", "never-started"}
+    monkeypatch.setattr(time, "time", lambda: now + 1200)
+    assert json.loads(reconcile_names(run_cli, names).stdout)["revoked"] == ["enrolled", "joined", "starting"]
+
+
+def test_an_expired_worker_rejoins_with_its_name_point_and_exclusion(cluster, run_cli, start_cli):
+    client, directory = cluster.connect(), enroll_node(run_cli, cluster, "worker", "night-1")
+    before, process = load_identity(directory / "credential"), start_cli("worker", "run", "-c", directory)
+    wait_until(lambda: get_worker_states(client) == {"night-1": "active"})
+    client.exclude_worker("night-1")
+    process.kill()
+    assert "already enrolled" in run_cli("worker", "token", "night-1", exit_code=1).stderr
+    enroll_node(run_cli, cluster, "worker", "other")
+    cluster._deployment.authority.renew(directory / "credential", -0.5)
+    with contextlib.closing(
+        sqlite3.connect(cluster.data_directory / "authority/registry.sqlite")
+    ) as registry:
+        # A day later. A renewal that the stopped worker never fetched has extended the registry's expiry.
+        registry.execute("UPDATE certificates SET issued_at = issued_at - ?", (DAY_S,)).connection.commit()
+    assert "already enrolled" in run_cli("worker", "token", "other", "other", exit_code=1).stderr
+    token = run_cli("worker", "token", "night-1").stdout
+    start_cli("worker", "run", "-c", directory, "--join", token)
+    wait_until(lambda: [event.action for event in client.list_audit_events()] == ["exclude", "join"])
+    assert get_worker_states(client) == {"night-1": "excluded"}
+    client.reinstate_worker("night-1")
+    wait_until(lambda: get_worker_states(client) == {"night-1": "active"})
+    after = load_identity(directory / "credential")
+    assert (after.name, after.point) == (before.name, before.point) and after.serial != before.serial
+    run_cli("credential", "revoke", "worker", "night-1")
+    wait_until(lambda: get_worker_states(client) == {"night-1": "offline"})
+    assert "revoked" in run_cli("worker", "token", "night-1", exit_code=1).stderr
+
+
+@pytest.mark.parametrize("first_command", ["token", "enroll"])
+@pytest.mark.parametrize("second_command", ["token", "enroll"])
+def test_a_name_whose_credential_has_expired_keeps_its_point(run_cli, first_command, second_command):
+    run_cli("cluster", "init", "--workers", 0)
+    lifetime = ("--lifetime-s", 0.001) if first_command == "token" else ("--lifetime-days", 1e-8)
+    run_cli("worker", first_command, "night-1", *lifetime)
+    run_cli("worker", "token", "other")
+    run_cli("worker", second_command, "night-1")
+    certificates = json.loads(run_cli("credential", "list", "--json").stdout)
+    assert [item["point"] for item in certificates if item["role"] == "worker"] == [1, 2, 1]
 
 
 def test_forget_removes_dead_workers_but_no_exclusion_in_force(cluster, run_cli):

@@ -35,7 +35,10 @@ _renewal_option = click.option(
 def create_tokens(
     names: tuple[str, ...], count: int | None, lifetime_s: float, directory: Path, as_json: bool
 ) -> None:
-    """Print a single-use join token for each new worker, one a line. Give each to one machine only."""
+    """Print a single-use join token for each worker, one a line. Give each to one machine only.
+
+    For a worker whose certificate has expired, give its name, so that it keeps its evaluation point.
+    """
     from privmm.deploy.deployment import Deployment
 
     if names and count:
@@ -92,13 +95,27 @@ def _read_names(file: BinaryIO) -> set[str]:
 @click.argument("file", type=click.File("rb"))
 @_renewal_option
 @click.option("--allow-empty", is_flag=True, help="Accept an empty list, which revokes every worker.")
+@click.option("--allow-connected", is_flag=True, help="Accept a list that omits many connected workers.")
+@click.option(
+    "--grace-s",
+    type=click.FloatRange(min=0),
+    default=900.0,
+    help="Keep an unlisted worker for this long after it was enrolled or joined.",
+)
 @click.option("--dry-run", is_flag=True, help="Only print what would change.")
 @json_option
 @pass_target
 def reconcile_workers(
-    target: Target, file: BinaryIO, lifetime_days: float, allow_empty: bool, dry_run: bool, as_json: bool
+    target: Target,
+    file: BinaryIO,
+    lifetime_days: float,
+    allow_empty: bool,
+    allow_connected: bool,
+    grace_s: float,
+    dry_run: bool,
+    as_json: bool,
 ) -> None:
-    """Renew the workers that FILE lists, and revoke all others for good.
+    """Renew the workers that FILE lists, and revoke all others for good, except new ones.
 
     FILE, or - for standard input, holds the names of the machines that the provider still runs for you.
     """
@@ -111,17 +128,20 @@ def reconcile_workers(
         )
     with target.connect() as client:
         deployment = target.load_deployment(client)
-        plan = fleet.plan_reconciliation(deployment, client, names)
+        plan = fleet.plan_reconciliation(deployment, client, names, grace_s)
+        if not dry_run:  # Also for a list that is then refused, so that no listed worker expires.
+            fleet.renew_workers(deployment, client, plan.renewed, lifetime_days * _DAY_S)
+        if names and not allow_connected:
+            fleet.check_list_is_complete(client, plan)
         if not dry_run:
             fleet.revoke_identities(deployment, client, "worker", plan.revoked)
-            fleet.renew_workers(deployment, client, plan.renewed, lifetime_days * _DAY_S)
     if as_json:
         print_json(plan)
         return
     print_line(f"{'Would renew' if dry_run else 'Renewed'}: {len(plan.renewed)} workers")
     for label, group in (
         ("Would revoke" if dry_run else "Revoked", plan.revoked),
-        ("Not listed, but kept while their tokens are valid", plan.pending),
+        ("Not listed, but kept because they are new", plan.pending),
         ("Listed, but without a valid credential", plan.unusable),
     ):
         if group:

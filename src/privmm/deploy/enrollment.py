@@ -83,7 +83,8 @@ def join_cluster(token: JoinToken, directory: Path, addresses: Sequence[Endpoint
 def fetch_renewals(config: WorkerConfig) -> InvalidInputError:
     """Install each renewal of this worker's certificate. Return the cause once that has expired."""
     directory, last_error = config.credential_directory, ""
-    expires_at = load_identity(directory).expires_at
+    identity = load_identity(directory)
+    expires_at = identity.expires_at
     while (remaining_s := expires_at - time.time()) > 0:
         try:
             if remaining_s < _POLLING_PERIOD_S:
@@ -98,8 +99,9 @@ def fetch_renewals(config: WorkerConfig) -> InvalidInputError:
         with contextlib.suppress(InvalidInputError):  # An operator may be copying the file.
             expires_at = load_identity(directory).expires_at
     return InvalidInputError(
-        f"this worker's certificate expired on {format_expiry(expires_at)}: start it with a new join token, "
-        "and renew workers that outlive their certificates with `privmm worker renew` or `reconcile`"
+        f"this worker's certificate expired on {format_expiry(expires_at)}: start it with the token from "
+        f"`privmm worker token {identity.name}`, and renew workers that outlive their certificates with "
+        "`privmm worker renew` or `reconcile`"
     )
 
 

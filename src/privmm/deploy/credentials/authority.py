@@ -25,6 +25,7 @@ from privmm.protocol.identity import (
     CERTIFICATE_FILE_NAME,
     ISSUER_FILE_NAME,
     ISSUER_KEY_FILE_NAME,
+    ISSUER_LABEL,
     KEY_FILE_NAME,
     ClientRole,
     create_subject,
@@ -103,15 +104,24 @@ class CertificateAuthority:
             return registry.generate_name(role, role)
 
     def register_identities(self, role: str, names: Sequence[str | None], prefix: str = "") -> list[str]:
-        """Record new identities, generating a name for each None, and return their names."""
-        registered = []
+        """Record identities, generating a name for each None, and return their names.
+
+        A name must be new, or that of a worker whose credential may have expired. That one keeps its point.
+        """
+        registered: list[str] = []
         with lock_registry(self._registry_path) as registry:
             for requested_name in names:
                 name = (
                     registry.generate_name(role, prefix or role) if requested_name is None else requested_name
                 )
                 validate_name(name)
-                if registry.get_point(role, name) is not None:
+                certificates = registry.list_identity_certificates(role, name)
+                if any(item.is_revoked for item in certificates):
+                    raise InvalidInputError(
+                        f"{role} {name!r} is already enrolled and revoked; choose another name"
+                    )
+                can_rejoin = role == "worker" and certificates and all(map(_may_have_expired, certificates))
+                if registry.get_point(role, name) is not None and (name in registered or not can_rejoin):
                     raise InvalidInputError(f"{role} {name!r} is already enrolled; choose another name")
                 registry.register_identity(role, name, 0)
                 registered.append(name)
@@ -159,7 +169,7 @@ class CertificateAuthority:
         paths = self.directory / ISSUER_FILE_NAME, self.directory / ISSUER_KEY_FILE_NAME
         with lock_registry(self._registry_path):
             if not paths[0].exists():
-                _save_signer(Signer.create("privmm worker issuer", only_role="worker"), *paths)
+                _save_signer(Signer.create(ISSUER_LABEL, only_role="worker"), *paths)
         _save_signer(Signer.load(*paths), *(credential_directory / path.name for path in paths))
 
     def has_issued(self, credential_directory: Path) -> bool:
@@ -204,9 +214,13 @@ class CertificateAuthority:
             for name in names:
                 certificates = _list_identity_certificates(registry, "worker", name)
                 record = max(certificates, key=lambda item: item.expires_at)
-                if record.is_revoked or record.expires_at < time.time():
-                    state = "is revoked" if record.is_revoked else "has expired"
-                    raise InvalidInputError(f"the certificate of {name!r} {state}; enroll a new worker")
+                if record.is_revoked:
+                    raise InvalidInputError(f"the certificate of {name!r} is revoked; enroll a new worker")
+                if record.expires_at < time.time():
+                    raise InvalidInputError(
+                        f"the certificate of {name!r} has expired; start that worker with the token from "
+                        f"`privmm worker token {name}`"
+                    )
                 registry.extend_certificate(record.serial, expires_at)
 
     def list_certificates(self) -> list[IssuedCertificate]:
@@ -280,6 +294,11 @@ class CertificateAuthority:
         else:
             registry.extend_certificate(serial, expires_at)
         return issued, certificate.public_bytes(PEM)
+
+
+def _may_have_expired(item: IssuedCertificate) -> bool:
+    """The registry knows neither when a token was used, nor whether a worker has fetched its renewals."""
+    return time.time() >= min(item.token_expires_at or item.expires_at, item.issued_at + WORKER_LIFETIME_S)
 
 
 def _get_serial(certificate: x509.Certificate) -> str:

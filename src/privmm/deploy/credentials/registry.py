@@ -12,7 +12,6 @@ from privmm.errors import InvalidInputError, PrivmmError
 from privmm.field.primes import MAX_POINT
 from privmm.protocol.identity import ClientRole
 
-_FORMAT_VERSION = 2
 _LOCK_TIMEOUT_S = 120
 _SCHEMA = f"""
 CREATE TABLE identities (role TEXT, name TEXT, point INTEGER NOT NULL, PRIMARY KEY (role, name));
@@ -26,15 +25,19 @@ WITH RECURSIVE series(point) AS (SELECT 1 UNION ALL SELECT point + 1 FROM series
     INSERT INTO points SELECT point, 0 FROM series;
 PRAGMA user_version = 1;
 """
-_MIGRATION_FROM_VERSION_1 = (
-    "ALTER TABLE certificates ADD COLUMN client_role TEXT",
-    "ALTER TABLE certificates ADD COLUMN token_expires_at REAL",
-    "ALTER TABLE certificates ADD COLUMN revoked_at REAL",
-    "UPDATE certificates SET client_role = 'operator' WHERE role = 'client'",
-    "UPDATE certificates SET revoked_at = strftime('%s', 'now') WHERE is_revoked",
-    "CREATE INDEX certificates_by_identity ON certificates (role, name)",
-    "PRAGMA user_version = 2",
-)
+_MIGRATIONS = {
+    1: (
+        "ALTER TABLE certificates ADD COLUMN client_role TEXT",
+        "ALTER TABLE certificates ADD COLUMN token_expires_at REAL",
+        "ALTER TABLE certificates ADD COLUMN revoked_at REAL",
+        "UPDATE certificates SET client_role = 'operator' WHERE role = 'client'",
+        "UPDATE certificates SET revoked_at = strftime('%s', 'now') WHERE is_revoked",
+        "CREATE INDEX certificates_by_identity ON certificates (role, name)",
+    ),
+    2: ("ALTER TABLE certificates ADD COLUMN issued_at REAL NOT NULL DEFAULT 0",),
+}
+"""The statements that lead from each format version to the next."""
+_FORMAT_VERSION = len(_MIGRATIONS) + 1
 
 
 class IssuedCertificate(msgspec.Struct, frozen=True):
@@ -48,6 +51,8 @@ class IssuedCertificate(msgspec.Struct, frozen=True):
     token_expires_at: float | None = None
     """Set if this is a join token. `expires_at` is then the latest expiry of its worker's certificate."""
     revoked_at: float | None = None
+    issued_at: float = 0.0
+    """Set by the registry. It is 0 for a certificate from before format version 3."""
 
 
 class Registry:
@@ -93,9 +98,10 @@ class Registry:
         return f"{prefix}-{index}"
 
     def add_certificate(self, item: IssuedCertificate) -> None:
+        identity = item.serial, item.role, item.name
         self._connection.execute(
-            "INSERT INTO certificates VALUES (?, ?, ?, ?, 0, ?, ?, NULL)",
-            (item.serial, item.role, item.name, item.expires_at, item.client_role, item.token_expires_at),
+            "INSERT INTO certificates VALUES (?, ?, ?, ?, 0, ?, ?, NULL, ?)",
+            (*identity, item.expires_at, item.client_role, item.token_expires_at, time.time()),
         )
 
     def extend_certificate(self, serial: str, expires_at: float) -> None:
@@ -149,10 +155,12 @@ def lock_registry(path: Path) -> Iterator[Registry]:
             connection.execute("PRAGMA synchronous = EXTRA")
             connection.execute("BEGIN IMMEDIATE")
             version = connection.execute("PRAGMA user_version").fetchone()[0]
-            if version == 1:
-                for statement in _MIGRATION_FROM_VERSION_1:
+            while version in _MIGRATIONS:
+                for statement in _MIGRATIONS[version]:
                     connection.execute(statement)
-            elif version != _FORMAT_VERSION:
+                version += 1
+                connection.execute(f"PRAGMA user_version = {version}")
+            if version != _FORMAT_VERSION:
                 raise InvalidInputError(f"{path} has format version {version}, expected {_FORMAT_VERSION}")
             yield Registry(connection)
     except sqlite3.Error as error:

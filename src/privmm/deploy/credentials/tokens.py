@@ -68,7 +68,8 @@ class JoinToken(msgspec.Struct, frozen=True):
         if self.identity.expires_at <= time.time():
             raise InvalidInputError(
                 f"the join token of {self.identity.name} expired on "
-                f"{format_expiry(self.identity.expires_at)}: create another with `privmm worker token`"
+                f"{format_expiry(self.identity.expires_at)}: create another with "
+                f"`privmm worker token {self.identity.name}`"
             )
 
     def write_credential(self, directory: Path) -> None:
