@@ -87,8 +87,6 @@ class CoordinatorConfig(Config, kw_only=True, frozen=True):
     data_directory: Path
     collusion_threshold: CollusionThreshold
     shard_count: Positive = 1
-    has_express_shard: bool = False
-    """Has no effect. Files of version 0.1.0 hold it."""
     shard_memory_bytes: Positive = 2 * GIB
     etcd: EtcdConfig | None = None
     """None selects SQLite and one copy of each chunk, for a single coordinator."""
@@ -126,9 +124,14 @@ class ClientConfig(Config, kw_only=True, frozen=True):
 ConfigT = TypeVar("ConfigT", bound=Config)
 
 
+def migrate_settings(fields: dict[str, Any]) -> dict[str, Any]:
+    """Return the fields of a stored file without the setting that version 0.2.0 removed."""
+    return {key: value for key, value in fields.items() if key != "has_express_shard"}
+
+
 def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
     try:
-        fields = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        fields = migrate_settings(tomllib.loads(path.read_text(encoding="utf-8-sig")))
         return msgspec.convert(fields, config_type, dec_hook=lambda _, value: path.absolute().parent / value)
     except (OSError, ValueError, msgspec.ValidationError) as error:
         raise InvalidInputError(f"cannot read the configuration file {path}: {error}") from error

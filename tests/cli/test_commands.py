@@ -167,7 +167,8 @@ def test_client_credential_is_enrolled_renewed_and_revoked(run_cli, cluster):
     assert [item["name"] for item in certificates if item["is_revoked"]] == ["analyst", "analyst"]
 
 
-def test_dashboard_serves_the_status_page(start_cli, cluster):
+def test_dashboard_serves_the_status_page(start_cli, cluster, monkeypatch):
+    monkeypatch.setenv("PRIVMM_PORT", "tcp://127.0.0.1:7700")  # As Kubernetes does for a service "privmm".
     process = start_cli("cluster", "dashboard", "--no-browser", stdout=subprocess.PIPE)
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(process.stdout.readline().strip() + "overview") as response:

@@ -70,7 +70,6 @@ def _check_local_fleet(directory: Path, options: "LocalOptions") -> None:
 @add_option("--bind-host", help="The IP address on which coordinators listen. Default: 127.0.0.1.")
 @add_option("--etcd-url", "etcd_urls", multiple=True, help="A client URL of an external etcd; repeat it.")
 @add_option("--etcd-credential", type=EXISTING_DIRECTORY, help="ca.pem, certificate.pem and key.pem for it.")
-@click.option("--express-shard", is_flag=True, hidden=True, expose_value=False)  # Has no effect.
 @_settings_options
 def initialize_cluster(
     directory: Path,
@@ -270,9 +269,20 @@ def list_audit_events(client: "Client", as_json: bool) -> None:
     print_records(client.list_audit_events(), columns, as_json)
 
 
+class _PortOption(click.Option):
+    def resolve_envvar_value(self, context: click.Context) -> str | None:
+        """For a service named privmm, Kubernetes sets PRIVMM_PORT to a URL such as tcp://10.0.0.1:7700."""
+        value = super().resolve_envvar_value(context)
+        return None if value and "://" in value else value
+
+
 @group.command("dashboard")
 @add_option(
-    "--port", type=click.IntRange(0, 65535), default=0, help="A port on 127.0.0.1; 0 picks a free one."
+    "--port",
+    cls=_PortOption,
+    type=click.IntRange(0, 65535),
+    default=0,
+    help="A port on 127.0.0.1; 0 picks a free one.",
 )
 @add_option("--no-browser", is_flag=True, help="Only print the URL.")
 @pass_client

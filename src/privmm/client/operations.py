@@ -67,9 +67,8 @@ class ClusterOperations:
         self._connection.request("POST", path, None, ReinstateRequest(reason))
 
     def revoke_certificate(self, serial: str) -> None:
-        self._connection.request(
-            "POST", create_path("certificates", check_name("serial", serial), "revoke"), None
-        )
+        """`serial` is in hexadecimal, as `privmm credential list` and OpenSSL print it."""
+        self.revoke_certificates([Revocation(check_name("serial", serial).lower().lstrip("0"))])
 
     def revoke_certificates(self, revocations: Sequence[Revocation]) -> None:
         for start in range(0, len(revocations), _REVOCATION_BATCH_SIZE):

@@ -9,6 +9,7 @@ A node's directory refers to nothing outside it, so it can be copied to any mach
 """
 
 import shutil
+import time
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self
@@ -28,6 +29,7 @@ from privmm.config import (
     Policy,
     Positive,
     WorkerConfig,
+    migrate_settings,
     save_config,
     update_config,
 )
@@ -47,6 +49,7 @@ from privmm.protocol.identity import (
     ClientRole,
     Role,
     load_certificate,
+    load_identity,
 )
 from privmm.protocol.operations_api import Revocation
 
@@ -66,8 +69,6 @@ class ClusterSettings(msgspec.Struct, kw_only=True, frozen=True, forbid_unknown_
     etcd_urls: list[str] = []
     bind_host: str = LOOPBACK_HOST
     shard_count: Positive | None = None
-    has_express_shard: bool | None = None
-    """Has no effect. Files of version 0.1.0 hold it."""
     shard_memory_bytes: Positive | None = None
     sharing_lifetime_s: float | None = None
     entropy_device: str | None = None
@@ -160,7 +161,8 @@ class Deployment:
     def load(cls, directory: Path) -> Self:
         path = directory / SETTINGS_FILE_NAME
         try:
-            return cls(directory, msgspec.json.decode(path.read_bytes(), type=ClusterSettings))
+            fields = migrate_settings(msgspec.json.decode(path.read_bytes(), type=dict))
+            return cls(directory, msgspec.convert(fields, ClusterSettings))
         except FileNotFoundError:
             raise InvalidInputError(
                 f"{directory} holds no cluster: create one with `privmm cluster init`, or set --directory"
@@ -225,7 +227,8 @@ class Deployment:
             name: path or get_node_directory(self.directory, role, name) for name, path in directories.items()
         }
         for name, path in paths.items():
-            if (path / CREDENTIAL_DIRECTORY / CERTIFICATE_FILE_NAME).exists():
+            has_credential = (path / CREDENTIAL_DIRECTORY / CERTIFICATE_FILE_NAME).exists()
+            if has_credential and load_identity(path / CREDENTIAL_DIRECTORY).expires_at > time.time():
                 raise InvalidInputError(f"{path} already holds a credential: choose another output directory")
             create_private_directory(path)
             self.write_config(role, name, path)
@@ -238,7 +241,7 @@ class Deployment:
     def register_identities(
         self, role: Literal["worker", "client"], names: Sequence[str | None]
     ) -> list[str]:
-        """Record new identities, generating a name for each None, and return their names."""
+        """Record identities, generating a name for each None, and return their names."""
         # A local cluster names its own workers "worker-<index>", and may still grow.
         prefix = role if self.settings.local_worker_count is None else f"external-{role}"
         return self.authority.register_identities(role, names, prefix)

@@ -2,15 +2,14 @@
 
 import asyncio
 import contextlib
-import re
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from functools import partial
 
 from privmm.coordinator.api.routing import ApiState, Call, RouteTable
 from privmm.coordinator.control.exclusions import append_audit_record
 from privmm.coordinator.control.revocations import store_revocations
-from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import JoinRecord, RenewalRecord, RevokedIdentityRecord
 from privmm.metadata.backup_records import HoldRecord
 from privmm.metadata.catalog import Catalog, RecordKey
@@ -18,7 +17,7 @@ from privmm.metadata.records import RevocationRecord
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import Transaction, run_transaction
 from privmm.protocol.certificates import DAY_S
-from privmm.protocol.operations_api import RenewalRequest, Revocation, RevocationRequest
+from privmm.protocol.operations_api import RenewalRequest, RevocationRequest
 
 SWEEP_INTERVAL_S = 3600.0
 _RENEWAL_BATCH_SIZE = MAX_TRANSACTION_OPERATIONS - 2
@@ -26,24 +25,12 @@ _RENEWAL_BATCH_SIZE = MAX_TRANSACTION_OPERATIONS - 2
 routes = RouteTable()
 
 
-async def _revoke_durably(call: Call, revocations: Iterable[Revocation]) -> None:
-    await call.api.catalog.synchronize()
-    await store_revocations(call.api.catalog, revocations, call.actor)
-    await call.api.access_state.save_state()
-
-
-@routes.add("POST", "/v1/certificates/{serial}/revoke")
-async def revoke_certificate(call: Call, serial: str) -> None:
-    """Revoke a certificate permanently, given its serial number in hexadecimal."""
-    if not re.fullmatch(r"[0-9a-fA-F]{1,40}", serial) or not int(serial, 16):
-        raise InvalidInputError(f"serial must be 1 to 40 hexadecimal digits and not 0, not {serial!r}")
-    await _revoke_durably(call, [Revocation(f"{int(serial, 16):x}")])
-
-
 @routes.add("POST", "/v1/revocations")
 async def revoke_certificates(call: Call, body: RevocationRequest) -> None:
-    """Revoke many certificates, and record whose they are."""
-    await _revoke_durably(call, body.revocations)
+    """Revoke certificates permanently, and record whose they are."""
+    await call.api.catalog.synchronize()
+    await store_revocations(call.api.catalog, body.revocations, call.actor)
+    await call.api.access_state.save_state()
 
 
 @routes.add("POST", "/v1/renewals")
