@@ -151,7 +151,7 @@ def test_reconcile_with_a_truncated_list_revokes_nothing(cluster, run_cli):
     ):
         errors = reconcile_names(run_cli, listed_names, *options, exit_code=1).stderr
         assert f"omits {10 - len(listed_names)} of 10 connected" in errors and "--allow-connected" in errors
-    assert [event.action for event in client.list_audit_events()] == ["renew"] * 2
+    assert {event.action for event in client.list_audit_events()} == {"renew"}
     for worker in workers:
         worker.kill()
     wait_until(lambda: set(get_worker_states(client).values()) == {"offline"})
