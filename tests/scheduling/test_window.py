@@ -161,3 +161,14 @@ def test_a_few_workers_that_have_measured_cannot_set_the_pace():
 def test_similar_fleets_have_one_summary():
     paces = (measure_pace([replace(STATUS, macs_per_second=rate)]) for rate in (3.3e7, 3.5e7))
     assert len({summarize_fleet(pace, 1, 0, 1, 1) for pace in paces}) == 1
+
+
+def test_the_jobs_of_many_consumers_do_not_all_advance_together():
+    """A worker needs the B of each job with an open cell in its memory."""
+    harness = Harness(shard_count=8, shard_memory_bytes=FOUR_CELL_MEMORY_BYTES)
+    for index in range(8):
+        harness.add_job(f"j{index}", 100, group=(index,), consumer=f"c{index}")
+    for block_id in list(harness.scheduler.window.blocks):
+        harness.scheduler.release_block(block_id)
+    harness.advance()
+    assert len({run_id for run_id, _ in list_open_blocks(harness)}) <= 2

@@ -17,6 +17,9 @@ from privmm.scheduling.state import Block, Cell, Job, Share
 _MIN_WINDOW_CELL_COUNT = 48
 CONSUMER_MEMORY_FRACTION = 0.5
 """Of the shards' memory for cells: the blocks that await all consumers."""
+_MAX_BORROWING_FACTOR = 3
+"""While that memory has room, a consumer may use this many times its equal part. Otherwise the jobs of all
+consumers would advance together, and a worker would need all their shares of B in memory at once."""
 _URGENT_MEMORY_FRACTION = 0.1
 """A cell may exceed a shard's capacity by this much, if a less urgent class fills it."""
 _MIN_PRELOAD_BYTES = 32 << 20
@@ -82,14 +85,12 @@ class Window:
             self._open_parts(partial_block, max_count, class_counts)
         queue = sorted((job.get_priority(job.pending[-1]), job) for job in self.jobs.values() if job.pending)
         consumer_count = len({job.spec.run.consumer_id for job in self.jobs.values()} - {None})
-        capacity_bytes = sum(shard.capacity_bytes for shard in self._fleet.live_shards)
         while queue:
             job = heapq.heappop(queue)[1]
             size_class, consumer_id = job.spec.size_class, job.spec.run.consumer_id
             if class_counts[size_class] >= max_count or (
                 consumer_id
-                and self._consumer_bytes[consumer_id]
-                > CONSUMER_MEMORY_FRACTION * capacity_bytes / consumer_count
+                and self._consumer_bytes[consumer_id] > self._get_consumer_quota(consumer_count)
                 # The consumer waits for a lost block, and for the rest of a row of blocks.
                 and job.pending[-1] > job.last_opened_index
                 and job.pending[-1] % job.spec.layout.b.range_count == 0
@@ -119,6 +120,11 @@ class Window:
         if is_lost:
             bisect.insort(block.job.pending, block.index, key=operator.neg)
         self.may_open = True
+
+    def _get_consumer_quota(self, consumer_count: int) -> float:
+        pool_bytes = CONSUMER_MEMORY_FRACTION * sum(shard.capacity_bytes for shard in self._fleet.live_shards)
+        has_room = self._consumer_bytes.total() <= pool_bytes
+        return pool_bytes / consumer_count * (_MAX_BORROWING_FACTOR if has_room else 1)
 
     def _reserve_block(self, block: Block, sign: int) -> None:
         block.shard.reserved_bytes += sign * block.size_bytes
