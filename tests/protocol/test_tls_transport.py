@@ -156,6 +156,28 @@ async def test_resume_delivers_records_that_left_the_socket_before_the_pause(cre
 
 
 @run_on_both_loops
+async def test_input_that_a_pause_left_survives_the_reads_of_other_connections(credentials):
+    class PausingRecorder(BufferedRecorder):
+        buffer_sizes = (1000,)
+
+        def data_received(self, data):
+            super().data_received(data)
+            if len(self.data) == len(data):
+                self.transport.pause_reading()
+
+    client, server = await connect_pair(credentials, PausingRecorder)
+    other_client, other_server = await connect_pair(credentials)
+    client.transport.write(LARGE_DATA[:100_000])
+    await wait_until_async(lambda: server.data)
+    other_client.transport.write(bytes(1 << 20))
+    await wait_until_async(lambda: len(other_server.data) == 1 << 20)
+    server.transport.resume_reading()
+    client.transport.close()
+    assert await server.lost is None
+    assert server.data == LARGE_DATA[:100_000]
+
+
+@run_on_both_loops
 async def test_close_sends_the_backlog_while_the_peer_still_writes(credentials):
     client, server = await connect_pair(credentials)
     client.transport.write(LARGE_DATA)

@@ -193,11 +193,11 @@ def create_transport_context(credential_directory: Path) -> SSL.Context:
     return source.context
 
 
-def create_tls_connection(context: SSL.Context) -> SSL.Connection:
+def get_current_context(context: SSL.Context) -> SSL.Context:
     """Use the present certificate of a transport context's directory, so that a renewal needs no restart."""
     source: _ContextSource = context.get_app_data()
     source.reload_context()
-    return SSL.Connection(source.context)
+    return source.context
 
 
 def _build_transport_context(directory: Path) -> SSL.Context:

@@ -10,8 +10,9 @@ from typing import Any, TypeVar
 import aiohappyeyeballs
 from OpenSSL import SSL
 
-from privmm.protocol.identity import create_tls_connection, describe_certificate
-from privmm.protocol.tls_transport import TlsTransport, convert_tls_error, read_tls_output
+from privmm.protocol.identity import describe_certificate, get_current_context
+from privmm.protocol.tls_connection import TlsConnection
+from privmm.protocol.tls_transport import TlsTransport, convert_tls_error
 
 HANDSHAKE_TIMEOUT_S = 60.0
 _LISTEN_BACKLOG = 4096
@@ -86,7 +87,7 @@ async def _start_transport(
 ) -> ProtocolT:
     try:
         connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        tls = create_tls_connection(context)
+        tls = TlsConnection(get_current_context(context))
         if is_server:
             tls.set_accept_state()
         else:
@@ -108,19 +109,19 @@ async def _start_transport(
     return protocol
 
 
-async def _complete_handshake(tls: SSL.Connection, connected: socket.socket) -> None:
+async def _complete_handshake(tls: TlsConnection, connected: socket.socket) -> None:
     loop = asyncio.get_running_loop()
     while True:
         try:
             tls.do_handshake()
         except SSL.WantReadError:
-            await loop.sock_sendall(connected, read_tls_output(tls))
+            await loop.sock_sendall(connected, tls.read_output())
         except SSL.Error as error:
-            await loop.sock_sendall(connected, read_tls_output(tls))  # The alert that names the cause.
+            await loop.sock_sendall(connected, tls.read_output())  # The alert that names the cause.
             raise convert_tls_error(error) from error
         else:
-            await loop.sock_sendall(connected, read_tls_output(tls))
+            await loop.sock_sendall(connected, tls.read_output())
             return
         if not (data := await loop.sock_recv(connected, _HANDSHAKE_READ_BYTES)):
             raise ConnectionResetError("the peer closed the connection during the TLS handshake")
-        tls.bio_write(data)
+        tls.set_input(data)

@@ -2,8 +2,6 @@
 
 The event loop's own TLS transport uses the interpreter's OpenSSL, whose AES-GCM is four times as slow in
 version 3.0. pyOpenSSL uses the recent one in the cryptography package. See journal/transport.md.
-
-OpenSSL sees memory BIOs only. On a socket, a peer's endless key updates would never return from one read.
 """
 
 import asyncio
@@ -19,23 +17,28 @@ from typing import Any, cast
 
 from OpenSSL import SSL
 
+from privmm.protocol.tls_connection import Buffer, TlsConnection
+
 CLOSE_TIMEOUT_S = 30.0
 _CLOCK_CHECK_INTERVAL_S = 300.0
 """Timers run on the monotonic clock, which ignores a step of the wall clock and a suspension."""
-_RECORD_BYTES = 1 << 14
-_SLICE_BYTES = 1 << 17
-"""OpenSSL gets this much at a time. Each connection keeps two BIOs of about this size."""
 _READ_BYTES = 1 << 19
 """A connection reads this much before the others get their turn."""
-_SLICES_PER_SEND = 64
+_MIN_READ_CHARGE_BYTES = _READ_BYTES // 4
+"""A shorter read counts as this much, which bounds the number of reads in one turn."""
+_WRITE_BYTES = 3 << 18
+"""Holds a typical tile, so that it leaves in one system call."""
+_BUFFERS_PER_SEND = 64
 _DEFAULT_HIGH_WATER_BYTES = 1 << 16
-
-Buffer = bytes | bytearray | memoryview
 
 
 class _ThreadBuffers(threading.local):
+    """All connections of an event loop share these, so that they stay in the CPU's cache."""
+
     def __init__(self) -> None:
-        self.ciphertext = memoryview(bytearray(_READ_BYTES))
+        self.received = memoryview(bytearray(_READ_BYTES))
+        self.decrypted = memoryview(bytearray(_READ_BYTES))
+        self.encrypted = memoryview(bytearray(_WRITE_BYTES))
 
 
 _thread_buffers = _ThreadBuffers()
@@ -45,21 +48,13 @@ def convert_tls_error(error: SSL.Error) -> ssl.SSLError:
     return ssl.SSLError(ssl.SSL_ERROR_SSL, f"TLS failed: {error!r}")
 
 
-def read_tls_output(tls: SSL.Connection) -> bytes:
-    """Return the records that `tls` has produced from at most one slice, or from its handshake."""
-    try:
-        return tls.bio_read(_SLICE_BYTES + _RECORD_BYTES)
-    except SSL.WantReadError:
-        return b""
-
-
 class TlsTransport(asyncio.Transport):
     """Supports Protocol and BufferedProtocol. The caller may reuse a buffer as soon as `write` returns."""
 
     def __init__(
         self,
         connected: socket.socket,
-        tls: SSL.Connection,
+        tls: TlsConnection,
         protocol: asyncio.BaseProtocol,
         extra: dict[str, Any],
     ) -> None:
@@ -67,20 +62,17 @@ class TlsTransport(asyncio.Transport):
         self._loop = asyncio.get_running_loop()
         self._socket, self._descriptor, self._tls = connected, connected.fileno(), tls
         self._protocol = protocol
-        is_buffered = isinstance(protocol, asyncio.BufferedProtocol)
-        self._decrypt = TlsTransport._fill_buffers if is_buffered else TlsTransport._deliver_bytes
         self._backlog = collections.deque[Buffer]()
         self._backlog_bytes = 0
         self._high_water_bytes, self._low_water_bytes = _DEFAULT_HIGH_WATER_BYTES, 0
         self._is_protocol_paused = self._is_reading = self._is_closing = self._is_closed = False
-        self._has_writer = self._is_read_scheduled = False
+        self._is_read_scheduled = False
         self._close_timer: asyncio.Handle | None = None
         self._expiry_timer: asyncio.Handle | None = None
         self.resume_reading()
         self._run_guarded(protocol.connection_made, self)
 
     def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
-        """Both protocols must be buffered, or neither."""
         self._protocol = protocol
 
     def is_closing(self) -> bool:
@@ -137,48 +129,45 @@ class TlsTransport(asyncio.Transport):
             self._run_guarded(self._encrypt_buffers, list_of_data)
 
     def _encrypt_buffers(self, buffers: Iterable[Buffer]) -> None:
-        for buffer in buffers:
-            view = memoryview(buffer)
-            for start in range(0, view.nbytes, _SLICE_BYTES):
-                self._tls.send(view.cast("B")[start : start + _SLICE_BYTES])
-                self._queue_output()
-        if not self._has_writer:
-            self._send_backlog()
+        for records in self._tls.encrypt_buffers(buffers, _thread_buffers.encrypted):
+            self._send_records(records)
         if not self._is_protocol_paused and self._backlog_bytes > self._high_water_bytes:
             self._is_protocol_paused = True
             self._protocol.pause_writing()
 
-    def _queue_output(self) -> None:
-        records = read_tls_output(self._tls)
-        self._backlog.append(records)
-        self._backlog_bytes += len(records)
+    def _send_records(self, records: Buffer) -> None:
+        """Copy to the backlog only what the socket does not take at once."""
+        sent_bytes = 0 if self._backlog else self._send_buffers([records])
+        if sent_bytes < len(records):
+            if not self._backlog:
+                self._loop.add_writer(self._descriptor, self._run_guarded, self._handle_writable)
+            self._backlog.append(bytes(records[sent_bytes:]))
+            self._backlog_bytes += len(records) - sent_bytes
+
+    def _send_buffers(self, buffers: Iterable[Buffer]) -> int:
+        try:
+            return self._socket.sendmsg(buffers)
+        except BlockingIOError:
+            return 0
 
     def _send_close_notify(self) -> None:
         self._tls.shutdown()
-        self._queue_output()
-        self._send_backlog()
+        self._send_records(self._tls.read_output())
+        if not self._backlog:
+            self._socket.shutdown(socket.SHUT_WR)
 
-    def _send_backlog(self) -> None:
+    def _handle_writable(self) -> None:
         backlog = self._backlog
-        try:
-            sent_bytes = self._socket.sendmsg(itertools.islice(backlog, _SLICES_PER_SEND))
-        except BlockingIOError:
-            sent_bytes = 0
+        sent_bytes = self._send_buffers(itertools.islice(backlog, _BUFFERS_PER_SEND))
         self._backlog_bytes -= sent_bytes
         while backlog and sent_bytes >= len(backlog[0]):
             sent_bytes -= len(backlog.popleft())
         if sent_bytes:
             backlog[0] = memoryview(backlog[0])[sent_bytes:]
-        if backlog and not self._has_writer:
-            self._loop.add_writer(self._descriptor, self._run_guarded, self._handle_writable)
-        elif self._has_writer and not backlog:
+        if not backlog:
             self._loop.remove_writer(self._descriptor)
-        self._has_writer = bool(backlog)
-        if self._is_closing and not backlog:
-            self._socket.shutdown(socket.SHUT_WR)
-
-    def _handle_writable(self) -> None:
-        self._send_backlog()
+            if self._is_closing:
+                self._socket.shutdown(socket.SHUT_WR)
         if self._is_protocol_paused and self._backlog_bytes <= self._low_water_bytes:
             self._is_protocol_paused = False
             self._protocol.resume_writing()
@@ -190,17 +179,17 @@ class TlsTransport(asyncio.Transport):
 
     def _continue_reading(self) -> None:
         self._is_read_scheduled = False
-        self._run_guarded(self._decrypt, self)  # The handshake or a pause may have left records in the BIO.
+        self._run_guarded(self._deliver_input)  # The handshake or a pause may have left some.
         self._handle_readable()
 
     def _handle_readable(self) -> None:
-        if not self._is_read_scheduled:
-            self._run_guarded(self._read_socket)
+        self._run_guarded(self._read_socket)
 
     def _read_socket(self) -> None:
         """Read until the socket would block, because uvloop reports a reset connection only once."""
-        buffer, remaining_bytes = _thread_buffers.ciphertext, _READ_BYTES
-        while self._is_reading:
+        buffer, remaining_bytes = _thread_buffers.received, _READ_BYTES
+        # A scheduled read must first deliver the input that a pause left, which set_input would replace.
+        while self._is_reading and not self._is_read_scheduled:
             if remaining_bytes <= 0:
                 self._schedule_read()
                 return
@@ -210,36 +199,23 @@ class TlsTransport(asyncio.Transport):
                 return
             if not size_bytes:
                 self._close_socket(None if self._is_closing else ConnectionResetError("no TLS close_notify"))
-            remaining_bytes -= max(size_bytes, _SLICE_BYTES)
-            for start in range(0, size_bytes, _SLICE_BYTES):
-                if not self._is_closing:
-                    self._tls.bio_write(buffer[start : min(start + _SLICE_BYTES, size_bytes)])
-                    self._decrypt(self)
+            remaining_bytes -= max(size_bytes, _MIN_READ_CHARGE_BYTES)
+            if not self._is_closing:
+                self._tls.set_input(buffer[:size_bytes])
+                self._deliver_input()
+                self._tls.copy_unread_input()
 
-    def _fill_buffers(self) -> None:
-        protocol, receive_into = cast(asyncio.BufferedProtocol, self._protocol), self._tls.recv_into
+    def _deliver_input(self) -> None:
+        """Decrypt until the input is used up, or the protocol pauses or closes."""
         while self.is_reading():
-            buffer, offset = memoryview(protocol.get_buffer(-1)), 0
-            size_bytes = len(buffer)
-            try:
-                while offset < size_bytes:
-                    offset += receive_into(buffer[offset : offset + _RECORD_BYTES])
-            except SSL.WantReadError:
-                return
-            finally:
-                if offset:
-                    protocol.buffer_updated(offset)
-
-    def _deliver_bytes(self) -> None:
-        records = []
-        try:
-            while self.is_reading():
-                records.append(self._tls.recv(_RECORD_BYTES))
-        except SSL.WantReadError:
-            return
-        finally:
-            if records:
-                cast(asyncio.Protocol, self._protocol).data_received(b"".join(records))
+            if isinstance(protocol := self._protocol, asyncio.BufferedProtocol):
+                if not (size_bytes := self._tls.decrypt_into(memoryview(protocol.get_buffer(-1)))):
+                    return
+                protocol.buffer_updated(size_bytes)
+            else:
+                if not (size_bytes := self._tls.decrypt_into(_thread_buffers.decrypted)):
+                    return
+                cast(asyncio.Protocol, protocol).data_received(bytes(_thread_buffers.decrypted[:size_bytes]))
 
     def _run_guarded(self, function: Callable[..., None], *arguments: object) -> None:
         """Call `function`, and close the connection if it raises."""

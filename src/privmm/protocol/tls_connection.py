@@ -1,0 +1,84 @@
+"""pyOpenSSL's connection, with bulk methods that encrypt and decrypt between the caller's buffers.
+
+Its public methods allocate and copy twice for each 16 KB record, which costs as much as the cipher. These
+call the same OpenSSL functions through the bindings that pyOpenSSL uses. See journal/transport.md.
+
+OpenSSL sees memory BIOs only. On a socket, a peer's endless key updates would never return from one read.
+"""
+
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from cryptography.hazmat.bindings.openssl.binding import Binding
+from OpenSSL import SSL
+
+Buffer = bytes | bytearray | memoryview
+
+_SLICE_BYTES = 1 << 17
+"""OpenSSL encrypts this much at a time. Each connection keeps an output BIO of about this size."""
+_ffi: Any = Binding.ffi
+_lib: Any = Binding().lib
+
+
+class TlsConnection(SSL.Connection):
+    def __init__(self, context: SSL.Context) -> None:
+        super().__init__(context)
+        self._into_ssl = None  # set_input frees this BIO, so bio_write must not use it.
+        self._error: SSL.Error | None = None
+        self.set_input(b"")
+
+    def set_input(self, ciphertext: Buffer) -> None:
+        """Have OpenSSL read `ciphertext` in place. It replaces any input that is still unread."""
+        self._input = _ffi.from_buffer(ciphertext)
+        self._input_bio = _lib.BIO_new_mem_buf(self._input, len(self._input))
+        if self._input_bio == _ffi.NULL:
+            raise MemoryError
+        _lib.BIO_set_mem_eof_return(self._input_bio, -1)  # An empty BIO means "retry", and not "closed".
+        _lib.SSL_set_bio(self._ssl, self._input_bio, self._from_ssl)
+
+    def copy_unread_input(self) -> None:
+        """Release the buffer of `set_input`, so that the caller may reuse it."""
+        if unread_bytes := _lib.BIO_get_mem_data(self._input_bio, _ffi.NULL):
+            self.set_input(_ffi.buffer(self._input)[-unread_bytes:])
+
+    def decrypt_into(self, buffer: Buffer) -> int:
+        """Return the number of bytes written to `buffer`, or 0 once the input is used up.
+
+        An error is raised only after the data that precedes it has been returned.
+        """
+        target, offset, read = _ffi.from_buffer(buffer, require_writable=True), 0, _lib.SSL_read
+        size_bytes, result = len(target), 1
+        if self._error is None:
+            while (
+                offset < size_bytes and (result := read(self._ssl, target + offset, size_bytes - offset)) > 0
+            ):
+                offset += result
+        if result <= 0 and _lib.SSL_get_error(self._ssl, result) != _lib.SSL_ERROR_WANT_READ:
+            try:
+                self._raise_ssl_error(self._ssl, result)
+            except SSL.Error as error:
+                self._error = error
+        if self._error and not offset:
+            raise self._error
+        return offset
+
+    def encrypt_buffers(self, buffers: Iterable[Buffer], scratch: memoryview) -> Iterator[memoryview]:
+        """Yield the records of `buffers` as views of `scratch`, each valid until the next one."""
+        target, offset = _ffi.from_buffer(scratch, require_writable=True), 0
+        for buffer in buffers:
+            view = memoryview(buffer)
+            for start in range(0, view.nbytes, _SLICE_BYTES):
+                if offset + 2 * _SLICE_BYTES > len(scratch):
+                    yield scratch[:offset]
+                    offset = 0
+                self.send(view.cast("B")[start : start + _SLICE_BYTES])
+                offset += max(0, _lib.BIO_read(self._from_ssl, target + offset, len(scratch) - offset))
+        if offset:
+            yield scratch[:offset]
+
+    def read_output(self) -> bytes:
+        """Return the records of a handshake or an alert."""
+        try:
+            return self.bio_read(_SLICE_BYTES)
+        except SSL.WantReadError:
+            return b""
