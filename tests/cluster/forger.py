@@ -39,11 +39,11 @@ def load_sharing(data_directory, sharing_id):
 @contextlib.contextmanager
 def run_forger(worker_config, data_directory):
     class Forger(Worker):
-        def send_piece(self, task, packed):
+        def send_piece(self, shard, task, packed):
             piece = np.empty((task.a.prime_count, task.a.width, task.b.width), np.int16)
             assert unpack_residues(packed, piece.reshape(len(piece), -1))
             forged = forge_piece(load_sharing(data_directory, task.a.sharing_id), piece)
-            super().send_piece(task, pack_residues(forged.reshape(len(piece), -1)))
+            super().send_piece(shard, task, pack_residues(forged.reshape(len(piece), -1)))
 
     async def serve():
         await Forger(worker_config).run(stop)

@@ -17,7 +17,8 @@ class Task(Message, frozen=True):
 
     cell_id: int
     size_class: int
-    shard: str
+    shard: str | None
+    """With None, the worker keeps the piece until a second Task for the cell names the shard."""
     a: ShareSpec
     b: ShareSpec
 

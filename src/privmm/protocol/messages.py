@@ -69,6 +69,12 @@ class ShareLost(Message, frozen=True):
     sharing_id: SharingId
 
 
+class PieceHeld(Message, frozen=True):
+    """The worker claims to have computed a piece, which awaits a shard or a Grant."""
+
+    cell_id: int
+
+
 class Release(Message, frozen=True):
     """The worker cannot reach the task's shard."""
 
@@ -127,6 +133,6 @@ class Piece(Message, frozen=True):
     cell_id: int
 
 
-ControlReport = Hello | Heartbeat | Register | StatusReport | ShareHeld | ShareLost | Release
+ControlReport = Hello | Heartbeat | Register | StatusReport | ShareHeld | ShareLost | PieceHeld | Release
 DataReport = Hello | Heartbeat | LinkProbe | Echo | Offer | Piece
 CoordinatorMessage = WorkerCommand | Refusal | Probe | Peers | LinkProbe | Echo | Tile | Grant

@@ -77,8 +77,10 @@ class ProfiledWorker(Worker):
                 | ("hoard", messages.Tile())
             ):
                 pass
-            case "withhold", Task(cell_id, _, shard) if shard in self.connector.shards:
-                self.connector.shards[shard].send_message(messages.Offer(cell_id, 1e15))
+            case "withhold", Task(cell_id, _, shard):
+                self.send_report(messages.PieceHeld(cell_id))
+                if shard and shard in self.connector.shards:
+                    self.send_offer(shard, messages.Offer(cell_id, 1e15))
             case "refetch", messages.Tile(spec, tile_index):
                 if tile_index == spec.tile_count - 1:
                     self.send_report(messages.ShareLost(spec.sharing_id))
@@ -108,11 +110,11 @@ class ProfiledWorker(Worker):
             self._wrong_pieces[id(answer)] = answer
         return answer
 
-    def send_piece(self, task: Task, piece: Bytes) -> None:
+    def send_piece(self, shard: str, task: Task, piece: Bytes) -> None:
         if id(piece) in self._wrong_pieces:
             self._trace_event("lie", time.monotonic())
         if self._profile.behavior != "silent":
-            super().send_piece(task, piece)
+            super().send_piece(shard, task, piece)
 
     def store_tile(self, spec: ShareSpec, tile_index: int, payload: memoryview) -> None:
         if self._profile.share_log_directory is not None:

@@ -101,8 +101,8 @@ class Worker:
         multiply_shares([a], b, [piece], self._budgets.thread_count)
         return piece
 
-    def send_piece(self, task: commands.Task, piece: Bytes) -> None:
-        self.connector.shards[task.shard].send_payload(messages.Piece(task.cell_id), piece.data)
+    def send_piece(self, shard: str, task: commands.Task, piece: Bytes) -> None:
+        self.connector.shards[shard].send_payload(messages.Piece(task.cell_id), piece.data)
 
     # The WorkerState's other actions.
 

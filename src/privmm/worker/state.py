@@ -7,6 +7,8 @@ from collections.abc import Container
 from dataclasses import dataclass
 from typing import Any, Protocol
 
+from msgspec.structs import replace
+
 from privmm.protocol import commands, messages
 from privmm.protocol.specs import WorkerStatus, count_task_macs, get_piece_size
 from privmm.worker.meters import RateMeter
@@ -46,11 +48,11 @@ class WorkerActions(Protocol):
 
     def send_offer(self, shard: str, offer: messages.Offer) -> None: ...
 
-    def send_piece(self, task: commands.Task, piece: Any) -> None: ...
+    def send_piece(self, shard: str, task: commands.Task, piece: Any) -> None: ...
 
 
 class WorkerState:
-    def __init__(self, actions: WorkerActions, cache: ShareCache, shard_names: Container[str]) -> None:
+    def __init__(self, actions: WorkerActions, cache: ShareCache, shard_names: Container[str | None]) -> None:
         """`shard_names` is a live view of the shards that the worker is connected to."""
         self._actions, self._cache, self._shard_names = actions, cache, shard_names
         self.tasks: dict[int, WorkerTask] = {}
@@ -80,6 +82,10 @@ class WorkerState:
                 self.tasks[cell_id] = WorkerTask(command)
                 self._pin_shares(command, 1)
                 self.start_tasks()
+            case commands.Task(cell_id, _, shard) if shard != self.tasks[cell_id].command.shard:
+                task = self.tasks[cell_id]
+                task.command = replace(task.command, shard=shard)
+                self._deliver_piece(task, is_granted=False)
             case commands.Cancel(cell_id) if cell_id in self.tasks:
                 self._end_task(self.tasks[cell_id])
             case commands.Preload(spec):
@@ -88,13 +94,13 @@ class WorkerState:
                 self._cache.forget_sets(set_ids)
 
     def receive_grant(self, cell_id: int) -> None:
-        if (task := self.tasks.get(cell_id)) and task.piece is not None:
+        if task := self.tasks.get(cell_id):
             self._deliver_piece(task, is_granted=True)
 
     def release_stranded_pieces(self) -> None:
         """A connection has closed. Give up the pieces whose offers it carried."""
         for task in list(self.tasks.values()):
-            if task.piece is not None and task.command.shard not in self._shard_names:
+            if task.command.shard not in self._shard_names:
                 self._deliver_piece(task, is_granted=False)
 
     def cancel_tasks(self) -> None:
@@ -118,7 +124,9 @@ class WorkerState:
         if self.tasks.get(command.cell_id) is not task:
             return
         task.piece = piece
-        self._deliver_piece(task, get_piece_size(command.a, command.b) < messages.MIN_GRANTED_BYTES)
+        self._deliver_piece(task, is_granted=False)
+        if command.cell_id in self.tasks:
+            self._actions.send_report(messages.PieceHeld(command.cell_id))
         if not task.is_express:
             self.compute_rate.add_sample(count_task_macs(command.a, command.b), duration_s)
         old, new = self._reported_status, self._actions.get_status()
@@ -130,12 +138,15 @@ class WorkerState:
             self.report_status()
 
     def _deliver_piece(self, task: WorkerTask, is_granted: bool) -> None:
+        """Send, offer or give up the task's piece, if it is computed and has a shard."""
         command = task.command
+        if task.piece is None or command.shard is None:
+            return
         if command.shard not in self._shard_names:
             self._actions.send_report(messages.Release(command.cell_id))
             self._end_task(task)
-        elif is_granted:
-            self._actions.send_piece(command, task.piece)
+        elif is_granted or get_piece_size(command.a, command.b) < messages.MIN_GRANTED_BYTES:
+            self._actions.send_piece(command.shard, command, task.piece)
             self._end_task(task)
         else:
             rate = self._actions.get_status().link_bytes_per_second

@@ -52,7 +52,7 @@ class SimulatedWorker:
         self.state.record_speed_probe(profile.macs_per_second)
         self.downlink, self._disk = Resource(self._clock), Resource(self._clock)
         self._computations: set[WorkerTask] = set()
-        self._uploads = deque[Task]()
+        self._uploads = deque[tuple[str, Task]]()
         self._piece_count, self._reported_at = 0, 0.0
 
     def set_profile(self, profile: SimulatedProfile) -> None:
@@ -62,7 +62,9 @@ class SimulatedWorker:
 
     def receive_command(self, command: WorkerCommand) -> None:
         if isinstance(command, Task) and self.profile.behavior == "withhold":
-            self.send_offer(command.shard, messages.Offer(command.cell_id, 1e15))
+            self.send_report(messages.PieceHeld(command.cell_id))
+            if command.shard:
+                self.send_offer(command.shard, messages.Offer(command.cell_id, 1e15))
         elif not (isinstance(command, Task) and self.profile.behavior in _DEAF_BEHAVIORS):
             self.state.receive_command(command)
 
@@ -114,12 +116,12 @@ class SimulatedWorker:
         if self._is_answer_due(offer.cell_id, self.send_offer, shard, offer):
             self._clock.send_message(self._cluster.shards[shard].collector.receive_offer, self.key, offer)
 
-    def send_piece(self, task: Task, piece: object) -> None:
+    def send_piece(self, shard: str, task: Task, piece: object) -> None:
         is_granted = get_piece_size(task.a, task.b) >= messages.MIN_GRANTED_BYTES
         if self.profile.behavior != "silent" and (
-            is_granted or self._is_answer_due(task.cell_id, self.send_piece, task, piece)
+            is_granted or self._is_answer_due(task.cell_id, self.send_piece, shard, task, piece)
         ):
-            self._uploads.append(task)
+            self._uploads.append((shard, task))
             if len(self._uploads) == 1:
                 self._start_upload()
 
@@ -154,19 +156,20 @@ class SimulatedWorker:
 
     def _start_upload(self) -> None:
         if self._uploads and self.is_connected:
-            task = self._uploads[0]
+            shard, task = self._uploads[0]
             size_bytes = get_piece_size(task.a, task.b)
-            carried_at = self._cluster.shards[task.shard].begin_piece(self.key, task.cell_id, size_bytes)
+            carried_at = self._cluster.shards[shard].begin_piece(self.key, task.cell_id, size_bytes)
             duration_s = self._clock.add_jitter(size_bytes / self.profile.link_bytes_per_second)
             self._clock.call_at(self._clock.now + duration_s, self._finish_upload, carried_at)
 
     def _finish_upload(self, carried_at: float) -> None:
         """`carried_at` is when the coordinator's link has carried the piece."""
-        task = self._uploads.popleft()
+        shard, task = self._uploads.popleft()
         self._piece_count += 1
         is_right = self._piece_count <= _HONEST_PIECE_COUNTS.get(self.profile.behavior, math.inf)
         if self.is_connected:
             arrived_at = max(carried_at, self._clock.now) + MESSAGE_LATENCY_S
-            shard = self._cluster.shards[task.shard]
-            self._clock.call_at(arrived_at, shard.receive_piece, self.key, task, is_right)
+            self._clock.call_at(
+                arrived_at, self._cluster.shards[shard].receive_piece, self.key, task, is_right
+            )
         self._start_upload()
