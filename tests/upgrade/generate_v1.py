@@ -147,7 +147,7 @@ def describe_file(path):
         fields |= {"mtime_ns": status.st_mtime_ns, "ctime_ns": status.st_ctime_ns}
     if path.suffix == ".sqlite":
         return fields | describe_database(path)
-    if path.parent.name == "chunks":
+    if path.parent.name in ("chunks", "chunk-files") or path.suffix in (".npy", ".parquet", ".gz", ".crl"):
         return fields | {"base64": base64.b64encode(path.read_bytes()).decode()}
     return fields | {"text": path.read_text()}
 
@@ -159,16 +159,16 @@ def list_files():
         for path in sorted(Path().rglob("*"))
         if path.is_file()
         and not {"logs", "cache", "member"} & set(path.parts)
-        and not path.name.endswith(("key.pem", "-wal", "-shm"))
+        and not path.name.endswith(("key.pem", "-wal", "-shm", "reserve"))
     ]
 
 
-def write_snapshot(path, coordinator_count):
+def write_snapshot(path, coordinator_count, populate=populate_cluster):
     with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
         profiles = {5: WorkerProfile(behavior="random")}
         options = {"shards_per_coordinator": 1, "worker_memory_bytes": 1 << 16}
         with LocalCluster(6, 1, coordinator_count, "cluster", profiles, **options) as cluster:
-            populate_cluster(cluster)
+            populate(cluster)
             config = cluster.coordinators[0].config
             records = read_etcd_records(config) if config.etcd else []
         lines = [{"captured_at": time.time()}, *map(describe_file, list_files()), *records]

@@ -22,11 +22,13 @@ from privmm.runtime import die_with_parent
 
 PEM = serialization.Encoding.PEM
 LEASE_TTL_S = 4
+SNAPSHOT_NAMES = ["v1/sqlite", "v1/etcd", "v2/sqlite", "v2/etcd"]
 
 
 class Snapshot:
     def __init__(self, name):
         header, *lines = map(json.loads, (Path(__file__).parent / f"{name}.jsonl").read_text().splitlines())
+        self.version = int(name[1])
         self.files = [line for line in lines if "path" in line]
         self._etcd_records = [line for line in lines if "key" in line]
         self._age_s = round(time.time() - header["captured_at"])
@@ -100,8 +102,8 @@ class Snapshot:
             builder = builder.add_extension(value, extension.critical)
         certificate = self._certificates.setdefault(text, builder.sign(issuer_key, hashes.SHA256()))
         path.write_bytes(certificate.public_bytes(PEM))
-        if old.issuer != old.subject or path.parent.name.endswith("authority"):
-            key_path = path.with_name("ca-key.pem" if old.issuer == old.subject else "key.pem")
+        if path.name != "ca.pem" or path.parent.name.endswith("authority"):
+            key_path = path.with_name("key.pem" if path.stem == "certificate" else f"{path.stem}-key.pem")
             key_path.touch(0o600)
             key_path.write_bytes(
                 key.private_bytes(PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())

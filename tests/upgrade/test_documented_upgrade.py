@@ -16,8 +16,8 @@ from privmm import Client
 from privmm.config import count_ports
 from privmm.deploy.ports import PortReserver
 from tests.deploy.helpers import get_worker_states
-from tests.upgrade.snapshots import Snapshot
-from tests.upgrade.test_v1_clusters import NARROW, TALL, TIMEOUT_S, check_scores
+from tests.upgrade.snapshots import SNAPSHOT_NAMES, Snapshot
+from tests.upgrade.test_stored_clusters import NARROW, TALL, TIMEOUT_S, check_scores
 from tests.waiting import wait_until
 
 PAGE = (Path(__file__).parents[2] / "docs/operations.md").read_text()
@@ -31,7 +31,7 @@ def run_script(script):
     return subprocess.run(command, env=os.environ | {"PATH": path}, stdout=subprocess.PIPE, text=True)
 
 
-@pytest.fixture(params=["v1/sqlite", "v1/etcd"])
+@pytest.fixture(params=SNAPSHOT_NAMES)
 def machines(request, tmp_path, monkeypatch):
     """Return the stopped nodes' directories by role. The stored ports may be in use, so they are replaced."""
     Snapshot(request.param).restore_directory(tmp_path)
@@ -42,7 +42,7 @@ def machines(request, tmp_path, monkeypatch):
         settings_path.write_text(json.dumps(settings | {"local_worker_count": None}))  # As with --address.
         endpoints = settings["coordinators"].values()
         ports = {str(item["port"]): str(reserver.reserve_ports(count_ports(1))) for item in endpoints}
-        for path in [settings_path, *Path("cluster").rglob("*.toml")]:
+        for path in [settings_path, *Path().rglob("*.toml")]:
             path.write_text(re.sub(r'(port(?: =|":) )(\d+)', lambda m: m[1] + ports[m[2]], path.read_text()))
         yield {
             role: [
@@ -53,7 +53,9 @@ def machines(request, tmp_path, monkeypatch):
 
 
 def test_upgrade_loses_nothing(machines, run_cli, start_cli):
-    assert run_script(RENEWAL_SCRIPT).returncode == 0
+    is_first_release = not Path("joined").exists()
+    if is_first_release:
+        assert run_script(RENEWAL_SCRIPT).returncode == 0
     for machine in machines["coordinator"]:
         for directory in Path("cluster/coordinators", machine.name).glob("*credential"):
             shutil.copytree(directory, machine / directory.name, dirs_exist_ok=True)
@@ -72,11 +74,14 @@ def test_upgrade_loses_nothing(machines, run_cli, start_cli):
             check_scores(job, "scores.csv")
         np.testing.assert_array_equal(client.get_job("running").result(TIMEOUT_S), TALL @ NARROW)
         expected_states = {f"worker-{index}": "active" if index < 4 else "excluded" for index in range(6)}
+        if not is_first_release:  # The worker issuer has certified this one.
+            start_cli("worker", "run", "--config", "joined", "--threads", 1)
+            expected_states["joined"] = "active"
         wait_until(lambda: get_worker_states(client) == expected_states)
         assert (
             "revoked" in run_cli("job", "list", "--profile", "cluster/clients/departed", exit_code=1).stderr
         )
-        run_cli("cluster", "audit", "--profile", "cluster/clients/analyst")
+        run_cli("cluster", "audit", "--profile", "cluster/clients/analyst", exit_code=0 if is_first_release else 1)
 
         token = run_cli("worker", "token", "newcomer").stdout.strip()
         start_cli("worker", "run", "--join", token, "--threads", 1)

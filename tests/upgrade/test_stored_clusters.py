@@ -1,7 +1,8 @@
-"""Clusters that commit 02ca25c wrote open whole. generate_v1.py shows what they hold."""
+"""Clusters that commits 02ca25c and 21fe8c3 wrote open whole. The generators show what they hold."""
 
 import json
 import os
+import shutil
 from concurrent.futures import CancelledError
 from pathlib import Path
 
@@ -11,11 +12,12 @@ import pandas as pd
 import pytest
 from click.testing import CliRunner
 
-from privmm import Client, ClusterUnavailableError, InvalidInputError, JobFailedError, LocalCluster
+from privmm import Client, ClusterUnavailableError, InvalidInputError, JobFailedError, LocalCluster, PrivmmError
 from privmm.cli.main import root_group
 from privmm.config import ClientConfig, load_config
 from tests.upgrade.generate_v1 import BATCH_ARGUMENTS
-from tests.upgrade.snapshots import Snapshot
+from tests.upgrade.generate_v2 import EXACT_BATCH_ARGUMENTS
+from tests.upgrade.snapshots import SNAPSHOT_NAMES, Snapshot
 from tests.waiting import wait_until
 
 TIMEOUT_S = 120
@@ -23,8 +25,10 @@ SCORES = [[14.5, 534], [15.25, 610]]
 TALL = np.arange(600 * 16).reshape(600, 16) % 251 - 125
 NARROW = np.arange(-16, 16).reshape(16, 2)
 
+only_version_2 = pytest.mark.parametrize("snapshot", ["v2/sqlite", "v2/etcd"], indirect=True)
 
-@pytest.fixture(scope="module", params=["v1/sqlite", "v1/etcd"])
+
+@pytest.fixture(scope="module", params=SNAPSHOT_NAMES)
 def snapshot(request):
     return Snapshot(request.param)
 
@@ -93,19 +97,25 @@ def test_exclusions_and_audit_trail_remain(client):
     states = [workers[f"worker-{index}"].state for index in range(6)]
     assert states == ["active"] * 4 + ["excluded"] * 2
     assert workers["worker-4"].evidence == "returned to the provider"
-    actions = [event.action for event in client.list_audit_events()]
-    assert actions[:3] == ["revoke", "exclude", "exclude"]
+    events = {(event.action, event.subject) for event in client.list_audit_events()}
+    assert {("exclude", "worker-4"), ("exclude", "worker-5")} < events and "revoke" in dict(events)
     status = client.get_cluster_status()
     assert status.collusion_threshold == 1
     wait_until(lambda: client.get_cluster_status().replication.is_healthy)
 
 
-def test_credentials_keep_their_validity_and_points(cluster, client):
-    def connect_as(name):
-        """A reopened cluster moves to other ports if the stored ones are in use."""
+@pytest.fixture
+def connect_as(client):
+    """A reopened cluster moves to other ports if the stored ones are in use."""
+
+    def connect(name):
         config = load_config(Path("cluster/clients", name, "client.toml"), ClientConfig)
         return Client(msgspec.structs.replace(config, coordinators=client.config.coordinators))
 
+    return connect
+
+
+def test_credentials_keep_their_validity_and_points(snapshot, cluster, client, connect_as):
     with connect_as("analyst") as analyst:
         assert analyst.multiply([[3]], [[4]]).item() == 12
     with (
@@ -117,7 +127,8 @@ def test_credentials_keep_their_validity_and_points(cluster, client):
     with connect_as("analyst") as analyst:
         assert analyst.get_matrix("cohort").shape == (2, 2)
     cluster.add_worker()
-    assert [worker.point for worker in client.list_workers()] == list(range(1, 8))
+    points = [worker.point for worker in client.list_workers() if worker.name != "joined"]
+    assert points == [*range(1, 7), 7 if snapshot.version == 1 else 8]
 
 
 @pytest.fixture
@@ -152,3 +163,50 @@ def test_interrupted_batch_computes_only_what_is_missing(client):
     }
     assert not [job for job in client.list_jobs() if job.id.startswith("batch-")]
     assert not [matrix for matrix in client.list_matrices() if matrix.name.startswith("batch-")]
+
+
+@only_version_2
+def test_policy_roles_and_batch_records_remain(client, connect_as):
+    assert client.get_policy().max_holder_ratio == 1.2
+    for name in ("monitor", "analyst"):
+        with connect_as(name) as other, pytest.raises(PrivmmError, match=f"has the {name} role"):
+            other.list_audit_events()
+    [batch] = [batch for batch in client.list_batches() if batch.name == "exact"]
+    assert (batch.state, batch.succeeded_count, batch.product_count) == ("succeeded", 4, 4)
+
+
+@only_version_2
+def test_queued_job_of_scaled_inputs_delivers_its_scores(client, tmp_path):
+    [job] = [job for job in client.list_jobs() if job.info.shape[0] == 3]
+    job.save(tmp_path / "scores.csv", timeout=TIMEOUT_S, as_float=True)
+    scores = pd.read_csv(tmp_path / "scores.csv", dtype={"patient_id": str}).set_index("patient_id")
+    assert scores["risk"].to_dict() == pytest.approx({"007": -2.79, "p2": 2.55, "p3": -2.45}, abs=1e-5)
+
+
+@only_version_2
+@pytest.mark.usefixtures("original_change_times")
+def test_exact_outputs_of_a_batch_in_parts_stay_complete(client):
+    for part in ("0/2", "1/2"):
+        summary = json.loads(run_command(*EXACT_BATCH_ARGUMENTS, f"--part={part}", "--json"))
+        assert (summary["computed_count"], summary["skipped_count"], summary["failures"]) == (0, 2, {})
+    assert client.multiply("exact/scores/f1__w0.parquet", [[1], [0]]).tolist() == [[12]] * 3
+
+
+@only_version_2
+def test_fixed_point_output_keeps_its_scale(client):
+    with pytest.raises(InvalidInputError, match="raw_values"):
+        client.upload("fixed-point.parquet")
+    assert client.multiply("fixed-point.parquet", [[1]], features_options={"raw_values": True}).item() == 25
+
+
+def test_backup_and_access_state_fill_an_empty_disk(tmp_path):
+    Snapshot("v2/sqlite").restore_directory(tmp_path)
+    shutil.rmtree(tmp_path / "cluster/coordinators/coordinator-0/data")
+    (tmp_path / "cluster/coordinators/coordinator-0/credential/revocations.json").unlink()
+    with LocalCluster(data_directory=tmp_path / "cluster") as cluster, cluster.connect() as client:
+        assert [(event.action, event.subject) for event in client.list_audit_events()] == [("revoke", "departed")]
+        assert client.get_policy().max_holder_ratio == 1.2
+        client.restore_backup(tmp_path / "backup")
+        for job in (client.get_job("saved"), client.submit("saved-a", "saved-b")):
+            assert job.result(TIMEOUT_S, as_float=True).item() == 6.25
+        assert [batch.name for batch in client.list_batches()] == ["exact"]
