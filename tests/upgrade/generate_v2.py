@@ -34,7 +34,10 @@ def populate_cluster(cluster):
             np.save(f"exact/{side}/{side[0]}{index}.npy", np.full(shape, index + 2, np.int8))
     for part in ("0/2", "1/2"):
         run_command(" ".join([*EXACT_BATCH_ARGUMENTS, f"--part={part}"]))
-    inputs = client.upload([[1, 2]], name="saved-a"), client.upload([[0.25], [3]], name="saved-b", fractional_bits=2)
+    inputs = (
+        client.upload([[1, 2]], name="saved-a"),
+        client.upload([[0.25], [3]], name="saved-b", fractional_bits=2),
+    )
     client.submit(*inputs, job_id="saved").save("fixed-point.parquet")
     run_command("cluster backup backup")
 
@@ -47,7 +50,10 @@ def populate_cluster(cluster):
         worker.kill()
     run_command("worker renew joined --lifetime-days 3")
     write_files(SCALED_FILES)
-    job_count, options = len(client.list_jobs()), ["--as-float", "--intercept=intercept", "--wait-for-workers"]
+    job_count, options = (
+        len(client.list_jobs()),
+        ["--as-float", "--intercept=intercept", "--wait-for-workers"],
+    )
     with start_command("multiply", *SCALED_FILES, "--output=scaled/scores.csv", *options) as multiply:
         wait_until(lambda: len(client.list_jobs()) > job_count)
         multiply.kill()

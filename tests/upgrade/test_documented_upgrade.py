@@ -81,7 +81,9 @@ def test_upgrade_loses_nothing(machines, run_cli, start_cli):
         assert (
             "revoked" in run_cli("job", "list", "--profile", "cluster/clients/departed", exit_code=1).stderr
         )
-        run_cli("cluster", "audit", "--profile", "cluster/clients/analyst", exit_code=0 if is_first_release else 1)
+        run_cli(
+            "cluster", "audit", "--profile", "cluster/clients/analyst", exit_code=0 if is_first_release else 1
+        )
 
         token = run_cli("worker", "token", "newcomer").stdout.strip()
         start_cli("worker", "run", "--join", token, "--threads", 1)

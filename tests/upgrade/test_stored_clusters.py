@@ -12,7 +12,14 @@ import pandas as pd
 import pytest
 from click.testing import CliRunner
 
-from privmm import Client, ClusterUnavailableError, InvalidInputError, JobFailedError, LocalCluster, PrivmmError
+from privmm import (
+    Client,
+    ClusterUnavailableError,
+    InvalidInputError,
+    JobFailedError,
+    LocalCluster,
+    PrivmmError,
+)
 from privmm.cli.main import root_group
 from privmm.config import ClientConfig, load_config
 from tests.upgrade.generate_v1 import BATCH_ARGUMENTS
@@ -134,7 +141,8 @@ def test_credentials_keep_their_validity_and_points(snapshot, cluster, client, c
 @pytest.fixture
 def original_change_times(snapshot, client, monkeypatch):
     """A batch identifies a file's version by its ctime, which no call can set."""
-    times = {os.stat(file["path"]).st_ino: file["ctime_ns"] for file in snapshot.files if "ctime_ns" in file}
+    files = [file for file in snapshot.files if Path(file["path"]).parent.name in ("features", "weights")]
+    times = {os.stat(file["path"]).st_ino: file["ctime_ns"] for file in files}
     read_status = os.stat
 
     def read_original_status(*arguments, **options):
@@ -204,7 +212,9 @@ def test_backup_and_access_state_fill_an_empty_disk(tmp_path):
     shutil.rmtree(tmp_path / "cluster/coordinators/coordinator-0/data")
     (tmp_path / "cluster/coordinators/coordinator-0/credential/revocations.json").unlink()
     with LocalCluster(data_directory=tmp_path / "cluster") as cluster, cluster.connect() as client:
-        assert [(event.action, event.subject) for event in client.list_audit_events()] == [("revoke", "departed")]
+        assert [(event.action, event.subject) for event in client.list_audit_events()] == [
+            ("revoke", "departed")
+        ]
         assert client.get_policy().max_holder_ratio == 1.2
         client.restore_backup(tmp_path / "backup")
         for job in (client.get_job("saved"), client.submit("saved-a", "saved-b")):
