@@ -146,14 +146,14 @@ def test_outputs_of_other_parts_are_not_reported(client):
         assert client.run_batch("cohorts", "v1", "scores", part=(index, 2), name="both").stale_paths == []
 
 
-def write_v1_ledger(rounding_error, error_bound):
+def write_v1_ledger(rounding_error, error_bound, paths=("cohorts/a.npy", "v1/m.npy")):
     """Write the output and the entries of release 0.1.0. Its first build has no `error_bound`."""
     Path("scores").mkdir()
     np.save("scores/a__m.npy", FEATURES @ OLD_WEIGHTS)
     options = [("fractional_bits", None), ("public", False), ("value_bits", None)]
     keys = [
         compute_key(side, [(path.name, path.stat().st_size, 1, 1)], options)
-        for side, path in (("features", Path("cohorts/a.npy")), ("weights", Path("v1/m.npy")))
+        for side, path in zip(("features", "weights"), map(Path, paths), strict=True)
     ]
     output_key, status = compute_key(*keys, False), os.stat("scores/a__m.npy")
     entries = {
@@ -178,6 +178,21 @@ def test_only_exact_outputs_of_an_old_ledger_are_kept(client, rounding_error, er
     assert (summary.batch_id, summary.error_bound) == ("0123456789ab", 0.0)
     check_scores(client.run_batch("cohorts", "v1", "scores"), OLD_WEIGHTS, 0)
     check_scores(client.run_batch("cohorts", "v2", "scores"), NEW_WEIGHTS)
+
+
+@pytest.mark.parametrize(
+    ("features", "weights", "skipped_count"),
+    [
+        ("x,y\n1,2\n3,4\n", "feature,risk\nx,1\ny,1\n", 1),
+        ("patient_id,age,visits\np1,1,2\np2,3,4\n", "k,risk\n2,5\n1,25\n", 0),
+        ("2020,2021\n1,2\n3,4\n", "1\n1\n", 0),
+    ],
+)
+def test_old_output_is_kept_only_if_no_layout_was_guessed(client, features, weights, skipped_count):
+    Path("a.csv").write_text(features)
+    Path("m.csv").write_text(weights)
+    write_v1_ledger(0.0, 0.0, ("a.csv", "m.csv"))
+    assert client.run_batch({"a": "a.csv"}, {"m": "m.csv"}, "scores").skipped_count == skipped_count
 
 
 def test_ledger_of_a_killed_run_is_merged_by_the_next(client):

@@ -6,6 +6,7 @@ An output that misses the tolerance is never written, and so never recorded.
 """
 
 import contextlib
+import functools
 import secrets
 import threading
 from collections.abc import Iterator, Mapping
@@ -13,6 +14,7 @@ from typing import Any, NamedTuple
 
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger_store import LedgerStore, lock_part, read_stores
+from privmm.client.batch.ledger_v1 import find_v1_output
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.formats.locations import LocalLocation, Location, get_temporary_prefix
 
@@ -58,13 +60,14 @@ class Ledger:
 
     def is_complete(self, product: Product) -> bool:
         """Return whether the output is the unchanged product of the current inputs and options."""
+        compute_version = functools.partial(self._compute_output_version, product)
         if records := [OutputRecord(*item) for item in self._find_values(f"output/{product.output_name}")]:
-            version = self._compute_output_version(product, product.output_key)
+            version = compute_version(product.output_key)
             for record in records:
                 if version and record.version == version:
                     self.records[product] = record
-        else:
-            self._convert_v1_record(product)
+        elif (fractional_bits := find_v1_output(product, self._find_values, compute_version)) is not None:
+            self.record_output(product, 0.0, fractional_bits)
         return product in self.records
 
     def record_output(self, product: Product, error_bound: float, fractional_bits: int) -> None:
@@ -85,19 +88,6 @@ class Ledger:
         if name not in self._entries:
             self._write_entries({name: item.compute_portable_key()})
         return str(self._entries[name])
-
-    def _convert_v1_record(self, product: Product) -> None:
-        """Keep an output of format 1 only if it is exact, because its tolerance was looser or absent."""
-        if not (versions := self._find_values(compute_key(product.output_name))):
-            return
-        input_keys, scoring = [item.get_v1_key() for item in product.inputs], product.scoring
-        key = compute_key(*input_keys, scoring.as_float, *scoring.list_job_settings())
-        error_names = [*input_keys, compute_key("error_bound", key)]
-        is_exact = not any(error for name in error_names for error in self._find_values(name))
-        if is_exact and self._compute_output_version(product, key) in versions:
-            declared_bits = sum(item.options["fractional_bits"] or 0 for item in product.inputs)
-            bits = max(self._find_values(compute_key("fractional_bits", key)), default=declared_bits)
-            self.record_output(product, 0.0, bits)
 
     def _find_values(self, key: str) -> list[Any]:
         return [entries[key] for entries in self._all_entries if entries.get(key) is not None]
