@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import time
 
 import numpy as np
 import psutil
@@ -51,12 +50,22 @@ def list_worker_names(client, state):
 
 
 def set_profiles(workers, log_directory=None, **fields):
-    """Change the profiles, and allow time for the asynchronous signal that reloads them."""
+    """Change the profiles, and wait until each running worker follows its own."""
     for worker in workers:
         worker.set_profile(
             WorkerProfile(share_log_directory=log_directory and log_directory / worker.name, **fields)
         )
-    time.sleep(0.3)
+    wait_until(lambda: all(follows_profile(worker) for worker in workers if is_running(worker)))
+
+
+def is_running(node):
+    return node.should_serve and node.get_exit_code() is None
+
+
+def follows_profile(worker):
+    events = list_events(worker, "profile_applied")
+    expected = json.loads(worker.log_path.with_suffix(".profile").read_text())
+    return events and events[-1]["profile"] == expected
 
 
 def restart_workers(cluster, log_directory=None, **fields):

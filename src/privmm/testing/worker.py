@@ -1,6 +1,7 @@
 """The production worker, wrapped so that it follows a WorkerProfile."""
 
 import asyncio
+import logging
 import signal
 import threading
 import time
@@ -19,7 +20,7 @@ from privmm.field.primes import MAX_POINT, PRIMES, Bytes, Residues
 from privmm.protocol import messages
 from privmm.protocol.commands import Task
 from privmm.protocol.specs import ShareSpec, WorkerStatus
-from privmm.runtime import configure_logging, run_service
+from privmm.runtime import configure_logging, run_service, run_until_stopped, wait_for_event
 from privmm.testing.profile import STALL_FACTOR, TraceEvent, WorkerProfile, falsify_status, load_profile
 from privmm.testing.throttling import ThrottledConnection, ThrottledLink
 from privmm.worker.connector import CoordinatorConnection
@@ -29,6 +30,8 @@ _LATE_HONEST_PIECE_COUNT = 3
 _TYPICAL_PRIME_COUNT = 4
 _PROTOCOL_BEHAVIORS = ("hoard", "withhold", "refetch")
 _LYING_BEHAVIORS = ("random", "single_entry", "late", "replay", "malformed", "coordinated")
+_POLL_INTERVAL_S = 0.01
+_logger = logging.getLogger(__name__)
 
 
 class ProfiledWorker(Worker):
@@ -40,14 +43,26 @@ class ProfiledWorker(Worker):
         self._piece_count = 0
         self._previous_piece: Residues | None = None
         self._wrong_pieces: WeakValueDictionary[int, Bytes] = WeakValueDictionary()
-        self._profile = profile
-        self.set_profile(profile)
+        self._set_profile(profile)
 
-    def set_profile(self, profile: WorkerProfile) -> None:
-        if profile.behavior != self._profile.behavior:
-            self._piece_count = 0
-            if self._profile.behavior in (*_PROTOCOL_BEHAVIORS, "silent") and self.connector.control:
-                self.connector.control.abort()  # The scheduler forgets the commands that were ignored.
+    async def follow_profile(self, path: Path, is_changed: asyncio.Event) -> None:
+        """Load `path` whenever `is_changed` is set. Log `profile_applied` once a profile is in effect."""
+        stale_control = None
+        while True:
+            is_applied = stale_control is None or self.connector.control not in (None, stale_control)
+            if is_applied:
+                stale_control = None
+                _logger.info("profile_applied", extra={"profile": self._profile})
+            await wait_for_event(is_changed, None if is_applied else _POLL_INTERVAL_S)
+            previous = self._profile.behavior
+            self._set_profile(load_profile(path))
+            if self._profile.behavior != previous:
+                self._piece_count = 0
+                if previous in (*_PROTOCOL_BEHAVIORS, "silent") and self.connector.control:
+                    stale_control = self.connector.control
+                    stale_control.abort()  # The scheduler forgets the commands that were ignored.
+
+    def _set_profile(self, profile: WorkerProfile) -> None:
         self._profile = profile
         self._downlink.bytes_per_second = self._uplink.bytes_per_second = profile.link_bytes_per_second
 
@@ -181,11 +196,12 @@ def run_profiled_worker(config: WorkerConfig, profile_path: Path) -> None:
     """Like `run_worker`, with the profile in `profile_path`, which SIGUSR1 reloads."""
 
     async def serve(stop: asyncio.Event) -> None:
-        asyncio.get_running_loop().add_signal_handler(
-            signal.SIGUSR1, lambda: worker.set_profile(load_profile(profile_path))
+        is_changed = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, is_changed.set)
+        worker = ProfiledWorker(config, load_profile(profile_path))
+        await run_until_stopped(
+            asyncio.Event(), worker.run(stop), worker.follow_profile(profile_path, is_changed)
         )
-        worker: ProfiledWorker = ProfiledWorker(config, load_profile(profile_path))
-        await worker.run(stop)
 
     configure_logging()
     compile_kernels()
