@@ -4,12 +4,20 @@ Usage: python -m benchmarks.simulation {ratios,night} --help
 """
 
 import argparse
-import itertools
+import functools
+import math
 import re
 from concurrent.futures import ProcessPoolExecutor
 
 from benchmarks.hostile_fleet.night import FLEETS, MEASURED_RUN, Night, describe_night
-from benchmarks.hostile_fleet.scenarios import CASES, SIMULATED_BEHAVIORS, force_splits, simulate_case
+from benchmarks.hostile_fleet.scenarios import (
+    CASES,
+    HEADROOMS,
+    SIMULATED_BEHAVIORS,
+    force_splits,
+    limit_coordinators,
+    simulate_case,
+)
 from privmm.testing.simulator.cluster import Settings
 
 
@@ -18,38 +26,46 @@ def get_case(options, name):
     return CASES[name].scale_rates(300 / options.workers)
 
 
-def measure_run(options, key):
-    name, behavior, seed = key
+def get_settings(options, name, headroom):
     settings = Settings(options.workers // 10, options.shards)
+    return limit_coordinators(settings, options.workers, get_case(options, name), headroom)
+
+
+def measure_run(options, name, settings, behavior, seed):
     with force_splits(options.splits):
         duration_s, cluster = simulate_case(
             settings, options.workers, get_case(options, name), behavior, seed
         )
     layout, estimate, *_ = list(cluster.choices.values())[-1]
-    return (
-        duration_s,
-        cluster.totals.sent_bytes + cluster.totals.received_bytes,
-        f"{layout.code.splits} x {layout.block_count}, {estimate.limit}",
-    )
+    plan = f"{layout.code.splits} x {layout.block_count}, {estimate.limit}"
+    return duration_s, cluster.totals.sent_bytes + cluster.totals.received_bytes, plan
 
 
 def print_ratios(options, pool):
-    names, seeds = [name for name in CASES if re.search(options.cases, name)], range(options.repeats)
-    keys = list(itertools.product(names, ("honest", *options.behaviors), seeds))
-    runs = dict(zip(keys, pool.map(measure_run, itertools.repeat(options), keys), strict=True))
-    for name in names:
-        case, healthy_s = get_case(options, name), [runs[name, "honest", seed][0] for seed in seeds]
-        _, size_bytes, plan = runs[name, "honest", 0]
-        line = f"{name}: {plan}, {max(healthy_s):.2f} s, {size_bytes / 1e6:.0f} MB"
+    rows = [
+        (name, headroom) for name in CASES if re.search(options.cases, name) for headroom in options.headrooms
+    ]
+    settings = pool.map(functools.partial(get_settings, options), *zip(*rows, strict=True))
+    futures = [
+        {
+            behavior: [
+                pool.submit(measure_run, options, name, row_settings, behavior, seed)
+                for seed in range(options.repeats)
+            ]
+            for behavior in ("honest", *options.behaviors)
+        }
+        for (name, _), row_settings in zip(rows, settings, strict=True)
+    ]
+    for (name, headroom), runs in zip(rows, futures, strict=True):
+        times_s = {behavior: [future.result()[0] for future in items] for behavior, items in runs.items()}
+        case, healthy_s = get_case(options, name), times_s.pop("honest")
+        _, size_bytes, plan = runs["honest"][0].result()
+        line = f"{name}, headroom {headroom}: {plan}, {max(healthy_s):.2f} s, {size_bytes / 1e6:.0f} MB"
         if case.macs_per_second and not case.large_percent:
             line += f", useful {case.mac_count / max(healthy_s) / options.workers / case.macs_per_second:.3f}"
-        ratios = {
-            item: max(runs[name, item, seed][0] for seed in seeds) / min(healthy_s)
-            for item in options.behaviors
-        }
-        print(
-            f"{line}, worst {max(ratios.values()):.2f};", ", ".join(f"{k} {v:.2f}" for k, v in ratios.items())
-        )
+        ratios = sorted(((max(items) / min(healthy_s), key) for key, items in times_s.items()), reverse=True)
+        verdict = "MISS" if ratios[0][0] > 2 else "ok"
+        print(f"{line}; {verdict}:", ", ".join(f"{key} {ratio:.2f}" for ratio, key in ratios), flush=True)
 
 
 def print_nights(options, pool):
@@ -78,6 +94,13 @@ def parse_options():
     add = ratios.add_argument
     add("--cases", default="", help=f"a regular expression that selects from {list(CASES)}")
     add("--behaviors", nargs="+", choices=SIMULATED_BEHAVIORS, default=SIMULATED_BEHAVIORS)
+    add(
+        "--headrooms",
+        type=float,
+        nargs="+",
+        default=[math.inf],
+        help=f"the coordinators' links over a healthy fleet's unlimited traffic, such as {HEADROOMS}",
+    )
     add("--repeats", type=int, default=10)
     add("--workers", type=int, default=300, help="T is a tenth of this")
     add("--shards", type=int, default=12)

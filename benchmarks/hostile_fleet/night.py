@@ -5,7 +5,13 @@ import random
 from collections import Counter
 from typing import NamedTuple
 
-from benchmarks.hostile_fleet.scenarios import SLOWDOWN, force_splits, list_fleet
+from benchmarks.hostile_fleet.scenarios import (
+    RAW_RATES,
+    SLOWDOWN,
+    build_coordinator_rates,
+    force_splits,
+    list_fleet,
+)
 from privmm.planning.cost_model import LinkRates
 from privmm.testing.simulator.cluster import Settings, SimulatedBatch, SimulatedCluster, SimulatedJob
 from privmm.testing.simulator.links import SimulatedClient
@@ -13,10 +19,6 @@ from privmm.testing.simulator.worker import SimulatedProfile
 
 FLEETS = ("swinging", "fixed", "full", "healthy")
 """A tenth lies in all but `healthy`. Half are slowed in the first two: a changing half, or honest ones."""
-RAW_RATES = LinkRates(2.7e9, 3.8e9, 3.95e9)
-"""Of all coordinators together, with raw TCP. journal/batch-scheduler.md has the measurement."""
-COORDINATOR_SPEEDS = (380, 440, 620, 700, 770, 840)
-"""Relative, from the peak outbound MB/s of each machine."""
 WORKER = SimulatedProfile(135e9, 4e8, memory_bytes=2700 << 20, disk_bytes=20 * 10**9)
 _INPUT_ENTRY_BYTES = 2
 
@@ -43,11 +45,8 @@ class Night(NamedTuple):
 
     @property
     def settings(self):
-        rates = [
-            LinkRates(*(self.link_factor * rate * speed / sum(COORDINATOR_SPEEDS) for rate in RAW_RATES))
-            for speed in COORDINATOR_SPEEDS
-        ]
-        return Settings(self.worker_count // 10, 4 * len(rates), 3328 << 20, tuple(rates))
+        rates = build_coordinator_rates(self.link_factor * RAW_RATES.total)
+        return Settings(self.worker_count // 10, 4 * len(rates), 3328 << 20, rates)
 
 
 MEASURED_RUN = Night(2, 10, splits=(27, 1, 2), client_count=4, client_bytes_per_second=75e6)

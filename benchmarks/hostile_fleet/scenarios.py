@@ -1,6 +1,7 @@
 """Fleets and workloads, shared by the simulator and by benchmarks/hostile.py."""
 
 import contextlib
+import functools
 import itertools
 import math
 import typing
@@ -11,6 +12,7 @@ import numpy as np
 
 from privmm.coding.parameters import Code
 from privmm.planning import planner
+from privmm.planning.cost_model import LinkRates
 from privmm.testing.profile import Behavior
 from privmm.testing.simulator.cluster import PRIME_COUNT, SimulatedCluster, SimulatedJob
 from privmm.testing.simulator.worker import TIMED_BEHAVIORS, SimulatedProfile
@@ -21,6 +23,12 @@ PROCESS_BEHAVIORS = (*typing.get_args(Behavior)[1:], "mix")
 SIMULATED_BEHAVIORS = (*PROCESS_BEHAVIORS, *TIMED_BEHAVIORS)
 UNTHROTTLED_MACS_PER_SECOND = 2e10
 UNTHROTTLED_BYTES_PER_SECOND = 1e9
+RAW_RATES = LinkRates(2.7e9, 3.8e9, 3.95e9)
+"""Of the six measured coordinators together, with raw TCP. See journal/batch-scheduler.md."""
+COORDINATOR_SPEEDS = (380, 440, 620, 700, 770, 840)
+"""Relative, from the peak outbound MB/s of each."""
+HEADROOMS = (0.25, 0.5, 1.0, 1.5, 2.0, 4.0, math.inf)
+"""The coordinators' raw links over the traffic that a healthy fleet would cause without their limit."""
 
 
 class Case(NamedTuple):
@@ -154,7 +162,29 @@ def simulate_case(settings, worker_count, case, behavior, seed):
         for worker, profile in profiles.items():
             worker.set_profile(profile)
         cluster.run_for(1.0)
+        cluster.byte_counts.clear()
     return cluster.run_jobs(build_jobs(case)), cluster
+
+
+def build_coordinator_rates(total_bytes_per_second):
+    """Return the rates of six coordinators in the proportions of the measured ones."""
+    factor = total_bytes_per_second / RAW_RATES.total / sum(COORDINATOR_SPEEDS)
+    return tuple(LinkRates(*(factor * speed * rate for rate in RAW_RATES)) for speed in COORDINATOR_SPEEDS)
+
+
+@functools.cache
+def measure_demand(settings, worker_count, case):
+    """Return the bytes per second that six coordinators move for a healthy fleet, if nothing limits them."""
+    settings = settings._replace(coordinator_rates=build_coordinator_rates(1e15))
+    duration_s, cluster = simulate_case(settings, worker_count, case, "honest", 0)
+    return cluster.byte_counts.total() / duration_s
+
+
+def limit_coordinators(settings, worker_count, case, headroom):
+    if headroom == math.inf:
+        return settings
+    rates = build_coordinator_rates(headroom * measure_demand(settings, worker_count, case))
+    return settings._replace(coordinator_rates=rates)
 
 
 def simulate_swings(settings, case, swings, seed):

@@ -63,6 +63,7 @@ def draw_control_frame(rng, cell_ids, sharing_ids):
     choices = [
         messages.Heartbeat(),
         messages.Release(rng.choice(cell_ids[-20:])),
+        messages.PieceHeld(rng.choice(cell_ids[-20:])),
         messages.ShareHeld(sharing_id),
         messages.ShareLost(sharing_id),
         messages.StatusReport(draw_status(rng)),
