@@ -64,6 +64,7 @@ def parse_arguments(**defaults):
     add("--macs-per-second", type=float, help="of a worker at full speed; needed by --slowed")
     add("--slowed", type=int, default=0, help=f"workers that are {SLOWDOWN}x slower")
     add("--swing-period-s", type=float, help="redraw the slowed workers this often")
+    add("--background-checks", action="store_true", help="compute the expected values during the night")
     add("--events", type=Path, help="write each job's times and traffic here, as JSON lines")
     parser.set_defaults(**defaults)
     arguments = parser.parse_args()
@@ -161,17 +162,18 @@ class Night:
             repeats[a, b] += 1
         features = {names[0]: self.cohorts[a] for names, (a, _) in pairs_by_names.items()}
         weights = {names[1]: self.models[b] for names, (_, b) in pairs_by_names.items()}
+        executor, compute_summary = ThreadPoolExecutor(1), self._checker.compute_expected_summary
         expected = {
-            (a, b): self._checker.compute_expected_summary(self.cohorts[a], self.models[b])
-            for a, b in repeats
+            (a, b): executor.submit(compute_summary, self.cohorts[a], self.models[b]) for a, b in repeats
         }
+        executor.shutdown(wait=not arguments.background_checks)
 
         def check_product(product, blocks):
             pair, finished_s = (
                 pairs_by_names[product.features, product.weights],
                 time.monotonic() - started_at,
             )
-            if self._checker.summarize_product(blocks) != expected[pair]:
+            if self._checker.summarize_product(blocks) != expected[pair].result():
                 raise privmm.JobFailedError(f"the product of cohort and model {pair} is wrong")
             times = {"submitted_s": product.job.info.submitted_at - wall_started_at, "finished_s": finished_s}
             self._record_event(
