@@ -45,6 +45,27 @@ def test_fill_missing_rounds_no_other_value(tmp_path, name):
     assert read_matrix(source, fill_missing="-1.5", fractional_bits=1)[0] == [[2 * LARGE, -3], [-3, 4]]
 
 
+@pytest.mark.parametrize("name", SOURCES)
+def test_fill_missing_takes_a_value_for_each_column(tmp_path, name):
+    source, options = SOURCES[name](tmp_path), {"fractional_bits": 1}
+    if name in ("list", "masked"):
+        with pytest.raises(InvalidInputError, match="column_names"):
+            read_matrix(source, fill_missing={"a": 1})
+        options["column_names"] = ["a", "b"]
+    medians = pd.Series({"b": 0.5, "a": -3, "other": 9})
+    medians.to_csv(tmp_path / "medians.csv")
+    for values in (dict(medians), medians, "b=0.5,a=-3", str(tmp_path / "medians.csv")):
+        assert read_matrix(source, fill_missing=values, **options)[0] == [[2 * LARGE, 1], [-6, 4]]
+    with pytest.raises(InvalidInputError, match=r"'a'.*missing value"):
+        read_matrix(source, fill_missing={"b": 0}, **options)
+
+
+def test_fill_values_follow_their_columns_through_part_files(tmp_path):
+    FRAME[:1].to_parquet(tmp_path / "part-0.parquet")
+    FRAME[["b", "a"]][1:].to_parquet(tmp_path / "part-1.parquet")
+    assert read_matrix(tmp_path, fill_missing={"a": 5, "b": 6})[0] == [[LARGE, 6], [5, 2]]
+
+
 def test_default_value_bits_hold_the_fill_value_whether_or_not_it_is_used():
     for mask in (False, True):
         rows, matrix = read_matrix(np.ma.array([[1]], np.int8, mask=mask), fill_missing=1000)
@@ -72,7 +93,7 @@ def test_empty_rows_are_filled_on_request(tmp_path):
     assert read_matrix(tmp_path / "a.csv", fill_missing=7, skip_empty_rows=False)[0] == [[1, 2], [7, 7]]
 
 
-@pytest.mark.parametrize("value", [np.nan, np.inf, "mean", True, 2**70, [1]])
+@pytest.mark.parametrize("value", [np.nan, np.inf, "mean", True, 2**70, [1], {"a": np.nan}, "a=x"])
 def test_invalid_fill_value_is_refused(value):
     with pytest.raises(InvalidInputError, match="fill_missing must be a number"):
         read_matrix([[1]], fill_missing=value)

@@ -5,7 +5,7 @@ from fractions import Fraction
 import numpy as np
 import pytest
 
-from privmm.client.formats import text
+from privmm.client.formats.text import reader
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
 
@@ -13,7 +13,7 @@ from tests.formats.reading import read_matrix
 @pytest.fixture(params=["one_segment", "many_segments"])
 def read_text(request, tmp_path, monkeypatch):
     if request.param == "many_segments":
-        monkeypatch.setattr(text, "_SEGMENT_LENGTH", 12)
+        monkeypatch.setattr(reader, "_SEGMENT_LENGTH", 12)
 
     def read(content, name="a.csv", **options):
         data = content if isinstance(content, bytes) else content.encode()
@@ -89,21 +89,20 @@ def test_layouts(read_text, content, options, expected):
         ("a,b\n1,2\n,\n3,4\n", "line 3, column 'a': missing"),
         ("a,b\n1,2\n,\n", "line 3, column 'a': missing.*skip_empty_rows"),
         ("1;2;3\r\n;;\r\n;;", "line 2, column 0.*missing.*skip_empty_rows"),
-        ("0\n5\n", "line 1.*pandas.*header="),
-        ("0,1\n2,3\n", "line 1.*pandas.*header="),
-        ("0,1,2\n3,9,9\n", "line 1.*pandas.*header="),
+        ("0\n5\n", "line 1.*'0'.*header="),
+        ("0,1\n2,3\n", "line 1.*'0'.*header="),
+        ("0,1,2\n3,9,9\n", "line 1.*'0'.*header="),
         ("w\n1\n\n2\n", "line 3, column 'w': missing"),
         ('w\n1\n""\n', "line 3, column 'w': missing"),
         ("1,nan\n", "line 1, column 1.*missing"),
         ("NA,2\n3,4\n", "line 1, column 0.*missing"),
-        (",2\n3,4\n", "line 1.*missing value.*header="),
+        (",2\n3,4\n", "line 1.*header="),
         ("1,abc\n3,4\n", "line 1.*'abc'.*header="),
         ("w\nabc\n1\n", "line 2.*'abc' is not a number"),
         (",w\np1,abc\np2,1\n", "line 2.*'abc' is not a number"),
         ("region,2020\nnorth,4\n", "line 1.*'region'.*header="),
-        ("0,1,2\n5,6,7\n", "line 1.*pandas.*header="),
+        ("0,1,2\n5,6,7\n", "line 1.*'0'.*header="),
         ("a,b\n1,2\nx,3\n", "line 3.*'x'.*id_column=0"),
-        ("a,b\n" + "1,2\n" * 300 + "007,3\n", "line 302.*'007'.*id_column=0"),
         ("a,b\n12%,2\n", "'12%' is not a number"),
         ("a,b\n1,0x10\n", "'0x10' is not a number"),
         ("a;b\n1;1.234\n", "line 2.*'1.234'.*decimal="),
@@ -138,6 +137,117 @@ def test_numeric_ids_without_a_known_name_need_id_column(read_text, header, ids)
     assert read_text(content, id_column=False)[0] == [[row_id, row_id % 3] for row_id in ids]
 
 
+@pytest.mark.parametrize(
+    "content",
+    [
+        "2020,2021\n1,2\n3,4\n",
+        "2020,2021\n5000,300\n1200,800\n",
+        "2019;2020;2021\n0,5;1,5;2,5\n",
+        "2021,2019\n1,2\n",
+        "250,401,428\n1,0,0\n0,1,0\n",
+        "250.00,401.9\n1,0\n0,1\n",
+        "400\t410\t420\n0.25\t0.5\t0.75\n",
+        "7157 1956 672\n3 0 1\n",
+        "1,2,3,4,5\n0,2,1,0,0\n",
+        "2,3,5,7,11,13,17,19\n0,2,1,0,0,1,1,0\n",
+        "icd10,250,401\np1,1,0\n",
+        "202601|202602\n7|1\n",
+    ],
+)
+def test_first_row_of_years_or_codes_needs_header(read_text, content):
+    with pytest.raises(InvalidInputError, match=r"line 1.*header=True.*header=False"):
+        read_text(content)
+    options = {"fractional_bits": 4, "delimiter": next(mark for mark in ";\t| ," if mark in content)}
+    options["id_column"] = 0 if "p1" in content else None
+    line_count = content.count("\n")
+    assert len(read_text(content, header=True, **options)[0]) == line_count - 1
+    assert len(read_text(content, header=False, **options)[0]) == line_count
+
+
+@pytest.mark.parametrize(
+    ("content", "line_number"),
+    [
+        ("age,visits\n101,102\n54,2\n", 2),
+        ("age,visits\n2020,2021\n54,2\n", 2),
+        ("a,b,c,d,e\n1,2,3,4,5\n54,2,0,0,0\n", 2),
+        ("id,age,visits\ncode,101,102\np1,54,2\n", 2),
+        ("Cohort\n\nage,visits\n101,102\n54,2\n", 4),
+        ("age,visits\n30525,8867\n54,2\n", 2),
+    ],
+)
+def test_second_header_row_is_not_a_patient(read_text, content, line_number):
+    with pytest.raises(InvalidInputError, match=rf"line {line_number}.*skip_rows={line_number - 1}"):
+        read_text(content)
+    assert [row[:2] for row in read_text(content, header=True, skip_rows=line_number - 1)[0]] == [[54, 2]]
+    assert len(read_text(content, header=True)[0]) == 2
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "expected"),
+    [
+        ("0,5\n1,5\n2,5\n", {}, [0.5, 1.5, 2.5]),
+        ("1,25\n-2,75\n", {}, [1.25, -2.75]),
+        ("3,1\n-0,3\n", {}, [3.1, -0.3]),
+        ("3,1\n1,05\n", {}, [3.1, 1.05]),
+        ("# Risk model\n0,5\n1,5\n", {}, [0.5, 1.5]),
+        ("0,5\r\n1,5\r\n\r\n", {"header": False}, [0.5, 1.5]),
+        ("1,3\n2,7\n", {"fractional_bits": 20}, [1.3, 2.7]),
+        ("12,125\n", {"fractional_bits": 20}, [12.125]),
+        ("1,0\n2,0\n", {"fractional_bits": 20}, [1, 2]),
+        ("1,3\n2,7\n", {"expects_decimals": True}, [1.3, 2.7]),
+    ],
+)
+def test_column_of_decimal_commas_is_not_two_columns(read_text, content, options, expected):
+    with pytest.raises(InvalidInputError, match="decimal=',' or delimiter=','"):
+        read_text(content, **options)
+    rows, _ = read_text(content, **options | {"decimal": ",", "fractional_bits": 20})
+    assert [value / 2**20 for [value] in rows] == pytest.approx(expected, abs=1e-6)
+    assert read_text(content, **options, delimiter=",")[1].column_count == 2
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [[1, 2], [3, 4]],
+        [[5, 6], [7, 8]],
+        [[1, 0], [0, 1]],
+        [[3, 5]],
+        [[1, 2, 3], [0, 1, 0]],
+        [[100, 200], [30, 40]],
+        [[1000], [1]],
+        [[1, 2, 3, 4, 5], [6, 7, 8, 9, 10]],
+        [[100, 101], [102, 103]],
+    ],
+    ids=str,
+)
+def test_plain_matrix_needs_no_option(read_text, rows):
+    assert read_text("".join(",".join(map(str, row)) + "\n" for row in rows))[0] == rows
+
+
+@pytest.mark.parametrize(
+    ("content", "advice", "options", "expected_names"),
+    [
+        ("Cohort,,\n,,\n54,2,7\n", "skip_rows=2 for a title", {"skip_rows": 2}, None),
+        ("v,v,w\n7,1,4\n54,2,7\n", "skip_rows=1 .* header=True", {"skip_rows": 1, "header": True}, "714"),
+        ("v,v,w\n54,2,7\n", "only header=True", {"header": True}, "vvw"),
+    ],
+)
+def test_advice_on_repeated_names_gives_the_table(read_text, content, advice, options, expected_names):
+    with pytest.raises(InvalidInputError, match=advice):
+        read_text(content)
+    rows, matrix = read_text(content, **options)
+    assert (rows, matrix.column_names) == ([[54, 2, 7]], expected_names and list(expected_names))
+
+
+@pytest.mark.parametrize("delimiter", " \t")
+def test_plink_raw_holds_genotypes_by_individual(read_text, delimiter):
+    content = "FID IID PAT MAT SEX PHENOTYPE rs1_A rs2_G\nF1 007 0 0 1 -9 0 2\nF1 7 007 0 NA NA 1 NA\n"
+    rows, matrix = read_text(content.replace(" ", delimiter), "a.raw", fill_missing=0)
+    assert (rows, matrix.row_ids, matrix.column_names) == ([[0, 2], [1, 0]], ["007", "7"], ["rs1_A", "rs2_G"])
+    options = {"ignore_columns": ["FID", "PAT", "MAT", "PHENOTYPE"], "fill_missing": 0}
+    assert read_text(content, "a.raw.gz", **options)[0] == [[1, 0, 2], [0, 1, 0]]
+
+
 @pytest.mark.parametrize("bounds", [(0, 3), (0, 100), (-(2**15), 2**15), (10**5, 10**6)], ids=str)
 def test_random_values_are_not_taken_for_ids(read_text, bounds):
     generator = np.random.default_rng(5)
@@ -160,7 +270,7 @@ def test_decimals_round_as_exact_fractions(read_text, fractional_bits):
 @pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_NONNUMERIC, csv.QUOTE_ALL])
 @pytest.mark.parametrize("delimiter", ",;\t")
 def test_random_ids_across_segment_boundaries(tmp_path, monkeypatch, quoting, delimiter):
-    monkeypatch.setattr(text, "_SEGMENT_LENGTH", 100)
+    monkeypatch.setattr(reader, "_SEGMENT_LENGTH", 100)
     generator = np.random.default_rng(4)
     values = generator.integers(-(2**63), 2**63, (600, 2)).tolist()
     ids = ["p" + "".join(generator.choice(list('ab01é,;" \n'), index % 3)) + "q" for index in range(600)]

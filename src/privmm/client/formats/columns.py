@@ -6,18 +6,21 @@ from dataclasses import dataclass
 from numbers import Integral
 
 from privmm.client.formats.names import format_names
-from privmm.client.formats.options import PartitionKey, ReadOptions
+from privmm.client.formats.options import PartitionKey, ReadSettings
 from privmm.errors import InvalidInputError
 
+UNUSED_ADVICE = "With missing_weights='zero', a column of features that no model lists may hold anything."
 _ID_NAME_PATTERN = re.compile(
-    r"(?i:(.*[\W_])?(id|ids|identifier|iid|fid|eid|mrn)|id[\W_].*"
-    r"|(patient|person|subject|sample|member|record|row|feature|user|rs)id)|.*[a-z]I[Dd]"
+    r"(?i:(.*[\W_])?(id|ids|identifier|iid|fid|eid|mrn|seqn)|id[\W_].*|(pat|pt|patient|person|participant"
+    r"|u?subj|subject|study|case|enrol|sample|member|record|row|feature|user|rs)id)|.*[a-z]I[Dd]"
 )
 _LEADING_ID_NAME_PATTERN = re.compile(
     r"index|key|name|row|row.?names?|patient|person|subject|sample|member|feature|feature.?name"
     r"|variable|term|gene|snp|variant|code|(patient|subject|sample|member|record).?(no\.?|number|key)",
     re.IGNORECASE,
 )
+_PLINK_NAMES = ["FID", "IID", "PAT", "MAT", "SEX", "PHENOTYPE"]
+"""The columns that precede the genotypes in the .raw format."""
 _INDEX_LEVEL_PATTERN = re.compile(r"__index_level_\d+__|__null_dask_index__")
 _UNNAMED_PATTERN = re.compile(rf"|Unnamed: 0|\.\.\.1|{_INDEX_LEVEL_PATTERN.pattern}")
 
@@ -27,7 +30,8 @@ class ColumnSelection:
     id_index: int | None
     id_name: str | None
     value_indexes: list[int]
-    may_hide_ids: bool = False
+    unused_indexes: set[int]
+    may_hide_ids: bool
     """Whether id_column is unset and no column with a name holds the row IDs, so a value column might."""
 
 
@@ -40,7 +44,7 @@ def select_columns(
     description: str,
     names: Sequence[str],
     has_text: Callable[[int], bool],
-    options: ReadOptions,
+    options: ReadSettings,
     index_columns: Sequence[int] = (),
     empty_columns: Sequence[int] = (),
 ) -> ColumnSelection:
@@ -55,26 +59,30 @@ def select_columns(
     if isinstance(ignore_columns, str | int):
         ignore_columns = [ignore_columns]
     ignore_columns = [key for key in ignore_columns if not isinstance(key, PartitionKey) or key in names]
+    if not ignore_columns and list(names[: len(_PLINK_NAMES)]) == _PLINK_NAMES:
+        ignore_columns = [name for name in _PLINK_NAMES if name != "IID"]
     ignored = {_find_column(description, names, "ignore_columns", key) for key in ignore_columns}
     levels = [index for index, name in enumerate(names) if _INDEX_LEVEL_PATTERN.fullmatch(name)]
     index_columns = [index for index in dict.fromkeys([*index_columns, *levels]) if index not in ignored]
     ignored.update(index_columns, empty_columns)
     candidates = [index for index in range(len(names)) if index not in ignored]
     id_column = options.get("id_column")
-    if id_column is False:
-        return ColumnSelection(None, None, candidates)
-    if len(candidates) > 1 and _UNNAMED_PATTERN.fullmatch(names[candidates[0]]):
+    if id_column is not False and len(candidates) > 1 and _UNNAMED_PATTERN.fullmatch(names[candidates[0]]):
         index_columns = [*index_columns, candidates.pop(0)]
-    if isinstance(id_column, PartitionKey):
-        return ColumnSelection(None, None, candidates)
-    if id_column is None:
+    if id_column is False or isinstance(id_column, PartitionKey):
+        id_index = None
+    elif id_column is None:
         id_index = _detect_id_column(description, names, has_text, index_columns, candidates)
     else:
         id_index = _find_column(description, names, "id_column", id_column)
     is_named = id_index is not None and not _UNNAMED_PATTERN.fullmatch(names[id_index])
     id_name = names[id_index] if id_index is not None and is_named else None
     value_indexes = [index for index in candidates if index != id_index]
-    return ColumnSelection(id_index, id_name, value_indexes, id_column is None and not is_named)
+    used = options.get("used_columns")
+    unused_indexes = set() if used is None else {i for i in value_indexes if names[i] not in used}
+    return ColumnSelection(
+        id_index, id_name, value_indexes, unused_indexes, id_column is None and not is_named
+    )
 
 
 def _detect_id_column(

@@ -9,13 +9,13 @@ from numpy.typing import NDArray
 
 from privmm.client.formats.columns import select_columns
 from privmm.client.formats.names import DefaultNames, format_label, format_row_ids
-from privmm.client.formats.options import ReadOptions
+from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.tables import TableLayout, get_arrow_dtype
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 
 
-def open_frame(frame: Any, options: ReadOptions) -> MatrixReader:
+def open_frame(frame: Any, options: ReadSettings) -> MatrixReader:
     """Open a pandas DataFrame. The levels of its index follow its columns, as in a Parquet file."""
     description = "The DataFrame"
     index, column_count = frame.index, frame.shape[1]
@@ -36,6 +36,8 @@ def open_frame(frame: Any, options: ReadOptions) -> MatrixReader:
         has_text = is_object and any(isinstance(value, str | bytes) for value in get_column(column).array[:1])
         return None if has_text else dtype
 
+    if has_default_names := _is_default_index(frame.columns):
+        options = {**options, "used_columns": None}
     selection = select_columns(
         description, names, lambda column: get_dtype(column) is None, options, range(column_count, len(names))
     )
@@ -59,7 +61,7 @@ def open_frame(frame: Any, options: ReadOptions) -> MatrixReader:
             yield layout.convert_rows(reader, converter, rows, partial(get_values, rows))
 
     reader = layout.create_reader(len(frame), read_blocks)
-    if _is_default_index(frame.columns):
+    if has_default_names:
         reader.column_names = DefaultNames(layout.column_names)
     if selection.id_index is not None:
         ids = get_column(selection.id_index)

@@ -15,7 +15,7 @@ from privmm.client.formats.containers import open_hdf5, open_member, open_npz, o
 from privmm.client.formats.locations import FileStatus, Location, RemoteLocation, parse_location
 from privmm.client.formats.missing import parse_fill_value
 from privmm.client.formats.names import DefaultNames, check_label_count, format_row_ids
-from privmm.client.formats.options import ReadOptions
+from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.partitions import PartitionedTable
 from privmm.client.formats.source import MatrixReader, MatrixSource, translate_read_errors
 from privmm.client.formats.suffixes import (
@@ -37,7 +37,7 @@ def open_source(
     value_bits: int | None = None,
     fractional_bits: int | None = None,
     converter: ValueConverter | None = None,
-    **options: Unpack[ReadOptions],
+    **options: Unpack[ReadSettings],
 ) -> MatrixSource:
     """Open an array-like, a SciPy sparse matrix, a frame, an Arrow table, a path or a URL for one pass.
 
@@ -50,7 +50,7 @@ def open_source(
     """
     value_bits = _check_bit_count("value_bits", value_bits, 1, MAX_VALUE_BITS)
     fractional_bits = _check_bit_count("fractional_bits", fractional_bits, 0, MAX_FRACTIONAL_BITS)
-    if unknown_names := sorted(options.keys() - ReadOptions.__annotations__.keys()):
+    if unknown_names := sorted(options.keys() - ReadSettings.__annotations__.keys()):
         raise InvalidInputError(
             f"Unknown reader option {unknown_names[0]!r}. Use {', '.join(ReadOptions.__annotations__)}."
         )
@@ -58,6 +58,8 @@ def open_source(
         if not isinstance(options.get(name), bool | None):
             raise InvalidInputError(f"{name} must be True or False, not {options.get(name)!r}.")
     fill_value = parse_fill_value(options.get("fill_missing"))
+    if fractional_bits:
+        options["expects_decimals"] = True
     with ExitStack() as resources:
         if isinstance(source, str | os.PathLike | Location):
             location = parse_location(source)
@@ -67,9 +69,9 @@ def open_source(
             with translate_read_errors(f"the {type(source).__name__}"):
                 reader = _open_object(source, options)
         _apply_label_options(reader, options)
-        reader.fill_value = fill_value
-        if fill_value:
-            reader.dtype_bits = max(reader.dtype_bits, math.ceil(abs(fill_value)).bit_length() + 1)
+        reader.fill_value, reader.used_columns = fill_value, options.get("used_columns")
+        for number in fill_value.values() if isinstance(fill_value, dict) else [fill_value or 0]:
+            reader.dtype_bits = max(reader.dtype_bits, math.ceil(abs(number)).bit_length() + 1)
         default_bits = min(reader.dtype_bits + (fractional_bits or 0), MAX_VALUE_BITS)
         converter = converter or ValueConverter(value_bits or default_bits, fractional_bits)
         return MatrixSource(reader, converter, resources.pop_all())
@@ -83,7 +85,7 @@ def _check_bit_count(name: str, value: object, minimum: int, maximum: int) -> in
     return int(value)
 
 
-def _apply_label_options(reader: MatrixReader, options: ReadOptions) -> None:
+def _apply_label_options(reader: MatrixReader, options: ReadSettings) -> None:
     for name, count in (("column_names", reader.column_count), ("row_ids", reader.row_count)):
         value: Any = options.get(name)
         own_labels = getattr(reader, name)
@@ -106,7 +108,7 @@ def _apply_label_options(reader: MatrixReader, options: ReadOptions) -> None:
         setattr(reader, name, labels)
 
 
-def _open_object(source: Any, options: ReadOptions) -> MatrixReader:
+def _open_object(source: Any, options: ReadSettings) -> MatrixReader:
     # An instance implies that its library is loaded, so none is imported here.
     pandas, sparse = sys.modules.get("pandas"), sys.modules.get("scipy.sparse")
     library_name = type(source).__module__.partition(".")[0]
@@ -135,7 +137,7 @@ def _open_object(source: Any, options: ReadOptions) -> MatrixReader:
 
 
 def _open_location(
-    location: Location, options: ReadOptions, resources: ExitStack, needs_dtype_bits: bool
+    location: Location, options: ReadSettings, resources: ExitStack, needs_dtype_bits: bool
 ) -> MatrixReader:
     status, suffix, description = location.get_status(), get_suffix(location), str(location)
     if suffix == ".zarr" and (isinstance(location, RemoteLocation) or status or location.is_directory()):
@@ -171,10 +173,12 @@ def _open_seekable(status: FileStatus) -> BinaryIO:
     return status.location.open_input()
 
 
-def _open_table(status: FileStatus, options: ReadOptions, resources: ExitStack) -> MatrixReader:
+def _open_table(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:
     # These modules import pyarrow, which the other formats do not need.
     from privmm.client.formats.parquet import open_parquet
-    from privmm.client.formats.text import open_text
+    from privmm.client.formats.text.reader import open_text
 
     is_text = get_suffix(status.location) in TEXT_SUFFIXES  # A Parquet part may have any suffix, or none.
-    return (open_text if is_text else open_parquet)(status, options, resources)
+    reader = (open_text if is_text else open_parquet)(status, options, resources)
+    reader.used_columns = options.get("used_columns")
+    return reader

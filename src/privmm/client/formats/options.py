@@ -1,6 +1,6 @@
 """Reader options."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from typing import Literal, TypedDict
 
 
@@ -27,7 +27,8 @@ class ReadOptions(TypedDict, total=False):
         row_ids: The same for the rows (arrays and containers).
         partition_columns: The keys of key=value directories that are read as columns of values.
         allow_duplicate_ids: Whether a row ID may occur in two files of a directory.
-        fill_missing: The number that replaces each missing value.
+        fill_missing: The number that replaces each missing value, or one for each column name: a mapping,
+            "NAME=VALUE,NAME=VALUE", or the path of a table.
         raw_values: Whether to read the stored numbers, whatever scale or missing value the file declares.
     """
 
@@ -45,5 +46,18 @@ class ReadOptions(TypedDict, total=False):
     row_ids: Iterable[object] | str | Literal[False] | None
     partition_columns: Sequence[str] | None
     allow_duplicate_ids: bool | None
-    fill_missing: float | str | None
+    fill_missing: float | str | Mapping[str, float] | None
     raw_values: bool | None
+
+
+class ReadSettings(ReadOptions, total=False):
+    """The user's options, and what the caller knows about the use of the matrix.
+
+    Attributes:
+        expects_decimals: Whether the values are meant to be decimals, so that `1,3` may be one number.
+        used_columns: Any other named column may hold anything, and is read as 0. It is not left out,
+            because workers see the shape.
+    """
+
+    expects_decimals: bool
+    used_columns: Container[str] | None

@@ -12,7 +12,7 @@ from pyarrow import ArrowInvalid
 
 from privmm.client.formats.bands import Band, assemble_rows
 from privmm.client.formats.locations import FileStatus
-from privmm.client.formats.options import ReadOptions
+from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.parquet_sources import RowGroups, open_row_groups
 from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.tables import ArrowLayout, get_batch_values
@@ -51,7 +51,7 @@ class _ReaderPool:
             return reader.read_row_group(group_index, [index], use_threads=False).column(0)
 
 
-def open_parquet(status: FileStatus, options: ReadOptions, resources: ExitStack) -> MatrixReader:
+def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:
     try:
         metadata, schema, iterate_spans = open_row_groups(status, resources)
     except ArrowInvalid as error:

@@ -12,14 +12,15 @@ import numpy as np
 from privmm.client.formats.columns import is_id_name
 from privmm.client.formats.directories import Part, list_parts
 from privmm.client.formats.locations import FileStatus, Location
+from privmm.client.formats.missing import get_column_fill
 from privmm.client.formats.names import check_unique_names, format_names, format_row_ids
-from privmm.client.formats.options import PartitionKey, ReadOptions
+from privmm.client.formats.options import PartitionKey, ReadSettings
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader, translate_read_errors
 from privmm.client.formats.values import MAX_VALUE_BITS, FloatConverter, IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
 
-TableOpener = Callable[[FileStatus, ReadOptions, ExitStack], MatrixReader]
+TableOpener = Callable[[FileStatus, ReadSettings, ExitStack], MatrixReader]
 
 
 class _OpenPart(NamedTuple):
@@ -31,7 +32,7 @@ class _OpenPart(NamedTuple):
 class PartitionedTable:
     """Concatenates the rows of the files. Their columns are matched by name with those of the first."""
 
-    def __init__(self, directory: Location, options: ReadOptions, open_table: TableOpener) -> None:
+    def __init__(self, directory: Location, options: ReadSettings, open_table: TableOpener) -> None:
         self._directory, self._options, self._open_table = directory, options, open_table
         self._parts = list_parts(directory)
         keys, id_column = list(self._parts[0].keys), options.get("id_column")
@@ -43,7 +44,7 @@ class PartitionedTable:
                 "Change partition_columns."
             )
         self._id_key = id_column if isinstance(id_column, str) and id_column in keys else None
-        self._part_options: ReadOptions = {
+        self._part_options: ReadSettings = {
             **options,
             "id_column": PartitionKey(self._id_key) if self._id_key else id_column,
             # Polars also stores each key as a column of the files.
@@ -164,8 +165,12 @@ class PartitionedTable:
         self, part: Part, table: MatrixReader, converter: ValueConverter, preferred_row_count: int
     ) -> Generator[IntegerBlock]:
         """Yield the blocks of `table` with the columns of the first file, followed by the keys' values."""
-        texts = [part.keys[key] for key in self._value_keys]
-        cells = [table.fill_value if text is None else _parse_key_value(text) for text in texts]
+        cells = [
+            get_column_fill(table.fill_value, key)
+            if (text := part.keys[key]) is None
+            else _parse_key_value(text)
+            for key in self._value_keys
+        ]
         constants = converter.convert_block(
             np.array([cells], object), lambda row, column: f"{table.description}, partition_columns[{column}]"
         )

@@ -1,14 +1,16 @@
 """The one-pass stream of integer row blocks that every reader provides."""
 
-from collections.abc import Callable, Collection, Generator, Iterable, Iterator
+from collections.abc import Callable, Collection, Container, Generator, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.client.formats.missing import fill_missing_values
+from privmm.client.formats.missing import FillValue, Substitutes
+from privmm.client.formats.names import DefaultNames
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.values import CellLocator, IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError, PrivmmError
@@ -36,9 +38,24 @@ class MatrixReader:
     row_id_name: str | None = None
     may_hide_ids: bool = False
     """Whether the source is a table that may have row IDs which the default rules did not recognize."""
-    fill_value: int | float | None = None
+    fill_value: FillValue = None
+    used_columns: Container[str] | None = None
     vector_names: Collection[str] = ()
     """The vectors of a container, which column_names and row_ids may name."""
+
+    @cached_property
+    def substitutes(self) -> Substitutes | None:
+        names, used_columns = self.column_names, self.used_columns
+        if names is None and isinstance(self.fill_value, dict):
+            raise InvalidInputError(
+                f"{self.description} has no column_names, so fill_missing must be one number."
+            )
+        unused_names = set()
+        if names and used_columns is not None and not isinstance(names, DefaultNames):
+            unused_names = {name for name in names if name not in used_columns}
+        if self.fill_value is None and not unused_names:
+            return None
+        return Substitutes(names or [""] * self.column_count, self.fill_value, unused_names)
 
     def convert_block(
         self,
@@ -47,8 +64,8 @@ class MatrixReader:
         first_row: int,
         column_indexes: list[int] | None = None,
     ) -> IntegerBlock:
-        if self.fill_value is not None:
-            values = fill_missing_values(values, self.fill_value)
+        if self.substitutes:
+            values = self.substitutes.replace_cells(values, column_indexes or slice(None))
         return converter.convert_block(values, self.create_locator(first_row, column_indexes))
 
     def create_locator(self, first_row: int, column_indexes: list[int] | None = None) -> CellLocator:

@@ -5,7 +5,9 @@ from pathlib import PurePath
 from privmm.client.formats.locations import PathOrUrl, parse_location
 
 _CODECS = {"": None, ".gz": "gzip", ".bgz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
-TEXT_SUFFIXES = tuple(suffix + compression for compression in _CODECS for suffix in (".csv", ".tsv", ".txt"))
+TEXT_SUFFIXES = tuple(
+    suffix + compression for compression in _CODECS for suffix in (".csv", ".tsv", ".txt", ".raw")
+)
 PARQUET_SUFFIXES = (".parquet", ".pq", ".c000")
 HDF5_SUFFIXES = (".h5", ".hdf5")
 OUTPUT_SUFFIXES = (".npy", ".parquet", ".pq", ".csv", ".tsv", ".csv.gz", ".tsv.gz")

@@ -11,9 +11,9 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from privmm.client.formats.columns import ColumnSelection, select_columns
+from privmm.client.formats.columns import UNUSED_ADVICE, ColumnSelection, select_columns
 from privmm.client.formats.names import format_row_ids
-from privmm.client.formats.options import ReadOptions
+from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.provenance import FRACTIONAL_BITS_KEY
 from privmm.client.formats.source import READ_SIZE_BYTES, BlockReader, MatrixReader, check_unscaled
 from privmm.client.formats.table_writers import ID_COLUMN_KEY
@@ -46,10 +46,12 @@ class TableLayout:
         self.groups: dict[np.dtype[Any], list[int]] = defaultdict(list)
         for column, index in enumerate(self.value_indexes):
             dtype = get_dtype(index)
+            if index in selection.unused_indexes and (dtype is None or dtype.kind == "O"):
+                continue
             if dtype is None:
                 raise InvalidInputError(
                     f"{description}: column {names[index]!r} does not have a numeric type. "
-                    "Convert it, make it the id_column, or list it in ignore_columns."
+                    f"Convert it, make it the id_column, or list it in ignore_columns. {UNUSED_ADVICE}"
                 )
             self.groups[dtype].append(column)
         self.dtype_bits = max(map(get_dtype_bits, self.groups), default=64)
@@ -84,7 +86,7 @@ class TableLayout:
         get_values returns the given table columns, with missing values masked.
         """
         band = band or range(reader.column_count)
-        block = np.empty((len(rows), len(band)), converter.dtype)
+        block = np.zeros((len(rows), len(band)), converter.dtype)
         for dtype, group in self.groups.items():
             if columns := group[bisect_left(group, band.start) : bisect_left(group, band.stop)]:
                 values = get_values([self.value_indexes[column] for column in columns], dtype)
@@ -98,7 +100,7 @@ class TableLayout:
 class ArrowLayout(TableLayout):
     """The layout of an Arrow schema, with what pandas and privmm record in its metadata."""
 
-    def __init__(self, description: str, schema: Any, row_count: int, options: ReadOptions) -> None:
+    def __init__(self, description: str, schema: Any, row_count: int, options: ReadSettings) -> None:
         names, types, metadata = schema.names, schema.types, schema.metadata or {}
         check_unscaled(description, int(metadata.get(FRACTIONAL_BITS_KEY.encode(), 0)), options)
         pandas_index = (schema.pandas_metadata or {}).get("index_columns", [])
@@ -144,7 +146,7 @@ class ArrowLayout(TableLayout):
             start = rows.stop
 
 
-def open_arrow_stream(source: Any, options: ReadOptions) -> MatrixReader:
+def open_arrow_stream(source: Any, options: ReadSettings) -> MatrixReader:
     """Open a table or a column that implements the Arrow C stream interface."""
     description = f"The {type(source).__name__}"
     columns = pa.chunked_array(source) if len(getattr(source, "shape", ())) == 1 else None

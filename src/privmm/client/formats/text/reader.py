@@ -16,18 +16,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from privmm.client.formats.locations import FileStatus, RemoteLocation
-from privmm.client.formats.options import ReadOptions
+from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.provenance import read_fractional_bits
 from privmm.client.formats.source import MatrixReader, check_unscaled
 from privmm.client.formats.suffixes import get_codec, get_suffix
-from privmm.client.formats.text_layout import (
-    ZERO_PADDED_PATTERN,
-    TextLayout,
-    create_ambiguous_id_error,
-    detect_layout,
-)
-from privmm.client.formats.text_numbers import parse_cells
+from privmm.client.formats.text.layout import TextLayout, detect_layout
+from privmm.client.formats.text.numbers import CellReplacer, parse_cells
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
 
@@ -38,7 +33,7 @@ _MIN_SAMPLE_LINE_COUNT = 12
 _MAX_SAMPLE_LINE_COUNT = 200
 
 
-def open_text(status: FileStatus, options: ReadOptions, resources: ExitStack) -> MatrixReader:
+def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:
     description, suffix = str(status.location), get_suffix(status.location)
     check_unscaled(description, read_fractional_bits(status.location), options)
     options = _check_options(options)
@@ -63,12 +58,16 @@ def open_text(status: FileStatus, options: ReadOptions, resources: ExitStack) ->
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
         segments = _read_segments(file, "".join(sample[layout.first_data_line - first_line :]), layout)
-        parser = _SegmentParser(description, layout, converter, reader.fill_value, options)
+        parser = _SegmentParser(reader, layout, converter, options)
         for block, row_ids in map_in_threads(parser.parse_segment, segments):
             if reader.row_ids is not None:
                 reader.row_ids += row_ids
             yield block
-        if layout.is_id_column_detected and reader.row_ids and reader.row_ids[-1].lower() in _TOTAL_ROW_IDS:
+        if (
+            options.get("id_column") is None
+            and reader.row_ids
+            and reader.row_ids[-1].lower() in _TOTAL_ROW_IDS
+        ):
             raise InvalidInputError(
                 f"{description} ends with a row {reader.row_ids[-1]!r}. Remove it if it is a summary, "
                 f"or set id_column={selection.id_index} to read it as data."
@@ -88,7 +87,7 @@ def open_text(status: FileStatus, options: ReadOptions, resources: ExitStack) ->
     return reader
 
 
-def _check_options(options: ReadOptions) -> ReadOptions:
+def _check_options(options: ReadSettings) -> ReadSettings:
     if options.get("delimiter") == r"\t":
         options = {**options, "delimiter": "\t"}
     for name, value in (("delimiter", options.get("delimiter")), ("thousands", options.get("thousands"))):
@@ -138,17 +137,13 @@ class _SegmentParser:
     """Converts segments independently of each other, on any thread."""
 
     def __init__(
-        self,
-        description: str,
-        layout: TextLayout,
-        converter: ValueConverter,
-        fill_value: int | float | None,
-        options: ReadOptions,
+        self, reader: MatrixReader, layout: TextLayout, converter: ValueConverter, options: ReadSettings
     ) -> None:
-        self._fill_value = fill_value
+        self._replacer = reader.substitutes and CellReplacer(reader.substitutes, layout.number_format.decimal)
+        self._fills_cells = reader.fill_value is not None
         # Empty rows may be a spreadsheet's padding, so fill_missing alone does not make them data.
-        self._fills_empty_rows = fill_value is not None and options.get("skip_empty_rows") is False
-        self._description = description
+        self._fills_empty_rows = self._fills_cells and options.get("skip_empty_rows") is False
+        self._description = reader.description
         self._layout = layout
         self._converter = converter
         self._is_value = np.zeros(layout.field_count, bool)
@@ -170,22 +165,16 @@ class _SegmentParser:
         for index in layout.empty_columns:
             if (row := pc.index(pc.equal(get_column(index), ""), False).as_py()) >= 0:
                 raise InvalidInputError(f"{locate(row, index)}: the column has no name. Name or clear it.")
-        if layout.is_id_column_detected and selection.id_index is None and len(selection.value_indexes) > 1:
-            index = selection.value_indexes[0]
-            column = get_column(index)
-            if (
-                row := pc.index(pc.match_substring_regex(column, ZERO_PADDED_PATTERN.pattern), True).as_py()
-            ) >= 0:
-                raise create_ambiguous_id_error(locate(row, index), column[row].as_py(), index)
         if not self._is_value.all():
             cells = cells.filter(np.tile(self._is_value, len(line_numbers)))
+        if self._replacer:
+            cells = self._replacer.replace_cells(cells, len(line_numbers))
         block = parse_cells(
             cells,
             (len(line_numbers), len(selection.value_indexes)),
             layout.number_format,
             self._converter,
             lambda row, column: locate(row, selection.value_indexes[column]),
-            self._fill_value,
         )
         return block, row_ids
 
@@ -248,7 +237,7 @@ class _SegmentParser:
     def _resize_record(self, record: list[str], line_number: int) -> list[str]:
         """Add or remove empty cells at the end. An added value cell is reported later as missing."""
         field_count = self._layout.field_count
-        is_truncated = self._fill_value is not None and self._is_value[len(record) :].any()
+        is_truncated = self._fills_cells and self._is_value[len(record) :].any()
         if is_truncated or any(map(str.strip, record[field_count:])):
             raise InvalidInputError(
                 f"{self._description}, line {line_number} has {len(record)} fields, but the first row has "

@@ -1,6 +1,7 @@
 """Parsing of text cells as exact fixed-point integers."""
 
 import re
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from decimal import Decimal
@@ -10,6 +11,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from privmm.client.formats.columns import UNUSED_ADVICE
+from privmm.client.formats.missing import Substitutes
+from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.values import CellLocator, IntegerBlock, ValueConverter, create_missing_value_error
 from privmm.errors import InvalidInputError
 
@@ -18,6 +22,9 @@ MISSING_PATTERN = re.compile(r"|-|\.|\?|[+-]?nan|#?n/?a|<na>|null|none|#[a-z/0]+
 QUANTITY_PATTERN = re.compile(
     r"[-+\u2212($€£\s]*[.,]?\d[\d.,'\s]*(e[-+]?\d+)?[-%)$€£\s]*|true|false|[-+]?inf(inity)?", re.IGNORECASE
 )
+ZERO_PADDED_PATTERN = re.compile(r"^\s*0[0-9]+\s*$")
+_GROUPED_PATTERN = re.compile(r"[-+\u2212]?[1-9]\d{0,2}([.,'\s])\d{3}(?:\1\d{3})*(?:(?!\1)([.,])\d+)?")
+_DECIMAL_PATTERN = re.compile(r"[-+\u2212]?\d*([.,])\d+(e[-+]?\d+)?", re.IGNORECASE)
 _DOT_GROUPED_PATTERN = r"^\s*[^0-9.]?[1-9][0-9]{0,2}\.[0-9]{3}\s*$"
 _NUMBER_PATTERN = r"^[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]{1,9})?$"
 _MAX_EXACT_FLOAT = 2.0**52  # From here on, a float64 cannot represent a tie.
@@ -35,11 +42,49 @@ def is_label(cell: str) -> bool:
     return not QUANTITY_PATTERN.fullmatch(cell) and not MISSING_PATTERN.fullmatch(cell)
 
 
-def create_ambiguous_mark_error(location: str, cell: str, mark: str) -> InvalidInputError:
+def detect_number_format(
+    description: str, cells: Iterable[tuple[int, str]], delimiter: str, options: ReadOptions
+) -> NumberFormat:
+    """`cells` is a sample of the values, each with its line number."""
+    decimal, thousands = options.get("decimal"), options.get("thousands")
+    if decimal or thousands:
+        return NumberFormat(decimal or ("," if thousands == "." else "."), thousands)
+    separators: dict[str, tuple[int, str]] = {}  # The first cell that each may group.
+    for line_number, cell in cells:
+        if match := _GROUPED_PATTERN.fullmatch(cell):
+            separators.setdefault(match[1], (line_number, cell))
+            decimal = decimal or match[2]
+        elif match := _DECIMAL_PATTERN.fullmatch(cell):
+            decimal = decimal or match[1]
+    for separator, (line_number, cell) in separators.items():
+        if decimal is None and (separator == "," or (separator == "." and delimiter == ";")):
+            raise _create_mark_error(f"{description}, line {line_number}", cell, separator)
+    thousands = next((separator for separator in separators if separator != (decimal or ".")), None)
+    return NumberFormat(decimal or ".", thousands, decimal is None and delimiter == ";")
+
+
+def _create_mark_error(location: str, cell: str, mark: str) -> InvalidInputError:
     return InvalidInputError(
         f"{location}: {mark!r} in {cell!r} is either a decimal mark or a thousands separator. "
         f"Set decimal={mark!r} or thousands={mark!r}."
     )
+
+
+class CellReplacer:
+    """Applies substitutes to row-major Arrow arrays of strings."""
+
+    def __init__(self, substitutes: Substitutes, decimal: str) -> None:
+        texts = [None if number is None else f"{Decimal(number):f}" for number in substitutes.numbers]
+        self._texts = pc.replace_substring(pa.array(texts, pa.string()), ".", decimal)
+        self._is_unused = substitutes.is_unused
+
+    def replace_cells(self, cells: Any, row_count: int) -> Any:
+        columns = np.tile(np.arange(len(self._texts)), row_count)
+        pattern = rf"^\s*({MISSING_PATTERN.pattern})\s*$"
+        is_replaced = pc.or_(
+            pc.match_substring_regex(cells, pattern, ignore_case=True), self._is_unused[columns]
+        )
+        return pc.coalesce(pc.if_else(is_replaced, self._texts.take(columns), None), cells)
 
 
 def parse_cells(
@@ -48,7 +93,6 @@ def parse_cells(
     number_format: NumberFormat,
     converter: ValueConverter,
     locate: CellLocator,
-    fill_value: int | float | None,
 ) -> IntegerBlock:
     """Convert a row-major Arrow array of strings."""
     if len(cells) == 0:
@@ -56,13 +100,7 @@ def parse_cells(
     if number_format.is_dot_ambiguous and (np.frombuffer(cells.buffers()[2], np.uint8) == ord(".")).any():
         index = pc.index(pc.match_substring_regex(cells, _DOT_GROUPED_PATTERN), True).as_py()
         if index >= 0:
-            raise create_ambiguous_mark_error(locate(*divmod(index, shape[1])), cells[index].as_py(), ".")
-    if fill_value is not None:
-        is_missing = pc.match_substring_regex(
-            cells, rf"^\s*({MISSING_PATTERN.pattern})\s*$", ignore_case=True
-        )
-        fill_text = f"{Decimal(fill_value):f}".replace(".", number_format.decimal)
-        cells = pc.if_else(is_missing, fill_text, cells)
+            raise _create_mark_error(locate(*divmod(index, shape[1])), cells[index].as_py(), ".")
     numbers = _normalize_marks(cells, number_format)
     try:
         values = _cast_cells(numbers)
@@ -126,5 +164,5 @@ def _create_cell_error(location: str, text: str) -> InvalidInputError:
     if re.fullmatch(r"[+-]?\d+([.,'\s]\d+)+", text):
         fix = "Set decimal, thousands or delimiter to match the file, or save it without digit grouping."
     else:
-        fix = "Write a plain number, or set delimiter, header, skip_rows, id_column or ignore_columns."
+        fix = f"Correct it, or set delimiter, header, skip_rows, id_column or ignore_columns. {UNUSED_ADVICE}"
     return InvalidInputError(f"{location}: {text[:80]!r} is not a number. {fix}")

@@ -4,16 +4,18 @@ import csv
 import re
 from collections.abc import Sequence
 
-from privmm.client.formats.options import ReadOptions
-from privmm.client.formats.text_numbers import is_label
+from privmm.client.formats.options import ReadSettings
+from privmm.client.formats.text.numbers import is_label
 from privmm.errors import InvalidInputError
 
 _DELIMITERS = "\t;|, "  # In order of precedence: a later one may be part of a number or a name.
 _NUMBER_PATTERN = re.compile(r"\s*[-+\u2212]?\d+([.,' ]\d+)*(e[-+]?\d+)?\s*", re.IGNORECASE)
-_DECIMAL_COMMA_PATTERN = re.compile(r"-0,\d*[1-9]|-?\d+,0\d+")
+_DECIMAL_COMMA_PATTERN = re.compile(r"-?\d+,\d+")
+_ODD_PAIR_PATTERN = re.compile(r"-0,\d*[1-9]|-?\d+,0\d+")
+_QUARTERS_PATTERN = re.compile(r"-?\d+,[27]?5")
 
 
-def detect_delimiter(description: str, lines: Sequence[str], options: ReadOptions) -> str:
+def detect_delimiter(lines: Sequence[str], options: ReadSettings) -> str:
     """Return the delimiter that splits off a value in the most lines. The header breaks a tie."""
     marks = {options.get("decimal"), options.get("thousands")}
     lines = [line.strip(" \n") for line in lines if line.strip()]
@@ -39,15 +41,18 @@ def detect_delimiter(description: str, lines: Sequence[str], options: ReadOption
 
     scores = {delimiter: compute_score(delimiter) for delimiter in _DELIMITERS}
     delimiter = max(scores, key=scores.__getitem__)
-    if not any(scores[delimiter][:2]):  # The table has one column.
-        return ";" if "," in marks else ","
-    is_one_number = all(map(_NUMBER_PATTERN.fullmatch, lines)) and all(line.count(",") < 2 for line in lines)
-    if (
-        delimiter == ","
-        and is_one_number
-        and (line := next(filter(_DECIMAL_COMMA_PATTERN.fullmatch, lines), ""))
+    if any(scores[delimiter][:2]):
+        return delimiter
+    return ";" if "," in marks else ","  # The table has one column.
+
+
+def check_decimal_commas(description: str, lines: Sequence[str], options: ReadSettings) -> None:
+    """Refuse lines such as `1,5` without a header, unless they are most plausibly pairs of integers."""
+    if all(map(_DECIMAL_COMMA_PATTERN.fullmatch, lines)) and (
+        options.get("expects_decimals")
+        or any(map(_ODD_PAIR_PATTERN.fullmatch, lines))
+        or (len(lines) > 1 and all(map(_QUARTERS_PATTERN.fullmatch, lines)))
     ):
         raise InvalidInputError(
-            f"{description}: the line {line!r} is one number or two. Set decimal=',' or delimiter=','."
+            f"{description}: the line {lines[0]!r} is one number or two. Set decimal=',' or delimiter=','."
         )
-    return delimiter

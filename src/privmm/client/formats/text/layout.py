@@ -1,0 +1,127 @@
+"""Recognition of a text table's delimiter, header, row IDs and number format from its first lines."""
+
+import csv
+import re
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+from privmm.client.formats.columns import ColumnSelection, select_columns
+from privmm.client.formats.names import format_names
+from privmm.client.formats.options import ReadSettings
+from privmm.client.formats.text.delimiter import check_decimal_commas, detect_delimiter
+from privmm.client.formats.text.header import Record, split_header
+from privmm.client.formats.text.numbers import (
+    QUANTITY_PATTERN,
+    ZERO_PADDED_PATTERN,
+    NumberFormat,
+    detect_number_format,
+    is_label,
+)
+from privmm.client.formats.text.numeric_labels import check_first_column, check_first_row
+from privmm.errors import InvalidInputError
+
+_SAMPLE_COLUMN_COUNT = 200
+
+
+@dataclass(frozen=True)
+class TextLayout:
+    delimiter: str
+    first_data_line: int
+    field_count: int
+    names: list[str] | None
+    selection: ColumnSelection
+    empty_columns: list[int]
+    number_format: NumberFormat
+    skips_empty_rows: bool
+    """Without row IDs, a row of empty cells may be a row of missing values."""
+
+
+def detect_layout(
+    description: str, lines: Sequence[str], first_line: int, options: ReadSettings
+) -> TextLayout:
+    """Return the layout of a file, given a sample of its lines that starts at line first_line."""
+    given_delimiter = options.get("delimiter")
+    if lines and (declaration := re.fullmatch(r'"?sep=(.)"?\n?', lines[0])):
+        given_delimiter, lines, first_line = given_delimiter or declaration[1], lines[1:], first_line + 1
+    delimiter = given_delimiter or detect_delimiter(lines, options)
+    names, rows = split_header(description, _parse_records(lines, first_line, delimiter), delimiter, options)
+    filled_rows = [row for row in rows if any(row.cells)]
+    field_count = len(names or rows[0].cells)
+    if names:
+        unnamed_columns = [index for index, name in enumerate(names) if not name and rows]
+    else:  # A delimiter may end every line.
+        unnamed_columns = [field_count - 1] if len(rows) > 1 else []
+    empty_columns = [index for index in unnamed_columns if not any(row.get_cell(index) for row in rows)]
+    selection = select_columns(
+        description,
+        names or [f"#{index}" for index in range(field_count)],
+        lambda index: _has_labels(description, filled_rows, index),
+        options if names else {**options, "used_columns": None},
+        empty_columns=empty_columns,
+    )
+    indexes = selection.value_indexes[:_SAMPLE_COLUMN_COUNT]
+    values = [[row.get_cell(index) for index in indexes] for row in filled_rows]
+    if names and options.get("header") is None:
+        skip_count = filled_rows[0].line_number - 1 if filled_rows else first_line
+        _check_single_header(description, [names[index] for index in selection.value_indexes], skip_count)
+    if not names and not given_delimiter and delimiter == "," and len(indexes) == 2:
+        check_decimal_commas(description, [row.first_line for row in filled_rows], options)
+    if len(values) > 1 and len(indexes) > 1:
+        if selection.may_hide_ids and selection.id_index is None:
+            check_first_column(description, indexes[0], values)
+        if options.get("header") is None:
+            location = description, filled_rows[0].line_number
+            check_first_row(*location, values, names is not None, selection.id_index is not None)
+    used_indexes = [index for index in selection.value_indexes if index not in selection.unused_indexes]
+    cells = ((row.line_number, row.get_cell(i)) for row in rows for i in used_indexes[:_SAMPLE_COLUMN_COUNT])
+    return TextLayout(
+        delimiter,
+        rows[0].line_number if rows else first_line + len(lines),
+        field_count,
+        names,
+        selection if names else replace(selection, id_name=None),
+        [index for index in empty_columns if index != selection.id_index],
+        detect_number_format(description, cells, delimiter, options),
+        selection.id_index is not None or bool(options.get("skip_empty_rows")),
+    )
+
+
+def _parse_records(lines: Sequence[str], first_line: int, delimiter: str) -> list[Record]:
+    """Return the records that follow any leading blank lines."""
+    parser = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
+    records: list[Record] = []
+    line_number = first_line
+    for cells in parser:
+        line = lines[line_number - first_line].strip(" \n")
+        if records or line:
+            records.append(Record(line_number, [cell.strip() for cell in cells], line))
+        line_number = first_line + parser.line_num
+    return records
+
+
+def _check_single_header(description: str, value_names: list[str], skip_count: int) -> None:
+    """The upper row of a two-level header repeats a name, or leaves it out, above each group of columns."""
+    if names := [name for name, count in Counter(value_names).items() if count > 1 or not name]:
+        raise InvalidInputError(
+            f"{description} has duplicate or empty column names ({format_names(names)}), as a title or a "
+            f"header of two rows does. Set skip_rows={skip_count} for a title, and also header=True if the "
+            "next row holds the names. Or set only header=True to keep these names."
+        )
+
+
+def _has_labels(description: str, rows: list[Record], index: int) -> bool:
+    """Return whether a column holds row IDs, judging by its cells."""
+    padded_rows = [row for row in rows if ZERO_PADDED_PATTERN.match(row.get_cell(index))]
+    label_rows = [row for row in rows if is_label(row.get_cell(index))]
+    if padded_rows:
+        other_cells = (cell for row in rows for cell in row.cells[index + 1 : _SAMPLE_COLUMN_COUNT])
+        if not any(map(ZERO_PADDED_PATTERN.match, other_cells)):
+            return True
+    elif not label_rows or not any(QUANTITY_PATTERN.fullmatch(row.get_cell(index)) for row in rows):
+        return bool(label_rows)
+    row = (padded_rows or label_rows)[0]
+    raise InvalidInputError(
+        f"{description}, line {row.line_number}: {row.cells[index]!r} is not a plain number, but other cells "
+        f"may be. Set id_column={index} if its column holds row IDs, or id_column=False if it holds values."
+    )
