@@ -101,6 +101,14 @@ def test_a_tile_that_arrives_after_its_set_was_forgotten_takes_no_memory():
     assert list(store.buffers) == ["new-0"]
 
 
+def test_a_new_scheduler_frees_the_partly_received_shares():
+    store = Store(100, 0)
+    store.receive_shares(["whole"])
+    store.receive_shares(["partial"], tiles=range(1))
+    store.cache.reset_transfers()
+    assert list(store.buffers) == ["whole"]
+
+
 def test_a_new_share_takes_over_the_buffer_of_an_evicted_one_of_its_dimensions():
     store = Store(10, 0)
     store.receive_shares("a")

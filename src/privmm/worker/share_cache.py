@@ -64,7 +64,7 @@ class ShareCache:
         self.resident = OrderedDict[str, CachedShare]()
         self.files = OrderedDict(files)
         """The size of each share on disk."""
-        self.forgotten_set_ids = deque[str](maxlen=_MAX_FORGOTTEN_SET_COUNT)
+        self._forgotten_set_ids = deque[str](maxlen=_MAX_FORGOTTEN_SET_COUNT)
         """Their tiles may still arrive, because a Forget comes on another connection."""
         self._resident_bytes, self._file_bytes = 0, sum(files.values())
         self._pins = Counter[str]()
@@ -91,7 +91,7 @@ class ShareCache:
             return None
         if share:
             return None if share.missing_tiles.isdisjoint(tiles) else share
-        return None if get_set_id(sharing_id) in self.forgotten_set_ids else self._add_share(spec)
+        return None if get_set_id(sharing_id) in self._forgotten_set_ids else self._add_share(spec)
 
     def finish_tiles(self, share: CachedShare, tiles: range) -> None:
         share.missing_tiles.difference_update(tiles)
@@ -128,11 +128,18 @@ class ShareCache:
             self.disk_bytes = self._file_bytes
 
     def forget_sets(self, set_ids: Collection[str]) -> None:
-        self.forgotten_set_ids.extend(set_ids)
+        self._forgotten_set_ids.extend(set_ids)
         forgotten_ids = set(set_ids)
         for sharing_id in self.resident.keys() | self.files.keys():
             if get_set_id(sharing_id) in forgotten_ids:
                 self._discard_share(sharing_id)
+
+    def reset_transfers(self) -> None:
+        """Drop the partly received shares. No new scheduler knows of them, or would free them."""
+        self._forgotten_set_ids.clear()
+        for share in list(self.resident.values()):
+            if not (share.is_complete or share.is_busy):
+                self._free_buffer(share.id)
 
     def _add_share(self, spec: ShareSpec) -> CachedShare:
         """Make room for a share. An evicted buffer is reused, because the kernel must zero every new page."""

@@ -66,9 +66,9 @@ class WorkerState:
         self.compute_rate.add_sample(macs_per_second * _PROBE_WEIGHT_S, _PROBE_WEIGHT_S)
 
     def register(self) -> None:
-        """A control connection has opened. Its scheduler knows no earlier task."""
+        """A control connection has opened. Its scheduler knows no earlier task or transfer."""
         self.cancel_tasks()
-        self._cache.forgotten_set_ids.clear()
+        self._cache.reset_transfers()
         self._reported_status = self._actions.get_status()
         self._actions.send_report(messages.Register(self._reported_status, self._cache.list_shares()))
 

@@ -51,7 +51,6 @@ class SimulatedWorker:
         self.state: WorkerState = WorkerState(self, self.cache, cluster.shards)
         self.state.record_speed_probe(profile.macs_per_second)
         self.downlink, self._disk = Resource(self._clock), Resource(self._clock)
-        self._computations: set[WorkerTask] = set()
         self._uploads = deque[tuple[str, Task]]()
         self._piece_count, self._reported_at = 0, 0.0
 
@@ -102,11 +101,10 @@ class SimulatedWorker:
         duration_s = self._clock.add_jitter(
             duration_s * (STALL_FACTOR if self.profile.behavior == "stall" else 1)
         )
-        self._computations.add(task)
         self._clock.call_at(self._clock.now + duration_s, self._finish_computation, task, duration_s)
 
     def cancel_computation(self, task: WorkerTask) -> None:
-        self._clock.call_at(self._clock.now, self._finish_computation, task, 0.0)
+        """The kernel cannot be interrupted."""
 
     def send_report(self, message: Message) -> None:
         if self.is_connected:
@@ -129,8 +127,7 @@ class SimulatedWorker:
         return self._disk.reserve_time(share.spec.resident_bytes / _DISK_BYTES_PER_SECOND)
 
     def _finish_computation(self, task: WorkerTask, duration_s: float) -> None:
-        if task in self._computations and self.profile.behavior != "paused":
-            self._computations.remove(task)
+        if self.profile.behavior != "paused":
             self.state.finish_computation(task, b"", duration_s)
             if self._clock.now > self._reported_at + messages.STATUS_INTERVAL_S:
                 self._reported_at = self._clock.now
