@@ -23,6 +23,7 @@ from audit.run import HISTORY_FILE_NAME, SHARE_DIRECTORY_NAME, FleetOptions, cre
 from audit.scheduling_faults import FAULTS
 from audit.shares import summarize_directory
 from privmm import PrivmmError
+from privmm.cli.options import SIZE
 from privmm.runtime import die_with_parent
 
 Command = Callable[..., None]
@@ -52,11 +53,14 @@ def add_fleet_options(command: Command) -> Command:
     @click.option("--workers", default=20, type=_COUNT)
     @click.option("--collusion-threshold", default=2, type=_COUNT)
     @click.option("--shards", default=2, type=_COUNT, help="For each coordinator.")
+    @click.option("--shard-memory", type=SIZE, help="Default: sized to the machine.")
     @functools.wraps(command)
-    def call(workers: int, collusion_threshold: int, shards: int, **others: Any) -> None:
+    def call(
+        workers: int, collusion_threshold: int, shards: int, shard_memory: int | None, **others: Any
+    ) -> None:
         if workers - max(1, workers // 10) <= 2 * collusion_threshold:
             raise click.UsageError("--workers, less a tenth that lie, must exceed 2 x --collusion-threshold")
-        command(fleet=FleetOptions(workers, collusion_threshold, shards), **others)
+        command(fleet=FleetOptions(workers, collusion_threshold, shards, shard_memory), **others)
 
     return call
 

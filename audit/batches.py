@@ -6,17 +6,20 @@ import json
 import random
 import select
 import shutil
+import signal
 import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
+import psutil
 
+from audit.gate import Gate
 from audit.history import Event, History
 from audit.matrices import MatrixSpec, compute_digest
 from audit.session import Session, SessionTimeoutError
@@ -31,6 +34,7 @@ _SHAPES = (
 _SHAPE_WEIGHTS = (2, 5, 2)
 _ZERO_PROBABILITY = 0.25
 _POLL_INTERVAL_S = 0.01
+_STEP_DURATION_S = 0.003
 
 Interruption = Callable[[subprocess.Popen[bytes]], None]
 
@@ -52,30 +56,75 @@ class BatchUser:
                 self._process.kill()
             self._process = None
 
-    def run_cycles(self, stop: threading.Event, kill_probability: float) -> None:
+    def run_cycles(self, stop: threading.Event, gate: Gate, kill_probability: float) -> None:
         with contextlib.closing(self):
             while not stop.is_set():
                 is_killed = self._random.random() < kill_probability
                 [shapes] = self._random.choices(_SHAPES, _SHAPE_WEIGHTS)
-                self._run_batch(shapes, subprocess.Popen.kill if is_killed else None)
+                with gate.enter_cycle(), self._create_batch(shapes) as directory:
+                    self._finish_batch(directory, subprocess.Popen.kill if is_killed else None)
                 self.cycle_count += 1
 
     def run_interrupted_batch(self, interrupt: Interruption) -> None:
-        with contextlib.closing(self):
-            self._run_batch(_SHAPES[-1], interrupt)
+        with contextlib.closing(self), self._create_batch(_SHAPES[-1]) as directory:
+            self._finish_batch(directory, interrupt)
 
-    def _run_batch(self, shapes: Any, interrupt: Interruption | None) -> None:
+    def run_rolled_back_batch(
+        self, save_state: Callable[[Path], object], restore_state: Callable[[Path], set[str]], is_killed: bool
+    ) -> None:
+        """Save a state while the consumer is stopped in mid-run, restore it after that run, and rerun.
+
+        Both functions get the output directory. The second returns the outputs that the rerun must keep.
+        With `is_killed`, the run ends between a later output's acknowledgement and the deletion of its job.
+        """
+        with contextlib.closing(self), self._create_batch(_SHAPES[-1]) as directory:
+
+            def interrupt(process: subprocess.Popen[bytes]) -> None:
+                _stop_process(process)
+                save_state(directory / "output")
+                if is_killed:
+                    self._kill_after_acknowledgement(process, directory)
+                process.send_signal(signal.SIGCONT)
+
+            self._run_batch(directory, interrupt, "*.npy")
+            kept_names = sorted(restore_state(directory / "output"))
+            self._history.record_fact("batch_rollback", name=directory.name, kept_names=kept_names)
+            self._finish_batch(directory, None)
+
+    def _kill_after_acknowledgement(self, process: subprocess.Popen[bytes], directory: Path) -> None:
+        """Run the stopped consumer in short steps, because that state lasts for one request."""
+        earlier_names = {path.name for path in (directory / "output").glob("*.npy")}
+        deadline = time.monotonic() + self._session.timeout_s
+        while (batch := _describe_batch(self._session.client, directory.name)) and batch[
+            "state"
+        ] == "running":
+            later_jobs = [job for name, job in batch["jobs"].items() if name not in earlier_names]
+            if any(job["state"] == "succeeded" for job in later_jobs) or time.monotonic() > deadline:
+                process.kill()
+                return
+            process.send_signal(signal.SIGCONT)
+            time.sleep(_STEP_DURATION_S)
+            _stop_process(process)
+
+    @contextlib.contextmanager
+    def _create_batch(self, shapes: Any) -> Iterator[Path]:
         directory = self._directory / self._session.create_job_id()
         outputs = self._write_inputs(directory, *shapes)
         self._history.record_fact("batch", name=directory.name, outputs=outputs)
-        trigger = self._random.choice(["*.tmp", "*.tmp", "*.npy", ".privmm-batch-*"])
-        for attempt_index in itertools.count():
-            with self._history.record_call("batch_run", name=directory.name) as event:
-                self._run_consumer(event, directory, None if attempt_index else interrupt, trigger)
-            self._record_state(directory)
-            if event.error not in ("Killed", "ClusterUnavailableError"):
-                break
+        yield directory
         shutil.rmtree(directory)
+
+    def _finish_batch(self, directory: Path, interrupt: Interruption | None) -> None:
+        trigger = self._random.choice(["*.tmp", "*.tmp", "*.npy", ".privmm-batch-*"])
+        while self._run_batch(directory, interrupt, trigger) in ("Killed", "ClusterUnavailableError"):
+            interrupt = None
+
+    def _run_batch(self, directory: Path, interrupt: Interruption | None, trigger: str) -> str | None:
+        """Return the run's error."""
+        with self._history.record_call("batch_run", name=directory.name) as event:
+            self._run_consumer(event, directory, interrupt, trigger)
+        self._record_state(directory)
+        return event.error
 
     def _write_inputs(
         self, directory: Path, row_counts: tuple[int, ...], inner: int, column_counts: tuple[int, ...]
@@ -140,6 +189,12 @@ class BatchUser:
             files=files,
             partial_names=partial_names,
         )
+
+
+def _stop_process(process: subprocess.Popen[bytes]) -> None:
+    process.send_signal(signal.SIGSTOP)
+    while process.poll() is None and psutil.Process(process.pid).status() != psutil.STATUS_STOPPED:
+        time.sleep(_STEP_DURATION_S)
 
 
 def _draw_spec(generator: random.Random, shape: list[int]) -> MatrixSpec:

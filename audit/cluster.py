@@ -22,7 +22,14 @@ _COORDINATOR_COUNT = 3
 class AuditCluster:
     """The coordinators run on return. The caller sets the workers' profiles, and starts them."""
 
-    def __init__(self, directory: Path, worker_count: int, collusion_threshold: int, shard_count: int):
+    def __init__(
+        self,
+        directory: Path,
+        worker_count: int,
+        collusion_threshold: int,
+        shard_count: int,
+        shard_memory_bytes: int | None,
+    ):
         self.network = Network()
         self.directory = directory
         self.profile_path = get_profile_path(directory)
@@ -36,7 +43,8 @@ class AuditCluster:
             etcd_members=names,
             bind_host="0.0.0.0",  # Within a namespace that has no route to any other network.
             shard_count=shard_count,
-            shard_memory_bytes=machine.choose_shard_memory_bytes(len(names) * shard_count),
+            shard_memory_bytes=shard_memory_bytes
+            or machine.choose_shard_memory_bytes(len(names) * shard_count),
             worker_memory_bytes=machine.choose_worker_memory_bytes(worker_count),
             worker_disk_bytes=min(16 * GIB, shutil.disk_usage(directory.parent).free // 4 // worker_count),
         )

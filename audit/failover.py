@@ -39,7 +39,11 @@ def run_failovers(
     with (
         contextlib.closing(History(directory / HISTORY_FILE_NAME)) as history,
         AuditCluster(
-            directory / "cluster", fleet.worker_count, fleet.collusion_threshold, fleet.shard_count
+            directory / "cluster",
+            fleet.worker_count,
+            fleet.collusion_threshold,
+            fleet.shard_count,
+            fleet.shard_memory_bytes,
         ) as cluster,
     ):
         for worker in cluster.workers:

@@ -20,6 +20,7 @@ from audit.recovery import RecoveryMonitor
 from audit.session import LONG_DEADLINE_S
 from audit.worker_faults import WorkerFaults
 from privmm import Client
+from privmm.deploy.local.nodes import CoordinatorNode
 from privmm.protocol.identity import create_client_context
 
 _DURATIONS_S = (0.0, 0.5, 1.5, 3.0, 6.0, 12.0)
@@ -173,22 +174,25 @@ class Fault:
         hosts_etcd = self.details["hosts_etcd"] = self._random.random() < 0.7
         added = self._cluster.add_coordinator(hosts_etcd)
         self._monitor.wait_for_recovery()
-        retired, client = self._node if hosts_etcd else added, self._monitor.client
-
-        def is_drained() -> bool:
-            client.retire_coordinator(retired.name)
-            return retired.name not in client.get_cluster_status().replication.chunks_by_holder
-
-        self._monitor.wait_until(is_drained, f"the drain of {retired.name}")
-        retired.terminate()
-        retired.wait_for_exit(self._load.options.timeout_s)
-        self._cluster.remove_coordinator(retired)
+        self._retire_node(self._node if hosts_etcd else added)
 
     def catch_liar(self) -> None:
         """No coordinator is faulty here, so the checker applies the one-second limit."""
         name = self.details["worker"] = self._workers.reinstate_liar(self._monitor.client, self._random)
         self._monitor.wait_for_exclusions([name])
         time.sleep(1.5)
+
+    def _retire_node(self, node: CoordinatorNode) -> None:
+        client = self._monitor.client
+
+        def is_drained() -> bool:
+            client.retire_coordinator(node.name)
+            return node.name not in client.get_cluster_status().replication.chunks_by_holder
+
+        self._monitor.wait_until(is_drained, f"the drain of {node.name}")
+        node.terminate()
+        node.wait_for_exit(self._load.options.timeout_s)
+        self._cluster.remove_coordinator(node)
 
     def _partition_node(self, *directions: str) -> None:
         name, outside = self._node.name, [OUTSIDE, WORKER_HOST]

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Self
 
 from audit.batches import BatchUser
+from audit.gate import Gate
 from audit.history import History
 from audit.observer import Observer
 from audit.session import LONG_DEADLINE_S, Session, SessionTimeoutError
@@ -56,9 +57,10 @@ class _User:
             _Family(1, (3000, 5003), 1024, (128, 301)),
         ]
 
-    def run_cycles(self, stop: threading.Event) -> None:
+    def run_cycles(self, stop: threading.Event, gate: Gate) -> None:
         while not stop.is_set():
-            self._run_cycle()
+            with gate.enter_cycle():
+                self._run_cycle()
             self.cycle_count += 1
         self._read_everything()
 
@@ -138,7 +140,7 @@ class Load:
         """`kill_probability` is that of a batch's consumer, in the batch's first run."""
         self.options, self._profile_path = options, profile_path
         self._batch_directory = tempfile.TemporaryDirectory(prefix="privmm-audit-batches-")
-        self.has_failed = threading.Event()
+        self.has_failed, self.gate = threading.Event(), Gate()
         self.history, self._stop = history, threading.Event()
         self._prefix = f"audit-{secrets.token_hex(3)}"
         self._clients = [
@@ -150,11 +152,13 @@ class Load:
             for index, client in enumerate(self._clients[:-1])
         ]
         self._threads = [
-            threading.Thread(target=self.run_guarded, args=(user.run_cycles, self._stop), daemon=True)
+            threading.Thread(
+                target=self.run_guarded, args=(user.run_cycles, self._stop, self.gate), daemon=True
+            )
             for user in self._users
         ]
         self._batch_user = self.create_batch_user(self.create_session(self._clients[-1], "batches"))
-        arguments = self._batch_user.run_cycles, self._stop, kill_probability
+        arguments = self._batch_user.run_cycles, self._stop, self.gate, kill_probability
         self._threads.append(threading.Thread(target=self.run_guarded, args=arguments, daemon=True))
         self._observer = Observer(profile_path, history)
 

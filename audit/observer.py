@@ -20,12 +20,14 @@ _TIMEOUT_S = 2.0
 
 
 def fetch_path(context: ssl.SSLContext, host: str, port: int, path: str, timeout_s: float) -> bytes | None:
-    """Ask one node, without failover. Return None unless the status is 200."""
+    """Ask one node, without failover. Return None unless the status is that of a success."""
     connection = http.client.HTTPSConnection(host, port, timeout=timeout_s, context=context)
     with contextlib.closing(connection):
         connection.request("GET", path)
         response = connection.getresponse()
-        return response.read() if response.status == http.HTTPStatus.OK else None
+        return (
+            response.read() if response.status in (http.HTTPStatus.OK, http.HTTPStatus.NO_CONTENT) else None
+        )
 
 
 class _Telemetry(msgspec.Struct):

@@ -36,6 +36,7 @@ class FleetOptions:
     worker_count: int
     collusion_threshold: int
     shard_count: int
+    shard_memory_bytes: int | None
 
 
 def create_schedule(
@@ -62,7 +63,11 @@ def run_audit(
         contextlib.closing(History(directory / HISTORY_FILE_NAME)) as history,
         _summarize_concurrently(share_directory),
         AuditCluster(
-            directory / "cluster", fleet.worker_count, fleet.collusion_threshold, fleet.shard_count
+            directory / "cluster",
+            fleet.worker_count,
+            fleet.collusion_threshold,
+            fleet.shard_count,
+            fleet.shard_memory_bytes,
         ) as cluster,
     ):
         workers = WorkerFaults(cluster, fleet.collusion_threshold, share_directory, history, options.seed)
@@ -155,10 +160,14 @@ def _record_copies(
     def list_matrix_ids() -> set[str]:
         return {matrix.id for matrix in monitor.client.list_matrices() if 0 not in matrix.shape}
 
-    with history.record_call("copies", required_count=required_count) as event:
+    def count_copies() -> bool:
         matrix_ids = list_matrix_ids()
         counts = disks.count_copies(cluster.coordinators)
         event.reply = {matrix_id: counts[matrix_id] for matrix_id in matrix_ids & list_matrix_ids()}
+        return True
+
+    with history.record_call("copies", required_count=required_count) as event:
+        monitor.wait_until(count_copies, "a listing of the matrices")
 
 
 def _snapshot_new_disks(cluster: AuditCluster, history: History, monitor: RecoveryMonitor) -> None:

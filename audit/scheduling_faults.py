@@ -11,7 +11,9 @@ from audit.compound_faults import CompoundFault
 from audit.faults import Fault
 from audit.observer import fetch_path
 from audit.outages import OUTAGES
+from audit.rollback_faults import RollbackFault
 from audit.session import LONG_DEADLINE_S
+from audit.waiting_consumers import run_waiting_consumers
 from privmm.chunks.streams import CONSUMER_LEASE_S
 from privmm.deploy.local.nodes import CoordinatorNode
 from privmm.protocol.identity import create_client_context
@@ -20,7 +22,7 @@ _LEADER_PROBABILITY = 0.6
 _FENCING_TIMEOUT_S = 30.0
 
 
-class SchedulingFault(CompoundFault):
+class SchedulingFault(RollbackFault):
     """An outage here lasts until the jobs in flight have ended, so its end cannot hide a stall."""
 
     def isolate_coordinator(self) -> None:
@@ -62,6 +64,11 @@ class SchedulingFault(CompoundFault):
 
     def pause_consumer(self) -> None:
         self._interrupt_consumer(signal.SIGSTOP)
+
+    def block_consumers(self) -> None:
+        run_waiting_consumers(
+            self._cluster.profile_path, self._load.history, self._random, self._monitor.timeout_s
+        )
 
     def replace_workers(self) -> None:
         """Replace every honest worker in two waves, under jobs that reuse their inputs."""
@@ -114,8 +121,17 @@ class SchedulingFault(CompoundFault):
 
 FAULTS: dict[str, Callable[[SchedulingFault], None]] = {
     name: method
-    for name, method in (vars(Fault) | vars(CompoundFault) | vars(SchedulingFault)).items()
+    for name, method in (
+        vars(Fault) | vars(CompoundFault) | vars(RollbackFault) | vars(SchedulingFault)
+    ).items()
     if callable(method) and not name.startswith("_")
 }
-NON_COORDINATOR_KINDS = ("catch_liar", "kill_consumer", "pause_consumer", "replace_workers")
+NON_COORDINATOR_KINDS = (
+    "catch_liar",
+    "kill_consumer",
+    "pause_consumer",
+    "block_consumers",
+    "replace_workers",
+    "restore_client_disk",
+)
 """The one-second limit on an exclusion applies during these."""

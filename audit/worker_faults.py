@@ -91,24 +91,33 @@ class WorkerFaults:
 
     def iterate_replacements(self, monitor: RecoveryMonitor) -> Iterator[None]:
         """Yield with none, half and all of the honest workers replaced. The fleet never grows."""
-
-        def swap_workers(old_nodes: list[WorkerNode], new_nodes: list[WorkerNode]) -> None:
-            for node in old_nodes:
-                node.kill(wait=False)
-            for node in old_nodes:
-                node.wait_for_exit()
-            monitor.wait_for_worker_state([node.name for node in old_nodes], "offline")
-            for node in new_nodes:
-                node.start()
-            monitor.wait_for_worker_state([node.name for node in new_nodes], "active")
-
         spares, middle = self._spares[: len(self._honest)], len(self._honest) // 2
         monitor.wait_for_worker_state([node.name for node in self._honest], "active")
         yield
         for wave in (slice(middle), slice(middle, None)):
-            swap_workers(self._honest[wave], spares[wave])
+            _swap_workers(monitor, self._honest[wave], spares[wave])
             yield
-        swap_workers(spares, self._honest)
+        _swap_workers(monitor, spares, self._honest)
+
+    @contextlib.contextmanager
+    def admit_newcomers(self, monitor: RecoveryMonitor, wave_index: int) -> Iterator[None]:
+        """Replace as many workers as a sharing admits newcomers. Each wave has other identities."""
+        count = int((_MAX_HOLDER_RATIO - 1) * len(self._spares))
+        replaced, newcomers = self._honest[:count], self._spares[wave_index * count :][:count]
+        _swap_workers(monitor, replaced, newcomers)
+        yield
+        _swap_workers(monitor, newcomers, replaced)
+
+    @contextlib.contextmanager
+    def pause_liar(self, monitor: RecoveryMonitor, generator: random.Random) -> Iterator[str]:
+        """Yield the name of a reinstated liar, which returns no piece until the block has ended."""
+        node = generator.choice(self.liars)
+        node.kill()
+        with self._history.record_call("reinstate", name=node.name):
+            monitor.client.reinstate_worker(node.name)
+        yield node.name
+        self._set_profile(node, "random")
+        node.start()
 
     def _begin_fault(self, node: WorkerNode, name: str) -> None:
         match name:
@@ -138,3 +147,14 @@ class WorkerFaults:
                 share_log_directory=self._log_directories.get(node.name),
             )
         )
+
+
+def _swap_workers(monitor: RecoveryMonitor, old_nodes: list[WorkerNode], new_nodes: list[WorkerNode]) -> None:
+    for node in old_nodes:
+        node.kill(wait=False)
+    for node in old_nodes:
+        node.wait_for_exit()
+    monitor.wait_for_worker_state([node.name for node in old_nodes], "offline")
+    for node in new_nodes:
+        node.start()
+    monitor.wait_for_worker_state([node.name for node in new_nodes], "active")

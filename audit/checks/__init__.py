@@ -8,7 +8,7 @@ from audit.checks.completion import check_completion
 from audit.checks.exclusions import check_exclusions
 from audit.checks.jobs import check_jobs
 from audit.checks.matrices import check_matrices
-from audit.checks.privacy import check_holders, check_shares
+from audit.checks.privacy import check_holders, check_rollbacks, check_shares
 from audit.checks.report import Report
 from audit.history import Event, select_events
 from audit.shares import read_summaries
@@ -22,4 +22,6 @@ def check_history(events: Sequence[Event], share_directory: Path | None) -> Repo
         check_shares(read_summaries(share_directory), starts[0].request["collusion_threshold"], report)
         for fleet in select_events(events, "fleet"):
             check_holders(read_summaries(share_directory), fleet.request["max_holder_count"], report)
+        if rollback_times := [event.start for event in select_events(events, "rollback")]:
+            check_rollbacks(read_summaries(share_directory), rollback_times, report)
     return report

@@ -16,7 +16,10 @@ def check_batches(events: Sequence[Event], report: Report) -> None:
     for event in select_events(events, "batch_run", "batch_state"):
         if event.kind == "batch_run" or not event.error:
             (runs if event.kind == "batch_run" else states)[event.request["name"]].append(event)
-    counts = Counter[str]()
+    counts, rollbacks = (
+        Counter[str](),
+        {e.request["name"]: e for e in select_events(events, "batch_rollback")},
+    )
     for batch in select_events(events, "batch"):
         name, outputs = batch.request["name"], batch.request["outputs"]
         get_digest = functools.cache(functools.partial(_compute_output_digest, outputs))
@@ -25,9 +28,20 @@ def check_batches(events: Sequence[Event], report: Report) -> None:
         has_ended = len(runs[name]) == len(states[name]) > 0 and not runs[name][-1].error
         report.require("terminates", has_ended, f"batch {name} never returned a summary")
         if has_ended:
-            _check_end(set(outputs), runs[name][-1], states[name], report)
+            _check_end(set(outputs), runs[name][-1], states[name], rollbacks.get(name), report)
         counts.update(batch_count=1, output_count=len(outputs), rerun_count=max(0, len(runs[name]) - 1))
     report.figures["batches"] = dict(counts)
+    for event in select_events(events, "consumer_batch"):
+        _check_consumer_batch(event, report)
+
+
+def _check_consumer_batch(event: Event, report: Report) -> None:
+    outputs, digests = event.request["outputs"], event.reply["digests"] if event.reply else {}
+    cause = event.message or event.reply["failures"]
+    report.require("terminates", digests.keys() == outputs.keys(), f"consumers lack products: {cause}")
+    for name, digest in digests.items():
+        message = f"a consumer got {digest} for {name}"
+        report.require("exact", digest == _compute_output_digest(outputs, name), message)
 
 
 def _compute_output_digest(outputs: dict[str, object], name: str) -> str:
@@ -52,7 +66,9 @@ def _check_state(state: Event, get_digest: Callable[[str], str], report: Report)
             report.require("exact", job["digest"] == get_digest(name), f"{description} is wrong")
 
 
-def _check_end(names: set[str], run: Event, states: Sequence[Event], report: Report) -> None:
+def _check_end(
+    names: set[str], run: Event, states: Sequence[Event], rollback: Event | None, report: Report
+) -> None:
     batch, summary, last = run.request["name"], run.reply, states[-1]
     files, cluster = last.request["files"], last.reply or {"state": "absent"}
     report.require("terminates", not summary["failures"], f"batch {batch} has {summary['failures']}")
@@ -67,6 +83,8 @@ def _check_end(names: set[str], run: Event, states: Sequence[Event], report: Rep
     report.require("resumable", not leftovers, f"batch {batch} left {leftovers}")
     for state in states[:-1]:
         for name, file in state.request["files"].items():
+            if rollback and state.start < rollback.start and name not in rollback.request["kept_names"]:
+                continue
             # A consumer records an output before it deletes the job, so only such a file must be kept.
             if name not in (state.reply["jobs"] if state.reply else ()):
                 message = f"a rerun of batch {batch} wrote {name} again"

@@ -43,6 +43,8 @@ def check_completion(events: Sequence[Event], report: Report) -> None:
             report.require("exact", not ids, f"corrupt chunks were served: {ids}")
         if (names := event.request.get("details", {}).get("stale_worker_names")) is not None:
             report.require("fenced", not names, f"a replaced scheduler kept the workers {names}")
+        if (ports := event.request.get("details", {}).get("ports_serving_revoked_client")) is not None:
+            report.require("revoked", not ports, f"the ports {ports} served a revoked client")
     starts = select_events(events, "streamed_starts")
     report.figures["starts of streamed jobs"] = sum(event.request["count"] for event in starts)
     report.figures["events"] = dict(counts)

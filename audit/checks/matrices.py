@@ -20,6 +20,7 @@ def check_matrices(events: Sequence[Event], report: Report) -> None:
         if (count := event.request.get("details", {}).get("acknowledged_copy_count")) is not None:
             report.require("durable", count >= 2, f"an upload was acknowledged with {count} copies")
     for event in select_events(events, "copies"):
+        report.require("durable", event.reply, f"no copy was counted at {event.start:.3f}: {event.message}")
         for matrix_id, count in (event.reply or {}).items():
             message = f"matrix {matrix_id} had {count} copies at {event.start:.3f}"
             report.require("durable", count >= event.request["required_count"], message)

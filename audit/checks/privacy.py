@@ -16,6 +16,8 @@ from audit.shares import SAMPLE_LENGTH, ShareSummary
 
 _RANK_MARGIN = 8
 """Uniform vectors, this many fewer than their length, are dependent with probability below 2^-100."""
+_LOGGING_DELAY_S = 2.0
+"""For a share that was in a socket's buffer. No cold start is as short."""
 _MIN_COMPARED_LENGTH = 16
 _MAX_UNIFORMITY_DEVIATION = 8.0
 """In standard deviations of the chi-squared statistic."""
@@ -85,6 +87,21 @@ def check_holders(
         message = f"sharing {sharing_id} has {len(workers)} holders, above {max_holder_count}"
         report.require("holders", len(workers) <= max_holder_count, message)
     report.figures["most logged holders of a sharing"] = max(map(len, holders.values()), default=0)
+
+
+def check_rollbacks(
+    messages: Iterable[tuple[str, ShareSummary]], rollback_times: Sequence[float], report: Report
+) -> None:
+    """A store that went back may lack holders. `rollback_times` are from while no etcd member ran."""
+    received_times: dict[str, list[float]] = defaultdict(list)
+    for _, share in messages:
+        received_times[share.sharing_id].append(share.received_at)
+    for sharing_id, times in received_times.items():
+        for time_s in rollback_times:
+            spans_rollback = min(times) < time_s < max(times) - _LOGGING_DELAY_S
+            report.require(
+                "holders", not spans_rollback, f"sharing {sharing_id} outlived the rollback at {time_s:.3f}"
+            )
 
 
 def _check_tile(shares: Sequence[ShareSummary], threshold: int, report: Report) -> bool:

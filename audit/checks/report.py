@@ -13,8 +13,9 @@ PROMISES = {
     "fenced": "No worker stays with a scheduler that another has replaced.",
     "honest": "No honest worker is excluded.",
     "excluded": "A liar is excluded on every coordinator within a second, until it is reinstated.",
+    "revoked": "A coordinator whose metadata store went back serves no client that is revoked afterwards.",
     "one_point": "A worker sees one point of a sharing.",
-    "holders": "No sharing has more holders than max_holder_ratio times the fleet.",
+    "holders": "No sharing has more holders than max_holder_ratio times the fleet, or outlives a rollback.",
     "masked": "The shares of T workers are canonical, uniform and of full rank: no mask is reused.",
 }
 _MAX_PRINTED_COUNT = 5
