@@ -37,22 +37,27 @@ class TlsConnection(SSL.Connection):
         _lib.SSL_set_bio(self._ssl, self._input_bio, self._from_ssl)
 
     def copy_unread_input(self) -> None:
-        """Release the buffer of `set_input`, so that the caller may reuse it."""
-        if unread_bytes := _lib.BIO_get_mem_data(self._input_bio, _ffi.NULL):
-            self.set_input(_ffi.buffer(self._input)[-unread_bytes:])
+        """Release the buffer of `set_input`, so that the caller may reuse it.
+
+        No export of a memoryview may stay: Python 3.11 crashes if it collects both in a reference cycle.
+        """
+        unread_bytes = _lib.BIO_get_mem_data(self._input_bio, _ffi.NULL)
+        self.set_input(_ffi.buffer(self._input)[len(self._input) - unread_bytes :])
 
     def decrypt_into(self, buffer: Buffer) -> int:
         """Return the number of bytes written to `buffer`, or 0 once the input is used up.
 
         An error is raised only after the data that precedes it has been returned.
         """
-        target, offset, read = _ffi.from_buffer(buffer, require_writable=True), 0, _lib.SSL_read
-        size_bytes, result = len(target), 1
+        offset, result, read = 0, 1, _lib.SSL_read
         if self._error is None:
-            while (
-                offset < size_bytes and (result := read(self._ssl, target + offset, size_bytes - offset)) > 0
-            ):
-                offset += result
+            with _ffi.from_buffer(buffer, require_writable=True) as target:  # A traceback keeps this frame.
+                size_bytes = len(target)
+                while (
+                    offset < size_bytes
+                    and (result := read(self._ssl, target + offset, size_bytes - offset)) > 0
+                ):
+                    offset += result
         if result <= 0 and _lib.SSL_get_error(self._ssl, result) != _lib.SSL_ERROR_WANT_READ:
             try:
                 self._raise_ssl_error(self._ssl, result)

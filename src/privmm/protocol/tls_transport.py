@@ -202,8 +202,10 @@ class TlsTransport(asyncio.Transport):
             remaining_bytes -= max(size_bytes, _MIN_READ_CHARGE_BYTES)
             if not self._is_closing:
                 self._tls.set_input(buffer[:size_bytes])
-                self._deliver_input()
-                self._tls.copy_unread_input()
+                try:
+                    self._deliver_input()
+                finally:
+                    self._tls.copy_unread_input()
 
     def _deliver_input(self) -> None:
         """Decrypt until the input is used up, or the protocol pauses or closes."""
