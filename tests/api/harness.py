@@ -36,8 +36,13 @@ from privmm.metadata.records import CoordinatorRecord, Counters, JobRecord, Matr
 from privmm.metadata.sqlite import SqliteStore
 from privmm.protocol.api import REQUEST_ID_HEADER
 from privmm.protocol.identity import create_client_context, create_server_context
+from tests import waiting
 
 HOST = "127.0.0.1"
+
+
+def wait_until(predicate, timeout_s=30):
+    return waiting.wait_until(predicate, timeout_s)
 
 
 def create_listeners():

@@ -19,7 +19,7 @@ from privmm.coordinator.api import matrices, npy_streams
 from privmm.coordinator.api.application import ROUTES
 from privmm.metadata.records import JobRecord, MatrixRecord, RequestRecord, UploadRecord
 from privmm.protocol import api
-from tests.waiting import wait_until
+from tests.api.harness import wait_until
 
 DOCUMENTATION = (Path(__file__).parents[2] / "docs" / "api.md").read_text()
 MATRIX_ID = "m-" + "0" * 32

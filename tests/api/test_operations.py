@@ -16,8 +16,8 @@ from privmm.coordinator.telemetry import WorkerReport
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.records import ExclusionRecord, SeenCoordinatorRecord, SharingSetRecord, WorkerRecord
 from privmm.protocol.batch_api import FailureCause, PartProgress
+from tests.api.harness import wait_until
 from tests.deploy.helpers import send_request
-from tests.waiting import wait_until
 
 
 def connect_workers(node, count):

@@ -12,7 +12,7 @@ import pytest
 import privmm
 from privmm.metadata.records import SharingSetRecord
 from privmm.testing import WorkerProfile
-from tests.waiting import wait_until
+from tests.api.harness import wait_until
 
 
 @pytest.fixture

@@ -21,6 +21,19 @@ def create_run(failures=None, succeeded_count=2):
     return create_event("batch_run", 3, summary, name="batch")
 
 
+def create_rewrite(kept_names):
+    """The rerun writes x again, after a rollback."""
+    return {
+        "rollback": create_event("batch_rollback", 2.5, name="batch", kept_names=kept_names),
+        "last": create_state(4, {"x": FILE | {"written_at": 3.5}, "y": FILE}),
+    }
+
+
+def create_consumer_batch(digests):
+    outputs, reply = {"x": msgspec.to_builtins([A, B])}, {"digests": digests, "failures": {}}
+    return {"consumers": create_event("consumer_batch", 5, reply, outputs=outputs)}
+
+
 def find_violations(changes):
     outputs = dict.fromkeys(("x", "y"), msgspec.to_builtins([A, B]))
     history = {
@@ -47,6 +60,9 @@ def find_violations(changes):
         ("terminates", {"rerun": create_run({"y": "a cause"}), "last": create_state(4, {"x": FILE})}),
         ("terminates", {"first": create_state(2, {}, {"y": {"state": "failed", "digest": None}})}),
         ("resumable", {"last": create_state(4, {"x": FILE | {"written_at": 3.5}, "y": FILE})}),
+        ("resumable", create_rewrite(["x"])),
+        ("terminates", create_consumer_batch({})),
+        ("exact", create_consumer_batch({"x": "0"})),
         ("resumable", {"rerun": create_run(succeeded_count=3)}),
         ("resumable", {"last": create_state(4, {"x": FILE, "y": FILE}, state="incomplete")}),
         ("resumable", {"last": create_state(4, {"x": FILE, "y": FILE}, matrices=["matrix"])}),
@@ -61,6 +77,8 @@ def test_violation_is_reported(promise, changes):
     "changes",
     [
         {},
+        create_rewrite([]),
+        create_consumer_batch({"x": DIGEST}),
         {"first": create_state(2, {}, {"y": {"state": "succeeded", "digest": DIGEST}})},
         {"first": create_state(2, {"x": FILE | {"written_at": 1.2}}, {"x": RUNNING})},
     ],

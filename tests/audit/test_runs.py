@@ -39,14 +39,14 @@ def test_promises_hold_under_faults(run_audit, tmp_path):
     kinds = [word for kind in KINDS for word in ("--kind", kind)]
     run = run_audit("run", *SMALL_FLEET, *kinds, "--faults", len(KINDS), "--output", tmp_path / "record")
     assert run.returncode == 0, run.stdout + run.stderr
-    assert list_promises(run.stdout, "held") == PROMISES.keys() - {"fenced"}
+    assert list_promises(run.stdout, "held") == PROMISES.keys() - {"fenced", "revoked"}
 
 
 def test_promises_hold_under_compound_faults(run_audit, tmp_path):
     kinds = ("--kind", "delay_retry", "--kind", "wipe_during_upload", "--kind", "abandon_etcd_log")
     run = run_audit("run", *SMALL_FLEET, *kinds, "--faults", 3, "--output", tmp_path / "record")
     assert run.returncode == 0, run.stdout + run.stderr
-    assert list_promises(run.stdout, "held") == PROMISES.keys() - {"fenced"}
+    assert list_promises(run.stdout, "held") == PROMISES.keys() - {"fenced", "revoked"}
 
 
 def test_checker_catches_acknowledgement_with_one_copy(run_audit, tmp_path):

@@ -67,7 +67,7 @@ def test_promises_hold_under_scheduling_faults(run_audit, tmp_path):
     options = ("--faults", len(SCHEDULING_KINDS), "--max-duration-s", 1, "--output", tmp_path / "record")
     run = run_audit("run", *SMALL_FLEET, *kinds, *options)
     assert run.returncode == 0, run.stdout + run.stderr
-    assert list_promises(run.stdout, "held") == PROMISES.keys()
+    assert list_promises(run.stdout, "held") == PROMISES.keys() - {"revoked"}
     assert re.search(r"^starts of streamed jobs: [1-9]", run.stdout, re.MULTILINE)
 
 
@@ -82,7 +82,7 @@ def test_failover_reports_each_outage(run_audit, tmp_path):
     options = ("--scenario", "kill_shard:follower", "--window-s", 1, "--output", tmp_path / "record")
     run = run_audit("failover", *SMALL_FLEET, *options)
     assert re.search(r"^kill_shard:follower( +\S+){9}$", run.stdout, re.MULTILINE), run.stdout + run.stderr
-    assert not list_promises(run.stdout, "VIOLATED"), run.stdout
+    assert run.returncode == 0 and not list_promises(run.stdout, "VIOLATED"), run.stdout + run.stderr
 
 
 def test_checker_catches_workers_that_obey_a_stale_scheduler(run_audit, tmp_path):

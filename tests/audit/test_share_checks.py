@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from audit.checks.privacy import check_holders, check_shares
+from audit.checks.privacy import check_holders, check_rollbacks, check_shares
 from audit.checks.report import Report
 from audit.shares import SAMPLE_LENGTH, ShareSummary
 
@@ -91,4 +91,12 @@ def test_share_at_another_point_is_reported():
 def test_holders_beyond_the_limit_are_reported(max_holder_count, promises):
     report = Report()
     check_holders(2 * create_messages(create_masks()), max_holder_count, report)
+    assert set(report.violations) == promises
+
+
+@pytest.mark.parametrize(("rollback_time", "promises"), [(-1, set()), (5, {"holders"}), (11, set())])
+def test_sharing_that_outlives_a_rollback_is_reported(rollback_time, promises):
+    share, report = create_share(0, create_masks()[0], POINTS[0]), Report()
+    messages = [("old", share), ("new", msgspec.structs.replace(share, received_at=10))]
+    check_rollbacks(messages, [rollback_time], report)
     assert set(report.violations) == promises

@@ -25,9 +25,13 @@ from privmm.metadata.records import CoordinatorRecord
 from privmm.metadata.sqlite import SqliteStore
 from privmm.protocol.identity import create_client_context, create_transport_context
 from privmm.protocol.tls_sockets import accept_tls_connections
-from tests.waiting import wait_until_async
+from tests import waiting
 
 HOST = "127.0.0.1"
+
+
+async def wait_until_async(predicate, timeout_s=30):
+    await waiting.wait_until_async(predicate, timeout_s)
 
 
 def create_config(directory, authority, name, listener, is_replicated=True):

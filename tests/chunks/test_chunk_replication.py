@@ -16,8 +16,7 @@ from privmm.chunks.format import HEADER, MAX_FRAME_BYTES, create_chunk_id, encod
 from privmm.config import Endpoint
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.protocol.identity import create_client_context, load_identity
-from tests.chunks.chunk_cluster import HOST, ChunkCluster, create_record
-from tests.waiting import wait_until_async
+from tests.chunks.chunk_cluster import HOST, ChunkCluster, create_record, wait_until_async
 
 VALUES = np.random.default_rng(0).integers(-(2**15), 2**15, (30, 20), np.int16)
 REGION = ((0, 30), (0, 20))

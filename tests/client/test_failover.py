@@ -14,7 +14,7 @@ from privmm.coordinator.telemetry import WorkerReport
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.metadata.records import CoordinatorRecord, JobRecord, MatrixRecord, RequestRecord, UploadRecord
 from privmm.protocol.identity import load_identity
-from tests.waiting import wait_until
+from tests.api.harness import wait_until
 
 A = np.random.default_rng(0).integers(-999, 999, (200, 50))
 

@@ -9,7 +9,7 @@ from privmm import ClusterUnavailableError, InvalidInputError, JobFailedError, P
 from privmm.client import watcher
 from privmm.coordinator.api import queue_limits
 from privmm.metadata.records import Counters, JobRecord, MatrixRecord
-from tests.waiting import wait_until
+from tests.api.harness import wait_until
 
 
 @pytest.fixture

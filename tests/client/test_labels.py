@@ -7,7 +7,7 @@ import pytest
 from privmm import InvalidInputError
 from privmm.client import pairing
 from privmm.metadata.records import MatrixRecord
-from tests.waiting import wait_until
+from tests.api.harness import wait_until
 
 FEATURES = pd.DataFrame({"a": [1, 0, 0], "b": [2, 1, 0]}, index=pd.Index(["007", "7", "655"], name="patient"))
 WEIGHTS = pd.DataFrame({"risk": [10, 100]}, index=["b", "a"])

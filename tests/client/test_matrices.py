@@ -10,7 +10,7 @@ from privmm import InvalidInputError, PrivmmError
 from privmm.client import job as job_module
 from privmm.client import upload as upload_module
 from privmm.metadata.records import JobRecord, MatrixRecord, UploadRecord
-from tests.waiting import wait_until
+from tests.api.harness import wait_until
 
 
 def create_matrix(shape, dtype=np.int16, seed=0):

@@ -11,9 +11,11 @@ from privmm.chunks import collection, repair_inventory
 from privmm.chunks import store as chunk_store
 from privmm.chunks.collection import Collector
 from privmm.chunks.index import get_chunk_index
+from privmm.chunks.repair import Repairer
 from privmm.coordinator.control.maintenance import get_replication_status
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
+    CoordinatorRecord,
     Counters,
     JobRecord,
     MatrixRecord,
@@ -21,8 +23,7 @@ from privmm.metadata.records import (
     RetirementRecord,
     UploadRecord,
 )
-from tests.chunks.chunk_cluster import ChunkCluster
-from tests.waiting import wait_until_async
+from tests.chunks.chunk_cluster import ChunkCluster, wait_until_async
 
 ROW_COUNT = 12
 
@@ -222,11 +223,28 @@ async def test_two_retiring_coordinators_are_drained(tmp_path):
 
 
 async def test_retiring_holder_stays_listed_without_a_replacement(tmp_path):
-    async with ChunkCluster(tmp_path, 2, with_maintenance=True) as cluster:
-        chunks = await create_matrix(cluster)
+    async with ChunkCluster(tmp_path) as cluster:
+        *holders, replacement = cluster.nodes
+        await replacement.stop()
+        for node in holders:
+            await node.catalog.synchronize()
+        chunks, repairers = (
+            await create_matrix(cluster, writers=holders),
+            [Repairer(n.context) for n in holders],
+        )
         await cluster.write_record(RetirementRecord, "c0", RetirementRecord())
-        await asyncio.sleep(1)
-        assert list(cluster.catalog.get(MatrixRecord, "m").chunks) == chunks
+        await wait_until_async(lambda: cluster.catalog.get(CoordinatorRecord, "c0").is_retiring)
+
+        async def repair_chunks():
+            for node, repairer in zip(holders, repairers, strict=True):
+                await node.catalog.synchronize()
+                await repairer.repair_chunks()
+            await cluster.catalog.synchronize()
+            return list(cluster.catalog.get(MatrixRecord, "m").chunks)
+
+        assert await repair_chunks() == chunks
+        await replacement.start(with_maintenance=False)
+        assert {frozenset(chunk.holders) for chunk in await repair_chunks()} == {frozenset(["c1", "c2"])}
 
 
 async def test_deleted_matrices_and_expired_uploads_are_collected(cluster):
