@@ -11,6 +11,7 @@ import msgspec
 import tomli_w
 
 from privmm.errors import InvalidInputError
+from privmm.paths import parse_local_path
 
 Positive = Annotated[int, msgspec.Meta(gt=0)]
 NonNegative = Annotated[int, msgspec.Meta(ge=0)]
@@ -132,7 +133,9 @@ def migrate_settings(fields: dict[str, Any]) -> dict[str, Any]:
 def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
     try:
         fields = migrate_settings(tomllib.loads(path.read_text(encoding="utf-8-sig")))
-        return msgspec.convert(fields, config_type, dec_hook=lambda _, value: path.absolute().parent / value)
+        return msgspec.convert(
+            fields, config_type, dec_hook=lambda _, value: path.absolute().parent / parse_local_path(value)
+        )
     except (OSError, ValueError, msgspec.ValidationError) as error:
         raise InvalidInputError(f"cannot read the configuration file {path}: {error}") from error
 

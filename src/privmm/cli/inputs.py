@@ -23,6 +23,7 @@ _SCORING_FLAGS = {
     "intercept": "--intercept NAME",
     "missing_weights": "--missing-weights zero",
     "match_by_position": "--match-by-position",
+    "allow_duplicate_ids": "--allow-duplicate-ids",
 }
 _UNTYPED_OPTIONS = (
     "header",
@@ -34,6 +35,7 @@ _UNTYPED_OPTIONS = (
     "column_names",
     "row_ids",
     "partition_columns",
+    "allow_duplicate_ids",
 )
 
 
@@ -127,7 +129,7 @@ def add_flag_hint(message: str, *sides: str) -> str:
     from privmm.client.formats import ReadOptions
 
     flags = {"fractional_bits": "fractional-bits N", "value_bits": "value-bits N"}
-    flags |= {key: f"option {key}=VALUE" for key in ReadOptions.__annotations__}
+    flags |= {key: f"option {key}=VALUE" for key in ReadOptions.__annotations__ if key not in _SCORING_FLAGS}
     words = set(re.findall(r"\w+", message))
     prefixes = [f"--{side}-" if side else "--" for side in sides]
     hints = [prefix + flag for key, flag in flags.items() if key in words for prefix in prefixes]

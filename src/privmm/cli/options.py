@@ -8,20 +8,27 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 import click
 
+from privmm.errors import InvalidInputError
+from privmm.paths import parse_local_path
+
 if TYPE_CHECKING:
     from privmm.config import ConfigT, Endpoint
 
 FunctionT = TypeVar("FunctionT", bound=Callable[..., Any])
 Decorator = Callable[[FunctionT], FunctionT]
 
-PATH = click.Path(path_type=Path)
-DIRECTORY = click.Path(file_okay=False, path_type=Path)
-EXISTING_PATH = click.Path(exists=True, path_type=Path)
-EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
 POSITIVE_INTEGER = click.IntRange(min=1)
 POSITIVE_NUMBER = click.FloatRange(min=0, min_open=True)
 DEFAULT_PORT = 7700
 _MAX_PORT = 65535
+
+
+class _LocalPathType(click.Path):
+    def convert(self, value: Any, parameter: click.Parameter | None, context: click.Context | None) -> Any:
+        try:
+            return super().convert(parse_local_path(value), parameter, context)
+        except InvalidInputError as error:
+            self.fail(str(error), parameter, context)
 
 
 class _SizeType(click.ParamType[int]):
@@ -53,6 +60,10 @@ class _AddressType(click.ParamType["Endpoint"]):
         return Endpoint(match[1] or match[2], port)
 
 
+PATH = _LocalPathType(path_type=Path)
+DIRECTORY = _LocalPathType(file_okay=False, path_type=Path)
+EXISTING_PATH = _LocalPathType(exists=True, path_type=Path)
+EXISTING_DIRECTORY = _LocalPathType(exists=True, file_okay=False, path_type=Path)
 SIZE = _SizeType()
 ADDRESS = _AddressType()
 
@@ -80,7 +91,6 @@ def load_node_config(path: Path, role: str, config_type: "type[ConfigT]", **over
     import msgspec
 
     from privmm.config import load_config
-    from privmm.errors import InvalidInputError
 
     config = load_config(path / f"{role}.toml" if path.is_dir() else path, config_type)
     changes = {key: value for key, value in overrides.items() if value not in (None, [])}

@@ -50,6 +50,9 @@ result_bits_option = add_option(
 match_by_position_option = add_option(
     "--match-by-position", is_flag=True, help="Accept a table of weights that lacks the features' names."
 )
+allow_duplicate_ids_option = add_option(
+    "--allow-duplicate-ids", is_flag=True, help="Accept a row ID that occurs in two part files of one table."
+)
 run_options = combine_options(
     add_option(
         "--precision-bits",
@@ -62,6 +65,7 @@ run_options = combine_options(
         "--missing-weights", type=click.Choice(["zero"]), help="For the features that a model does not list."
     ),
     match_by_position_option,
+    allow_duplicate_ids_option,
     add_option("--fill-missing", metavar="VALUE", help="Replaces each missing feature value."),
     result_bits_option,
     tolerance_option,

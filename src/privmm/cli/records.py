@@ -10,6 +10,7 @@ from privmm.cli.inputs import PathOrUrlType, add_input_options, explain_flags, p
 from privmm.cli.options import add_option, json_option
 from privmm.cli.output import format_shape, format_time, print_line, print_record, print_records
 from privmm.cli.products import (
+    allow_duplicate_ids_option,
     as_float_option,
     deadline_option,
     match_by_position_option,
@@ -106,6 +107,7 @@ def delete_jobs(client: "Client", job_ids: tuple[str, ...]) -> None:
 @click.option("--name", help="Default: the file's name without its suffix.")
 @click.option("--overwrite", is_flag=True, help="Replace a matrix of the same name.")
 @add_input_options()
+@allow_duplicate_ids_option
 @json_option
 @pass_client
 def upload_matrix(
@@ -114,13 +116,14 @@ def upload_matrix(
     """Store the matrix in a file."""
     from privmm.client.formats import get_stem
 
+    options = {"allow_duplicate_ids": arguments["allow_duplicate_ids"]} | pop_input_options(arguments)
     with explain_flags(""):
         matrix = client.upload(
             path,
             name=name or get_stem(path),
             overwrite=overwrite,
             progress=sys.stderr.isatty(),
-            **pop_input_options(arguments),
+            **options,
         )
     print_record(matrix, as_json)
 

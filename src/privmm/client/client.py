@@ -7,7 +7,6 @@ import os
 import secrets
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
-from pathlib import Path
 from typing import Any, Self, Unpack
 
 from numpy.typing import NDArray
@@ -35,6 +34,7 @@ from privmm.client.transport import NotFoundError, create_path
 from privmm.client.upload import UploadSource, upload_source
 from privmm.config import ClientConfig, load_config
 from privmm.errors import InvalidInputError
+from privmm.paths import parse_local_path
 from privmm.protocol.api import (
     DEFAULT_DEADLINE_S,
     MAX_JOB_COUNT,
@@ -97,7 +97,7 @@ class Client(ClusterOperations):
         cls, path: str | os.PathLike[str], *, retry_timeout_s: float = DEFAULT_RETRY_TIMEOUT_S
     ) -> Self:
         """Connect with a client profile: a client.toml or its directory."""
-        path = Path(path).expanduser()
+        path = parse_local_path(path)
         config = load_config(path / "client.toml" if path.is_dir() else path, ClientConfig)
         return cls(config, retry_timeout_s=retry_timeout_s)
 

@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Sequence
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -12,6 +11,7 @@ from privmm.client.connection import Connection
 from privmm.client.transport import create_path
 from privmm.config import Policy
 from privmm.errors import InvalidInputError
+from privmm.paths import parse_local_path
 from privmm.protocol.api import check_name
 from privmm.protocol.enrollment_api import WORKER_LIFETIME_S
 from privmm.protocol.operations_api import (
@@ -49,11 +49,15 @@ class ClusterOperations:
 
     def create_backup(self, directory: str | os.PathLike[str]) -> backup.BackupSummary:
         """Copy the matrices, jobs and records of one instant to a new directory, while jobs run."""
-        return self._connection.run(backup.create_backup(self._connection.transport, Path(directory)))
+        return self._connection.run(
+            backup.create_backup(self._connection.transport, parse_local_path(directory))
+        )
 
     def restore_backup(self, directory: str | os.PathLike[str]) -> backup.BackupSummary:
         """Load a backup into a cluster that holds no matrix and no job. Repeat an interrupted call."""
-        return self._connection.run(backup.restore_backup(self._connection.transport, Path(directory)))
+        return self._connection.run(
+            backup.restore_backup(self._connection.transport, parse_local_path(directory))
+        )
 
     def list_workers(self) -> list[WorkerInfo]:
         return self._connection.request("GET", create_path("workers"), list[WorkerInfo])

@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 
 from privmm.errors import InvalidInputError
+from privmm.paths import parse_local_path
 from privmm.protocol.specs import WorkerStatus
 
 STALL_FACTOR = 10
@@ -59,7 +60,7 @@ def falsify_status(status: WorkerStatus, point: int) -> WorkerStatus:
 def save_profile(path: Path, profile: WorkerProfile) -> None:
     for name in ("share_log_directory", "trace_directory"):
         if (directory := getattr(profile, name)) is not None:
-            changes: dict[str, typing.Any] = {name: str(Path(directory).absolute())}
+            changes: dict[str, typing.Any] = {name: str(parse_local_path(directory).absolute())}
             profile = dataclasses.replace(profile, **changes)
     temporary_path = path.with_suffix(".tmp")
     temporary_path.write_bytes(msgspec.json.encode(profile, enc_hook=float))

@@ -4,7 +4,7 @@ import math
 import mmap
 from collections.abc import Callable, Generator
 from io import BufferedIOBase
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader
 from privmm.client.formats.values import IntegerBlock, ValueConverter, get_dtype_bits
 from privmm.errors import InvalidInputError
+from privmm.npy_header import read_npy_header
 
 _MAX_CHUNK_ROW_BYTES = 8 * READ_SIZE_BYTES
 
@@ -91,11 +92,7 @@ class NpyStream:
 
     def __init__(self, file: BufferedIOBase) -> None:
         self._file = file
-        is_version_1 = np.lib.format.read_magic(file) == (1, 0)
-        read_header = (
-            np.lib.format.read_array_header_1_0 if is_version_1 else np.lib.format.read_array_header_2_0
-        )
-        self.shape, self.is_column_major, self.dtype = read_header(file)
+        self.shape, self.is_column_major, self.dtype = read_npy_header(file)
         if self.dtype.hasobject:
             raise ValueError("it holds pickled objects. Save the array with a numeric dtype.")
         self._data_offset = file.tell()
@@ -104,6 +101,10 @@ class NpyStream:
         elements = np.empty(element_count, self.dtype)
         self._read_into(elements)
         return elements
+
+    def read_array(self) -> NDArray[Any]:
+        order: Literal["C", "F"] = "F" if self.is_column_major else "C"
+        return self.read_elements(math.prod(self.shape)).reshape(self.shape, order=order)
 
     def open_matrix(self, description: str) -> MatrixReader:
         chunk_row_count = 1 if self.is_column_major else None

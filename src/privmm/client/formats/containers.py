@@ -20,6 +20,7 @@ from privmm.client.formats.source import MatrixReader
 from privmm.errors import InvalidInputError
 
 _DIMENSION_ATTRIBUTES = ("_ARRAY_DIMENSIONS", "DIMENSION_LABELS", "DIMENSION_LIST")
+_SPARSE_COMPONENTS = ("data", "indices", "indptr", "offsets", "coords", "row", "col")
 _NETCDF_PLACEHOLDER = "This is a netCDF dimension but not a netCDF variable"
 
 
@@ -125,11 +126,11 @@ def open_npz(description: str, file: BinaryIO, options: ReadOptions, resources: 
         for name in names
     }
     if {"format", "shape", "data"} <= members.keys():
-        reader = _open_sparse_members(description, file, members)
+        reader = _open_sparse_members(description, members)
     else:
         reader = members[_select_dataset(description, members, options)].open_matrix(description)
     vectors = {
-        name: member.read_elements(member.shape[0])
+        name: member.read_array()
         for name, member in members.items()
         if len(member.shape) == 1
         if member.dtype.kind in "SU"
@@ -139,15 +140,15 @@ def open_npz(description: str, file: BinaryIO, options: ReadOptions, resources: 
     return reader
 
 
-def _open_sparse_members(description: str, file: BinaryIO, members: Mapping[str, NpyStream]) -> MatrixReader:
+def _open_sparse_members(description: str, members: Mapping[str, NpyStream]) -> MatrixReader:
     sparse = import_extra("scipy.sparse", "sparse")
-    if members["format"].read_elements(1).astype(str)[0] != "csr":
-        file.seek(0)
-        return open_sparse(sparse.load_npz(file), description)
-    shape_stream = members["shape"]
-    shape = tuple(shape_stream.read_elements(shape_stream.shape[0]).tolist())
+    layout, shape = members["format"].read_array().astype(str), tuple(members["shape"].read_array().tolist())
+    if layout != "csr":  # scipy.sparse.load_npz would parse the headers with NumPy.
+        arrays = [members[name].read_array() for name in _SPARSE_COMPONENTS if name in members]
+        components = (arrays[0], tuple(arrays[1:])) if "row" in members else tuple(arrays)
+        return open_sparse(getattr(sparse, f"{layout}_array")(components, shape=shape), description)
     data, indices, offsets = members["data"], members["indices"], members["indptr"]
-    row_offsets = offsets.read_elements(offsets.shape[0])
+    row_offsets = offsets.read_array()
     if row_offsets[0] != 0 or row_offsets[-1] > data.shape[0] or (np.diff(row_offsets) < 0).any():
         raise InvalidInputError(
             f"{description} is corrupt: indptr does not match data. Save the matrix again."

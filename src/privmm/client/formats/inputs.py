@@ -2,7 +2,6 @@
 
 import math
 import os
-import sys
 from contextlib import ExitStack
 from io import BufferedIOBase
 from numbers import Integral
@@ -12,6 +11,7 @@ import numpy as np
 
 from privmm.client.formats.arrays import NpyStream, open_array, open_sequence
 from privmm.client.formats.containers import open_hdf5, open_member, open_npz, open_sparse, open_zarr
+from privmm.client.formats.extras import import_extra
 from privmm.client.formats.locations import FileStatus, Location, RemoteLocation, parse_location
 from privmm.client.formats.missing import parse_fill_value
 from privmm.client.formats.names import DefaultNames, check_label_count, format_row_ids
@@ -109,12 +109,14 @@ def _apply_label_options(reader: MatrixReader, options: ReadSettings) -> None:
 
 
 def _open_object(source: Any, options: ReadSettings) -> MatrixReader:
-    # An instance implies that its library is loaded, so none is imported here.
-    pandas, sparse = sys.modules.get("pandas"), sys.modules.get("scipy.sparse")
-    library_name = type(source).__module__.partition(".")[0]
-    if library_name == "xarray":
-        source = source.to_pandas()
-    if pandas and isinstance(source, pandas.DataFrame | pandas.Series):
+    # The class names its library. sys.modules may hold one that another thread is still importing.
+    classes = {(base.__module__.partition(".")[0], base.__name__) for base in type(source).__mro__}
+    library_names = {library_name for library_name, _ in classes}
+    if "xarray" in library_names:
+        return _open_object(source.to_pandas(), options)
+    if ("pandas", "NDFrame") in classes:
+        import pandas
+
         from privmm.client.formats.frames import open_frame
 
         return open_frame(pandas.DataFrame(source), options)
@@ -122,14 +124,14 @@ def _open_object(source: Any, options: ReadSettings) -> MatrixReader:
         from privmm.client.formats.tables import open_arrow_stream
 
         return open_arrow_stream(source, options)
-    if library_name in ("h5py", "zarr") and hasattr(source, "dtype"):
+    if library_names & {"h5py", "zarr"} and hasattr(source, "dtype"):
         return open_member("The array", source, {}, options)
     if any(hasattr(type(source), name) for name in _LABEL_ATTRIBUTES) or hasattr(source, "columns"):
         raise InvalidInputError(
             f"The {type(source).__name__} has labels that privmm cannot read. "
             "Convert it to a pandas or Polars DataFrame, or to an Arrow table."
         )
-    if sparse and sparse.issparse(source):
+    if "scipy" in library_names and import_extra("scipy.sparse", "sparse").issparse(source):
         return open_sparse(source)
     if isinstance(getattr(source, "dtype", None), np.dtype) and hasattr(source, "__getitem__"):
         return open_array(source)

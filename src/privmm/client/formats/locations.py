@@ -17,9 +17,9 @@ from typing import Any, BinaryIO, NamedTuple
 
 from privmm.client.formats.remote_files import RemoteFile, write_in_background
 from privmm.errors import InvalidInputError
+from privmm.paths import is_remote_url, parse_local_path
 from privmm.private_files import synchronize_directory
 
-_URL_PATTERN = re.compile(r"([A-Za-z][A-Za-z0-9+.-]+):(/+)")
 _VERSION_FIELDS = ("ETag", "etag", "generation", "LastModified", "Last-Modified", "mtime", "created")
 _QUERY_PATTERN = re.compile(r"\?\S+=\S*")  # It may hold a signature.
 
@@ -113,12 +113,12 @@ def parse_location(path: PathOrUrl) -> Location:
     if isinstance(path, Location):
         return path
     text = os.fspath(path)
-    if not (match := _URL_PATTERN.match(text)):
-        return LocalLocation(Path(text).expanduser())
-    scheme = match[1].lower()
-    if scheme == "file":
-        return LocalLocation(Path(text[match.end() - 1 :]))
-    if len(match[2]) < 2:
+    if not is_remote_url(text):
+        return LocalLocation(parse_local_path(text))
+    scheme, _, remainder = text.lower().partition(":/")
+    if not re.fullmatch(r"[a-z][a-z0-9+.-]*", scheme) or scheme == "file":
+        raise InvalidInputError(f"Cannot open {scheme}:// URLs. Give a local path, or a URL with one scheme.")
+    if not remainder.startswith("/"):
         raise InvalidInputError(
             f"{text} is a URL with one slash, as pathlib.Path makes it. Pass the URL as a str, "
             "or start a local path with ./"

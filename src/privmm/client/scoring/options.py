@@ -28,6 +28,7 @@ class ScoringKeywords(TypedDict, total=False):
         intercept: The ID of the weight row that is added to every score.
         missing_weights: "zero" gives a weight of 0 to each feature that a model does not list.
         match_by_position: Accept a table of weights that holds none of the features' names.
+        allow_duplicate_ids: Accept a row ID that occurs in two part files of one table.
         fill_missing: The number that replaces each missing feature value.
         tolerance, result_bits: As in `Client.submit`.
     """
@@ -46,6 +47,7 @@ class ScoringKeywords(TypedDict, total=False):
     intercept: str | None
     missing_weights: Literal["zero"] | None
     match_by_position: bool
+    allow_duplicate_ids: bool
     fill_missing: float | str | None
     tolerance: float | None
     result_bits: int | None
@@ -131,5 +133,7 @@ def _get_upload_options(side: str, keywords: Mapping[str, Any]) -> dict[str, Any
         # Keys are made from the options' text, which NumPy and pandas would abbreviate.
         if isinstance(value, Iterable) and not isinstance(value, str | list | tuple | set | frozenset):
             reader_options[name] = [item.item() if isinstance(item, np.generic) else item for item in value]
+    if check_flag("allow_duplicate_ids", keywords.get("allow_duplicate_ids")):
+        reader_options["allow_duplicate_ids"] = True
     options = {name: keywords.get(f"{side}_{name}") for name in _UPLOAD_OPTIONS}
     return options | {"public": check_flag(f"{side}_public", options["public"])} | reader_options

@@ -28,6 +28,7 @@ from privmm.coordinator.api.jobs import create_result_manifest, require_job
 from privmm.coordinator.api.routing import MAX_STREAM_COUNT, Call, LimitError, RouteTable
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.metadata.transactions import Transaction
+from privmm.npy_header import MAX_HEADER_BYTES, read_npy_header
 from privmm.protocol.api import (
     MAX_DIMENSION,
     UPLOAD_LIFETIME_S,
@@ -40,7 +41,6 @@ from privmm.protocol.api import (
 NPY = "application/octet-stream"
 MAX_BLOCK_BYTES = 64 << 20
 MAX_PENDING_CHUNK_COUNT = 4
-MAX_HEADER_BYTES = 10_000
 IDLE_TIMEOUT_S = 60.0
 
 logger = logging.getLogger(__name__)
@@ -73,10 +73,10 @@ async def _read_header(stream: StreamReader) -> tuple[tuple[int, int], bool, np.
     size_bytes = int.from_bytes(prefix[8:], "little")
     if prefix[:8] != np.lib.format.magic(1, 0) or size_bytes > MAX_HEADER_BYTES:
         raise InvalidInputError("the body must be a .npy file of format 1.0, as numpy.save writes it")
-    header = io.BytesIO(prefix[8:] + await _read_exactly(stream, size_bytes))
+    header = io.BytesIO(prefix + await _read_exactly(stream, size_bytes))
     try:
-        shape, is_column_major, dtype = np.lib.format.read_array_header_1_0(header)
-    except Exception as error:  # NumPy evaluates the header as a Python literal, which fails in many ways.
+        shape, is_column_major, dtype = read_npy_header(header)
+    except ValueError as error:
         raise InvalidInputError("the .npy header is malformed") from error
     if (
         len(shape) != 2

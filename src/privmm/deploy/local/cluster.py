@@ -24,6 +24,7 @@ from privmm.deploy.local.settings import LocalOptions, assign_ports, open_local_
 from privmm.deploy.local.supervisor import Supervisor, read_log_tail
 from privmm.deploy.ports import PortReserver
 from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.paths import parse_local_path
 from privmm.private_files import create_private_directory, lock_directory
 from privmm.testing.profile import WorkerProfile
 
@@ -204,7 +205,7 @@ class LocalCluster:
                 self.data_directory = Path(tempfile.mkdtemp(prefix="privmm-"))
                 self._resources.callback(shutil.rmtree, self.data_directory, ignore_errors=True)
             else:
-                self.data_directory = Path(data_directory).expanduser().absolute()
+                self.data_directory = parse_local_path(data_directory).absolute()
                 self.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             descriptor = lock_directory(self.data_directory)
         except (OSError, TypeError) as error:
