@@ -39,6 +39,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 
 - [The client API](api.md)
 - [Reading and writing matrix files](formats.md)
+- [Labels: refuse a pair without common names, in place of searching its values](labels.md)
 - [Deployment: identities, local clusters and resumable batches](deployment.md)
 - [Access: the policy, roles, short certificates, revocation and retirement](access.md)
 - [Enrollment at boot](enrollment.md)

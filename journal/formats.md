@@ -173,3 +173,67 @@ gave 1.52 once, at a load average of 100, and 1.37 and 1.23 at 25.
 
 Reading 8, 32 and 64 partitions of 125 MB peaked at 745, 928 and 1,039 MiB. With a fixed `MALLOC_MMAP_THRESHOLD_` it was 721,
 758 and 781, so most of that growth is memory that glibc keeps.
+
+## Figures
+
+These were published with commit 21fe8c3, before the [present layout rules](labels.md).
+
+`python benchmarks/formats.py` times 1 GB (uncompressed) of 2,000 columns on 4 cores, three alternating runs
+a side, and checks every value. The library reads the whole file into its own structure: for Parquet and CSV,
+an Arrow table that is neither validated nor row-major. MiB is the growth of peak resident memory.
+
+These figures come from a 32-core AMD EPYC virtual machine with a load average of 60 to 400, so they are noisy.
+Ratios far below 1 for binary inputs reflect the library's page faults under that load.
+
+| case | library s, median (worst) | library MiB | privmm s, median (worst) | privmm MiB | ratio |
+|---|---|---|---|---|---|
+| read int16.npy | 2.60 (3.90) | 953 | 0.10 (0.65) | 31 | 0.04 |
+| read column_major.npy | 0.75 (0.75) | 1907 | 1.12 (1.15) | 96 | 1.49 |
+| read float64.npy | 1.45 (2.38) | 2861 | 0.48 (0.49) | 48 | 0.33 |
+| read csr.npz | 3.44 (6.04) | 1241 | 1.14 (1.20) | 52 | 0.33 |
+| read int16.h5 | 3.82 (3.96) | 954 | 0.11 (0.24) | 33 | 0.03 |
+| read int16.zarr | 2.03 (5.86) | 989 | 1.04 (1.11) | 246 | 0.51 |
+| read int16.parquet | 1.11 (3.02) | 3012 | 1.43 (3.53) | 530 | 1.29 |
+| read int16.frame | 0.59 (0.66) | 953 | 0.56 (0.84) | 146 | 0.96 |
+| read integer.csv | 12.32 (18.61) | 3220 | 7.91 (8.31) | 181 | 0.64 |
+| read decimal.csv | 5.02 (5.21) | 2873 | 5.72 (6.40) | 160 | 1.14 |
+| read integer.csv.gz | 7.00 (15.56) | 3228 | 9.64 (10.33) | 189 | 1.38 |
+| write product.npy | 0.76 (1.47) | 0 | 0.85 (1.76) | 0 | 1.11 |
+| write product.parquet | 3.45 (4.00) | 22 | 4.19 (4.66) | 163 | 1.22 |
+| write product.csv | 5.71 (6.67) | 86 | 2.20 (2.56) | 140 | 0.38 |
+| write product.csv.gz | 26.39 (35.22) | 113 | 8.23 (13.94) | 122 | 0.31 |
+
+With `--column-count 20000 --cases int16.parquet product.parquet integer.csv`:
+
+| case | library s, median (worst) | library MiB | privmm s, median (worst) | privmm MiB | ratio |
+|---|---|---|---|---|---|
+| read int16.parquet | 3.75 (4.41) | 4109 | 1.84 (1.97) | 484 | 0.49 |
+| write product.parquet | 4.85 (4.90) | 69 | 5.50 (5.85) | 413 | 1.13 |
+| read integer.csv | 16.38 (18.57) | 3893 | 8.24 (8.74) | 152 | 0.50 |
+
+The Parquet reads are medians of five runs, and vary most: the library's time is mainly page faults. In another
+set of three runs the ratios were 1.92 at 2,000 columns and 0.53 at 20,000. Reading 200,000 x 20,000 int16 from
+one row group took 50 CPU-seconds, with a peak of 619 MiB.
+
+`python benchmarks/storage.py --minio PROGRAM --core-count 3` times 1,500 columns in the same way, through a local
+MinIO server and in 16 partitions. The library is Arrow or NumPy over s3fs. The server shares the three cores, and the
+machine's load average was about 25.
+
+| case | `--size-gb` | library s, median (worst) | library MiB | privmm s, median (worst) | privmm MiB | ratio |
+|---|---|---|---|---|---|---|
+| read local/partitioned | 0.1 | 0.52 (0.58) | 359 | 0.47 (0.56) | 326 | 0.92 |
+| read s3/partitioned | 0.1 | 0.65 (0.70) | 502 | 0.69 (0.77) | 508 | 1.07 |
+| | 1 | 5.49 (5.83) | 2299 | 7.20 (7.25) | 891 | 1.31 |
+| | 3, one run | 21.44 | 4931 | 10.52 | 1086 | 0.49 |
+| read s3/int16.parquet | 0.1 | 0.48 (0.49) | 492 | 0.61 (0.77) | 684 | 1.27 |
+| | 1 | 9.02 (10.30) | 3360 | 5.07 (5.11) | 355 | 0.56 |
+| | 3, one run | 19.16 | 9054 | 10.02 | 320 | 0.52 |
+| read s3/int16.npy | 0.1 | 0.16 (0.46) | 191 | 0.14 (0.16) | 134 | 0.90 |
+| read s3/integer.csv | 0.1 | 0.78 (0.98) | 397 | 0.83 (0.90) | 266 | 1.06 |
+| write s3/product.parquet | 0.1 | 1.18 (1.25) | 161 | 1.62 (1.67) | 370 | 1.37 |
+| | 1 | 8.97 (9.21) | 173 | 7.42 (8.27) | 481 | 0.83 |
+| write s3/product.npy | 0.1 | 0.81 (0.89) | 207 | 0.81 (0.88) | 335 | 1.00 |
+| write s3/product.csv | 0.1 | 1.20 (1.48) | 245 | 1.09 (1.17) | 417 | 0.91 |
+
+A Parquet object of int16 is twice its `--size-gb`. Without `--minio` the server is moto, and the ratios for 0.1 GB of
+Parquet are 0.89 to read and 1.23 to write.

@@ -77,13 +77,14 @@ class CellReplacer:
         texts = [None if number is None else f"{Decimal(number):f}" for number in substitutes.numbers]
         self._texts = pc.replace_substring(pa.array(texts, pa.string()), ".", decimal)
         self._is_unused = substitutes.is_unused
+        self._fills_used_column = len(texts) - texts.count(None) > self._is_unused.sum()
 
     def replace_cells(self, cells: Any, row_count: int) -> Any:
         columns = np.tile(np.arange(len(self._texts)), row_count)
-        pattern = rf"^\s*({MISSING_PATTERN.pattern})\s*$"
-        is_replaced = pc.or_(
-            pc.match_substring_regex(cells, pattern, ignore_case=True), self._is_unused[columns]
-        )
+        is_replaced = self._is_unused[columns]
+        if self._fills_used_column:  # The search costs as much as parsing the cells.
+            pattern = rf"^\s*({MISSING_PATTERN.pattern})\s*$"
+            is_replaced = pc.or_(is_replaced, pc.match_substring_regex(cells, pattern, ignore_case=True))
         return pc.coalesce(pc.if_else(is_replaced, self._texts.take(columns), None), cells)
 
 
