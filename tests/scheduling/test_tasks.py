@@ -88,12 +88,11 @@ def test_a_late_task_is_raced_by_two_idle_holders(straggling):
     assert straggling.list_cancelled() == ["w6", "w7"]
 
 
-@pytest.mark.parametrize(("limit", "spare_count"), [("compute", 0), ("trusted", 2)])
-def test_a_busy_worker_races_only_if_shards_are_the_limit(limit, spare_count):
-    harness = start_cached_job(stripes=2, worker_count=2 * R, limit=limit)
+def test_a_busy_worker_races_no_task():
+    harness = start_cached_job(stripes=2, worker_count=2 * R)
     harness.deliver_pieces(harness.list_assignees()[1:])
     harness.advance(1.4)
-    assert len(harness.list_assignees()) == R + spare_count
+    assert len(harness.list_assignees()) == R
 
 
 def test_a_worker_that_was_late_races_only_if_no_other_is_idle():
@@ -119,14 +118,11 @@ def test_late_spare_tasks_are_raced_by_two_each(straggling):
     assert len(straggling.list_assignees()) == R + 2 + 4
 
 
-@pytest.mark.parametrize(("limit", "is_raced"), [("trusted", False), ("link", True)])
-def test_no_task_is_late_until_all_but_a_tenth_of_the_fleet_has_answered_or_half_on_slow_links(
-    limit, is_raced
-):
-    harness = start_cached_job(limit=limit)
+def test_no_task_is_late_until_all_but_a_tenth_of_the_fleet_has_answered():
+    harness = start_cached_job()
     harness.deliver_pieces(harness.keys[: R - 3])
     harness.advance(3.0)
-    assert (len(harness.list_assignees()) > R) == is_raced
+    assert len(harness.list_assignees()) == R
 
 
 def test_no_task_is_late_while_the_others_were_as_slow():
@@ -214,7 +210,7 @@ def test_an_overdue_worker_counts_again_only_after_a_piece_in_time(delay_s, is_o
     harness.advance(delay_s)
     harness.deliver_pieces(["w6"], index)
     fleet = harness.scheduler.fleet
-    assert bool(fleet.overdue & fleet.workers["w6"].bit) == is_overdue
+    assert (fleet.workers["w6"] in fleet.overdue) == is_overdue
 
 
 def test_all_tasks_of_an_overdue_worker_are_replaced():
@@ -311,7 +307,7 @@ def test_at_most_a_quarter_of_the_fleet_is_overdue():
     for index in range(3):
         harness.deliver_pieces(harness.list_assignees(index)[:3], index)
     harness.advance(3.2)
-    assert harness.scheduler.fleet.overdue.bit_count() == 5
+    assert len(harness.scheduler.fleet.overdue) == 5
 
 
 def test_a_task_brings_its_shares_if_no_link_has_room_for_them():

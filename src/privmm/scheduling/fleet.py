@@ -1,43 +1,25 @@
-"""The scheduler's record of workers and shards. A set of workers is an integer mask, with a bit for each."""
+"""The scheduler's record of workers and shards."""
 
-import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from functools import cached_property
 from typing import NamedTuple
 
 from privmm.planning.cost_model import FleetSummary
 from privmm.planning.memory import CELL_MEMORY_FRACTION
 from privmm.protocol.specs import WorkerStatus
-
-SHARD_BYTES_PER_SECOND = 5e8
-"""The nominal rate at which one shard sends shares or receives pieces."""
-_DEFAULT_MACS_PER_SECOND = 5e10
-_DEFAULT_LINK_BYTES_PER_SECOND = 2.5e8
-_THREAD_QUANTILES = (0.11, 0.15, 0.25, 0.35, 0.45, 0.55, 0.65, 0.75, 0.85, 0.89)
-"""One for each tenth of the fleet. The outer two are out of the reach of a tenth that misreports."""
+from privmm.scheduling import tuning
+from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
 
 
 @dataclass(eq=False)
-class Worker:
-    key: str
-    """Names one process of one identity."""
-    index: int
-    status: WorkerStatus
-
-    @cached_property
-    def bit(self) -> int:
-        return 1 << self.index
-
-
-@dataclass(eq=False)
-class Shard:
+class FleetShard:
     name: str
+    """The coordinator's name, a slash, and the shard's index there."""
     memory_bytes: int
     worker_keys: set[str] = field(default_factory=set)
-    """The workers with a data connection to it."""
-    workers: int = 0
+    """The workers with a data connection to it. Some may not have registered with the scheduler yet."""
+    workers: WorkerSet = NO_WORKERS
     is_responsive: bool = True
     reserved_bytes: int = 0
     cell_count: int = 0
@@ -50,7 +32,7 @@ class Shard:
 
 
 class Pace(NamedTuple):
-    """Quantiles of what the workers report, which a tenth of them cannot move far."""
+    """Quantiles of what the workers report, which the malicious ones cannot move far."""
 
     macs_per_second: float
     """Of one thread at full speed."""
@@ -59,24 +41,25 @@ class Pace(NamedTuple):
     cache_bytes: int
     thread_counts: tuple[int, ...]
 
-    def get_thread_count(self, worker: Worker) -> int:
+    def get_thread_count(self, worker: FleetWorker) -> int:
         return min(max(worker.status.thread_count, self.thread_counts[0]), self.thread_counts[-1])
 
 
 def measure_pace(statuses: Sequence[WorkerStatus]) -> Pace:
     def get_quantile(values: list[float], fraction: float, default: float) -> float:
-        """`values` have been measured. If they are few, a tenth of the fleet could set the quantile."""
-        return sorted(values)[int(fraction * len(values))] if 3 * len(values) > len(statuses) else default
+        is_representative = len(values) > tuning.MIN_MEASURED_FRACTION * len(statuses)
+        return sorted(values)[int(fraction * len(values))] if is_representative else default
 
     speeds = [item.macs_per_second / item.thread_count for item in statuses if item.macs_per_second >= 1]
     link_speeds = [item.link_bytes_per_second for item in statuses if item.link_bytes_per_second >= 1]
+    cache_sizes = [float(max(item.memory_bytes, item.disk_bytes)) for item in statuses]
     thread_counts = [float(item.thread_count) for item in statuses]
-    quantiles = tuple(int(get_quantile(thread_counts, fraction, 1)) for fraction in _THREAD_QUANTILES)
+    quantiles = tuple(int(get_quantile(thread_counts, fraction, 1)) for fraction in tuning.THREAD_QUANTILES)
     return Pace(
-        get_quantile(speeds, 0.7, _DEFAULT_MACS_PER_SECOND),
-        get_quantile(link_speeds, 0.7, _DEFAULT_LINK_BYTES_PER_SECOND),
-        int(get_quantile([item.memory_bytes for item in statuses], 0.2, 0)),
-        int(get_quantile([max(item.memory_bytes, item.disk_bytes) for item in statuses], 0.2, 0)),
+        get_quantile(speeds, tuning.FULL_SPEED_QUANTILE, tuning.DEFAULT_MACS_PER_SECOND),
+        get_quantile(link_speeds, tuning.FULL_SPEED_QUANTILE, tuning.DEFAULT_LINK_BYTES_PER_SECOND),
+        int(get_quantile([item.memory_bytes for item in statuses], tuning.CAPACITY_QUANTILE, 0)),
+        int(get_quantile(cache_sizes, tuning.CAPACITY_QUANTILE, 0)),
         quantiles if quantiles[0] < quantiles[-1] else quantiles[:1],
     )
 
@@ -101,80 +84,72 @@ def summarize_fleet(
 
 class Fleet:
     def __init__(self) -> None:
-        self.workers: dict[str, Worker] = {}
-        self.shards: dict[str, Shard] = {}
-        self.live_shards: list[Shard] = []
+        self.workers: dict[str, FleetWorker] = {}
+        self.shards: dict[str, FleetShard] = {}
+        self.live_shards: list[FleetShard] = []
         """Those that answer, and that the workers reach. Neighbours are on different coordinators."""
-        self.usable = 0
+        self.usable = NO_WORKERS
         """The workers that reach every live shard, and are not draining."""
-        self.overdue = 0
-        """The workers that count for nothing until they deliver a piece in time."""
-        self.late = 0
+        self.overdue = NO_WORKERS
+        """The workers whose tasks count for nothing until they deliver a piece in time."""
+        self.late = NO_WORKERS
         """The workers that have had a late task since their last piece."""
         self.pace = measure_pace([])
-        self._slots: list[Worker | None] = []
-        self._fitting: dict[int, int] = {}
+        self.max_malicious_count = 0
+        self._workers_by_index: dict[int, FleetWorker] = {}
+        self._fitting_workers: dict[int, WorkerSet] = {}
+        """Caches `find_fitting_workers`."""
 
-    def add_worker(self, key: str, status: WorkerStatus) -> Worker:
-        if len(self.workers) == len(self._slots):
-            self._slots.append(None)
-        worker = self.workers[key] = Worker(key, self._slots.index(None), status)
-        self._slots[worker.index] = worker
+    def add_worker(self, key: str, status: WorkerStatus) -> FleetWorker:
+        index = next(index for index in range(len(self.workers) + 1) if index not in self._workers_by_index)
+        worker = self.workers[key] = self._workers_by_index[index] = FleetWorker(key, index, status)
         for shard in self.shards.values():
-            shard.workers |= worker.bit if key in shard.worker_keys else 0
+            shard.workers = shard.workers.with_membership(worker, key in shard.worker_keys)
         return worker
 
-    def remove_worker(self, worker: Worker) -> None:
-        del self.workers[worker.key]
-        self._slots[worker.index] = None
-        self.usable &= ~worker.bit
-        self.overdue &= ~worker.bit
-        self.late &= ~worker.bit
+    def remove_worker(self, worker: FleetWorker) -> None:
+        del self.workers[worker.key], self._workers_by_index[worker.index]
+        self.usable -= worker.as_set
+        self.overdue -= worker.as_set
+        self.late -= worker.as_set
         for shard in self.shards.values():
-            shard.workers &= ~worker.bit
+            shard.workers -= worker.as_set
 
-    def update_membership(self) -> list[Shard]:
+    def update_membership(self) -> list[FleetShard]:
         """Derive `live_shards`, `usable` and `pace`. Return the shards that are live no more."""
         responsive = [shard for shard in self.shards.values() if shard.is_responsive]
-        best_count = max((shard.workers.bit_count() for shard in responsive), default=0)
-        previous = self.live_shards
+        best_count, previous = max((len(shard.workers) for shard in responsive), default=0), self.live_shards
+
+        def is_reachable(shard: FleetShard) -> bool:
+            fraction = tuning.SHARD_LEAVE_FRACTION if shard in previous else tuning.SHARD_JOIN_FRACTION
+            return len(shard.workers) >= fraction * best_count
+
         self.live_shards = sorted(
-            (s for s in responsive if s.workers.bit_count() >= best_count * (0.5 if s in previous else 0.9)),
-            key=lambda shard: shard.name.rpartition("/")[::-1],
+            filter(is_reachable, responsive), key=lambda shard: shard.name.rpartition("/")[::-1]
         )
-        self.usable = sum(
-            w.bit for w in self.workers.values() if self.live_shards and not w.status.is_draining
-        )
+        workers = self.workers.values() if self.live_shards else ()
+        self.usable = WorkerSet.from_workers(worker for worker in workers if not worker.status.is_draining)
         for shard in self.live_shards:
             self.usable &= shard.workers
         self.pace = measure_pace([worker.status for worker in self.workers.values()])
-        self._fitting.clear()
+        self.max_malicious_count = math.ceil(tuning.MALICIOUS_FRACTION * len(self.workers))
+        self._fitting_workers.clear()
         return [shard for shard in previous if shard not in self.live_shards]
 
-    def find_fitting_workers(self, size_bytes: int) -> int:
+    def find_fitting_workers(self, size_bytes: int) -> WorkerSet:
         """Return the usable workers whose memory holds `size_bytes`."""
-        if size_bytes not in self._fitting:
-            workers = self.workers.values()
-            self._fitting[size_bytes] = sum(w.bit for w in workers if w.status.memory_bytes >= size_bytes)
-        return self._fitting[size_bytes] & self.usable
+        if size_bytes not in self._fitting_workers:
+            self._fitting_workers[size_bytes] = WorkerSet.from_workers(
+                worker for worker in self.workers.values() if worker.status.memory_bytes >= size_bytes
+            )
+        return self._fitting_workers[size_bytes] & self.usable
 
-    def iterate_workers(self, mask: int, first_index: int = 0) -> Iterator[Worker]:
-        """Yield the workers of `mask` from `first_index` on, and then those before it."""
-        for part in (mask >> first_index << first_index, mask & ((1 << first_index) - 1)):
-            while part:
-                bit = part & -part
-                part ^= bit
-                worker = self._slots[bit.bit_length() - 1]
-                assert worker
-                yield worker
+    def find_workers(self, keys: Iterable[str]) -> WorkerSet:
+        return WorkerSet.from_workers(filter(None, map(self.workers.get, keys)))
 
-    def list_keys(self, mask: int) -> list[str]:
-        return [worker.key for worker in self.iterate_workers(mask)]
+    def iterate_workers(self, workers: WorkerSet, first_index: int = 0) -> Iterator[FleetWorker]:
+        """Yield `workers` from `first_index` on, and then those before it."""
+        return map(self._workers_by_index.__getitem__, workers.iterate_indexes(first_index))
 
-    def take_workers(self, masks: Sequence[int], count: int) -> int:
-        """Return at most `count` workers: those of the earliest masks, and then of the lowest indexes."""
-        taken = 0
-        for mask in masks:
-            workers = itertools.islice(self.iterate_workers(mask & ~taken), count - taken.bit_count())
-            taken |= sum(worker.bit for worker in workers)
-        return taken
+    def list_keys(self, workers: WorkerSet) -> list[str]:
+        return [worker.key for worker in self.iterate_workers(workers)]

@@ -1,162 +1,82 @@
 """The order in which reused shares are sent, ahead of the tasks that need them."""
 
 import itertools
-import math
 from collections.abc import Iterator
 
-from privmm.planning.cost_model import HOLDER_MARGIN
-from privmm.scheduling.fleet import Fleet, Worker
-from privmm.scheduling.placement import Demand, Placement
+from privmm.scheduling import tuning
+from privmm.scheduling.fleet import Fleet
+from privmm.scheduling.policies import Policies
 from privmm.scheduling.shares import ShareTracker
-from privmm.scheduling.state import Cell, Job, Share
-from privmm.scheduling.tasks import STALL_TIMEOUT_S
+from privmm.scheduling.state import Cell, Demand, Job, Share
 from privmm.scheduling.window import Window
-
-_MAX_LOOKAHEAD_CELL_COUNT = 1024
-_LOOKAHEAD_CELLS_PER_CHANGE = 128
-_LOOKAHEAD_CACHE_FRACTION = 0.6
-_WAVE_QUORUM = 1 / 3
-"""Of the workers that lack a share. It is more than can lie, and fewer than are fast."""
+from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
 
 
 class Prefetcher:
-    def __init__(self, fleet: Fleet, shares: ShareTracker, window: Window) -> None:
-        self._fleet, self._shares, self._window = fleet, shares, window
-        self._broadcasts: dict[Share, Job] = {}
-        """The shares that all of an audience get, in order of first use."""
-        self._placement: Placement | None = None
-        self._credit = -1
-        self._satisfied = 0
-        """The workers that hold or await the whole lookahead."""
-        self._team = 0
-        """The audience where shards are the limit. The same workers hold all shares, so any two multiply."""
+    def __init__(self, fleet: Fleet, shares: ShareTracker, window: Window, policies: Policies) -> None:
+        self._fleet, self._shares, self._window, self._policies = fleet, shares, window, policies
+        self._waves: dict[Share, Job] = {}
+        """The shares of the lookahead that go out in waves, in order of first use."""
+        self._refresh_countdown = -1
+        """The lookahead is built again once this is negative."""
+        self._counted = NO_WORKERS
+        """The workers that were usable and not overdue when it was built."""
+        self._satisfied = NO_WORKERS
+        """The workers that hold or await all that the lookahead has for them."""
 
     def reset_lookahead(self, is_forced: bool) -> None:
         """Unless `is_forced`, a long lookahead outlasts a few changes, which bounds the cost of each."""
-        self._satisfied, self._credit = 0, -1 if is_forced else self._credit - _LOOKAHEAD_CELLS_PER_CHANGE
-        self._team *= bool(self._window.jobs)
+        self._satisfied = NO_WORKERS
+        self._refresh_countdown = (
+            -1 if is_forced else self._refresh_countdown - tuning.LOOKAHEAD_CELLS_PER_CHANGE
+        )
 
-    def remove_worker(self, worker: Worker) -> None:
-        self._team &= ~worker.bit
-        self._satisfied &= ~worker.bit
+    def remove_worker(self, worker: FleetWorker) -> None:
+        self._satisfied -= worker.as_set
+        for policy in self._policies.values():
+            policy.remove_worker(worker)
 
     def order_shares(self, now: float) -> None:
-        if self._get_free_workers() & ~self._satisfied:
+        if self._shares.receptive_workers - self._satisfied:
             self._order_lookahead()
-        for cell in self._window.collecting if self._get_free_workers() else ():
+        for cell in self._window.collecting if self._shares.receptive_workers else ():
             if cell.reused and cell.spare_count > 0:
                 self._add_holders(cell, now)
 
-    def _get_free_workers(self) -> int:
-        return self._fleet.usable & self._shares.free_links & ~self._shares.paused
-
-    def _count_spare_members(self, job: Job) -> int:
-        return (self._team & self._fleet.usable).bit_count() - job.recovery_threshold
-
-    def _get_audience(self, share: Share) -> int:
-        """Return the workers that a wave of `share` may include."""
-        if (job := self._broadcasts.get(share)) is None:
-            return 0
-        workers = self._fleet.find_fitting_workers(share.spec.resident_bytes)
-        workers &= ~(share.holders.barred | self._shares.paused | self._satisfied)
-        return workers & self._team if job.spec.limit == "trusted" else workers
-
-    def _add_holders(self, cell: Cell, now: float) -> None:
-        """Give `cell` enough holders for the tasks that it lacks, counting those that await a wave."""
-        fleet, shares, job = self._fleet, self._shares, cell.block.job
-        is_trusted = job.spec.limit == "trusted"
-        holders = eligible = cell.find_eligible_workers(fleet) & ~(fleet.overdue | cell.assigned)
-        for share in cell.reused:
-            holders &= share.holders.future | self._get_audience(share)
-        workers = self._get_free_workers() & eligible & ~holders
-        # A late worker is often raced before it is overdue, so no cell may depend on one.
-        if not workers or (count := cell.spare_count - (holders & ~fleet.late).bit_count()) <= 0:
-            return
-        if is_trusted:
-            # A team with R honest workers is late only because some are slow, and shards have other work.
-            if 10 * self._count_spare_members(job) >= len(fleet.workers) and self._may_wait(cell, now):
-                workers &= self._team
-            margin_count = math.ceil((HOLDER_MARGIN - 1) * job.recovery_threshold)  # For several losses.
-            count = max(cell.missing_count - holders.bit_count(), margin_count)
-        first, last = cell.reused[0].holders, cell.reused[-1].holders
-        dropped = first.dropped | last.dropped
-        preferences = (first.future | last.future) & ~dropped, self._team & ~dropped, ~dropped, -1
-        recipients = fleet.take_workers([workers & mask for mask in preferences], count)
-        self._team |= recipients * is_trusted
-        self._satisfied &= ~recipients
-        for share in cell.reused:
-            shares.order_share(share, recipients, job)
-
-    def _may_wait(self, cell: Cell, now: float) -> bool:
-        """Whether `cell` still awaits something, while its class advances and has more cells to open."""
-        peers = (other for other in self._window.collecting if other.task.size_class == cell.task.size_class)
-        return (
-            self._window.has_pending_blocks
-            and bool(cell.assignments or not cell.assigned)
-            and any(now < other.progressed_at + STALL_TIMEOUT_S for other in peers)
-        )
-
-    def _update_lookahead(self, counted: int) -> None:
-        demands, previous = list(self._iterate_lookahead()), self._broadcasts
-        self._broadcasts, self._credit = {}, len(demands)
-        for job, reused in demands:
-            for share in reused if job.spec.limit != "link" else ():
-                self._broadcasts.setdefault(share, job)
-                share.holders.dropped *= share in previous  # It was evicted while no cell was near.
-            if job.spec.limit == "trusted" and self._count_spare_members(job) < 0:
-                first, last = reused[0].holders.future, reused[-1].holders.future
-                workers = counted & self._fleet.find_fitting_workers(2 * reused[-1].spec.resident_bytes)
-                masks = [workers & mask for mask in (self._team, first & last, first | last, -1)]
-                self._team |= self._fleet.take_workers(
-                    masks, math.ceil(HOLDER_MARGIN * job.recovery_threshold)
-                )
-        demands = [demand for demand in demands if demand.job.spec.limit == "link"]
-        self._placement = Placement(demands, counted) if demands else None
-
-    def _order_broadcasts(self) -> int:
-        """Send each share in a few waves, since each builds the masks again. Return who awaits no wave."""
-        fleet, shares = self._fleet, self._shares
-        workers = fleet.usable & ~(shares.paused | self._satisfied)
-        for share, job in self._broadcasts.items():
-            if lacking := workers & ~share.holders.future:
-                lacking &= self._get_audience(share)
-                counted = lacking & (shares.free_links | ~(fleet.overdue | fleet.late))
-                if (counted & shares.free_links).bit_count() > _WAVE_QUORUM * counted.bit_count():
-                    # Where shards are the limit, even a slow link keeps up with them.
-                    recipients = shares.open_links | counted * (job.spec.limit == "trusted")
-                    shares.order_share(share, lacking & recipients, job)
-                if not (workers := workers & (~lacking | share.holders.future)):
-                    break
-        return workers
-
     def _order_lookahead(self) -> None:
-        fleet, shares = self._fleet, self._shares
-        counted = fleet.usable & ~fleet.overdue
-        if self._credit < 0 or (self._placement and self._placement.counted != counted):
-            self._update_lookahead(counted)
-        workers = self._order_broadcasts()
-        candidates = workers & self._placement.find_candidates() if self._placement else 0
-        while self._placement and (unsatisfied := candidates & shares.free_links & ~self._satisfied):
-            for worker in fleet.iterate_workers(unsatisfied):
-                if choice := self._placement.choose_share(worker):
-                    shares.order_share(choice[0], worker.bit, choice[1])
-                else:
-                    self._satisfied |= worker.bit
-        self._satisfied |= workers & shares.free_links
+        counted = self._fleet.usable - self._fleet.overdue
+        if self._refresh_countdown < 0 or counted != self._counted:
+            self._counted = counted
+            self._build_lookahead()
+        workers = self._order_waves()
+        for policy in self._policies.values():
+            policy.order_individual_shares(workers)
+        self._satisfied |= workers & self._shares.free_links
+
+    def _build_lookahead(self) -> None:
+        demands, previous_waves = list(self._iterate_lookahead()), self._waves
+        self._waves, self._refresh_countdown = {}, len(demands)
+        for limit, policy in self._policies.items():
+            policy.set_lookahead([demand for demand in demands if demand.job.spec.limit == limit])
+        for job, reused in demands:
+            for share in reused if self._policies[job.spec.limit].get_wave_recipients() else ():
+                self._waves.setdefault(share, job)
+        for share in self._waves.keys() - previous_waves.keys():
+            share.holders.dropped = NO_WORKERS  # They evicted it while no cell was near.
 
     def _iterate_lookahead(self) -> Iterator[Demand]:
         """Yield the next cells, as far as the workers' caches reach."""
         window, seen = self._window, set[Share]()
-        remaining_bytes = _LOOKAHEAD_CACHE_FRACTION * self._fleet.pace.cache_bytes
+        remaining_bytes = tuning.LOOKAHEAD_CACHE_FRACTION * self._fleet.pace.cache_bytes
         demands = itertools.chain(
-            (Demand(cell.block.job, cell.reused) for cell in window.collecting if cell.spare_count > 0),
+            (Demand(cell.job, cell.reused) for cell in window.collecting if cell.spare_count > 0),
             (
                 Demand(job, window.list_reused_shares(job, index, part_index))
                 for job, index in window.iterate_pending_blocks()
                 for part_index in range(job.spec.layout.a.part_count)
             ),
         )
-        for demand in itertools.islice(demands, _MAX_LOOKAHEAD_CELL_COUNT):
+        for demand in itertools.islice(demands, tuning.MAX_LOOKAHEAD_CELL_COUNT):
             for share in demand.shares:
                 remaining_bytes -= 0 if share in seen else share.spec.resident_bytes
                 seen.add(share)
@@ -164,3 +84,55 @@ class Prefetcher:
                 return
             if demand.shares:
                 yield demand
+
+    def _order_waves(self) -> WorkerSet:
+        """Send each share in few waves, since each builds the masks again. Return who awaits no wave.
+
+        A worker that misses a share's wave gets no later share before that one.
+        """
+        fleet, shares = self._fleet, self._shares
+        workers = fleet.usable - shares.paused - self._satisfied
+        for share, job in self._waves.items():
+            if lacking := workers - share.holders.held_or_pending:
+                lacking &= self._get_wave_recipients(share)
+                # No wave waits for the link of a worker that is late or overdue.
+                counted = lacking - ((fleet.overdue | fleet.late) - shares.free_links)
+                if len(counted & shares.free_links) > tuning.WAVE_QUORUM_FRACTION * len(counted):
+                    shares.order_share(share, lacking & shares.open_links, job)
+                if not (workers := workers - (lacking - share.holders.held_or_pending)):
+                    break
+        return workers
+
+    def _get_wave_recipients(self, share: Share) -> WorkerSet:
+        """Return the workers that a later wave of `share` may include."""
+        if (job := self._waves.get(share)) is None:
+            return NO_WORKERS
+        workers = self._policies[job.spec.limit].get_wave_recipients()
+        workers &= self._fleet.find_fitting_workers(share.spec.resident_bytes)
+        return workers - share.holders.ineligible - self._shares.paused - self._satisfied
+
+    def _add_holders(self, cell: Cell, now: float) -> None:
+        """Give an open cell enough holders for the tasks that it lacks, counting those that await a wave."""
+        fleet = self._fleet
+        holders = eligible = cell.find_eligible_workers(fleet) - fleet.overdue - cell.assigned
+        for share in cell.reused:
+            if holders - share.holders.held_or_pending:
+                holders &= share.holders.held_or_pending | self._get_wave_recipients(share)
+        if not (candidates := (self._shares.receptive_workers & eligible) - holders):
+            return
+        # A late worker is often raced before it is overdue, so no cell may depend on one.
+        if (count := cell.spare_count - len(holders - fleet.late)) > 0:
+            policy = self._policies[cell.job.spec.limit]
+            recipients = policy.choose_extra_holders(cell, candidates, count, self._may_wait(cell, now))
+            self._satisfied -= recipients
+            for share in cell.reused:
+                self._shares.order_share(share, recipients, cell.job)
+
+    def _may_wait(self, cell: Cell, now: float) -> bool:
+        """Whether `cell` still awaits something, while its class advances and has more cells to open."""
+        peers = (other for other in self._window.collecting if other.task.size_class == cell.task.size_class)
+        return (
+            self._window.has_pending_blocks
+            and bool(cell.assignments or not cell.assigned)
+            and any(now < other.progressed_at + tuning.STALL_TIMEOUT_S for other in peers)
+        )

@@ -4,6 +4,7 @@ Each public method is an event. After a group of events, and at the time that it
 runs `advance`. All state is soft: a successor rebuilds it from the reports of workers and shards.
 """
 
+import bisect
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
@@ -13,14 +14,18 @@ from msgspec.structs import replace
 from privmm.protocol.commands import Outbox
 from privmm.protocol.counters import Counters
 from privmm.protocol.specs import JobSpec, WorkerStatus, get_piece_size
-from privmm.scheduling.fleet import Fleet, Shard, Worker
+from privmm.scheduling import tuning
+from privmm.scheduling.deadlines import Deadlines
+from privmm.scheduling.fleet import Fleet, FleetShard
+from privmm.scheduling.policies import create_policies
 from privmm.scheduling.prefetch import Prefetcher
+from privmm.scheduling.queues import TaskQueues
 from privmm.scheduling.shares import ShareTracker
-from privmm.scheduling.state import Block, Share
+from privmm.scheduling.stalls import StallDetector
+from privmm.scheduling.state import Block, Cell, Share
 from privmm.scheduling.tasks import TaskAssigner
 from privmm.scheduling.window import Window
-
-_PACE_INTERVAL_S = 0.25
+from privmm.scheduling.worker_set import FleetWorker, WorkerSet
 
 
 class Scheduler:
@@ -31,9 +36,14 @@ class Scheduler:
         self.fleet = Fleet()
         self._shares = ShareTracker(self.fleet, outbox, self.traffic)
         self.window = Window(self.fleet, self._shares, outbox, first_id)
-        self.tasks = TaskAssigner(self.fleet, self._shares, self.window, outbox)
-        self._prefetcher = Prefetcher(self.fleet, self._shares, self.window)
+        self._queues = TaskQueues(self.fleet, self._shares, outbox)
+        self.deadlines = Deadlines(self.fleet, self._queues)
+        policies = create_policies(self.fleet, self._shares)
+        self._tasks = TaskAssigner(self.fleet, self._shares, self._queues, policies, outbox)
+        self._stalls = StallDetector(self.fleet, self._shares, self.window, policies, outbox)
+        self._prefetcher = Prefetcher(self.fleet, self._shares, self.window, policies)
         self._update_at = 0.0
+        """When the fleet's membership and pace are next derived."""
 
     def advance(self, now: float) -> float:
         """Issue the commands that are due, and return when to run again if no event comes first."""
@@ -42,12 +52,19 @@ class Scheduler:
         if self.window.may_open:
             self.window.open_cells()
             self._prefetcher.reset_lookahead(is_forced=False)
-        wakeup_at = self._shares.resume_workers(now) if self._shares.paused else math.inf
-        self.tasks.check_cells(now)
-        self.tasks.assign_tasks(now)
+        resume_at = self._shares.resume_workers(now)
+        cells = [cell for cell in self.window.collecting if cell.is_ready]
+        timed_cells = [cell for cell in cells if not cell.is_backlogged]
+        have_deadlines_moved = self.deadlines.update_idleness()
+        for cell in timed_cells:
+            if cell.check_at <= now or have_deadlines_moved:
+                self.deadlines.check_tasks(cell, now)
+                self._stalls.check_cell(cell, now)
+        self._tasks.assign_tasks(cells, now)
         self._prefetcher.order_shares(now)
         self._shares.dispatcher.flush_orders()
-        return min(wakeup_at, self.tasks.get_check_time(), self._update_at if self.window.jobs else math.inf)
+        update_at = self._update_at if self.window.jobs else math.inf
+        return min(resume_at, update_at, *(cell.check_at for cell in timed_cells))
 
     # Jobs.
 
@@ -76,10 +93,10 @@ class Scheduler:
             (job.spec.run.a_set_id, job.spec.is_a_reused),
             (job.spec.run.b_set_id, job.spec.is_b_reused),
         ):
-            self._shares.forgive_drops(set_id)
+            self._shares.reset_drops(set_id)
             if set_id not in used_ids and not is_reused:
                 for share in [share for share in self._shares.in_transit if share.geometry.set_id == set_id]:
-                    self._shares.cancel_share(share, share.holders.fetching)
+                    self._shares.cancel_share(share, share.holders.pending)
 
     def forget_sets(self, set_ids: list[str]) -> None:
         forgotten_ids = set(set_ids)
@@ -99,13 +116,16 @@ class Scheduler:
         self.remove_worker(key)
         worker = self.fleet.add_worker(key, status)
         self._shares.add_worker(worker, sharing_ids)
-        self.tasks.add_worker(worker)
+        self._queues.add_worker(worker)
         self._update_at = 0.0
 
     def remove_worker(self, key: str) -> None:
         if worker := self.fleet.workers.get(key):
             self._reset_worker(worker)
-            self.tasks.remove_worker(worker)
+            for cell in self.window.collecting:
+                cell.assigned -= worker.as_set
+                cell.delivered -= worker.as_set
+            self._queues.remove_worker(worker)
             self._shares.remove_worker(worker)
             self._prefetcher.remove_worker(worker)
             self.fleet.remove_worker(worker)
@@ -114,8 +134,9 @@ class Scheduler:
     def update_worker(self, key: str, status: WorkerStatus, now: float) -> None:
         if worker := self.fleet.workers.get(key):
             worker.status = status
-            self.fleet.usable &= ~worker.bit if status.is_draining else -1
-            self._update_at = min(self._update_at, now + _PACE_INTERVAL_S)
+            if status.is_draining:
+                self.fleet.usable -= worker.as_set
+            self._update_at = min(self._update_at, now + tuning.PACE_INTERVAL_S)
 
     def add_share(self, key: str, sharing_id: str) -> None:
         if (worker := self.fleet.workers.get(key)) and (share := self._shares.find_share(sharing_id)):
@@ -124,13 +145,13 @@ class Scheduler:
     def drop_share(self, key: str, sharing_id: str, now: float) -> None:
         if worker := self.fleet.workers.get(key):
             share = self._shares.find_share(sharing_id)
-            is_in_use = share is not None and self._revoke_tasks(share, worker.bit)
+            is_in_use = share is not None and self._revoke_tasks(share, worker.as_set)
             self._shares.drop_share(worker, sharing_id, is_in_use, now)
 
     def release_task(self, key: str, cell_id: int) -> None:
         """The worker lost its connection to the cell's shard."""
         if (worker := self.fleet.workers.get(key)) and (cell := self.window.cells.get(cell_id)):
-            self.tasks.revoke_task(cell, worker)
+            self._queues.revoke_task(cell, worker)
 
     # Shards.
 
@@ -140,7 +161,7 @@ class Scheduler:
 
     def add_shard(self, name: str, memory_bytes: int) -> None:
         self.remove_shard(name)
-        self.fleet.shards[name] = Shard(name, memory_bytes)
+        self.fleet.shards[name] = FleetShard(name, memory_bytes)
         self._update_at = 0.0
 
     def remove_shard(self, name: str) -> None:
@@ -161,7 +182,7 @@ class Scheduler:
         shard, worker = self.fleet.shards[name], self.fleet.workers.get(key)
         (shard.worker_keys.add if is_connected else shard.worker_keys.discard)(key)
         if worker:
-            shard.workers = shard.workers | worker.bit if is_connected else shard.workers & ~worker.bit
+            shard.workers = shard.workers.with_membership(worker, is_connected)
             if not is_connected and shard in self.fleet.live_shards:
                 self._reset_worker(worker)
             self._update_at = 0.0
@@ -181,37 +202,33 @@ class Scheduler:
         if not (cell := self.window.cells.get(cell_id)):
             return
         cell.is_backlogged = is_backlogged
-        counters = self.traffic[cell.block.job.spec.run.run_id]
+        counters = self.traffic[cell.job.spec.run.run_id]
         counters.accepted_piece_count += len(accepted_keys)
         counters.received_bytes += (len(accepted_keys) + len(duplicate_keys)) * get_piece_size(
             cell.task.a, cell.task.b
         )
         for keys, is_used in (accepted_keys, True), (duplicate_keys, False):
             for worker in map(self.fleet.workers.get, keys):
-                if worker:
-                    self.tasks.finish_task(cell, worker, is_used, now)
-                    self._shares.downlinks[worker].record_verified_piece()
-                    for share in cell.a, cell.b:  # The piece may overtake the worker's own report.
-                        if share.holders.fetching & worker.bit:
-                            self._shares.finish_fetch(worker, share)
-                elif is_used:
-                    self.tasks.count_piece(cell, 0.0, now)
+                latency_s = self._finish_task(cell, worker, is_used, now) if worker else 0.0
+                if is_used:
+                    self._count_piece(cell, latency_s, now)
         if len(cell.latencies_s) >= cell.recovery_threshold:
-            self.tasks.end_cell(cell)
+            self._end_cell(cell)
 
     def close_cell(self, cell_id: int) -> None:
         """The shard has decoded the cell, and freed its pieces."""
         if cell := self.window.cells.get(cell_id):
-            self.tasks.end_cell(cell)
+            self._end_cell(cell)
             self.window.close_cell(cell)
 
     def abort_transfer(self, sharing_id: str, keys: Iterable[str], is_refused: bool) -> None:
         """A shard will not send a share. If `is_refused`, the workers are beyond its holder limit."""
         if share := self._shares.find_share(sharing_id):
-            workers = sum(worker.bit for worker in map(self.fleet.workers.get, set(keys)) if worker)
+            workers = self.fleet.find_workers(keys)
             self._revoke_tasks(share, workers)
             self._shares.cancel_share(share, workers)
-            share.holders.refused |= workers if is_refused else 0
+            if is_refused:
+                share.holders.refused |= workers
 
     def _update_membership(self) -> None:
         usable, shards = self.fleet.usable, self.fleet.live_shards
@@ -222,25 +239,55 @@ class Scheduler:
         self._update_at = math.inf
         self.window.may_open |= (usable, shards) != (self.fleet.usable, self.fleet.live_shards)
 
+    def _finish_task(self, cell: Cell, worker: FleetWorker, is_used: bool, now: float) -> float:
+        """Record a piece, and return its latency. `is_used` is False if the cell has one from that point."""
+        latency_s = tuning.MESSAGE_LATENCY_S
+        if worker in cell.assignments:
+            assignment = self._queues.end_task(cell, worker)
+            latency_s = now - assignment.assigned_at
+            may_recover = worker in self.fleet.overdue and not cell.job.is_express
+            if may_recover and now < self.deadlines.get_deadlines(cell, assignment)[1]:
+                self._queues.set_overdue(worker, False)
+        self.fleet.late -= worker.as_set
+        cell.assigned |= worker.as_set
+        if is_used:
+            cell.delivered |= worker.as_set
+        downlink = self._shares.downlinks[worker]
+        downlink.record_verified_piece()
+        for share in cell.a, cell.b:
+            if share in downlink.fetches:  # The piece has overtaken the worker's report of the share.
+                self._shares.finish_fetch(worker, share)
+        return latency_s
+
+    def _count_piece(self, cell: Cell, latency_s: float, now: float) -> None:
+        bisect.insort(cell.latencies_s, latency_s)
+        cell.progressed_at = cell.job.progressed_at = now
+        cell.missing_count -= 1
+        if len(cell.latencies_s) == self.deadlines.get_quorum(cell):
+            cell.check_at = now
+
+    def _end_cell(self, cell: Cell) -> None:
+        if cell in self.window.collecting:
+            self.window.collecting.remove(cell)
+            self._queues.cancel_tasks(cell)
+
     def _close_block(self, block: Block, is_lost: bool = False) -> None:
         for cell in block.cells:
-            self.tasks.end_cell(cell)
+            self._end_cell(cell)
         self.window.close_block(block, is_lost)
 
-    def _reset_worker(self, worker: Worker) -> None:
+    def _reset_worker(self, worker: FleetWorker) -> None:
         """Tiles and pieces in transit are lost with a connection."""
         for cell in self.window.collecting:
-            self.tasks.revoke_task(cell, worker)
+            self._queues.revoke_task(cell, worker)
         self._shares.cancel_fetches(worker)
         self.window.may_open = True
 
-    def _revoke_tasks(self, share: Share, workers: int) -> bool:
+    def _revoke_tasks(self, share: Share, workers: WorkerSet) -> bool:
         """Return whether `workers` were using `share`: an honest worker evicts every other share first."""
         cells = [cell for cell in self.window.collecting if share in (cell.a, cell.b)]
-        is_in_use = any(
-            workers & (cell.assigned & ~cell.delivered | share.holders.fetching) for cell in cells
-        )
+        is_in_use = any(workers & (cell.assigned - cell.delivered | share.holders.pending) for cell in cells)
         for cell in cells:
             for worker in self.fleet.iterate_workers(workers & cell.assigned):
-                self.tasks.revoke_task(cell, worker)
+                self._queues.revoke_task(cell, worker)
         return is_in_use

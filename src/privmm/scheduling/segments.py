@@ -9,43 +9,28 @@ from privmm.coding.parameters import divide_up
 from privmm.planning.memory import SOURCE_MEMORY_FRACTION
 from privmm.protocol.commands import CancelSegment, Outbox, PlaceSegments, SendSegment
 from privmm.protocol.specs import SegmentSpec
-from privmm.scheduling.fleet import SHARD_BYTES_PER_SECOND, Fleet, Shard
+from privmm.scheduling import tuning
+from privmm.scheduling.fleet import Fleet, FleetShard
 from privmm.scheduling.state import Share
+from privmm.scheduling.worker_set import NO_WORKERS, WorkerSet
 
-ORDER_LATENCY_S = 0.05
-"""A downlink has at least this much data on order. It is also the least work worth a segment."""
-_MAX_SEGMENT_S = 10.0
-"""A longer segment would leave other shards idle, and hold its plaintext's memory for too long."""
-_BACKLOG_BYTES = SHARD_BYTES_PER_SECOND
-"""A shard with less to send takes another long segment. It lasts for two of the shard's reports."""
+_MAX_ITEM_BYTES = 8
 
 
 class SegmentDispatcher:
     def __init__(self, fleet: Fleet, outbox: Outbox) -> None:
         self._fleet, self._outbox = fleet, outbox
-        self._orders: dict[Share, int] = {}
+        self._orders: dict[Share, WorkerSet] = {}
         """The new recipients of each share."""
         self.waiting: dict[Share, int] = {}
         """The shares whose last segments await a free shard, and the index of the first of those."""
 
-    def place_share(self, share: Share, shard: Shard | None = None) -> list[SegmentSpec]:
-        """Return the share's segments. One of side b is spread over the shards, because all cells need it."""
+    def place_share(self, share: Share, shard: FleetShard | None = None) -> list[SegmentSpec]:
+        """Return the share's segments. They are on consecutive shards, from `shard` on if that is given."""
         if not share.segments:
-            shards, geometry, spec = self._fleet.live_shards, share.geometry, share.spec
-            send_s = spec.packed_bytes * self._fleet.usable.bit_count() / SHARD_BYTES_PER_SECOND
-            count = min(int(send_s / _MAX_SEGMENT_S) + 1, len(shards), spec.tile_count)
-            if spec.side == "b":
-                source_bytes = 8 * geometry.width * (geometry.inner_range[1] - geometry.inner_range[0])
-                limit_bytes = int(SOURCE_MEMORY_FRACTION * shards[0].memory_bytes)
-                count = min(
-                    int(send_s / ORDER_LATENCY_S), divide_up(len(shards), geometry.partition.sharing_count)
-                )
-                count = min(max(count, divide_up(source_bytes, limit_bytes)), spec.tile_count)
-            first = (
-                shards.index(shard)
-                if shard
-                else zlib.crc32(geometry.set_id.encode()) + geometry.index * count
-            )
+            shards, spec, count = self._fleet.live_shards, share.spec, self._count_segments(share)
+            first = zlib.crc32(share.geometry.set_id.encode()) + share.geometry.index * count
+            first = shards.index(shard) if shard else first
             bounds = itertools.pairwise(spec.tile_count * index // count for index in range(count + 1))
             share.segments = [
                 SegmentSpec(shards[(first + index) % len(shards)].name, spec.sharing_id, *tiles)
@@ -53,15 +38,15 @@ class SegmentDispatcher:
             ]
         return share.segments
 
-    def add_recipients(self, share: Share, workers: int, is_first: bool) -> None:
+    def add_recipients(self, share: Share, workers: WorkerSet, is_first: bool) -> None:
         """Shards differ in speed, so a long segment goes to whichever is free first, and then stays there."""
         segment_count = len(self.place_share(share))
-        size_bytes = share.spec.packed_bytes * self._fleet.usable.bit_count()
-        if is_first and segment_count > 1 and size_bytes > segment_count * _BACKLOG_BYTES:
+        size_bytes = share.spec.packed_bytes * len(self._fleet.usable)
+        if is_first and segment_count > 1 and size_bytes > segment_count * tuning.SEGMENT_BACKLOG_BYTES:
             self.waiting[share] = 0
-        self._orders[share] = workers | self._orders.get(share, 0)
+        self._orders[share] = workers | self._orders.get(share, NO_WORKERS)
 
-    def remove_recipients(self, share: Share, workers: int) -> None:
+    def remove_recipients(self, share: Share, workers: WorkerSet) -> None:
         keys = self._fleet.list_keys(workers)
         for segment in share.segments[: self.waiting.get(share)]:
             self._outbox.send_to_shard(segment.shard, CancelSegment(segment, keys))
@@ -75,15 +60,15 @@ class SegmentDispatcher:
         for share in sorted(self.waiting, key=lambda share: share.size_class):
             for index in range(self.waiting[share], len(share.segments)):
                 shard = min(self._fleet.live_shards, key=lambda shard: shard.queued_bytes)
-                if shard.queued_bytes >= _BACKLOG_BYTES:
+                if shard.queued_bytes >= tuning.SEGMENT_BACKLOG_BYTES:
                     return
                 share.segments[index] = replace(share.segments[index], shard=shard.name)
                 self.waiting[share] = index + 1
-                self._send_segment(share, share.segments[index], share.holders.fetching)
+                self._send_segment(share, share.segments[index], share.holders.pending)
             del self.waiting[share]
             self._announce_segments(share)
 
-    def move_segments(self, share: Share, lost_shard: Shard) -> None:
+    def move_segments(self, share: Share, lost_shard: FleetShard) -> None:
         """Give a lost shard's segments to the others, which send them again."""
         shards = self._fleet.live_shards
         indexes = [index for index, segment in enumerate(share.segments) if segment.shard == lost_shard.name]
@@ -91,11 +76,23 @@ class SegmentDispatcher:
             shard = shards[(share.geometry.index + index) % len(shards)]
             share.segments[index] = replace(share.segments[index], shard=shard.name)
             if index < self.waiting.get(share, len(share.segments)):
-                self._send_segment(share, share.segments[index], share.holders.fetching)
+                self._send_segment(share, share.segments[index], share.holders.pending)
         if indexes:
             self._announce_segments(share)
 
-    def _send_segment(self, share: Share, segment: SegmentSpec, workers: int) -> None:
+    def _count_segments(self, share: Share) -> int:
+        shards, geometry = self._fleet.live_shards, share.geometry
+        send_s = share.spec.packed_bytes * len(self._fleet.usable) / tuning.SHARD_BYTES_PER_SECOND
+        if share.spec.side == "a":  # Other stripes keep the other shards busy.
+            return min(int(send_s / tuning.MAX_SEGMENT_S) + 1, len(shards), share.spec.tile_count)
+        # Every cell waits for side b, so all shards send it. Each segment's plaintext must also fit.
+        spread_count = divide_up(len(shards), geometry.partition.sharing_count)
+        spread_count = min(spread_count, int(send_s / tuning.ORDER_LATENCY_S))
+        source_bytes = _MAX_ITEM_BYTES * geometry.width * (geometry.inner_range[1] - geometry.inner_range[0])
+        fitting_count = divide_up(source_bytes, int(SOURCE_MEMORY_FRACTION * shards[0].memory_bytes))
+        return min(max(spread_count, fitting_count), share.spec.tile_count)
+
+    def _send_segment(self, share: Share, segment: SegmentSpec, workers: WorkerSet) -> None:
         if share.run and (keys := self._fleet.list_keys(workers)):
             size_bytes = share.spec.packed_bytes * len(keys) // len(share.segments)
             self._fleet.shards[segment.shard].queued_bytes += size_bytes

@@ -2,31 +2,36 @@
 
 import enum
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from privmm.coding.geometry import SharingGeometry
 from privmm.protocol.commands import Task
 from privmm.protocol.specs import JobSpec, Run, SegmentSpec, ShareSpec
-from privmm.scheduling.fleet import Fleet, Shard, Worker
+from privmm.scheduling import tuning
+from privmm.scheduling.fleet import Fleet, FleetShard
+from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
+
+Priority = tuple[int, tuple[int, ...], int, int]
+"""Lower is more urgent: the size class, the group, the block's index and the job's sequence number."""
 
 
 @dataclass(eq=False)
 class Holders:
-    """Masks of workers, for one sharing."""
+    """The workers that have to do with one sharing."""
 
-    held: int = 0
-    future: int = 0
-    """Those that hold it or await it."""
-    dropped: int = 0
+    held: WorkerSet = NO_WORKERS
+    held_or_pending: WorkerSet = NO_WORKERS
+    dropped: WorkerSet = NO_WORKERS
     """Those that lost it since a job last finished with it. They get it again only if a cell needs them."""
-    refused: int = 0
+    refused: WorkerSet = NO_WORKERS
     """Those beyond its holder limit."""
 
     @property
-    def fetching(self) -> int:
-        return self.future & ~self.held
+    def pending(self) -> WorkerSet:
+        return self.held_or_pending - self.held
 
     @property
-    def barred(self) -> int:
+    def ineligible(self) -> WorkerSet:
         """Those that do not get it ahead of need."""
         return self.dropped | self.refused
 
@@ -59,10 +64,19 @@ class Job:
 
     @property
     def is_express(self) -> bool:
+        """Whether its tasks are so short that a worker runs them beside its others."""
         return self.spec.size_class == 0
 
-    def get_priority(self, block_index: int) -> tuple[int, tuple[int, ...], int, int]:
+    def get_priority(self, block_index: int) -> Priority:
         return self.spec.size_class, self.spec.group, block_index, self.sequence
+
+
+class Demand(NamedTuple):
+    """A cell that is open, or that will be."""
+
+    job: Job
+    shares: list[Share]
+    """The reused ones."""
 
 
 @dataclass(eq=False)
@@ -72,7 +86,7 @@ class Block:
     id: int
     job: Job
     index: int
-    shard: Shard
+    shard: FleetShard
     size_bytes: int
     opened_part_count: int = 0
     cells: list["Cell"] = field(default_factory=list)
@@ -81,21 +95,23 @@ class Block:
 class Timing(enum.Enum):
     TIMELY = 0
     LATE = 1
-    """It counts, but an idle worker may race it."""
+    """The cell still expects its piece, but other workers may race it."""
     OVERDUE = 2
-    """It does not count."""
+    """The cell no longer expects its piece, and gets another task in its place."""
 
 
 @dataclass(eq=False, slots=True)
 class Assignment:
+    """A worker's task on one cell. Its durations are estimates for a worker at the fleet's full speed."""
+
     assigned_at: float
     expected_s: float
-    """At the fleet's full speed."""
     unqueued_s: float
-    """The same, without the worker's other tasks and shares."""
+    """`expected_s` without the wait for the worker's other tasks and shares."""
     shard_s: float
     """A generous estimate of the wait for the shards."""
     service_s: float
+    """The longest of its download, its arithmetic and its upload, which overlap with those of other tasks."""
     timing: Timing
 
 
@@ -105,6 +121,7 @@ class Cell:
 
     task: Task
     block: Block
+    job: Job
     a: Share
     b: Share
     reused: list[Share]
@@ -119,29 +136,41 @@ class Cell:
     """Whether its shard takes pieces."""
     is_backlogged: bool = False
     """Whether pieces wait for the shard, so that no delay is a worker's."""
-    assigned: int = 0
+    assigned: WorkerSet = NO_WORKERS
     """The workers that have, or have delivered, a task."""
-    delivered: int = 0
-    assignments: dict[Worker, Assignment] = field(default_factory=dict)
+    delivered: WorkerSet = NO_WORKERS
+    assignments: dict[FleetWorker, Assignment] = field(default_factory=dict)
     latencies_s: list[float] = field(default_factory=list)
     """Of the accepted pieces, in ascending order."""
     progressed_at: float = 0.0
     check_at: float = 0.0
 
     @property
-    def priority(self) -> tuple[int, tuple[int, ...], int, int]:
-        return self.block.job.get_priority(self.block.index)
+    def priority(self) -> Priority:
+        return self.job.get_priority(self.block.index)
 
     @property
     def spare_count(self) -> int:
-        """The tasks that it lacks, if each late one is raced by two."""
-        return self.missing_count + 2 * self.late_count
+        """The tasks that it lacks, with those that would race its late ones."""
+        return self.missing_count + tuning.RACING_TASK_COUNT * self.late_count
 
-    def find_eligible_workers(self, fleet: Fleet) -> int:
-        return fleet.find_fitting_workers(self.operand_bytes) & ~(
-            self.a.holders.refused | self.b.holders.refused
-        )
+    @property
+    def has_shares_in_transit(self) -> bool:
+        return bool(self.a.holders.pending or self.b.holders.pending)
+
+    def find_eligible_workers(self, fleet: Fleet) -> WorkerSet:
+        """Return the usable workers that have the memory for its shares, and may hold them."""
+        refused = self.a.holders.refused | self.b.holders.refused
+        return fleet.find_fitting_workers(self.operand_bytes) - refused
 
     def count_task(self, timing: Timing, count: int) -> None:
-        self.missing_count -= count * (timing is not Timing.OVERDUE)
-        self.late_count += count * (timing is Timing.LATE)
+        if timing is not Timing.OVERDUE:
+            self.missing_count -= count
+        if timing is Timing.LATE:
+            self.late_count += count
+
+    def set_timing(self, worker: FleetWorker, timing: Timing) -> None:
+        assignment = self.assignments[worker]
+        self.count_task(assignment.timing, -1)
+        self.count_task(timing, 1)
+        assignment.timing = timing

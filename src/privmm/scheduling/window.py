@@ -10,19 +10,10 @@ from collections.abc import Iterator
 from privmm.planning.memory import get_piece_buffer_bytes, get_product_buffer_bytes
 from privmm.protocol.commands import CloseBlock, OpenCell, Outbox, Preload, Task
 from privmm.protocol.specs import JobSpec
-from privmm.scheduling.fleet import Fleet, Shard
+from privmm.scheduling import tuning
+from privmm.scheduling.fleet import Fleet, FleetShard
 from privmm.scheduling.shares import ShareTracker
 from privmm.scheduling.state import Block, Cell, Job, Share
-
-_MIN_WINDOW_CELL_COUNT = 48
-CONSUMER_MEMORY_FRACTION = 0.5
-"""Of the shards' memory for cells: the blocks that await all consumers."""
-_MAX_BORROWING_FACTOR = 3
-"""While that memory has room, a consumer may use this many times its equal part. Otherwise the jobs of all
-consumers would advance together, and a worker would need all their shares of B in memory at once."""
-_URGENT_MEMORY_FRACTION = 0.1
-"""A cell may exceed a shard's capacity by this much, if a less urgent class fills it."""
-_MIN_PRELOAD_BYTES = 32 << 20
 
 
 class Window:
@@ -79,7 +70,9 @@ class Window:
         self.may_open = False
         if not self._fleet.usable:
             return
-        max_count = _MIN_WINDOW_CELL_COUNT + 2 * len(self._fleet.live_shards)
+        max_count = tuning.MIN_WINDOW_CELL_COUNT + tuning.WINDOW_CELLS_PER_SHARD * len(
+            self._fleet.live_shards
+        )
         class_counts = Counter(cell.task.size_class for cell in self.cells.values())
         for partial_block in list(self._partial_blocks):
             self._open_parts(partial_block, max_count, class_counts)
@@ -87,14 +80,7 @@ class Window:
         consumer_count = len({job.spec.run.consumer_id for job in self.jobs.values()} - {None})
         while queue:
             job = heapq.heappop(queue)[1]
-            size_class, consumer_id = job.spec.size_class, job.spec.run.consumer_id
-            if class_counts[size_class] >= max_count or (
-                consumer_id
-                and self._consumer_bytes[consumer_id] > self._get_consumer_quota(consumer_count)
-                # The consumer waits for a lost block, and for the rest of a row of blocks.
-                and job.pending[-1] > job.last_opened_index
-                and job.pending[-1] % job.spec.layout.b.range_count == 0
-            ):
+            if class_counts[job.spec.size_class] >= max_count or self._awaits_consumer(job, consumer_count):
                 continue
             if not (block := self._open_block(job)):
                 return
@@ -121,10 +107,16 @@ class Window:
             bisect.insort(block.job.pending, block.index, key=operator.neg)
         self.may_open = True
 
-    def _get_consumer_quota(self, consumer_count: int) -> float:
-        pool_bytes = CONSUMER_MEMORY_FRACTION * sum(shard.capacity_bytes for shard in self._fleet.live_shards)
-        has_room = self._consumer_bytes.total() <= pool_bytes
-        return pool_bytes / consumer_count * (_MAX_BORROWING_FACTOR if has_room else 1)
+    def _awaits_consumer(self, job: Job, consumer_count: int) -> bool:
+        """A consumer reads whole rows in order, so a lost block and the rest of a row ignore its quota."""
+        index, consumer_id = job.pending[-1], job.spec.run.consumer_id
+        starts_new_rows = index > job.last_opened_index and index % job.spec.layout.b.range_count == 0
+        if consumer_id is None or not starts_new_rows:
+            return False
+        capacity_bytes = sum(shard.capacity_bytes for shard in self._fleet.live_shards)
+        pool_bytes = tuning.CONSUMER_MEMORY_FRACTION * capacity_bytes
+        factor = tuning.MAX_BORROWING_FACTOR if self._consumer_bytes.total() <= pool_bytes else 1
+        return self._consumer_bytes[consumer_id] > factor * pool_bytes / consumer_count
 
     def _reserve_block(self, block: Block, sign: int) -> None:
         block.shard.reserved_bytes += sign * block.size_bytes
@@ -132,25 +124,26 @@ class Window:
             self._consumer_bytes[consumer_id] += sign * block.size_bytes
             self._consumer_bytes = +self._consumer_bytes
 
-    def _iterate_shards(self, size_bytes: int, size_class: int) -> Iterator[Shard]:
+    def _iterate_shards(self, size_bytes: int, size_class: int) -> Iterator[FleetShard]:
         """Yield the live shards with room for `size_bytes`."""
-        is_urgent = any(cell.task.size_class > size_class for cell in self.collecting[-1:])
+        is_urgent = bool(self.collecting) and self.collecting[-1].task.size_class > size_class
+        fraction = 1 + tuning.URGENT_MEMORY_FRACTION if is_urgent else 1
         for shard in self._fleet.live_shards:
-            limit_bytes = shard.capacity_bytes * (1 + is_urgent * _URGENT_MEMORY_FRACTION)
-            if not shard.cell_count or shard.reserved_bytes + size_bytes <= limit_bytes:
+            # A shard without a cell takes any, so that the window is never empty.
+            if not shard.cell_count or shard.reserved_bytes + size_bytes <= fraction * shard.capacity_bytes:
                 yield shard
 
     def _open_block(self, job: Job) -> Block | None:
         a, b = self.get_block_shares(job, job.pending[-1], 0)
         size_bytes = get_product_buffer_bytes(a.geometry.width, b.geometry.width)
-        # The shard that holds the projection of `a` has a lead of one cell.
         home = a.segments[0].shard if len(a.segments) == 1 else None
-        shard = min(
-            self._iterate_shards(size_bytes + _get_cell_size(a, b), job.spec.size_class),
-            key=lambda shard: (shard.cell_count - 1.5 * (shard.name == home), shard.reserved_bytes),
-            default=None,
-        )
-        if shard is None:
+
+        def get_load(shard: FleetShard) -> tuple[float, int]:
+            lead = tuning.HOME_SHARD_LEAD if shard.name == home else 0
+            return shard.cell_count - lead, shard.reserved_bytes
+
+        shards = self._iterate_shards(size_bytes + _get_cell_size(a, b), job.spec.size_class)
+        if (shard := min(shards, key=get_load, default=None)) is None:
             return None
         block = Block(next(self._ids), job, job.pending.pop(), shard, size_bytes)
         self.blocks[block.id] = job.blocks[block.index] = block
@@ -177,8 +170,10 @@ class Window:
         reused = self.list_reused_shares(block.job, block.index, block.opened_part_count)
         threshold, operand_bytes = block.job.recovery_threshold, a.spec.resident_bytes + b.spec.resident_bytes
         task = Task(next(self._ids), spec.size_class, shard.name, a.spec, b.spec)
-        cell = Cell(task, block, a, b, reused, _get_cell_size(a, b), operand_bytes, threshold, threshold)
-        if b.spec.resident_bytes >= _MIN_PRELOAD_BYTES and block.index == 0:
+        cell = Cell(
+            task, block, block.job, a, b, reused, _get_cell_size(a, b), operand_bytes, threshold, threshold
+        )
+        if b.spec.resident_bytes >= tuning.MIN_PRELOAD_BYTES and block.index == 0:
             self._outbox.send_to_workers(self._fleet.list_keys(b.holders.held), Preload(b.spec))
         self.cells[task.cell_id] = cell
         bisect.insort(self.collecting, cell, key=lambda cell: cell.priority)

@@ -21,7 +21,7 @@ from privmm.coordinator.messages import BlockReport, ReleaseBlock
 from privmm.metadata.records import JobRecord
 from privmm.planning.memory import CELL_MEMORY_FRACTION, get_product_buffer_bytes
 from privmm.protocol.counters import Counters
-from privmm.scheduling.window import CONSUMER_MEMORY_FRACTION
+from privmm.scheduling.tuning import CONSUMER_MEMORY_FRACTION
 
 _MAX_BAND_BYTES = 1 << 30
 _LEASE_CHECK_INTERVAL_S = 1.0

@@ -155,8 +155,7 @@ class Term:
         fleet, self._reported_at, self._is_report_scheduled = self._scheduler.fleet, time.monotonic(), False
         linked_count = max((len(shard.worker_keys) for shard in fleet.shards.values()), default=0)
         self._is_settled |= self._reported_at > self._started_at + _SETTLE_TIMEOUT_S or (
-            len(fleet.live_shards) >= self._expected_shard_count
-            and fleet.usable.bit_count() >= linked_count > 0
+            len(fleet.live_shards) >= self._expected_shard_count and len(fleet.usable) >= linked_count > 0
         )
         memory_bytes = min((shard.memory_bytes for shard in fleet.live_shards), default=0)
         reports = self._workers.list_reports()

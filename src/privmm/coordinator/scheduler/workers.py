@@ -47,7 +47,7 @@ class WorkerLinks:
                 worker.status.link_bytes_per_second,
                 session.account.accepted_piece_count,
                 worker.status.thread_count,
-                bool(fleet.usable & worker.bit),
+                worker in fleet.usable,
                 session.identity.expires_at,
                 session.identity.serial,
             )

@@ -8,7 +8,7 @@ import asyncio
 import time
 
 from privmm.coordinator.sessions import WorkerSession
-from privmm.scheduling.fleet import SHARD_BYTES_PER_SECOND
+from privmm.scheduling.tuning import SHARD_BYTES_PER_SECOND
 
 _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 4 << 20, 12 << 20
 _TYPICAL_TILE_BYTES = 1 << 19

@@ -142,7 +142,7 @@ class SimulatedWorker:
         if not (cell and worker and worker in cell.assignments):
             return False
         assignment = cell.assignments[worker]
-        deadline = scheduler.tasks.get_deadlines(cell, assignment)[
+        deadline = scheduler.deadlines.get_deadlines(cell, assignment)[
             TIMED_BEHAVIORS.index(self.profile.behavior)
         ]
         upload_s = get_piece_size(cell.task.a, cell.task.b) / self.profile.link_bytes_per_second
