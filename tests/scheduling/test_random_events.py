@@ -25,6 +25,8 @@ class Model:
         self.points, self.held, self.tasks = {}, {}, {}
         """By worker key."""
         self.shards, self.transfers, self.refusals = set(), set(), set()
+        self.pieces = set()
+        """The worker key and the cell ID of each piece that is finished and not yet sent."""
         self.cells = {}
         """The shard, the OpenCell and the delivered points of each cell."""
         self.unconfirmed_ids, self.decoded_counts = set(), collections.Counter()
@@ -40,12 +42,14 @@ class Model:
     def send_to_workers(self, worker_keys, command):
         for key in worker_keys:
             if isinstance(command, commands.Task):
-                assert command.cell_id not in self.tasks[key]
+                earlier = self.tasks[key].get(command.cell_id)
+                assert earlier is None or (earlier.shard is None and command.shard is not None)
                 assert command.cell_id not in self.unconfirmed_ids
-                assert self.cells[command.cell_id][0] == command.shard
+                assert self.cells.get(command.cell_id, [None])[0] == command.shard
                 self.tasks[key][command.cell_id] = command
             elif isinstance(command, commands.Cancel):
                 self.tasks[key].pop(command.cell_id, None)
+                self.pieces.discard((key, command.cell_id))
 
     def send_to_shard(self, shard, command):
         match command:
@@ -107,7 +111,10 @@ class Model:
 
     def release_task(self):
         if (key := self._choose(self.points)) and (cell_id := self._choose(self.tasks[key])):
+            if self.tasks[key][cell_id].shard is None:
+                return
             del self.tasks[key][cell_id]
+            self.pieces.discard((key, cell_id))
             self.scheduler.release_task(key, cell_id)
 
     def add_shard(self):
@@ -176,8 +183,13 @@ class Model:
             self.scheduler.add_share(key, sharing_id)
         for key, tasks in self.tasks.items():
             for cell_id in sample(tasks):
-                if {tasks[cell_id].a.sharing_id, tasks[cell_id].b.sharing_id} <= self.held[key]:
+                task = tasks[cell_id]
+                if (key, cell_id) in self.pieces and task.shard:
+                    self.pieces.remove((key, cell_id))
                     self._deliver_piece(key, tasks.pop(cell_id).cell_id)
+                elif {task.a.sharing_id, task.b.sharing_id} <= self.held[key]:
+                    self.pieces.add((key, cell_id))
+                    self.scheduler.hold_piece(key, cell_id)
         for cell_id in sample(self.cells):
             if len(self.cells[cell_id][2]) == RECOVERY_THRESHOLD:
                 self.decoded_counts[self.cells.pop(cell_id)[1].block_id] += 1
@@ -210,14 +222,16 @@ class Model:
         assert self.scheduler.advance(self.now) > self.now
         window = self.scheduler.window
         assert window.cells.keys() == self.cells.keys()
-        for cell_id, cell in window.cells.items():
+        for cell_id, cell in (window.cells | window.early_cells).items():
             keys = {key for key, tasks in self.tasks.items() if cell_id in tasks}
             assert {worker.key for worker in cell.assignments} == keys
-            assert (cell in window.collecting) == (len(self.cells[cell_id][2]) < RECOVERY_THRESHOLD)
+            is_collecting = cell_id in self.cells and len(self.cells[cell_id][2]) < RECOVERY_THRESHOLD
+            assert (cell in window.collecting) == is_collecting
         for key, tasks in self.tasks.items():
             available = self.held[key] | {item[1] for item in self.transfers if item[0] == key}
-            assert all({task.a.sharing_id, task.b.sharing_id} <= available for task in tasks.values())
-            assert tasks.keys() <= self.cells.keys()
+            unfinished = [task for cell_id, task in tasks.items() if (key, cell_id) not in self.pieces]
+            assert all({task.a.sharing_id, task.b.sharing_id} <= available for task in unfinished)
+            assert tasks.keys() <= self.cells.keys() | window.early_cells.keys()
         for shard in self.scheduler.fleet.shards.values():
             items = [block for block in window.blocks.values() if block.shard is shard]
             items += [cell for block in items for cell in block.cells]
@@ -259,6 +273,6 @@ def test_invariants_hold_under_random_events_and_every_job_then_finishes(seed):
     for _ in range(3000):
         model.make_progress(1.0)
         model.advance(0.3)
-    assert not model.jobs
+    assert not model.jobs and not model.scheduler.window.early_cells
     assert model.scheduler.advance(model.now + 60) == float("inf")
     assert not any(shard.reserved_bytes for shard in model.scheduler.fleet.shards.values())

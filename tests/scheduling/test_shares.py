@@ -138,7 +138,7 @@ def test_shares_in_transit_take_a_quarter_of_the_memory():
 
 
 def test_shares_are_sent_no_further_ahead_than_the_caches_reach():
-    harness = Harness(memory_bytes=200 * SHARE_BYTES)
+    harness = Harness(shard_memory_bytes=1 << 24, memory_bytes=200 * SHARE_BYTES)
     harness.add_job("j", 200, reused="a")
     harness.deliver_shares()
     assert len(harness.list_ordered_shares("w0")) == 90

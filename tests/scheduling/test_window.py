@@ -32,9 +32,10 @@ def test_the_window_follows_from_the_memory_of_the_shards():
 
 def test_each_size_class_has_a_bounded_window():
     harness = Harness(shard_count=2)
-    harness.add_job("large", 100, size_class=2)
-    harness.add_job("small", 100)
-    assert len(harness.cell_ids) == 2 * 52
+    harness.add_job("large", 1000, size_class=2)
+    large_count = len(harness.cell_ids)
+    harness.add_job("small", 1000)
+    assert len(harness.cell_ids) == 2 * large_count < 400
 
 
 def test_a_cell_that_fits_no_shard_opens_alone():
@@ -104,7 +105,8 @@ def test_a_lost_block_is_computed_again_for_a_consumer_that_has_no_room():
 def test_the_inner_parts_of_one_block_leave_room_for_other_blocks():
     harness = Harness(shard_count=2)
     harness.add_job("j", 2, parts=200)
-    assert [len(block.cells) for block in harness.scheduler.window.blocks.values()] == [26, 26]
+    first, second = harness.scheduler.window.blocks.values()
+    assert 1 < len(first.cells) == len(second.cells) < 200
     decode_cells(harness)
     assert len(harness.cell_ids) == 400
 

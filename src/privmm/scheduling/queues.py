@@ -4,7 +4,8 @@ import math
 from dataclasses import dataclass, field
 
 from privmm.protocol.commands import Cancel, Outbox
-from privmm.protocol.specs import count_task_macs, get_piece_size
+from privmm.protocol.messages import MIN_GRANTED_BYTES
+from privmm.protocol.specs import count_task_macs
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet
 from privmm.scheduling.shares import ShareTracker
@@ -16,8 +17,24 @@ from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker
 class _Queue:
     cells: set[Cell] = field(default_factory=set)
     """Without express cells, which run beside the others."""
+    early_cells: set[Cell] = field(default_factory=set)
+    """Those of `cells` that are early. They have no deadline, so they must never keep out another task."""
     max_length: int = 1
     service_s: float = 0.0
+    held_cells: set[Cell] = field(default_factory=set)
+    """Those whose pieces the worker claims to have finished. They have left `cells`."""
+    held_bytes: int = 0
+    credit_count: int = 0
+    """Its verified pieces since it was last overdue. A claim is unverified, so it may have no more claims."""
+
+    def remove_cell(self, cell: Cell, assignment: Assignment) -> None:
+        self.cells.remove(cell)
+        self.early_cells.discard(cell)
+        self.service_s -= assignment.service_s
+
+    def may_hold_piece(self, worker: FleetWorker) -> bool:
+        has_memory = self.held_bytes < tuning.HELD_PIECE_MEMORY_FRACTION * worker.status.memory_bytes
+        return has_memory and len(self.held_cells) < self.credit_count
 
 
 class TaskQueues:
@@ -27,6 +44,8 @@ class TaskQueues:
         self.idle = NO_WORKERS
         self.with_room = NO_WORKERS
         """The workers that should get another task."""
+        self.may_run_ahead = NO_WORKERS
+        """The workers that should get another early task."""
 
     def add_worker(self, worker: FleetWorker) -> None:
         self._queues[worker] = _Queue()
@@ -37,6 +56,7 @@ class TaskQueues:
         del self._queues[worker]
         self.idle -= worker.as_set
         self.with_room -= worker.as_set
+        self.may_run_ahead -= worker.as_set
 
     def add_task(self, cell: Cell, worker: FleetWorker, timing: Timing, now: float) -> None:
         """Record a task, and order the shares that the worker lacks. The caller sends the command."""
@@ -46,6 +66,8 @@ class TaskQueues:
             queue = self._queues[worker]
             queue.max_length = _choose_queue_length(cell, worker, assignment)
             queue.cells.add(cell)
+            if cell.block is None:
+                queue.early_cells.add(cell)
             queue.service_s += assignment.service_s
             assignment.expected_s = max(assignment.expected_s, queue.service_s)
             self._update_sets(worker)
@@ -62,13 +84,43 @@ class TaskQueues:
         if timing is Timing.TIMELY:
             cell.progressed_at = now
 
+    def hold_piece(self, cell: Cell, worker: FleetWorker) -> None:
+        """Give the worker's place in its queue to another task, while the piece waits for a shard."""
+        queue = self._queues[worker]
+        # An early task was within the limits when it was assigned.
+        if cell in queue.early_cells or (cell in queue.cells and queue.may_hold_piece(worker)):
+            cell.assignments[worker].is_held = True
+            queue.remove_cell(cell, cell.assignments[worker])
+            queue.held_cells.add(cell)
+            queue.held_bytes += cell.piece_bytes
+            self._update_sets(worker)
+
+    def add_credit(self, worker: FleetWorker) -> None:
+        self._queues[worker].credit_count += 1
+        self._update_sets(worker)
+
+    def start_collection(self, cell: Cell, now: float) -> None:
+        """The cell's shard now takes pieces. Tasks that were assigned early are timed from now on."""
+        for worker, assignment in cell.assignments.items():
+            assignment.assigned_at = now
+            self._queues[worker].early_cells.discard(cell)
+            self._update_sets(worker)
+        self._outbox.send_to_workers([worker.key for worker in cell.assignments], cell.task)
+
+    def revoke_early_tasks(self, worker: FleetWorker) -> None:
+        queue = self._queues[worker]
+        for cell in [cell for cell in queue.cells | queue.held_cells if cell.block is None]:
+            self.revoke_task(cell, worker)
+
     def end_task(self, cell: Cell, worker: FleetWorker) -> Assignment:
         assignment, queue = cell.assignments.pop(worker), self._queues[worker]
         cell.count_task(assignment.timing, -1)
         if cell in queue.cells:
-            queue.cells.remove(cell)
-            queue.service_s -= assignment.service_s
-            self._update_sets(worker)
+            queue.remove_cell(cell, assignment)
+        elif assignment.is_held:
+            queue.held_cells.remove(cell)
+            queue.held_bytes -= cell.piece_bytes
+        self._update_sets(worker)
         return assignment
 
     def revoke_task(self, cell: Cell, worker: FleetWorker) -> None:
@@ -86,14 +138,18 @@ class TaskQueues:
 
     def set_overdue(self, worker: FleetWorker, is_overdue: bool) -> None:
         """No cell waits for an overdue worker. It holds one task at a time, with which it can recover."""
-        for cell in self._queues[worker].cells if is_overdue else ():
-            cell.set_timing(worker, Timing.OVERDUE)
+        if is_overdue:
+            self.revoke_early_tasks(worker)
+            queue = self._queues[worker]
+            queue.credit_count = 0
+            for cell in queue.cells | queue.held_cells:
+                cell.set_timing(worker, Timing.OVERDUE)
         self._fleet.overdue = self._fleet.overdue.with_membership(worker, is_overdue)
         self._update_sets(worker)
 
     def _estimate_task(self, cell: Cell, worker: FleetWorker, timing: Timing, now: float) -> Assignment:
         pace, task = self._fleet.pace, cell.task
-        piece_bytes = get_piece_size(task.a, task.b)
+        piece_bytes = cell.piece_bytes
         share_bytes = sum(share.spec.packed_bytes for share in (cell.a, cell.b) if share not in cell.reused)
         stages_s = (
             count_task_macs(task.a, task.b) / pace.macs_per_second / pace.get_thread_count(worker),
@@ -108,7 +164,10 @@ class TaskQueues:
         queue = self._queues[worker]
         max_length = 1 if worker in self._fleet.overdue else queue.max_length
         self.idle = self.idle.with_membership(worker, not queue.cells)
-        self.with_room = self.with_room.with_membership(worker, len(queue.cells) < max_length)
+        has_room = len(queue.cells) - len(queue.early_cells) < max_length
+        self.with_room = self.with_room.with_membership(worker, has_room)
+        may_run_ahead = len(queue.cells) < max_length and queue.may_hold_piece(worker)
+        self.may_run_ahead = self.may_run_ahead.with_membership(worker, may_run_ahead)
 
 
 def _choose_queue_length(cell: Cell, worker: FleetWorker, assignment: Assignment) -> int:
@@ -116,8 +175,11 @@ def _choose_queue_length(cell: Cell, worker: FleetWorker, assignment: Assignment
     a, b = cell.task.a, cell.task.b
     # All stripes use one share of side b.
     task_bytes = (
-        get_piece_size(a, b) + a.resident_bytes + b.resident_bytes / cell.a.geometry.partition.range_count
+        cell.piece_bytes + a.resident_bytes + b.resident_bytes / cell.a.geometry.partition.range_count
     )
-    busy_count = math.ceil((assignment.unqueued_s + assignment.shard_s) / assignment.service_s)
+    # A piece that the worker reports as held leaves the queue before it waits for the shard.
+    is_held = cell.may_hold_pieces and (cell.block is None or cell.piece_bytes >= MIN_GRANTED_BYTES)
+    latency_s = assignment.unqueued_s + (0 if is_held else assignment.shard_s)
+    busy_count = math.ceil(latency_s / assignment.service_s)
     fitting_count = int(tuning.QUEUE_MEMORY_FRACTION * worker.status.memory_bytes / task_bytes)
     return max(tuning.MIN_QUEUE_LENGTH, min(busy_count, fitting_count))

@@ -61,6 +61,8 @@ class Scheduler:
                 self.deadlines.check_tasks(cell, now)
                 self._stalls.check_cell(cell, now)
         self._tasks.assign_tasks(cells, now)
+        self.window.add_early_cells()
+        self._tasks.assign_early_tasks(self.window.early_cells.values(), now)
         self._prefetcher.order_shares(now)
         self._shares.dispatcher.flush_orders()
         update_at = self._update_at if self.window.jobs else math.inf
@@ -85,6 +87,9 @@ class Scheduler:
             return
         for block in list(job.blocks.values()):
             self._close_block(block)
+        for cell in list(job.early_cells.values()):
+            self._queues.cancel_tasks(cell)
+            self.window.remove_early_cell(cell)
         self._prefetcher.reset_lookahead(is_forced=True)
         self.window.may_open = True
         runs = [other.spec.run for other in self.window.jobs.values()]
@@ -122,6 +127,7 @@ class Scheduler:
     def remove_worker(self, key: str) -> None:
         if worker := self.fleet.workers.get(key):
             self._reset_worker(worker)
+            self._queues.revoke_early_tasks(worker)
             for cell in self.window.collecting:
                 cell.assigned -= worker.as_set
                 cell.delivered -= worker.as_set
@@ -136,6 +142,7 @@ class Scheduler:
             worker.status = status
             if status.is_draining:
                 self.fleet.usable -= worker.as_set
+                self._queues.revoke_early_tasks(worker)
             self._update_at = min(self._update_at, now + tuning.PACE_INTERVAL_S)
 
     def add_share(self, key: str, sharing_id: str) -> None:
@@ -147,6 +154,12 @@ class Scheduler:
             share = self._shares.find_share(sharing_id)
             is_in_use = share is not None and self._revoke_tasks(share, worker.as_set)
             self._shares.drop_share(worker, sharing_id, is_in_use, now)
+
+    def hold_piece(self, key: str, cell_id: int) -> None:
+        """The worker has finished a piece, and keeps it until a shard takes it."""
+        cell = self.window.cells.get(cell_id) or self.window.early_cells.get(cell_id)
+        if cell and cell.may_hold_pieces and (worker := self.fleet.workers.get(key)):
+            self._queues.hold_piece(cell, worker)
 
     def release_task(self, key: str, cell_id: int) -> None:
         """The worker lost its connection to the cell's shard."""
@@ -190,6 +203,7 @@ class Scheduler:
     def confirm_cell(self, cell_id: int, now: float) -> None:
         if cell := self.window.cells.get(cell_id):
             cell.is_ready, cell.progressed_at = True, now
+            self._queues.start_collection(cell, now)
 
     def record_pieces(
         self,
@@ -248,6 +262,7 @@ class Scheduler:
             may_recover = worker in self.fleet.overdue and not cell.job.is_express
             if may_recover and now < self.deadlines.get_deadlines(cell, assignment)[1]:
                 self._queues.set_overdue(worker, False)
+        self._queues.add_credit(worker)
         self.fleet.late -= worker.as_set
         cell.assigned |= worker.as_set
         if is_used:
@@ -285,9 +300,13 @@ class Scheduler:
 
     def _revoke_tasks(self, share: Share, workers: WorkerSet) -> bool:
         """Return whether `workers` were using `share`: an honest worker evicts every other share first."""
-        cells = [cell for cell in self.window.collecting if share in (cell.a, cell.b)]
-        is_in_use = any(workers & (cell.assigned - cell.delivered | share.holders.pending) for cell in cells)
-        for cell in cells:
+        is_in_use = False
+        for cell in (*self.window.collecting, *self.window.early_cells.values()):
+            if share not in (cell.a, cell.b):
+                continue
+            is_in_use |= cell.block is not None and bool(workers & share.holders.pending)
             for worker in self.fleet.iterate_workers(workers & cell.assigned):
-                self._queues.revoke_task(cell, worker)
+                if worker in cell.assignments and not cell.assignments[worker].is_held:
+                    self._queues.revoke_task(cell, worker)
+                    is_in_use = True
         return is_in_use

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from privmm.coding.geometry import SharingGeometry
 from privmm.protocol.commands import Task
-from privmm.protocol.specs import JobSpec, Run, SegmentSpec, ShareSpec
+from privmm.protocol.specs import JobSpec, Run, SegmentSpec, ShareSpec, get_piece_size
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet, FleetShard
 from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
@@ -57,6 +57,8 @@ class Job:
     recovery_threshold: int
     blocks: dict[int, "Block"] = field(default_factory=dict)
     """By index: those that are open, or that await the consumer."""
+    early_cells: dict[int, "Cell"] = field(default_factory=dict)
+    """By the index of a block in `pending`."""
     reused: dict[tuple[int, int], list[Share]] = field(default_factory=dict)
     """Caches `Window.list_reused_shares`."""
     last_opened_index: int = -1
@@ -113,15 +115,20 @@ class Assignment:
     service_s: float
     """The longest of its download, its arithmetic and its upload, which overlap with those of other tasks."""
     timing: Timing
+    is_held: bool = False
+    """Whether the worker claims to have finished the piece."""
 
 
 @dataclass(eq=False)
 class Cell:
-    """One sharing of side a times one of side b. It needs a piece from each of R workers."""
+    """One sharing of side a times one of side b. It needs a piece from each of R workers.
+
+    An early cell has tasks but no shard yet, so the workers keep its pieces until it opens.
+    """
 
     task: Task
-    block: Block
     job: Job
+    block_index: int
     a: Share
     b: Share
     reused: list[Share]
@@ -131,6 +138,8 @@ class Cell:
     recovery_threshold: int
     missing_count: int
     """The tasks that it lacks."""
+    block: Block | None = None
+    """None while it is early."""
     late_count: int = 0
     is_ready: bool = False
     """Whether its shard takes pieces."""
@@ -147,7 +156,16 @@ class Cell:
 
     @property
     def priority(self) -> Priority:
-        return self.job.get_priority(self.block.index)
+        return self.job.get_priority(self.block_index)
+
+    @property
+    def piece_bytes(self) -> int:
+        return get_piece_size(self.task.a, self.task.b)
+
+    @property
+    def may_hold_pieces(self) -> bool:
+        """Whether a worker takes another task while a piece waits. Each must not bring a share of its own."""
+        return len(self.reused) == 2
 
     @property
     def spare_count(self) -> int:

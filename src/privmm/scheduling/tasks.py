@@ -1,6 +1,6 @@
 """Who gets a task on which cell."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from privmm.protocol.commands import Outbox
 from privmm.scheduling import tuning
@@ -34,6 +34,17 @@ class TaskAssigner:
             if cell.missing_count > 0:
                 self._assign_ahead_of_shares(cell, cells, now)
 
+    def assign_early_tasks(self, cells: Iterable[Cell], now: float) -> None:
+        """Workers that the open cells have no use for run ahead, on shares that they hold."""
+        trusted = self._fleet.usable - self._fleet.overdue - self._fleet.late
+        for cell in cells:
+            if cell.missing_count > 0:
+                if not (workers := self._queues.may_run_ahead & trusted):
+                    return
+                self._add_tasks(
+                    cell, cell.missing_count, now, workers & cell.a.holders.held & cell.b.holders.held
+                )
+
     def _assign_express_cell(self, cell: Cell, now: float) -> None:
         """Latency is all that matters, so busy workers serve it too, and it starts with spare tasks."""
         extra_count = 0 if cell.assigned else int(tuning.EXPRESS_SPARE_FRACTION * cell.recovery_threshold)
@@ -64,10 +75,13 @@ class TaskAssigner:
         # On slow links such a task displaces a worker that would get the shares sooner.
         if self._policies[cell.job.spec.limit].has_slow_links and not is_stalled:
             return
-        recipients = fleet.usable
+        holders = recipients = fleet.usable
         for share in cell.reused:
+            holders &= share.holders.held
             recipients &= share.holders.held_or_pending
-        self._add_tasks(cell, cell.missing_count, now, idle & recipients)
+        # A holder that is busy now will still be done sooner.
+        busy_count = len(holders - fleet.overdue - fleet.late - cell.assigned)
+        self._add_tasks(cell, cell.missing_count - busy_count, now, idle & recipients)
         # A task orders its own shares, even on a full link. A small job must not wait for a large one's.
         is_urgent = cell.task.size_class < cells[-1].task.size_class
         lacks_recipients = len(recipients - fleet.overdue | cell.delivered) < cell.recovery_threshold

@@ -76,6 +76,14 @@ MIN_CHECK_INTERVAL_FRACTION = 1 / 8
 MAX_CHECK_INTERVAL_S = 0.5
 """The precision of STALL_TIMEOUT_S."""
 
+# Running ahead of the window.
+
+HELD_PIECE_MEMORY_FRACTION = 0.1
+"""Of a worker's memory: its finished pieces that no shard has taken yet. In the main job that is a lead of
+about 100 cells, which evens out speeds that change by the minute."""
+MAX_EARLY_CELL_COUNT = 256
+"""Bounds the cost of `advance` where pieces are small."""
+
 # Stalls.
 
 STALL_TIMEOUT_S = 2.0

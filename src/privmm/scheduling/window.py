@@ -7,6 +7,8 @@ import operator
 from collections import Counter
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from privmm.planning.memory import get_piece_buffer_bytes, get_product_buffer_bytes
 from privmm.protocol.commands import CloseBlock, OpenCell, Outbox, Preload, Task
 from privmm.protocol.specs import JobSpec
@@ -29,7 +31,11 @@ class Window:
         self.cells: dict[int, Cell] = {}
         self.collecting: list[Cell] = []
         """The cells that lack pieces, most urgent first."""
+        self.early_cells: dict[int, Cell] = {}
+        """By cell ID, oldest first."""
         self.may_open = False
+        self._has_moved = False
+        """Whether cells have opened since early cells were last added."""
 
     @property
     def has_pending_blocks(self) -> bool:
@@ -67,7 +73,7 @@ class Window:
         )
 
     def open_cells(self) -> None:
-        self.may_open = False
+        self.may_open, self._has_moved = False, True
         if not self._fleet.usable:
             return
         max_count = tuning.MIN_WINDOW_CELL_COUNT + tuning.WINDOW_CELLS_PER_SHARD * len(
@@ -88,8 +94,36 @@ class Window:
             if job.pending:
                 heapq.heappush(queue, (job.get_priority(job.pending[-1]), job))
 
+    def add_early_cells(self) -> None:
+        """Let workers run ahead of the window, as far as they can keep their pieces.
+
+        A large R needs nearly every worker for each cell, so the slow ones set the window's pace. But speeds
+        change, and a worker that has built up a lead while it was fast then delays no cell.
+        """
+        newest = next(reversed(self.early_cells.values()), None)
+        if not self._has_moved or (newest and not newest.assigned):
+            return
+        self._has_moved = False
+        room_bytes = tuning.HELD_PIECE_MEMORY_FRACTION * self._fleet.pace.memory_bytes
+        room_bytes -= sum(cell.piece_bytes for cell in self.early_cells.values())
+        for job, index in itertools.islice(self.iterate_pending_blocks(), tuning.MAX_EARLY_CELL_COUNT):
+            if room_bytes <= 0 or len(self.early_cells) >= tuning.MAX_EARLY_CELL_COUNT:
+                return
+            # A share that is sent with its task comes from the cell's shard, which an early cell lacks.
+            is_eligible = (
+                job.spec.layout.a.part_count == 1 and len(self.list_reused_shares(job, index, 0)) == 2
+            )
+            if is_eligible and index not in job.early_cells:
+                cell = job.early_cells[index] = self._create_cell(job, index, 0)
+                self.early_cells[cell.task.cell_id] = cell
+                room_bytes -= cell.piece_bytes
+
+    def remove_early_cell(self, cell: Cell) -> None:
+        del self.early_cells[cell.task.cell_id], cell.job.early_cells[cell.block_index]
+
     def close_cell(self, cell: Cell) -> None:
         """Free the cell's buffers. Its tasks must have ended."""
+        assert cell.block
         del self.cells[cell.task.cell_id]
         cell.block.cells.remove(cell)
         cell.block.shard.reserved_bytes -= cell.size_bytes
@@ -161,31 +195,47 @@ class Window:
                 or block.shard not in self._iterate_shards(_get_cell_size(a, b), spec.size_class)
             ):
                 return
-            self._open_cell(block, a, b)
+            self._open_cell(block)
             class_counts[spec.size_class] += 1
         del self._partial_blocks[block]
 
-    def _open_cell(self, block: Block, a: Share, b: Share) -> None:
-        spec, shard = block.job.spec, block.shard
-        reused = self.list_reused_shares(block.job, block.index, block.opened_part_count)
-        threshold, operand_bytes = block.job.recovery_threshold, a.spec.resident_bytes + b.spec.resident_bytes
-        task = Task(next(self._ids), spec.size_class, shard.name, a.spec, b.spec)
-        cell = Cell(
-            task, block, block.job, a, b, reused, _get_cell_size(a, b), operand_bytes, threshold, threshold
+    def _create_cell(self, job: Job, block_index: int, part_index: int) -> Cell:
+        a, b = self.get_block_shares(job, block_index, part_index)
+        return Cell(
+            Task(next(self._ids), job.spec.size_class, None, a.spec, b.spec),
+            job,
+            block_index,
+            a,
+            b,
+            reused=self.list_reused_shares(job, block_index, part_index),
+            size_bytes=_get_cell_size(a, b),
+            operand_bytes=a.spec.resident_bytes + b.spec.resident_bytes,
+            recovery_threshold=job.recovery_threshold,
+            missing_count=job.recovery_threshold,
         )
-        if b.spec.resident_bytes >= tuning.MIN_PRELOAD_BYTES and block.index == 0:
-            self._outbox.send_to_workers(self._fleet.list_keys(b.holders.held), Preload(b.spec))
-        self.cells[task.cell_id] = cell
+
+    def _open_cell(self, block: Block) -> None:
+        spec, shard = block.job.spec, block.shard
+        if cell := block.job.early_cells.get(block.index):
+            self.remove_early_cell(cell)
+        else:
+            cell = self._create_cell(block.job, block.index, block.opened_part_count)
+            # An early cell gives no such notice: the shares of several jobs would evict those in use.
+            if cell.b.spec.resident_bytes >= tuning.MIN_PRELOAD_BYTES and block.index == 0:
+                self._outbox.send_to_workers(self._fleet.list_keys(cell.b.holders.held), Preload(cell.b.spec))
+        cell.block, cell.task = block, replace(cell.task, shard=shard.name)
+        self.cells[cell.task.cell_id] = cell
         bisect.insort(self.collecting, cell, key=lambda cell: cell.priority)
         block.cells.append(cell)
         block.opened_part_count += 1
         shard.reserved_bytes += cell.size_bytes
         shard.cell_count += 1
         segments = [
-            list(self._shares.dispatcher.place_share(s, None if s in reused else shard)) for s in (a, b)
+            list(self._shares.dispatcher.place_share(s, None if s in cell.reused else shard))
+            for s in (cell.a, cell.b)
         ]
         self._outbox.send_to_shard(
-            shard.name, OpenCell(task.cell_id, block.id, spec.size_class, spec.run, *segments)
+            shard.name, OpenCell(cell.task.cell_id, block.id, spec.size_class, spec.run, *segments)
         )
 
 

@@ -31,6 +31,11 @@ class WorkerTask:
     def is_express(self) -> bool:
         return self.command.size_class == 0
 
+    @property
+    def priority(self) -> tuple[int, bool, int]:
+        """Lower is more urgent. No shard waits for a task that has none yet."""
+        return self.command.size_class, self.command.shard is None, self.command.cell_id
+
 
 class WorkerActions(Protocol):
     """No method may call the WorkerState before it returns."""
@@ -110,7 +115,7 @@ class WorkerState:
     def start_tasks(self) -> None:
         """Read the shares of all queued tasks, and run the most urgent task that has its own."""
         queued = (task for task in self.tasks.values() if not task.is_started)
-        for task in sorted(queued, key=lambda task: (task.command.size_class, task.command.cell_id)):
+        for task in sorted(queued, key=lambda task: task.priority):
             a, b = self._cache.load_share(task.command.a), self._cache.load_share(task.command.b)
             if a and b and task.is_express not in self._running:
                 task.is_started, self._running[task.is_express] = True, task

@@ -87,6 +87,8 @@ class WorkerLinks:
                 scheduler.add_share(key, sharing_id)
             case messages.ShareLost(sharing_id):
                 scheduler.drop_share(key, sharing_id, time.monotonic())
+            case messages.PieceHeld(cell_id):
+                scheduler.hold_piece(key, cell_id)
             case messages.Release(cell_id):
                 scheduler.release_task(key, cell_id)
             case messages.StatusReport(status) if worker and status != worker.status:

@@ -195,6 +195,8 @@ class SimulatedCluster:
                 )
             case CellOpened(cell_id):
                 self.notify(scheduler.confirm_cell, cell_id, is_timed=True)
+            case messages.PieceHeld(cell_id):
+                self.notify(scheduler.hold_piece, sender, cell_id)
             case messages.Register(status, sharing_ids):
                 self.notify(scheduler.add_worker, sender, status, sharing_ids)
             case messages.StatusReport(status):
@@ -211,8 +213,7 @@ class SimulatedCluster:
         self.clock.send_message(self._deliver_event, event, arguments, is_timed)
 
     def finish_cell(self, cell_id: int) -> None:
-        if cell := self.scheduler.window.cells.get(cell_id):
-            block = cell.block
+        if (cell := self.scheduler.window.cells.get(cell_id)) and (block := cell.block):
             for segment in cell.a.segments:
                 self.shards[segment.shard].fetch_projection(segment, cell.b.geometry.id)
             self.scheduler.close_cell(cell_id)
