@@ -65,7 +65,9 @@ def study(tmp_path_factory):
     return directory, pd.DataFrame(scores, cohort.index)
 
 
-@pytest.mark.parametrize(("options", "prime_count"), [([], 5), (["--precision-bits", 16], 4)])
+@pytest.mark.parametrize(
+    ("options", "prime_count"), [([], 5), (["--precision-bits", 16, "--tolerance", 0.05], 4)]
+)
 def test_one_command_scores_every_model(study, run_cli, client, monkeypatch, options, prime_count):
     directory, expected = study
     monkeypatch.chdir(directory)

@@ -3,6 +3,7 @@
 from decimal import Decimal
 from fractions import Fraction
 
+import msgspec
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -31,7 +32,9 @@ def score(harness, client):
         results = []
 
         def collect_scores(product, blocks):
-            results.extend([np.concatenate(list(blocks)), harness.get_records(JobRecord)[product.job.id]])
+            record = harness.get_records(JobRecord)[product.job.id]
+            record = msgspec.structs.replace(record, error_bound=product.job.get_status().error_bound)
+            results.extend([np.concatenate(list(blocks)), record])
 
         summary = client.run_batch({"a": a}, {"b": b}, consumer=collect_scores, as_float=True, **options)
         assert summary.failures == {}
@@ -75,8 +78,7 @@ def test_bound_is_never_below_the_true_error(client, score, monkeypatch):
             inputs[index // 4 % 2] = client.upload(inputs[index // 4 % 2], fractional_bits=2)
         scores, job = score(*inputs, precision_bits=int(generator.integers(2, 25)), tolerance=float("inf"))
         errors = convert_to_fractions(scores) - convert_to_fractions(a) @ convert_to_fractions(b)
-        # Converting an exact product to float64 is no rounding of the inputs.
-        assert np.abs(errors).max() <= (job.error_bound or 2.0**-53 * np.abs(scores).max())
+        assert np.abs(errors).max() <= job.error_bound
 
 
 @pytest.mark.parametrize("centre", [1, 10**6, 10**15, 10**20])

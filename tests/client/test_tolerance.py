@@ -9,7 +9,7 @@ import pandas as pd
 import pytest
 
 from privmm import InvalidInputError
-from privmm.metadata.records import JobRecord, MatrixRecord
+from privmm.metadata.records import MatrixRecord
 
 FEATURES, WEIGHTS = [[250000, 1]], [[2.5e-5], [0.5]]
 
@@ -74,8 +74,6 @@ def test_http_submission_is_checked(harness, client, is_from_release):
     assert harness.send_request("POST", "/v1/jobs", {"jobs": [{"a": "a", "b": "fine"}]})[0] == 200
     request = {"jobs": [{"a": "a", "b": "coarse", "id": "j"}], "tolerance": 7}
     assert 6.25 <= json.loads(harness.send_request("POST", "/v1/jobs", request)[1])[0]["error_bound"] < 7
-    if is_from_release:
-        remove_fields(harness, JobRecord, "error_bound")
     assert 6.25 <= client.get_job("j").get_status().error_bound < 7
 
 
@@ -87,8 +85,8 @@ def test_exact_inputs_have_no_error(client):
 def test_reasonable_models_pass_the_default(client):
     generator = np.random.default_rng(0)
     names = [f"x{index}" for index in range(1500)]
-    dense = generator.normal(scale=0.02, size=(1500, 12))
-    sparse = generator.normal(scale=0.2, size=(1500, 3)) * (generator.random((1500, 3)) < 0.004)
+    dense = generator.normal(size=(1500, 12))
+    sparse = generator.normal(scale=5, size=(1500, 3)) * (generator.random((1500, 3)) < 0.004)
     standardized = pd.DataFrame(generator.normal(size=(500, 1500)), columns=names)
     codes = (generator.random((500, 1500)) < 0.02).astype(np.int8)
     for features, models in ((standardized, [dense, sparse, np.c_[dense, np.zeros(1500)]]), (codes, [dense])):
@@ -120,7 +118,7 @@ def test_bound_is_never_below_the_true_error(harness, client, tmp_path, monkeypa
             source = tmp_path / "values.csv"
             source.write_text("".join(",".join(map(str, row)) + "\n" for row in values))
         bits = int(generator.integers(0, 20))
-        matrix = client.upload(source, fractional_bits=bits, header=False, id_column=False)
+        matrix = client.upload(source, fractional_bits=bits, header=False, id_column=False, delimiter=",")
         return matrix, np.array([[Fraction(*value.as_integer_ratio()) for value in row] for row in values])
 
     for _ in range(60):

@@ -1,39 +1,37 @@
-"""The powers of two by which the rows of a left factor, or the columns of a right one, were divided.
-
-They are a field of the matrix's labels, so no worker receives them.
-"""
+"""The fields of a matrix's labels that describe its rounding. No worker receives labels."""
 
 from collections.abc import Sequence
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from privmm.chunks.transfer import ChunkTransfer
 from privmm.errors import InvalidInputError
 from privmm.metadata.records import Chunk
+from privmm.tolerance import Floats
 
-Exponents = NDArray[np.int32]
-"""A real value is its stored integer times 2**exponent."""
+EXPONENT_DTYPE = np.dtype("<i2")
+BOUND_DTYPE = np.dtype("<f8")
+RESIDUAL_UNIT = 2.0**-8
 
-_DTYPE = np.dtype("<i2")
 
-
-class _ScaleFields(msgspec.Struct):
+class Scales(msgspec.Struct, frozen=True, kw_only=True):
     exponents: bytes | None = None
+    """For each scaled row or column: a value is its integer times 2**exponent."""
+    error_bounds: bytes | None = None
+    """For each column of the weights of centred features: a bound on the error of the integer product."""
+    residuals: bytes | None = None
+    """For each entry of a small fixed-point matrix: what rounding removed, as an int8 in RESIDUAL_UNIT."""
+
+    def get_units(self, count: int) -> Floats:
+        if self.exponents is None:
+            return np.broadcast_to(1.0, count)
+        if len(self.exponents) != count * EXPONENT_DTYPE.itemsize:
+            raise InvalidInputError(f"a scaled matrix must have {count} exponents: upload it again")
+        return np.asarray(np.ldexp(1.0, np.frombuffer(self.exponents, EXPONENT_DTYPE)), np.float64)
 
 
-def encode_exponents(exponents: Exponents) -> bytes:
-    return exponents.astype(_DTYPE).tobytes()
-
-
-async def read_exponents(transfer: ChunkTransfer, label_chunks: Sequence[Chunk], count: int) -> Exponents:
-    """Return zeros for a matrix that is not scaled."""
-    data = None
-    if label_chunks:
-        data = msgspec.msgpack.decode(await transfer.read_bytes(label_chunks), type=_ScaleFields).exponents
-    if data is None:
-        return np.zeros(count, np.int32)
-    if len(data) != count * _DTYPE.itemsize:
-        raise InvalidInputError(f"a scaled matrix must have {count} exponents: upload it again")
-    return np.frombuffer(data, _DTYPE).astype(np.int32)
+async def read_scales(transfer: ChunkTransfer, label_chunks: Sequence[Chunk]) -> Scales:
+    if not label_chunks:
+        return Scales()
+    return msgspec.msgpack.decode(await transfer.read_bytes(label_chunks), type=Scales)

@@ -150,11 +150,7 @@ def report_fixed_point(
 ) -> None:
     if max_rounding_error:
         print_line(f"Largest rounding error of an input: {max_rounding_error:.3g}, in {file_name}.")
-    if error_bound is None:
-        print_line(
-            "An older privmm computed some outputs with no bound on their error: delete them to redo them."
-        )
-    elif error_bound:
+    if error_bound:
         print_line(f"Rounding changes no score by more than {error_bound:.3g}.")
     if fractional_bits and not as_float:
         print_line(f"Values are exact integers in units of 2^-{fractional_bits}; --as-float writes decimals.")

@@ -39,7 +39,7 @@ as_float_option = add_option(
 tolerance_option = add_option(
     "--tolerance",
     type=click.FloatRange(min=0),
-    show_default="1% of a column's typical sum of |a| x |b|",
+    show_default="0.1% of a score, or of its model's spread",
     help="The largest error that rounding the inputs may cause in a score.",
 )
 result_bits_option = add_option(

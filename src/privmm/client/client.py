@@ -24,10 +24,12 @@ from privmm.client.batch.run import run_batch
 from privmm.client.batch.summary import BatchSummary
 from privmm.client.connection import Connection
 from privmm.client.formats import PathOrUrl, ReadOptions, open_source
+from privmm.client.formats.values import FloatConverter
 from privmm.client.job import Job
 from privmm.client.operations import ClusterOperations
 from privmm.client.pairing import Pairer
 from privmm.client.progress import Progress, open_progress
+from privmm.client.scoring.factors import read_values
 from privmm.client.scoring.options import ScoringKeywords, ScoringOptions
 from privmm.client.temporary_inputs import explain_keywords, open_temporary_job
 from privmm.client.transport import NotFoundError, create_path
@@ -136,13 +138,20 @@ class Client(ClusterOperations):
         """
         public, overwrite = check_flag("public", public), check_flag("overwrite", overwrite)
         ttl_s = None if ttl_s is None else check_duration("ttl_s", ttl_s)
+
+        def read_floats() -> NDArray[Any]:
+            with open_source(source, converter=FloatConverter(), **options) as floats:
+                return read_values(floats)
+
         with (
             open_source(source, value_bits=value_bits, fractional_bits=fractional_bits, **options) as opened,
             open_progress(progress, "Uploading rows") as report_progress,
         ):
+            rounded = UploadSource(opened)
+            rounded.read_floats = None if fractional_bits is None else read_floats
             return upload_source(
                 self._connection,
-                UploadSource(opened),
+                rounded,
                 report_progress,
                 name=name,
                 overwrite=overwrite,
@@ -170,7 +179,7 @@ class Client(ClusterOperations):
         later calls use a matrix, so that the planner spreads the cost of its shares over all of them.
 
         `tolerance` is the largest error that rounding the inputs may cause in an entry. A job whose proven
-        bound is larger is refused. The default is 1% of the mean sum of |a| x |b| in the entry's column.
+        bound is larger is refused. The default is 0.1% of the entry, or of its column's spread.
         `result_bits` is a public bound on the product's integers, sign included, which can save primes.
         A job whose product passes it fails.
         `match_by_position` accepts a table `b` whose row IDs hold none of the column names of `a`.

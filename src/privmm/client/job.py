@@ -1,33 +1,38 @@
 """Handles of acknowledged jobs, with the semantics of concurrent.futures."""
 
 import queue
+import tempfile
 import threading
 import time
 from collections import deque
 from collections.abc import Generator, Iterable, Iterator
 from concurrent.futures import CancelledError, Future
 from contextlib import closing, suppress
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from privmm.chunks.manifests import Manifest, read_rows, split_rows
-from privmm.chunks.scales import read_exponents
+from privmm.chunks.scales import Scales, read_scales
 from privmm.client.arguments import check_flag
 from privmm.client.connection import Connection
 from privmm.client.formats import PathOrUrl, check_output_path, write_matrix
 from privmm.client.formats.suffixes import get_suffix
 from privmm.client.labels import Labels, read_labels
 from privmm.client.progress import Progress, open_progress
+from privmm.client.scoring.conversion import ScoreConverter, ScoreSettings
 from privmm.client.transport import NotFoundError, create_path
 from privmm.errors import InvalidInputError, JobFailedError, PrivmmError
 from privmm.protocol.api import JobInfo, JobState, JobStatus, WaitReply, WaitRequest
+from privmm.tolerance import Refusal, ToleranceError
 
 MAX_BLOCK_BYTES = 256 << 20
 PREFETCH_BLOCK_COUNT = 3
 MIN_TIMEOUT_S = 0.1
+MAX_SPOOL_MEMORY_BYTES = 64 << 20
 
 
 class Job:
@@ -37,6 +42,8 @@ class Job:
         self.fractional_bits = info.fractional_bits
         self.info = info
         """The last description that this handle received. `get_status` gets a current one."""
+        self.score_settings = ScoreSettings()
+        self._submitted_info = info
         self._connection = connection
         self._owner = owner  # Keeps the Client from being collected, which would close the connection.
         self._query = {"run_id": info.run_id}
@@ -53,7 +60,8 @@ class Job:
 
     def get_status(self) -> JobStatus:
         path = create_path("jobs", self.id, "status")
-        return self._connection.request("GET", path, JobStatus, query=self._query)
+        status = self._connection.request("GET", path, JobStatus, query=self._query)
+        return msgspec.structs.replace(status, error_bound=self.info.error_bound)
 
     def done(self) -> bool:
         """Return whether the job has succeeded, failed, been cancelled or been deleted."""
@@ -82,16 +90,23 @@ class Job:
         as_float = self._check_as_float(as_float)
         manifest = self._wait_for_manifest(timeout)
         product = self._connection.run(self._read_rows(manifest, (0, self.shape[0])))
-        return next(self._scale_blocks(manifest, [product])) if as_float else product
+        [scores] = self._convert_blocks(manifest, [product], self._create_converter(manifest, as_float))
+        return scores
 
     def iterate_blocks(
         self, timeout: float | None = None, *, as_float: bool = False
     ) -> Generator[NDArray[Any], None, None]:
         """Wait for the job. Then return its product as consecutive row blocks, read ahead."""
-        as_float = self._check_as_float(as_float)
         manifest = self._wait_for_manifest(timeout)
-        blocks = self._iterate_blocks(manifest)
-        return self._scale_blocks(manifest, blocks) if as_float else blocks
+        converter = self._create_converter(manifest, self._check_as_float(as_float))
+        blocks = self._convert_blocks(manifest, self._iterate_blocks(manifest), converter)
+        return _hold_blocks(blocks) if self.info.refusal or (converter and converter.may_refuse) else blocks
+
+    def iterate_provisional_blocks(self, as_float: bool) -> Generator[NDArray[Any], None, None]:
+        """Like `iterate_blocks`, but a ToleranceError comes only after the last block."""
+        manifest = self._wait_for_manifest(None)
+        converter = self._create_converter(manifest, self._check_as_float(as_float))
+        return self._convert_blocks(manifest, self._iterate_blocks(manifest), converter)
 
     def get_labels(self, timeout: float | None = None) -> Labels:
         """Wait for the job, and return the row IDs of a and the column names of b."""
@@ -114,11 +129,12 @@ class Job:
         manifest = self._wait_for_manifest(timeout)
         labels = Labels() if get_suffix(path) == ".npy" else self._read_labels(manifest)
         cohort_name, model_name = names or (self.info.a_name, self.info.b_name)
+        converter = self._create_converter(manifest, as_float)
         with closing(self._iterate_blocks(manifest)) as blocks:
             write_matrix(
                 path,
                 self.shape,
-                self._scale_blocks(manifest, blocks) if as_float else blocks,
+                self._convert_blocks(manifest, blocks, converter),
                 row_ids=labels.row_ids,
                 row_id_name=labels.row_id_name,
                 column_names=labels.column_names,
@@ -134,28 +150,41 @@ class Job:
             raise InvalidInputError(f"each row and column of job {self.id!r} has its own scale: set as_float")
         return bool(as_float)
 
-    def _scale_blocks(
-        self, manifest: Manifest, blocks: Iterable[NDArray[np.int64]]
+    def _create_converter(self, manifest: Manifest, as_float: bool) -> ScoreConverter | None:
+        """Also set `info.error_bound` to that of the values that will be returned."""
+        transport, info, converter = self._connection.transport, self._submitted_info, None
+        if as_float:
+            row_scales, column_scales = (
+                self._connection.run(transport.retry_transfer(partial(read_scales, transport.chunks, chunks)))
+                if info.is_scaled
+                else Scales()
+                for chunks in (manifest.row_label_chunks, manifest.column_label_chunks)
+            )
+            converter = ScoreConverter(info, row_scales, column_scales, self.score_settings)
+        self.info = msgspec.structs.replace(self.info, error_bound=(converter or info).error_bound)
+        return converter
+
+    def _convert_blocks(
+        self, manifest: Manifest, blocks: Iterable[NDArray[np.int64]], converter: ScoreConverter | None
     ) -> Generator[NDArray[Any], None, None]:
-        """Convert consecutive row blocks to real units. Only the conversion to float64 rounds."""
-        if not self.info.is_scaled:
-            yield from (block * 2.0**-self.fractional_bits for block in blocks)
-            return
-        transport = self._connection.transport
-        row_exponents, column_exponents = (
-            self._connection.run(
-                transport.retry_transfer(partial(read_exponents, transport.chunks, chunks, count))
-            )
-            for chunks, count in zip(
-                (manifest.row_label_chunks, manifest.column_label_chunks), self.shape, strict=True
-            )
-        )
-        column_units, row = np.ldexp(1.0, column_exponents - self.fractional_bits), 0
+        """A refused product is read like any other, so that workers cannot tell it apart."""
         for block in blocks:
-            scores = block * column_units
-            scores *= np.ldexp(1.0, row_exponents[row : row + len(block), None])
-            row += len(block)
-            yield scores
+            yield converter.convert_block(block) if converter else block
+
+        read_labels = cache(partial(self._read_labels, manifest))
+
+        def find_error(start: int, stop: int) -> ToleranceError | None:
+            refusal: Refusal | None = self.info.refusal
+            if refusal is None or not refusal.includes_columns(slice(start, stop)):
+                refusal = converter.find_refusal(slice(start, stop)) if converter else None
+            if refusal is None:
+                return None
+            error = ToleranceError(refusal.describe(read_labels().row_ids, read_labels().column_names))
+            error.select_columns = find_error
+            return error
+
+        if error := find_error(0, self.shape[1]):
+            raise error
 
     def _has_ended(self) -> bool:
         return self._is_deleted or self.info.state not in _UNFINISHED_STATES
@@ -164,7 +193,7 @@ class Job:
         if info is None:
             self._is_deleted = True
         else:
-            self.info = info
+            self.info = msgspec.structs.replace(info, error_bound=self.info.error_bound)
 
     def _wait_for_manifest(self, timeout: float | None) -> Manifest:
         watcher, manifests = self._connection.watcher, list[Manifest]()
@@ -225,6 +254,15 @@ class Job:
 
 
 _UNFINISHED_STATES: tuple[JobState, ...] = ("queued", "running")
+
+
+def _hold_blocks(blocks: Generator[NDArray[Any], None, None]) -> Generator[NDArray[Any], None, None]:
+    """Yield no block unless all can be read. The temporary file has no name, so nothing outlives a crash."""
+    with closing(blocks), tempfile.SpooledTemporaryFile(MAX_SPOOL_MEMORY_BYTES) as file:
+        layouts = [(block.shape, block.dtype, file.write(block.tobytes())) for block in blocks]
+        file.seek(0)
+        for shape, dtype, size_bytes in layouts:
+            yield np.frombuffer(bytearray(file.read(size_bytes)), dtype).reshape(shape)
 
 
 def as_completed(

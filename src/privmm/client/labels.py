@@ -20,6 +20,8 @@ class Labels(msgspec.Struct, frozen=True, kw_only=True):
     """Whether the source was a table that may have labels which the reader took for values."""
     has_default_column_names: bool = False
     """Whether the columns are 0, 1, ... of a pandas frame. column_names is then None."""
+    residuals: bytes | None = None
+    """See Scales."""
 
     def __post_init__(self) -> None:
         if isinstance(self.column_names, DefaultNames):

@@ -5,6 +5,7 @@ from contextlib import suppress
 from functools import cache, partial
 
 import msgspec
+import numpy as np
 
 from privmm.chunks.format import get_chunk_shape, get_item_dtype, get_item_size
 from privmm.chunks.manifests import Manifest, Matrix
@@ -77,6 +78,9 @@ class Pairer:
         max_width = max(1, MAX_BLOCK_BYTES // (row_count * get_item_dtype(item_size).itemsize))
         height, width = get_chunk_shape(min(column_count, max_width), item_size, row_count)
         band_width = max_width - max_width % width
+        if labels.residuals is not None:
+            residuals = np.frombuffer(labels.residuals, np.int8).reshape(b.shape)[order]
+            labels = msgspec.structs.replace(labels, residuals=residuals.tobytes())
         with Upload(self._connection, b.value_bits, name, overwrite=False) as upload:
             for band_start in range(0, column_count, band_width):
                 columns = (band_start, min(band_start + band_width, column_count))

@@ -122,6 +122,7 @@ def open_temporary_job(
                 match_by_position=scoring.match_by_position,
                 result_bits=preparer.mode.get_result_bits(features, weights, matrices[0].shape[1]),
             )
+        preparer.prepare_job(job, features, weights)
         # The job pins its inputs, so their deletion can overlap it.
         deleted_paths = connection.try_delete(temporary_paths[:-1], timeout_s=0)
         yield TemporaryJob(job, matrices)

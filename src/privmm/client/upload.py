@@ -6,6 +6,8 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from typing import Any, Self
 
+import msgspec
+
 from privmm.chunks.format import IntegerMatrix
 from privmm.chunks.manifests import (
     CommitRequest,
@@ -19,9 +21,11 @@ from privmm.client.connection import Connection
 from privmm.client.formats import MatrixSource
 from privmm.client.labels import Labels, compute_digest, write_labels
 from privmm.client.progress import ProgressCallback
+from privmm.client.residuals import MAX_RESIDUAL_COUNT, compute_residuals
 from privmm.client.transport import create_path
 from privmm.errors import ClusterUnavailableError
 from privmm.protocol.api import UPLOAD_LIFETIME_S, UploadRequest, check_matrix_size, check_name
+from privmm.tolerance import Floats
 
 MAX_BLOCK_BYTES = 256 << 20
 MAX_PENDING_CHUNK_COUNT = 16
@@ -118,6 +122,8 @@ class UploadSource:
         self.row_count = source.row_count
         self.column_count = source.column_count
         self.value_bits = source.value_bits
+        self.read_floats: Callable[[], Floats] | None = None
+        """Reads a fixed-point input again, without rounding it."""
 
     def iterate_blocks(self, row_count: int) -> Iterator[IntegerMatrix]:
         return self.source.iterate_blocks(row_count)
@@ -155,15 +161,25 @@ def upload_source(
     column_count = source.column_count
     height, width = choose_chunk_shape(source.row_count, column_count, source.value_bits, MAX_BLOCK_BYTES)
     with Upload(connection, source.value_bits, name, overwrite) as upload:
-        row_count = 0
+        row_count, first_blocks = 0, []
         for block in source.iterate_blocks(height):
             check_matrix_size((row_count + len(block), column_count), (height, width))
             for column in range(0, column_count, width):
                 upload.send_chunk(block[:, column : column + width], row_count, column)
             row_count += len(block)
+            if source.read_floats and row_count * column_count <= MAX_RESIDUAL_COUNT:
+                first_blocks.append(block)
             report_progress(upload.stored_row_count, source.row_count)
+        labels, fields = source.get_labels(), source.get_fields()
+        if (
+            source.read_floats
+            and fields["max_rounding_error"]
+            and row_count * column_count <= MAX_RESIDUAL_COUNT
+        ):
+            residuals = compute_residuals(first_blocks, fields["fractional_bits"], source.read_floats)
+            labels = msgspec.structs.replace(labels, residuals=residuals)
         check_source()
         shape = (row_count, column_count)
-        matrix = upload.commit(shape, source.get_labels(), public=public, ttl_s=ttl_s, **source.get_fields())
+        matrix = upload.commit(shape, labels, public=public, ttl_s=ttl_s, **fields)
     report_progress(row_count, row_count)
     return matrix

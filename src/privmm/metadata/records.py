@@ -8,6 +8,7 @@ from privmm.coding.parameters import Layout, Partition
 from privmm.config import Endpoint
 from privmm.planning.cost_model import Limit
 from privmm.protocol.counters import Counters as Counters
+from privmm.tolerance import Refusal
 
 JobState = Literal["queued", "running", "succeeded", "failed", "cancelled"]
 
@@ -46,20 +47,11 @@ class Underflow(msgspec.Struct, frozen=True):
 
 
 class Scaling(msgspec.Struct, frozen=True):
-    """Marks a matrix whose labels hold an exponent for each row or each column. Secret.
-
-    With "rows", its rounding errors are in real units, and `Underflow.magnitude_sum` is the largest of a row.
-    With "columns", they are in units of the integers, and that sum is the largest of a column.
-    """
+    """Marks a matrix whose labels hold an exponent for each row or each column."""
 
     axis: Literal["rows", "columns"]
     feature_scale_id: Annotated[str, msgspec.Meta(max_length=64)]
     """Names the scales along the inner dimension, which cancel only between equal IDs. Empty for none."""
-    max_magnitude: Annotated[float, msgspec.Meta(ge=0)] = 0.0
-    max_row_sum: Annotated[float, msgspec.Meta(ge=0)] = 0.0
-    """With "rows": the norms of ValueStatistics in real units."""
-    precision_bits: int | None = None
-    """None if it is the matrix's `value_bits`."""
     max_norm: Annotated[int, msgspec.Meta(ge=0)] | None = None
     """A public bound on the Euclidean norm of the integers of each scaled row or column."""
 
@@ -187,11 +179,24 @@ class JobRecord(Record, frozen=True, kw_only=True):
     b_use_count: int = 1
     """The jobs of the same request that use each input, or the submitter's expected count if larger."""
     error_bound: float | None = None
-    """Bounds the error that rounding the inputs causes in an entry. Records of version 0.1.0 have none."""
+    """Bounds the error that rounding the inputs causes in an entry. None if it is unknown here."""
+    refusal: Refusal | None = None
+    max_magnitude: float | None = None
+    """Bounds the entries, from the inputs' values. Secret."""
     result_bits: int | None = None
     """The submitter's public bound on the entries. Unlike one from shapes, the product may pass it."""
     batch_id: str | None = None
     is_scaled: bool = False
+
+    @property
+    def is_checked(self) -> bool:
+        """Before version 0.2.0, which added `max_magnitude`, the default tolerance let wrong scores pass."""
+        return self.max_magnitude is not None or self.error_bound == 0
+
+    @property
+    def conversion_error(self) -> float:
+        magnitude = 2.0 ** (self.magnitude_bits - 1) if self.max_magnitude is None else self.max_magnitude
+        return magnitude * 2.0**-53 if magnitude >= 2.0**53 else 0.0
 
     @property
     def is_terminal(self) -> bool:

@@ -7,6 +7,7 @@ import msgspec
 from privmm.coding.parameters import divide_up
 from privmm.config import GIB
 from privmm.errors import InvalidInputError
+from privmm.tolerance import Refusal
 
 MAX_DIMENSION = 2**31 - 1
 MAX_CHUNK_COUNT = 8192
@@ -23,9 +24,10 @@ MAX_DURATION_S = 365 * 24 * 3600
 MAX_WAIT_S = 60
 DEFAULT_DEADLINE_S = 12 * 3600.0
 UPLOAD_LIFETIME_S = 3600.0
-DEFAULT_RELATIVE_TOLERANCE = 0.01
-MAX_SAMPLE_ENTRY_COUNT = 1 << 26
-"""Of a rounded job, a coordinator reads the right factor and about this many entries of the left one."""
+MAX_FRACTIONAL_BITS = 62
+MAX_PRECISION_BITS = 31
+MAX_SAMPLE_ENTRY_COUNT = 1 << 24
+"""Of a rounded job, a coordinator multiplies the right factor by a sample of the left one, of this size."""
 
 MATRIX_ID_PATTERN = r"m-[0-9a-f]{32}"
 REQUEST_ID_HEADER = "Privmm-Request-Id"
@@ -35,7 +37,7 @@ Duration = Annotated[float, msgspec.Meta(gt=0, le=MAX_DURATION_S)]
 Dimension = Annotated[int, msgspec.Meta(ge=0, le=MAX_DIMENSION)]
 ValueBits = Annotated[int, msgspec.Meta(ge=1, le=64)]
 UseCount = Annotated[int, msgspec.Meta(ge=1, le=MAX_JOB_COUNT)]
-FractionalBits = Annotated[int, msgspec.Meta(ge=0, le=62)]
+FractionalBits = Annotated[int, msgspec.Meta(ge=0, le=MAX_FRACTIONAL_BITS)]
 
 
 def check_name(description: str, name: object) -> str:
@@ -113,10 +115,11 @@ class SubmitRequest(Request, frozen=True):
     expected_use_counts: dict[str, UseCount] = {}
     """By matrix name or ID: how many jobs of this and later requests use it. A hint to the planner."""
     tolerance: Annotated[float, msgspec.Meta(ge=0)] | None = None
-    """The largest error that rounding may cause. Default: 1% of each column's mean sum of |a| x |b|."""
+    """The largest error that rounding may cause. Default: 0.1% of a score, or of its column's spread."""
     result_bits: ValueBits | None = None
     """A public bound on the product's integers, sign included. A job whose product passes it fails."""
     batch_id: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{1,64}$")] | None = None
+    """A batch's job runs even if it misses the tolerance, so that workers do not learn of that."""
     consumer: Consumer | None = None
 
 
@@ -152,6 +155,12 @@ class JobInfo(Reply, frozen=True, kw_only=True):
     result_ttl_s: float | None
     error_bound: float | None = None
     """A proven bound on the error that rounding the inputs causes in an entry. None if it is unknown."""
+    is_checked: bool = True
+    """False if an older version, with a weaker default tolerance, may have accepted rounded inputs."""
+    conversion_error: float = 0.0
+    """A bound on what the conversion of the integers to float64 adds, in their units."""
+    refusal: Refusal | None = None
+    """Why the product of a batch's job is withheld."""
     result_bits: int | None = None
     is_scaled: bool = False
     """Whether each row and column of the integers has its own scale, which only the Python client applies."""

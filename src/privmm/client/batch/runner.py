@@ -136,7 +136,8 @@ class BatchRunner:
         products_by_id = {self._get_job_id(product): product for product in products}
         for job in self._client.list_jobs():
             product = products_by_id.get(job.id)
-            if product and job.info.state not in ("failed", "cancelled") and not job.info.is_delivered:
+            is_usable = job.info.state not in ("failed", "cancelled") and job.info.is_checked
+            if product and is_usable and not job.info.is_delivered:
                 jobs[product] = job
                 self._budget.add_existing()
             elif job.id.startswith(self._ledger.name_prefix):
@@ -294,6 +295,7 @@ class BatchRunner:
     def _deliver_product(self, product: Product, job: Job) -> None:
         with self._budget.abort_on_error():
             self._budget.raise_if_aborted()
+            self._matrices.preparer.prepare_job(job, *product.inputs)
             self._report_delivery(
                 product, deliver_product(self._client, self._plan, self._ledger, product, job)
             )

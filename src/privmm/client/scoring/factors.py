@@ -5,6 +5,7 @@ import os
 from collections.abc import Iterator, Mapping
 from typing import Any, cast
 
+import numpy as np
 from numpy.typing import NDArray
 
 from privmm.chunks.manifests import Matrix
@@ -51,14 +52,16 @@ class Factor:
 
     def has_decimal_type(self) -> bool:
         """Return whether the input could hold decimals, whatever values it does hold."""
-        if self.options.get("fill_missing") is not None:
+        given = self.source() if callable(self.source) else self.source
+        # A list has no dtype but that of its values.
+        if self.options.get("fill_missing") is not None or isinstance(given, list | tuple):
             return True
         with self.open_source() as source:
             if source.value_bits < MAX_VALUE_BITS:
                 return False
         with self.open_source(as_float=True) as source:
-            if isinstance(self.source, str | os.PathLike | Location):
-                location = parse_location(self.source)
+            if isinstance(given, str | os.PathLike | Location):
+                location = parse_location(given)
                 suffix = get_suffix(location)
                 if suffix in TEXT_SUFFIXES or (suffix != ".zarr" and location.is_directory()):
                     return True  # Text has no dtype, and a partitioned directory may hold text.
@@ -71,3 +74,8 @@ class Factor:
 
 def iterate_blocks(source: MatrixSource | UploadSource) -> Iterator[NDArray[Any]]:
     return source.iterate_blocks(1 + READ_SIZE_BYTES // (8 * source.column_count or 1))
+
+
+def read_values(source: MatrixSource | UploadSource) -> NDArray[Any]:
+    dtype = (source.source if isinstance(source, UploadSource) else source).dtype
+    return np.concatenate([np.empty((0, source.column_count), dtype), *iterate_blocks(source)])

@@ -17,6 +17,9 @@ from privmm.client.scoring.scaling import IntegerRange
 from privmm.errors import InvalidInputError
 from privmm.field.primes import PRIMES, count_primes
 from privmm.planning.planner import MAX_BLOCK_INNER
+from privmm.protocol.api import MAX_PRECISION_BITS
+
+_MAX_SCALED_VALUE_BITS = 32
 
 
 def _has_decimal_type(factor: Factor) -> bool:
@@ -37,13 +40,10 @@ def _measure_whole_numbers(factor: Factor) -> tuple[int, int] | None:
     return magnitude, inner_count
 
 
-def _count_capacity_bits(factor_bits: int, inner_count: int) -> int | None:
-    """Return the width that a product's primes hold, or None if they hold any int64.
-
-    `factor_bits` is the sum of both factors' widths.
-    """
+def _count_capacity_bits(factor_bits: int, inner_count: int) -> int:
+    """Return the width that a product's primes hold. `factor_bits` is the sum of both factors' widths."""
     prime_count = count_primes(inner_count << factor_bits - 2)
-    return None if prime_count == len(PRIMES) else (math.prod(PRIMES[:prime_count]) // 2).bit_length()
+    return min((math.prod(PRIMES[:prime_count]) // 2).bit_length(), 64)
 
 
 class Mode:
@@ -64,47 +64,54 @@ class Mode:
             or is_visible
             or not self._are_products_exact(features, weights, free_factors)
         )
-        self.scales_every_input = self.is_scaled and len(free_factors) == len(features) + len(weights)
+        self._are_all_free = len(free_factors) == len(features) + len(weights)
+        self.scales_every_input = self.is_scaled and self._are_all_free
         if self.is_scaled and scoring.result_bits is not None:
             raise InvalidInputError(
                 "result_bits needs fixed-point inputs: set fractional_bits, or lower precision_bits instead"
             )
 
     def get_result_bits(self, features: Factor, weights: Factor, inner_count: int) -> int | None:
-        if self._limits_norms(inner_count):
-            return self._get_scaled_result_bits(inner_count)
-        if self.is_scaled or not self._has_decimals or self._scoring.result_bits is not None:
+        if self._scoring.result_bits is not None or not self._has_decimals:
             return self._scoring.result_bits
+        if self.is_scaled and not self._fills_primes(self._scoring.precision_bits, inner_count):
+            return None
         return self._get_capacity_bits(features, weights, inner_count)
 
-    def get_integer_range(self, inner_count: int) -> IntegerRange:
-        """Limit a row's root mean square to `precision_bits`, in place of its largest value.
+    def get_integer_range(self, inner_count: int, precision_bits: int | None = None) -> IntegerRange:
+        """Limit a row's norm to what the primes hold, in place of its largest value to `precision_bits`.
 
-        The product has the same bound and so the same primes, and one outlier coarsens its row far less.
+        The product has the same primes, and one outlier coarsens its row far less.
         """
-        bits = self._scoring.precision_bits
-        if not self._limits_norms(inner_count):
-            return IntegerRange(bits, bits)
-        max_product = min(
-            inner_count << 2 * bits - 2, (1 << self._get_scaled_result_bits(inner_count) - 1) - 1
-        )
-        return IntegerRange(bits, bits + inner_count.bit_length() // 2, math.isqrt(max_product))
+        bits, inner_count = precision_bits or self._scoring.precision_bits, max(1, inner_count)
+        if not self._fills_primes(bits, inner_count):
+            return IntegerRange(bits, math.isqrt(inner_count << 2 * bits - 2))
+        max_norm = math.isqrt((1 << _count_capacity_bits(2 * bits, inner_count) - 1) - 1)
+        return IntegerRange(min(max_norm.bit_length() + 1, _MAX_SCALED_VALUE_BITS), max_norm)
 
-    def get_min_value_bits(self, factor: Factor) -> int:
+    def suggest_precision(self, inner_count: int, ratio: float) -> str | None:
+        """Name the least `precision_bits` that divides the errors by `ratio`."""
+        min_norm = ratio * self.get_integer_range(inner_count).max_norm
+        for bits in range(self._scoring.precision_bits + 1, MAX_PRECISION_BITS + 1):
+            if self.get_integer_range(inner_count, bits).max_norm >= min_norm:
+                return f"It needs precision_bits={bits}"
+        return None
+
+    def get_min_value_bits(self, factor: Factor, column_count: int) -> int:
         """An input that other values would have had scaled keeps that width, and so the same primes."""
-        may_scale = self._has_decimals and self._scoring.result_bits is None and factor.declared_bits is None
-        return self._scoring.precision_bits if may_scale else 1
+        if self.is_scaled or not self._has_decimals or self._scoring.result_bits or factor.declared_bits:
+            return 1
+        is_deep = factor.side == "features" and column_count > MAX_BLOCK_INNER
+        return _MAX_SCALED_VALUE_BITS if is_deep and self._are_all_free else self._scoring.precision_bits
 
-    def _limits_norms(self, inner_count: int) -> bool:
+    def _fills_primes(self, precision_bits: int, inner_count: int) -> bool:
         """Beyond MAX_BLOCK_INNER, the primes follow from the inputs' widths and not from result_bits."""
-        return self.scales_every_input and 1 < inner_count <= MAX_BLOCK_INNER
+        needs_all_primes = _count_capacity_bits(2 * precision_bits, inner_count) == 64
+        return self.scales_every_input and (inner_count <= MAX_BLOCK_INNER or needs_all_primes)
 
-    def _get_scaled_result_bits(self, inner_count: int) -> int:
-        return _count_capacity_bits(2 * self._scoring.precision_bits, inner_count) or 64
-
-    def _get_capacity_bits(self, features: Factor, weights: Factor, inner_count: int) -> int | None:
+    def _get_capacity_bits(self, features: Factor, weights: Factor, inner_count: int) -> int:
         bits = sum(factor.declared_bits or self._scoring.precision_bits for factor in (features, weights))
-        return _count_capacity_bits(bits, inner_count)
+        return _count_capacity_bits(bits, max(1, inner_count))
 
     def _are_products_exact(
         self, features: Sequence[Factor], weights: Sequence[Factor], free_factors: Iterable[Factor]
@@ -123,8 +130,10 @@ class Mode:
             inner_count = max(a_count, b_count)
             bits = self._get_capacity_bits(a, b, inner_count)
             # An intercept is one more term, whose feature is 1.
-            is_too_large = bits is not None and (inner_count * a_bound + 1) * b_bound >= 1 << bits - 1
+            is_too_large = (inner_count * a_bound + 1) * b_bound >= 1 << bits - 1
+            if bits == 64 and (a.declared_bits or b.declared_bits):
+                continue  # Only the coordinator knows that input's values, and it checks for overflow.
             # From this depth on, result_bits saves no primes.
-            if is_too_large or (bits is not None and inner_count >= MAX_BLOCK_INNER):
+            if is_too_large or (bits < 64 and inner_count >= MAX_BLOCK_INNER):
                 return False
         return True

@@ -9,9 +9,9 @@ from privmm.client.arguments import check_bit_count, check_flag, check_result_bi
 from privmm.client.formats import ReadOptions
 from privmm.client.formats.missing import parse_fill_value
 from privmm.errors import InvalidInputError
+from privmm.protocol.api import MAX_PRECISION_BITS
 
 DEFAULT_PRECISION_BITS = 24
-MAX_PRECISION_BITS = 31
 _UPLOAD_OPTIONS = ("value_bits", "fractional_bits", "public")
 
 

@@ -12,17 +12,25 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
-import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.connection import Connection
 from privmm.client.formats import MatrixSource
+from privmm.client.job import Job
 from privmm.client.labels import Labels
-from privmm.client.scoring.factors import Factor, iterate_blocks
+from privmm.client.scoring.conversion import ScoreSettings
+from privmm.client.scoring.factors import Factor, read_values
+from privmm.client.scoring.feature_scales import CohortProfile
 from privmm.client.scoring.models import align_weights
 from privmm.client.scoring.modes import Mode
 from privmm.client.scoring.options import ScoringOptions
-from privmm.client.scoring.scaling import FeatureScales, Floats, choose_feature_scales
+from privmm.client.scoring.shared_scales import (
+    Model,
+    SharedScales,
+    choose_scales,
+    clear_intercept,
+    read_profile,
+)
 from privmm.client.scoring.sources import (
     FixedFeatures,
     FixedWeights,
@@ -32,8 +40,9 @@ from privmm.client.scoring.sources import (
 )
 from privmm.client.upload import UploadSource
 from privmm.errors import InvalidInputError
+from privmm.tolerance import Floats
 
-_SAMPLE_ENTRY_COUNT = 1 << 22
+_MAX_CACHED_WEIGHT_BYTES = 256 << 20
 
 ResultT = TypeVar("ResultT")
 
@@ -69,6 +78,8 @@ class Preparer:
         self._features, self._weights = features, weights
         self._results: dict[object, Any] = {}
         self._layouts: dict[Layout, Layout] = {}
+        self._cached_weights: dict[tuple[Factor, Layout], tuple[MatrixSource, NDArray[Any]]] = {}
+        self._cached_bytes = 0
         self._lock = threading.RLock()
 
     @property
@@ -86,11 +97,19 @@ class Preparer:
         layout = self._get_layout(features)
 
         def compute_variant() -> str:
-            scale_id = compute_scale_id(self._get_scales(layout))
+            scale_id = compute_scale_id(self._get_factors(layout))
             fields = [layout, scale_id, self.mode.is_scaled, self._scoring.describe_model()]
             return hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:12]
 
         return self._memoize(("variant", layout), compute_variant)
+
+    def prepare_job(self, job: Job, features: Factor, weights: Factor) -> None:
+        """Give `job` what the conversion of its product to scores needs."""
+        offsets = None
+        if self.mode.scales_every_input:
+            offsets = self._get_scales(self._get_layout(features)).offsets.get((features, weights))
+        suggest_precision = functools.partial(self.mode.suggest_precision, job.info.shape[1])
+        job.score_settings = ScoreSettings(self._scoring.tolerance, offsets, suggest_precision)
 
     @contextlib.contextmanager
     def open_input(self, factor: Factor, features: Factor) -> Iterator[UploadSource]:
@@ -98,13 +117,17 @@ class Preparer:
         with (
             self._open_features(factor) if factor.side == "features" else self._open_weights(factor, features)
         ) as source:
-            source.value_bits = max(source.value_bits, self.mode.get_min_value_bits(factor))
+            min_value_bits = self.mode.get_min_value_bits(factor, source.column_count)
+            source.value_bits = max(source.value_bits, min_value_bits)
+            if factor.options["fractional_bits"] is not None:
+                source.read_floats = functools.partial(self._read_floats, factor, features)
             yield source
 
     @contextlib.contextmanager
     def _open_features(self, features: Factor) -> Iterator[UploadSource]:
         is_scaled, intercept = self._is_scaled(features), self._scoring.intercept
-        scales = self._get_scales(self._get_layout(features)) if self.is_active else None
+        factors = self._get_factors(self._get_layout(features)) if self.is_active else None
+        centres = None if factors is None else self._get_profile(features).centres
         with features.open_source(is_scaled) as source:
             if not self.is_active:
                 yield UploadSource(source)
@@ -114,7 +137,7 @@ class Preparer:
                 raise InvalidInputError("the features changed while they were read")
             elif is_scaled:
                 limits = self.mode.get_integer_range(source.column_count + (intercept is not None))
-                yield ScaledFeatures(source, intercept, scales, limits)
+                yield ScaledFeatures(source, intercept, centres, factors, limits)
             else:
                 yield FixedFeatures(source, intercept)
 
@@ -125,10 +148,11 @@ class Preparer:
                 yield UploadSource(source)
             return
         layout = self._get_layout(features)
-        scales = self._get_scales(layout)
+        factors = self._get_factors(layout)
         source, values = self._read_weights(weights, layout)
         if self._is_scaled(weights):
-            yield ScaledWeights(source, values, scales, self.mode.get_integer_range(len(values)))
+            values = values if factors is None else clear_intercept(values, self._scoring)
+            yield ScaledWeights(source, values, factors, self.mode.get_integer_range(len(values)))
         else:
             yield FixedWeights(source, values)
 
@@ -163,40 +187,56 @@ class Preparer:
             ("layout", features), lambda: self._create_layout(*features.read_labels(self._connection))
         )
 
-    def _read_weights(self, weights: Factor, layout: Layout) -> tuple[MatrixSource, NDArray[Any]]:
-        with weights.open_source(self._is_scaled(weights)) as source:
-            values = np.concatenate(
-                [np.empty((0, source.column_count), source.dtype), *iterate_blocks(source)]
-            )
+    def _read_floats(self, factor: Factor, features: Factor) -> Floats:
+        if factor.side == "weights" and self.is_active:
+            return self._align_weights(factor, self._get_layout(features), as_float=True)[1]
+        with factor.open_source(as_float=True) as source:
+            return read_values(FixedFeatures(source, self._scoring.intercept))
+
+    def _align_weights(
+        self, weights: Factor, layout: Layout, as_float: bool
+    ) -> tuple[MatrixSource, NDArray[Any]]:
+        with weights.open_source(as_float) as source:
+            values = read_values(source)
         labels = UploadSource(source).get_labels()
         return source, align_weights(
             layout.create_labels(), layout.column_count, labels, values, self._scoring
         )
 
-    def _get_scales(self, layout: Layout) -> FeatureScales | None:
-        """Return None if the features keep their units. Public ones would show the weights' scales."""
-        if self._scoring.features_options["public"] or not self.mode.scales_every_input:
-            return None
+    def _read_weights(self, weights: Factor, layout: Layout) -> tuple[MatrixSource, NDArray[Any]]:
+        """The choice of scales reads every model before its upload does, so small ones are cached."""
+        if (cached := self._cached_weights.get((weights, layout))) is not None:
+            return cached
+        source, values = self._align_weights(weights, layout, self._is_scaled(weights))
+        with self._lock:
+            self._cached_bytes += values.nbytes
+            if self.mode.scales_every_input and self._cached_bytes <= _MAX_CACHED_WEIGHT_BYTES:
+                self._cached_weights[weights, layout] = source, values
+        return source, values
 
-        def read_models() -> Iterator[Floats]:
+    def _get_profile(self, features: Factor) -> CohortProfile:
+        return self._memoize(("profile", features), lambda: read_profile(features, self._scoring.intercept))
+
+    def _get_factors(self, layout: Layout) -> Floats | None:
+        """Return None if the features keep their units."""
+        return self._get_scales(layout).factors if self.mode.scales_every_input else None
+
+    def _get_scales(self, layout: Layout) -> SharedScales:
+        """An invalid input has no say: its upload reports the error."""
+
+        def read_models() -> Iterator[Model]:
             for weights in self._weights:
-                with contextlib.suppress(InvalidInputError):  # Its upload reports the error.
-                    yield self._read_weights(weights, layout)[1]
+                with contextlib.suppress(InvalidInputError):
+                    source, values = self._read_weights(weights, layout)
+                    yield Model(weights, values, not source.max_rounding_error)
 
-        has_intercept = self._scoring.intercept is not None
-        return self._memoize(
-            ("scales", layout),
-            lambda: choose_feature_scales(self._read_sample(layout), read_models(), has_intercept),
-        )
+        def read_scales() -> SharedScales:
+            cohorts = {}
+            for features in self._features:
+                with contextlib.suppress(InvalidInputError):
+                    if self._get_layout(features) is layout:
+                        cohorts[features] = self._get_profile(features)
+            inner_count = layout.column_count + (self._scoring.intercept is not None)
+            return choose_scales(self._scoring, inner_count, cohorts, len(self._weights), read_models)
 
-    def _read_sample(self, layout: Layout) -> Floats:
-        """Return the first rows of the first input of `layout`."""
-        # Public weights show their scales to workers, so those must not depend on the features.
-        for features in () if self._scoring.weights_options["public"] else self._features:
-            with contextlib.suppress(InvalidInputError):
-                if self._get_layout(features) is layout:
-                    with features.open_source(as_float=True) as source:
-                        blocks = source.iterate_blocks(1 + _SAMPLE_ENTRY_COUNT // max(1, layout.column_count))
-                        if (sample := next(blocks, None)) is not None:
-                            return np.array(sample, np.float64)
-        return np.empty((0, layout.column_count))
+        return self._memoize(("scales", layout), read_scales)

@@ -1,7 +1,6 @@
 """Features and weights as they are uploaded, after their alignment and scaling."""
 
 import hashlib
-import sys
 from collections.abc import Iterator
 from typing import Any
 
@@ -9,36 +8,34 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.chunks.scales import Exponents, encode_exponents
+from privmm.chunks.scales import BOUND_DTYPE
 from privmm.client.formats import MatrixSource
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.labels import Labels
-from privmm.client.scoring.scaling import (
-    FeatureScales,
-    Floats,
-    IntegerRange,
-    RoundedRows,
-    centre_weights,
-    round_rows,
-)
+from privmm.client.scoring.scaling import IntegerRange, compute_error_bounds, round_rows
 from privmm.client.upload import UploadSource
 from privmm.errors import InvalidInputError
 from privmm.metadata.records import Scaling, Underflow
+from privmm.tolerance import Floats
 
 _TILE_ENTRY_COUNT = 1 << 17
 
 
 class ScaledLabels(Labels, frozen=True, kw_only=True):
+    """With the fields of Scales."""
+
     exponents: bytes
+    error_bounds: bytes | None = None
 
 
-def compute_scale_id(scales: FeatureScales | None) -> str:
-    return "" if scales is None else hashlib.sha256(np.array(scales, "<f8").tobytes()).hexdigest()[:24]
+def compute_scale_id(factors: Floats | None) -> str:
+    return "" if factors is None else hashlib.sha256(np.array(factors, "<f8").tobytes()).hexdigest()[:24]
 
 
-def _get_min_error(source: MatrixSource) -> float:
-    """A value that float64 does not hold makes a matrix inexact, whatever its scaling."""
-    return sys.float_info.min if source.max_rounding_error else 0.0
+def _describe_scaling(scaling: Scaling, source: MatrixSource, is_rounded: bool) -> dict[str, Any]:
+    """Return the fields of CommitRequest. The error is in units of the integers."""
+    is_exact = not (is_rounded or source.max_rounding_error or scaling.feature_scale_id)
+    return {"max_rounding_error": float(not is_exact), "underflow": Underflow(0.0, False), "scaling": scaling}
 
 
 class FixedFeatures(UploadSource):
@@ -71,51 +68,45 @@ class FixedFeatures(UploadSource):
 
 
 class ScaledFeatures(FixedFeatures):
+    """Uploads (value - centre) * factor. Without `factors`, the features keep their units."""
+
     def __init__(
-        self, source: MatrixSource, intercept: str | None, scales: FeatureScales | None, limits: IntegerRange
+        self,
+        source: MatrixSource,
+        intercept: str | None,
+        centres: Floats | None,
+        factors: Floats | None,
+        limits: IntegerRange,
     ) -> None:
         super().__init__(source, intercept)
         self.value_bits = limits.value_bits
-        self._scales, self._limits = scales, limits
-        self._exponents: list[Exponents] = [np.empty(0, np.int32)]
-        self._maxima = np.zeros(4)
-        """Over rows, in real units: the magnitude, the sum of magnitudes, the error and the underflow."""
+        self._centres, self._factors, self._limits = centres, factors, limits
+        self._exponents = bytearray()
+        self._is_rounded = False
 
     def iterate_blocks(self, row_count: int) -> Iterator[NDArray[Any]]:
         height = 1 + _TILE_ENTRY_COUNT // max(1, self.column_count)
         for block in super().iterate_blocks(row_count):
             tiles = [block[start : start + height] for start in range(0, len(block), height)]
             results = list((map_in_threads if len(tiles) > 1 else map)(self._round_tile, tiles))
-            self._exponents += [rows.exponents for rows, _ in results]
-            self._maxima = np.max([self._maxima, *(maxima for _, maxima in results)], axis=0)
-            yield np.concatenate([rows.integers for rows, _ in results])
+            self._exponents += b"".join(exponents.tobytes() for _, exponents in results)
+            yield np.concatenate([integers for integers, _ in results])
 
     def get_labels(self) -> Labels:
-        exponents = encode_exponents(np.concatenate(self._exponents))
-        return ScaledLabels(**msgspec.structs.asdict(super().get_labels()), exponents=exponents)
+        return ScaledLabels(**msgspec.structs.asdict(super().get_labels()), exponents=bytes(self._exponents))
 
     def get_fields(self) -> dict[str, Any]:
-        max_magnitude, max_row_sum, max_error, underflow_sum = self._maxima.tolist()
-        errors = np.zeros(0) if self._scales is None else self._scales.get_feature_errors()
-        precision_bits, _, max_norm = self._limits
-        scale_id = compute_scale_id(self._scales)
-        return {
-            "max_rounding_error": max(max_error + float(errors.max(initial=0)), _get_min_error(self.source)),
-            "underflow": Underflow(underflow_sum + float(errors.sum()), has_zeroed_column=True),
-            "scaling": Scaling("rows", scale_id, max_magnitude, max_row_sum, precision_bits, max_norm),
-        }
+        scaling = Scaling("rows", compute_scale_id(self._factors), self._limits.max_norm)
+        return _describe_scaling(scaling, self.source, self._is_rounded)
 
-    def _round_tile(self, values: Floats) -> tuple[RoundedRows, Floats]:
-        values = values.copy() if self._scales is None else self._scales.scale_features(values)
-        rows = round_rows(values, self._limits)
-        magnitudes = np.abs(rows.integers)
-        norms = [
-            magnitudes.max(axis=1, initial=0),
-            magnitudes.sum(axis=1),
-            rows.max_errors,
-            rows.underflow_sums,
-        ]
-        return rows, np.ldexp(np.array(norms, np.float64), rows.exponents).max(axis=1)
+    def _round_tile(self, values: Floats) -> tuple[NDArray[Any], NDArray[np.int16]]:
+        values = values - (0.0 if self._centres is None else self._centres)
+        if self._factors is not None:
+            values *= self._factors
+        rounded = round_rows(values, self._limits)
+        if not self._is_rounded and values.any():
+            self._is_rounded = True
+        return rounded
 
 
 class FixedWeights(UploadSource):
@@ -134,39 +125,29 @@ class FixedWeights(UploadSource):
 
 
 class ScaledWeights(FixedWeights):
+    """Uploads weight / factor. Without `factors`, the features are neither scaled nor centred."""
+
     def __init__(
-        self, source: MatrixSource, values: Floats, scales: FeatureScales | None, limits: IntegerRange
+        self, source: MatrixSource, values: Floats, factors: Floats | None, limits: IntegerRange
     ) -> None:
-        centres, factors = scales or (np.zeros(len(values)), np.ones(len(values)))
-        values, intercept_errors = centre_weights(values, centres)
-        if values[factors == 0].any():
+        divisors = np.ones(len(values)) if factors is None else factors
+        if values[divisors == 0].any():
             raise InvalidInputError("the weights changed while they were read")
-        divisors = np.where(factors > 0, factors, 1.0)
-        columns = round_rows(values.T / divisors, limits)
-        if centres.any():
-            errors = np.ldexp(intercept_errors / divisors[-1], -columns.exponents)
-            columns = columns._replace(
-                max_errors=columns.max_errors + errors, underflow_sums=columns.underflow_sums + errors
-            )
-        super().__init__(source, columns.integers.T)
+        errors = values.T / np.where(divisors > 0, divisors, 1.0)
+        integers, exponents = round_rows(errors, limits)
+        super().__init__(source, integers.T)
         self.value_bits = limits.value_bits
-        self._columns = columns
-        self._scaling = Scaling(
-            "columns",
-            compute_scale_id(scales),
-            precision_bits=limits.precision_bits,
-            max_norm=limits.max_norm,
+        bounds = compute_error_bounds(integers, errors, limits).astype(BOUND_DTYPE).tobytes()
+        self._labels = ScaledLabels(
+            column_names=source.column_names,
+            exponents=exponents.tobytes(),
+            error_bounds=None if factors is None else bounds,
         )
+        scaling = Scaling("columns", compute_scale_id(factors), limits.max_norm)
+        self._fields = _describe_scaling(scaling, source, bool(errors.any()))
 
     def get_labels(self) -> Labels:
-        exponents = encode_exponents(self._columns.exponents)
-        return ScaledLabels(**msgspec.structs.asdict(super().get_labels()), exponents=exponents)
+        return self._labels
 
     def get_fields(self) -> dict[str, Any]:
-        columns = self._columns
-        has_zeroed_column = bool(columns.underflow_sums[~columns.integers.any(axis=1)].any())
-        return {
-            "max_rounding_error": float(columns.max_errors.max(initial=_get_min_error(self.source))),
-            "underflow": Underflow(float(columns.underflow_sums.max(initial=0)), has_zeroed_column),
-            "scaling": self._scaling,
-        }
+        return self._fields

@@ -8,7 +8,6 @@ from privmm.chunks.manifests import Manifest, ManifestWaitReply
 from privmm.coordinator.api import batches, streams
 from privmm.coordinator.api.matrices import get_coordinators
 from privmm.coordinator.api.reports import NodeReport, gather_reports
-from privmm.coordinator.api.rounding import compute_norm_bound
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
 from privmm.coordinator.control import job_records
 from privmm.coordinator.control.holders import count_holders
@@ -74,9 +73,6 @@ def describe_job(catalog: Catalog, job: JobRecord, reports: Sequence[NodeReport]
     )
     delivered_row_count = sum(item.delivered_rows.get(job.run_id, 0) for item in telemetries)
     causes = (item.delay_causes.get(job.run_id) for item in telemetries if not job.is_terminal)
-    a, b = catalog.get(MatrixRecord, job.a_id), catalog.get(MatrixRecord, job.b_id)
-    if job.error_bound is None and a and b:
-        job = msgspec.structs.replace(job, error_bound=compute_norm_bound(a, b))
     return JobStatus(
         **msgspec.structs.asdict(project_record(job, JobInfo)),
         **msgspec.structs.asdict(counters),

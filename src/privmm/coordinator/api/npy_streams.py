@@ -173,7 +173,10 @@ async def download_npy(call: Call, job_id: str, query: ResultQuery) -> web.Strea
     await catalog.synchronize()
     run_id = require_job(Transaction(catalog), job_id, query).run_id
     await call.api.jobs.wait_for_any([run_id], query.wait_s)
-    manifest = create_result_manifest(catalog, require_job(Transaction(catalog), job_id, RunQuery(run_id)))
+    job = require_job(Transaction(catalog), job_id, RunQuery(run_id))
+    if job.refusal:
+        raise InvalidInputError(job.refusal.describe())
+    manifest = create_result_manifest(catalog, job)
     header = io.BytesIO()
     np.lib.format.write_array_header_1_0(
         header, {"descr": "<i8", "fortran_order": False, "shape": manifest.shape}

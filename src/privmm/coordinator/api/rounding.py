@@ -1,270 +1,269 @@
-"""The proven bound on the error that rounding the inputs causes in a product, and its tolerance.
+"""The check of a job's tolerance at submission, from a proven bound on the error of rounding its inputs.
 
-With stored values a, b and true values a - e, b - f, entry (i, j) is off by at most
+With known values a, b and true values a + e, b + f, entry (i, j) is off by at most
 
     sum_k |a[i,k]| |f[k,j]|  +  sum_k |e[i,k]| (|b[k,j]| + |f[k,j]|).
 
-Each sum is bounded for each column j by the smallest of several applications of Hölder's inequality.
-Everything here depends on values, so it stays on the trusted side.
+The coordinator computes that, and the scores, for a sample of rows. It bounds the other rows from the norms
+in a's record. All quantities are in units of the stored integers, unless a comment says otherwise.
 """
 
 import asyncio
 import math
-from collections.abc import AsyncIterator, Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.chunks.scales import read_exponents
+from privmm.chunks.scales import RESIDUAL_UNIT, Scales, read_scales
 from privmm.chunks.transfer import ChunkTransfer
-from privmm.errors import InvalidInputError
-from privmm.metadata.records import Chunk, MatrixRecord
-from privmm.protocol.api import DEFAULT_RELATIVE_TOLERANCE, MAX_SAMPLE_ENTRY_COUNT
+from privmm.metadata.records import MatrixRecord
+from privmm.protocol.api import MAX_FRACTIONAL_BITS, MAX_PRECISION_BITS, MAX_SAMPLE_ENTRY_COUNT
+from privmm.tolerance import (
+    RELATIVE_LIMIT,
+    SPREAD_ROW_COUNT,
+    Floats,
+    Indexes,
+    LimitCheck,
+    Refusal,
+    compute_spreads,
+    select_evenly,
+)
 
+INT64_MAX = 2**63 - 1
 _FLOAT_MARGIN = 1 + 2.0**-20
 """Covers the float64 error of a sum of 2**31 non-negative terms."""
-_PARSING_ERROR = 2.0**-52
+_PARSING_ERROR = 2.0**-51
 """Relative. A decimal text's rounding error is measured on the nearest float64."""
-_MAX_GROUP_ENTRY_COUNT = 1 << 22
+_MAX_SAMPLE_MAC_COUNT = 1 << 30
+_MIN_SAMPLE_ROW_COUNT = 64
+_MAX_READ_ENTRY_COUNT = 4 * MAX_SAMPLE_ENTRY_COUNT
+"""Of a left factor. A row of the sample costs the read of its whole chunks."""
 
-Vector = NDArray[np.float64]
 MatrixPair = tuple[MatrixRecord, MatrixRecord]
 
 
-@dataclass(frozen=True)
-class _Errors:
-    """Bounds on a matrix's rounding errors. The `zero` fields concern the entries that are stored as 0."""
-
-    maximum: float
-    zero_maximum: float
-    zero_sum: float
-    has_zeroed_column: bool
+class Verdict(NamedTuple):
+    error_bound: float | None = 0.0
+    """In real units. None if the client bounds the scores."""
+    refusal: Refusal | None = None
 
 
-@dataclass(frozen=True)
-class _Features:
-    """Magnitudes of a left factor. `means` is an estimate if it was sampled; the others are upper bounds."""
-
-    matrix: MatrixRecord
-    means: Vector
-    maxima: Vector
-    max_row_sum: float
-    max_nonzero_count: int
-
-
-def is_rounded(pair: MatrixPair) -> bool:
-    return any(matrix.max_rounding_error for matrix in pair)
-
-
-def _get_norms(matrix: MatrixRecord) -> tuple[float, float, float]:
-    """Return bounds on the largest magnitude, row sum and column sum, in real units.
-
-    The errors and norms of a matrix with scaled columns are in units of its integers.
-    """
-    if matrix.scaling and matrix.scaling.axis == "rows":
-        return matrix.scaling.max_magnitude, matrix.scaling.max_row_sum, math.inf
-    unit, statistics = 2.0**-matrix.fractional_bits, matrix.statistics
-    if statistics is None:
-        magnitude = unit * 2.0 ** (matrix.value_bits - 1)
+def get_norms(matrix: MatrixRecord) -> tuple[int, int, int]:
+    """Return bounds on the largest magnitude, row sum and column sum."""
+    if (norms := matrix.statistics) is None:
+        magnitude = 1 << matrix.value_bits - 1
         return magnitude, magnitude * matrix.shape[1], magnitude * matrix.shape[0]
-    norms = (statistics.max_magnitude, statistics.max_row_sum, statistics.max_column_sum)
-    magnitude, row_sum, column_sum = (unit * int(norm) for norm in norms)
-    return magnitude, row_sum, column_sum
+    return int(norms.max_magnitude), int(norms.max_row_sum), int(norms.max_column_sum)
 
 
-def _get_errors(matrix: MatrixRecord) -> _Errors:
-    if not matrix.max_rounding_error:
-        return _Errors(0.0, 0.0, 0.0, False)
-    maximum = matrix.max_rounding_error + _PARSING_ERROR * _get_norms(matrix)[0]
-    if matrix.underflow is None:
-        return _Errors(maximum, maximum, maximum * matrix.shape[0] * matrix.shape[1], True)
-    zero_sum = matrix.underflow.magnitude_sum
-    return _Errors(maximum, min(maximum, zero_sum), zero_sum, matrix.underflow.has_zeroed_column)
+def compute_max_magnitude(a: MatrixRecord, b: MatrixRecord) -> int:
+    """Bound a product's entries by Hölder's inequality, with the maximum norm on either side."""
+    (a_magnitude, a_row_sum, _), (b_magnitude, _, b_column_sum) = get_norms(a), get_norms(b)
+    return min(a_row_sum * b_magnitude, a_magnitude * b_column_sum)
 
 
-def compute_norm_bound(a: MatrixRecord, b: MatrixRecord) -> float:
-    """Return a coarser bound that reads no values, for a job whose record has none."""
-    a_error, b_error = _get_errors(a).maximum, _get_errors(b).maximum
-    return _FLOAT_MARGIN * (_get_norms(a)[1] * b_error + a_error * (_get_norms(b)[2] + a.shape[1] * b_error))
+class _Block(NamedTuple):
+    values: Floats
+    """With their residuals."""
+    residuals: Floats | None
+    errors: Floats | None
+    """Bounds on what remains to the true values."""
 
 
-async def _read_units(transfer: ChunkTransfer, matrix: MatrixRecord, count: int) -> Vector:
-    """Return the scale of each of the `count` rows of a left factor, or columns of a right one."""
-    if matrix.scaling is None:
-        return np.broadcast_to(1.0, count)
-    return np.asarray(np.ldexp(1.0, await read_exponents(transfer, matrix.label_chunks, count)))
+class _Operand:
+    def __init__(self, matrix: MatrixRecord, scales: Scales) -> None:
+        self.matrix, self.scales = matrix, scales
+        unit = 2.0**-matrix.fractional_bits
+        self.max_error = matrix.max_rounding_error / unit
+        self.underflow_sum = matrix.underflow.magnitude_sum / unit if matrix.underflow else math.inf
+        if matrix.scaling and matrix.max_rounding_error:
+            self.max_error, self.underflow_sum = 1.0, math.inf if self.underflow_sum else 0.0
+        self.underflow_sum = self.underflow_sum if self.max_error else 0.0
+
+    def get_unrefined_error(self) -> float:
+        return self.max_error and self.max_error + _PARSING_ERROR * get_norms(self.matrix)[0]
+
+    def create_block(self, integers: NDArray[Any], index: Any) -> _Block:
+        """`integers` are the matrix's entries at `index`."""
+        values, residuals, max_error = integers.astype(np.float64), None, self.max_error
+        if not max_error:
+            return _Block(values, None, None)
+        if self.scales.residuals is not None:
+            residuals = np.frombuffer(self.scales.residuals, np.int8).reshape(self.matrix.shape)[index]
+            residuals, max_error = residuals * RESIDUAL_UNIT, min(max_error, RESIDUAL_UNIT)
+            values += residuals
+        errors = np.where(values, max_error, min(max_error, self.underflow_sum))
+        return _Block(values, residuals, errors + _PARSING_ERROR * np.abs(values))
 
 
-async def _read_magnitudes(
-    transfer: ChunkTransfer, matrix: MatrixRecord, chunks: Iterable[Chunk]
-) -> AsyncIterator[tuple[slice, slice, Vector]]:
-    for chunk in chunks:
-        values = await transfer.read_region([chunk], chunk.rows, chunk.columns)
-        magnitudes = await asyncio.to_thread(_scale_magnitudes, values, matrix.fractional_bits)
-        yield slice(*chunk.rows), slice(*chunk.columns), magnitudes
+class _Sample(NamedTuple):
+    a: _Operand
+    rows: Indexes
+    block: _Block
 
 
-def _scale_magnitudes(values: NDArray[np.int64], fractional_bits: int) -> Vector:
-    magnitudes: Vector = np.multiply(values, 2.0**-fractional_bits, dtype=np.float64)
-    np.abs(magnitudes, out=magnitudes)
-    return magnitudes
+def _count_sample_rows(a: MatrixRecord, column_count: int) -> int:
+    """`column_count` is that of the widest right factor."""
+    row_count = max(_MIN_SAMPLE_ROW_COUNT, _MAX_SAMPLE_MAC_COUNT // (a.shape[1] * column_count))
+    return max(1, min(a.shape[0], row_count, MAX_SAMPLE_ENTRY_COUNT // (a.shape[1] + column_count)))
 
 
-async def _read_features(transfer: ChunkTransfer, a: MatrixRecord) -> _Features:
-    """Read `a`, or evenly spaced rows of it if it has more than MAX_SAMPLE_ENTRY_COUNT entries."""
-    row_count, column_count = a.shape
-    step = max(1, math.ceil(row_count * column_count / MAX_SAMPLE_ENTRY_COUNT))
-    chunks_by_rows: dict[tuple[int, int], list[Chunk]] = {}
+async def _read_operand(transfer: ChunkTransfer, matrix: MatrixRecord) -> _Operand:
+    has_scales = matrix.scaling or matrix.max_rounding_error
+    return _Operand(matrix, await read_scales(transfer, matrix.label_chunks if has_scales else ()))
+
+
+async def _read_sample(transfer: ChunkTransfer, a: MatrixRecord, row_count: int) -> _Sample:
+    ranges = sorted({chunk.rows for chunk in a.chunks})[
+        :: math.ceil(math.prod(a.shape) / _MAX_READ_ENTRY_COUNT)
+    ]
+    rows = np.concatenate([np.arange(*bounds) for bounds in ranges])
+    rows = rows[select_evenly(len(rows), row_count)]
+    integers = np.empty((len(rows), a.shape[1]), np.int64)
     for chunk in a.chunks:
-        chunks_by_rows.setdefault(chunk.rows, []).append(chunk)
-    row_ranges = sorted(chunks_by_rows)[::step]
-    sums, maxima, nonzero_count = np.zeros(column_count), np.zeros(column_count), 0
-
-    units = await _read_units(transfer, a, row_count)
-
-    def add_chunk(rows: slice, columns: slice, magnitudes: Vector) -> NDArray[np.intp]:
-        if a.scaling:
-            magnitudes *= units[rows, None]
-        sums[columns] += magnitudes.sum(axis=0)
-        maxima[columns] = np.maximum(maxima[columns], magnitudes.max(axis=0))
-        return np.asarray(np.count_nonzero(magnitudes, axis=1))
-
-    for rows in row_ranges:
-        counts = np.zeros(rows[1] - rows[0], np.intp)
-        async for block in _read_magnitudes(transfer, a, chunks_by_rows[rows]):
-            counts += await asyncio.to_thread(add_chunk, *block)
-        nonzero_count = max(nonzero_count, int(counts.max()))
-    read_count = sum(stop - start for start, stop in row_ranges)
-    max_magnitude, max_row_sum, _ = _get_norms(a)
-    if read_count < row_count:
-        maxima[:], nonzero_count = max_magnitude, column_count
-    return _Features(a, sums / max(1, read_count), maxima, max_row_sum, nonzero_count)
+        selection = slice(*np.searchsorted(rows, chunk.rows))
+        if len(rows[selection]):
+            values = await transfer.read_region([chunk], chunk.rows, chunk.columns)
+            integers[selection, slice(*chunk.columns)] = values[rows[selection] - chunk.rows[0]]
+    operand = await _read_operand(transfer, a)
+    return _Sample(operand, rows, await asyncio.to_thread(operand.create_block, integers, rows))
 
 
 class _Weights:
-    """For each column of `b`: its norms, and its sums over the features of each left factor."""
+    """The norms of each column of `b`, and its products with samples of left factors."""
 
-    def __init__(self, b: MatrixRecord, units: Vector, features: Sequence[_Features]) -> None:
-        self._units = units
-        self.matrix = b
-        self.sums, self.maxima = np.zeros((2, b.shape[1]))
-        self.typical_sums, self.nonzero_maxima_sums = np.zeros((2, len(features), b.shape[1]))
-        self._features = features
+    def __init__(self, b: _Operand, samples: list[_Sample]) -> None:
+        self._b, self._samples = b, samples
+        column_count = b.matrix.shape[1]
+        self._sums, self._nonzero_counts = np.zeros((2, column_count))
+        self._minima = np.full(column_count, np.inf)
+        self._products = [np.zeros((3, len(sample.rows), column_count)) for sample in samples]
+        """For each sample: the scores, the part of them that the residuals give, and bounds on the rest."""
 
-    def add_chunk(self, rows: slice, columns: slice, magnitudes: Vector) -> None:
-        self.sums[columns] += magnitudes.sum(axis=0)
-        self.maxima[columns] = np.maximum(self.maxima[columns], magnitudes.max(axis=0))
-        self.typical_sums[:, columns] += np.array([item.means[rows] for item in self._features]) @ magnitudes
-        maxima = np.array([item.maxima[rows] for item in self._features])
-        self.nonzero_maxima_sums[:, columns] += maxima @ np.sign(magnitudes, out=magnitudes)
+    def add_chunk(self, integers: NDArray[Any], rows: slice, columns: slice) -> None:
+        magnitudes, b = np.abs(integers, dtype=np.float64), self._b.create_block(integers, (rows, columns))
+        self._sums[columns] += magnitudes.sum(axis=0)
+        self._nonzero_counts[columns] += np.count_nonzero(integers, axis=0)
+        minima = magnitudes.min(axis=0, where=integers != 0, initial=np.inf)
+        self._minima[columns] = np.minimum(self._minima[columns], minima)
+        for sample, products in zip(self._samples, self._products, strict=True):
+            (scores, shifts, bounds), a = products[:, :, columns], sample.block
+            scores += a.values[:, rows] @ b.values
+            if b.residuals is not None:
+                shifts += a.values[:, rows] @ b.residuals
+            if a.residuals is not None:
+                shifts += a.residuals[:, rows] @ integers.astype(np.float64)
+            if b.errors is not None:
+                bounds += np.abs(a.values[:, rows]) @ b.errors
+            if a.errors is not None:
+                bounds += a.errors[:, rows] @ (np.abs(b.values) + (0 if b.errors is None else b.errors))
 
-    def check_tolerance(self, index: int, tolerance: float | None) -> float:
-        """Return the bound for left factor `index`, or raise InvalidInputError if it passes `tolerance`."""
-        features, typical_sums = self._features[index], self.typical_sums[index] * self._units
-        bounds = self._compute_bounds(index) * self._units
-        limits = (
-            DEFAULT_RELATIVE_TOLERANCE * typical_sums
-            if tolerance is None
-            else np.full_like(bounds, tolerance)
-        )
-        if (bounds <= limits).all():
-            return float(bounds.max())
-        column = int(np.argmax(bounds - limits))
-        origin = " (1% of the column's typical sum of |a| x |b|)" if tolerance is None else ""
-        if tolerance is None:
-            # Terms that were all rounded to 0 show no size, so a fraction of their bound stands for it.
-            limits = np.where(limits > 0, limits, DEFAULT_RELATIVE_TOLERANCE * bounds / 16)
-            tolerance = DEFAULT_RELATIVE_TOLERANCE * typical_sums[column]
-        raise InvalidInputError(
-            f"rounding the inputs may change a score in column {column} (zero-based) by up to "
-            f"{bounds[column]:.3g}, above the tolerance of {tolerance:.3g}{origin}. "
-            f"{self._suggest_bits(features, bounds, limits)}, or raise tolerance"
-        )
+    def check_sample(self, index: int, tolerance: float | None) -> Verdict:
+        (a, rows, _), b = self._samples[index], self._b
+        scores, shifts, bounds = self._products[index]
+        row_units = a.scales.get_units(a.matrix.shape[0]) * 2.0**-a.matrix.fractional_bits
+        column_units = b.scales.get_units(b.matrix.shape[1]) * 2.0**-b.matrix.fractional_bits
+        bounds = bounds + np.abs(shifts)
+        units = np.outer(row_units[rows], column_units)
+        scores = scores * units  # In real units, like the limits.
+        spreads = compute_spreads(scores[select_evenly(len(rows), SPREAD_ROW_COUNT)])
+        limits = RELATIVE_LIMIT * np.maximum(np.abs(scores), spreads)
+        if len(rows) < a.matrix.shape[0]:
+            # Rare codes may give no spread. Then it must suffice that each term meets the tolerance.
+            are_terms_precise = (b.get_unrefined_error() <= RELATIVE_LIMIT * self._minima) & (
+                a.max_error == b.underflow_sum == 0
+            )
+            other_limits = np.where((spreads == 0) & are_terms_precise, np.inf, RELATIVE_LIMIT * spreads)
+            rows, limits = np.append(rows, -1), np.vstack([limits, other_limits])
+            bounds = np.vstack([bounds, self._bound_any_row(a)])
+            units = np.vstack([units, row_units.max() * column_units])
+        bounds *= _FLOAT_MARGIN * units
+        if b.matrix.underflow and not b.matrix.underflow.has_zeroed_column:
+            bounds[:, self._nonzero_counts == 0] = 0
+        limits = limits if tolerance is None else np.full_like(bounds, tolerance)
+        check, error_bound = LimitCheck(len(column_units)), float(bounds.max())
+        check.add_rows(rows, bounds, limits)
+        if not check.max_ratio:
+            return Verdict(error_bound)
+        limits = np.where(limits > 0, limits, bounds * RELATIVE_LIMIT**2)
+        limits = np.divide(limits, units, out=np.full_like(limits, np.inf), where=bounds > 0).min(axis=0)
+        more_bits = None if tolerance == 0 else self._suggest_bits(a, limits)
+        return Verdict(error_bound, check.create_refusal(error_bound, more_bits))
 
-    def _compute_bounds(self, index: int) -> Vector:
-        features = self._features[index]
-        a, b = _get_errors(features.matrix), _get_errors(self.matrix)
-        zero_term = min(b.zero_maximum * features.maxima.sum(), b.zero_sum * features.maxima.max())
-        b_term = np.minimum(
-            b.maximum * features.max_row_sum, b.maximum * self.nonzero_maxima_sums[index] + zero_term
-        )
-        a_term = np.minimum(
-            a.maximum * (self.sums + b.maximum * self.matrix.shape[0]),
-            (a.maximum * features.max_nonzero_count + a.zero_sum) * (self.maxima + b.maximum),
-        )
-        is_true_zero = (self.maxima == 0) & (not b.has_zeroed_column)
-        return np.where(is_true_zero, 0.0, _FLOAT_MARGIN * (a_term + b_term))
+    def _bound_any_row(self, a: _Operand) -> Floats:
+        (magnitude, row_sum, _), inner_count = get_norms(a.matrix), a.matrix.shape[1]
+        b_error = self._b.get_unrefined_error()
+        error_sums = b_error * self._nonzero_counts + min(self._b.underflow_sum, b_error * inner_count)
+        b_term = np.minimum(b_error * row_sum, float(magnitude) * error_sums)
+        return np.asarray(b_term + a.get_unrefined_error() * (self._sums + error_sums))
 
-    def _suggest_bits(self, features: _Features, bounds: Vector, limits: Vector) -> str:
+    def _suggest_bits(self, a: _Operand, limits: Floats) -> str | None:
         """Give each rounded side a quarter of `limits`, with every one of its entries off by half a unit."""
-        if not limits.any():
-            return "Use inputs that need no rounding"
-        is_limited, advice = limits > 0, []
-        matrices = (features.matrix, self.matrix)
-        if precisions := [
-            item.scaling.precision_bits or item.value_bits for item in matrices if item.scaling
-        ]:
-            ratio = min(float(np.max(bounds[is_limited] / limits[is_limited])), 2.0**1000)
-            return f"It needs precision_bits={precisions[0] + math.ceil(math.log2(2 * ratio))}: use that"
-        for side, matrix, gains in (
-            (
-                "a",
-                features.matrix,
-                self.sums[is_limited] + self.matrix.max_rounding_error * len(features.means),
-            ),
-            (
-                "b",
-                self.matrix,
-                features.max_row_sum + features.matrix.max_rounding_error * len(features.means),
-            ),
-        ):
-            ratio = float(np.max(2 * gains / limits[is_limited]))
-            if matrix.max_rounding_error and ratio > 2.0**matrix.fractional_bits:
-                bits = math.ceil(math.log2(min(ratio, 2.0**1000)))
-                advice.append(f"{side} needs fractional_bits={bits} (it has {matrix.fractional_bits})")
-        return f"Input {' and '.join(advice) or 'values need more fractional_bits'}: use that"
+        gains: tuple[Floats, float] = (
+            self._sums + a.matrix.shape[1],
+            get_norms(a.matrix)[1] + a.matrix.shape[1] * a.max_error,
+        )
+        advice, magnitude = [], max(1, compute_max_magnitude(a.matrix, self._b.matrix))
+        for side, operand, gain in (("a", a, gains[0]), ("b", self._b, gains[1])):
+            matrix, ratio = operand.matrix, 2 * float(np.max(gain / limits))
+            if not operand.max_error or ratio <= 1:
+                continue
+            extra_bits = math.ceil(math.log2(min(ratio, 2.0**64)))
+            magnitude <<= extra_bits
+            value_bits = (get_norms(matrix)[0] + 1).bit_length() + extra_bits + 1
+            if matrix.scaling:
+                bits, max_bits = matrix.value_bits + extra_bits, MAX_PRECISION_BITS
+                advice.append(f"{side} needs precision_bits={bits}")
+            else:
+                bits, max_bits = matrix.fractional_bits + extra_bits, MAX_FRACTIONAL_BITS
+                width = f" and value_bits={value_bits}" if value_bits > matrix.value_bits else ""
+                advice.append(f"{side} needs fractional_bits={bits}{width} (it has {matrix.fractional_bits})")
+            if bits > max_bits or value_bits > 64 or magnitude > INT64_MAX:
+                return None
+        return f"Input {' and '.join(advice)}" if advice else None
+
+
+def _group_left_factors(pairs: Iterable[MatrixPair]) -> Iterator[list[tuple[MatrixRecord, int]]]:
+    """Yield left factors with their samples' row counts. A right factor is read once for each group."""
+    widths: dict[str, tuple[MatrixRecord, int]] = {}
+    for a, b in pairs:
+        widths[a.id] = a, max(b.shape[1], widths.get(a.id, (a, 0))[1])
+    group: list[tuple[MatrixRecord, int]] = []
+    entry_count = 0
+    for a, column_count in widths.values():
+        row_count = _count_sample_rows(a, column_count)
+        size = row_count * (a.shape[1] + column_count)
+        if group and entry_count + size > MAX_SAMPLE_ENTRY_COUNT:
+            yield group
+            group, entry_count = [], 0
+        group.append((a, row_count))
+        entry_count += size
+    yield group
 
 
 async def check_rounding(
     transfer: ChunkTransfer, pairs: Iterable[MatrixPair], tolerance: float | None
-) -> dict[tuple[str, str], float]:
-    """Return the error bound of each pair, by matrix IDs. Refuse the first that passes `tolerance`."""
-    bounds: dict[tuple[str, str], float] = {}
-    matrices: dict[str, MatrixRecord] = {}
-    b_ids_by_a_id: dict[str, list[str]] = {}
+) -> dict[tuple[str, str], Verdict]:
+    """Return the verdict on each pair, by matrix IDs."""
+    verdicts: dict[tuple[str, str], Verdict] = {}
+    rounded_pairs: dict[tuple[str, str], MatrixPair] = {}
     for a, b in pairs:
-        if (a.id, b.id) not in bounds and is_rounded((a, b)) and 0 not in (*a.shape, *b.shape):
-            matrices |= {a.id: a, b.id: b}
-            b_ids_by_a_id.setdefault(a.id, []).append(b.id)
-        bounds[a.id, b.id] = 0.0
-    for group in _group_left_factors(b_ids_by_a_id, matrices):
-        features_by_b_id: dict[str, list[_Features]] = {}
-        for a_id in group:
-            features = await _read_features(transfer, matrices[a_id])
-            for b_id in b_ids_by_a_id[a_id]:
-                features_by_b_id.setdefault(b_id, []).append(features)
-        for b_id, left_factors in features_by_b_id.items():
-            b = matrices[b_id]
-            weights = _Weights(b, await _read_units(transfer, b, b.shape[1]), left_factors)
-            async for chunk in _read_magnitudes(transfer, weights.matrix, weights.matrix.chunks):
-                await asyncio.to_thread(weights.add_chunk, *chunk)
-            for index, features in enumerate(left_factors):
-                bounds[features.matrix.id, b_id] = weights.check_tolerance(index, tolerance)
-    return bounds
-
-
-def _group_left_factors(
-    b_ids_by_a_id: dict[str, list[str]], matrices: dict[str, MatrixRecord]
-) -> list[list[str]]:
-    """A right factor is read once for each group. A group's vectors have a bounded size."""
-    groups: list[list[str]] = []
-    entry_count = 0
-    for a_id, b_ids in b_ids_by_a_id.items():
-        size = max(max(matrices[b_id].shape) for b_id in b_ids)
-        if not groups or entry_count + size > _MAX_GROUP_ENTRY_COUNT:
-            groups.append([])
-            entry_count = 0
-        groups[-1].append(a_id)
-        entry_count += size
-    return groups
+        is_centred = a.scaling is not None and a.scaling.feature_scale_id != ""
+        verdicts[a.id, b.id] = Verdict(None) if is_centred else Verdict()
+        if not is_centred and (a.max_rounding_error or b.max_rounding_error) and 0 not in a.shape + b.shape:
+            rounded_pairs[a.id, b.id] = a, b
+    for group in _group_left_factors(rounded_pairs.values()):
+        samples_by_id = {a.id: await _read_sample(transfer, a, row_count) for a, row_count in group}
+        for b in {b.id: b for a, b in rounded_pairs.values() if a.id in samples_by_id}.values():
+            a_ids = [a_id for a_id in samples_by_id if (a_id, b.id) in rounded_pairs]
+            weights = _Weights(await _read_operand(transfer, b), [samples_by_id[a_id] for a_id in a_ids])
+            for chunk in b.chunks:
+                integers = await transfer.read_region([chunk], chunk.rows, chunk.columns)
+                await asyncio.to_thread(
+                    weights.add_chunk, integers, slice(*chunk.rows), slice(*chunk.columns)
+                )
+            for index, a_id in enumerate(a_ids):
+                verdicts[a_id, b.id] = await asyncio.to_thread(weights.check_sample, index, tolerance)
+    return verdicts

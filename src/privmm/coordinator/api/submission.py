@@ -11,7 +11,13 @@ import msgspec
 
 from privmm.coordinator.api.matrices import require_matrix
 from privmm.coordinator.api.queue_limits import check_job_limits, reserve_jobs
-from privmm.coordinator.api.rounding import MatrixPair, check_rounding, is_rounded
+from privmm.coordinator.api.rounding import (
+    INT64_MAX,
+    MatrixPair,
+    Verdict,
+    check_rounding,
+    compute_max_magnitude,
+)
 from privmm.coordinator.api.routing import Call, RouteTable, project_record
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.records import JobRecord, MatrixNameRecord, MatrixRecord, Scaling
@@ -26,7 +32,6 @@ from privmm.protocol.api import (
     check_name,
 )
 
-INT64_MAX = 2**63 - 1
 CONCURRENT_TRANSACTION_COUNT = 8
 
 NamedSpecification = tuple[str, JobSpecification]
@@ -40,12 +45,7 @@ def get_magnitude_bits(a: MatrixRecord, b: MatrixRecord) -> int:
     magnitude_bits = min(bound.bit_length() + 1, 64)
     if a.scaling and b.scaling and a.scaling.max_norm and b.scaling.max_norm:
         bound = min(bound, a.scaling.max_norm * b.scaling.max_norm)
-    if bound > INT64_MAX and a.statistics and b.statistics:
-        # Hölder's inequality, with the maximum norm on either side.
-        bound = min(
-            int(a.statistics.max_row_sum) * int(b.statistics.max_magnitude),
-            int(a.statistics.max_magnitude) * int(b.statistics.max_column_sum),
-        )
+    bound = min(bound, compute_max_magnitude(a, b))
     if bound > INT64_MAX:
         excess_bits = bound.bit_length() - 63
         advice = (
@@ -95,7 +95,7 @@ class _Submission:
         self.submitted_at = time.time()
         self._a_use_counts = Counter(job.a for job in body.jobs)
         self._b_use_counts = Counter(job.b for job in body.jobs)
-        self._error_bounds: dict[tuple[str, str], float] | None = None
+        self._verdicts: dict[tuple[str, str], Verdict] | None = None
         """By matrix IDs. None until `check_jobs` has read the rounded inputs."""
 
     def build_jobs(self, batch: Sequence[NamedSpecification], transaction: Transaction) -> list[JobRecord]:
@@ -110,7 +110,11 @@ class _Submission:
             for job in transaction.writes.values()
             if isinstance(job, JobRecord)
         ]
-        self._error_bounds = await check_rounding(self._call.api.context.chunks, pairs, self._body.tolerance)
+        verdicts = await check_rounding(self._call.api.context.chunks, pairs, self._body.tolerance)
+        for verdict in verdicts.values():
+            if verdict.refusal and self._body.batch_id is None:
+                raise InvalidInputError(verdict.refusal.describe())
+        self._verdicts = verdicts
 
     @staticmethod
     def _get_pair(transaction: Transaction, job: JobRecord) -> MatrixPair:
@@ -120,12 +124,12 @@ class _Submission:
             b = msgspec.structs.replace(b, underflow=source.underflow)
         return a, b
 
-    def _get_error_bound(self, a: MatrixRecord, b: MatrixRecord) -> float:
-        if self._error_bounds is None or not is_rounded((a, b)):
-            return 0.0
-        if (a.id, b.id) not in self._error_bounds:
+    def _get_verdict(self, a: MatrixRecord, b: MatrixRecord) -> Verdict:
+        if self._verdicts is None or not (a.max_rounding_error or b.max_rounding_error):
+            return Verdict()
+        if (a.id, b.id) not in self._verdicts:
             raise ClusterUnavailableError("an input was replaced during the submission: submit again")
-        return self._error_bounds[a.id, b.id]
+        return self._verdicts[a.id, b.id]
 
     def _build_job(self, transaction: Transaction, job_id: str, specification: JobSpecification) -> JobRecord:
         if existing := transaction.get(JobRecord, job_id):
@@ -137,10 +141,11 @@ class _Submission:
                     f"job {job_id!r} already exists with other inputs: "
                     "choose another job_id, or delete the job"
                 )
-            if self._body.tolerance is not None and (existing.error_bound or 0.0) > self._body.tolerance:
+            tolerance = None if existing.refusal else self._body.tolerance
+            if tolerance is not None and (existing.error_bound or 0.0) > tolerance:
                 raise ConflictError(
                     f"job {job_id!r} already exists, and its error bound of {existing.error_bound:.3g} is "
-                    f"above the tolerance of {self._body.tolerance:.3g}"
+                    f"above the tolerance of {tolerance:.3g}"
                 )
             return existing
         # These reads join the transaction's comparisons, so a concurrent deletion cannot miss this job.
@@ -163,7 +168,8 @@ class _Submission:
             consumer_id=consumer.id if consumer else None,
             result_limit_bytes=consumer.result_limit_bytes if consumer else None,
             fractional_bits=a.fractional_bits + b.fractional_bits,
-            error_bound=self._get_error_bound(a, b),
+            **self._get_verdict(a, b)._asdict(),
+            max_magnitude=float(min(compute_max_magnitude(a, b), INT64_MAX)),
             submitted_at=self.submitted_at,
             deadline_at=self.submitted_at + self._body.deadline_s,
             result_ttl_s=self._body.result_ttl_s,
