@@ -8,6 +8,7 @@ import socket
 import time
 
 import numpy as np
+import psutil
 import pytest
 
 import privmm
@@ -16,6 +17,7 @@ from privmm.coordinator.control.revocations import list_revocations, store_revoc
 from privmm.deploy.deployment import Deployment
 from privmm.protocol.identity import load_identity
 from privmm.protocol.operations_api import Revocation
+from tests.cluster.support import freeze_processes, list_children, patch_nodes
 from tests.deploy.helpers import enroll_node, open_request, send_request
 from tests.deploy.test_policy import catalog
 from tests.waiting import wait_until
@@ -104,6 +106,29 @@ def test_revocation_ends_requests_in_flight(run_cli):
         assert not isinstance(raised.value, socket.timeout)
         [event] = client.list_audit_events()
         assert (event.action, event.subject) == ("revoke", "alice")
+
+
+SHORTEN_VIEW_LIFETIME = """
+from privmm.coordinator.control import supervisor
+
+supervisor.VIEW_LIFETIME_S = 3.0
+"""
+
+
+def test_a_coordinator_that_cannot_learn_of_revocations_refuses_clients(monkeypatch, tmp_path):
+    patch_nodes(monkeypatch, tmp_path, SHORTEN_VIEW_LIFETIME)
+    with privmm.LocalCluster(0, 1, 3, shards_per_coordinator=1) as cluster:
+        node, credential = cluster.coordinators[0], cluster.profile_path.parent / "credential"
+
+        def ping_shard(directory):
+            return send_request(directory, node.config.endpoint.get_data_port(0), "GET", "/ping")[0]
+
+        members = [item for other in cluster.coordinators for item in list_children(other, "etcd")]
+        for processes in (members, [psutil.Process(node.pid)]):
+            with freeze_processes(processes):
+                wait_until(lambda: ping_shard(credential) == 503, 20)
+                assert ping_shard(node.config.credential_directory) == 204
+            wait_until(lambda: ping_shard(credential) == 204)
 
 
 def test_health_reports_revocations_that_cannot_be_saved(run_cli):

@@ -35,6 +35,13 @@ class ClusterView(Message, frozen=True):
     revoked_serials: set[str]
 
 
+class ViewConfirmed(Message, frozen=True):
+    """The last ClusterView was current recently, so clients may be served until `expires_at`."""
+
+    expires_at: float
+    """On the monotonic clock, which a machine's processes share."""
+
+
 class SetsDeleted(Message, frozen=True):
     set_ids: list[str]
 
@@ -214,7 +221,15 @@ class SchedulerHeartbeat(Message, frozen=True):
 
 
 MainMessage = (
-    ClusterView | SetsDeleted | Heartbeat | OperandReply | StartJob | PromoteJob | StopJob | ReleaseBlock
+    ClusterView
+    | ViewConfirmed
+    | SetsDeleted
+    | Heartbeat
+    | OperandReply
+    | StartJob
+    | PromoteJob
+    | StopJob
+    | ReleaseBlock
 )
 SchedulerReport = BlockReport | BlockLost | PlanStalled | TrafficReport | FleetReport
 ChildMessage = (

@@ -1,8 +1,10 @@
 """Keeps this coordinator's children in step with the metadata store, and records what they report."""
 
 import asyncio
+import contextlib
 import functools
 import logging
+import time
 from collections.abc import Awaitable, Callable
 
 from privmm.coordinator import messages
@@ -33,6 +35,8 @@ from privmm.protocol.messages import Heartbeat
 from privmm.protocol.tls_sockets import open_tls_connection
 from privmm.runtime import run_until_stopped, wait_for_event
 
+VIEW_LIFETIME_S = 30.0
+"""How long shards serve clients while the store does not answer, and so while a revocation may be unknown."""
 _RETRY_DELAY_S = 0.2
 _logger = logging.getLogger(__name__)
 
@@ -49,6 +53,7 @@ class Supervisor:
         """The epoch that this coordinator leads or 0, and the last that it has tried to end."""
         self._probe: asyncio.Task[None] | None = None
         self._has_epoch_changed = asyncio.Event()
+        self._confirmation = messages.ViewConfirmed(time.monotonic() + VIEW_LIFETIME_S)
         self.dispatcher: Dispatcher | None = None
         """Exists while this coordinator leads."""
         for child in (self._scheduler, *self._shards):
@@ -60,7 +65,10 @@ class Supervisor:
 
     async def run(self) -> None:
         await run_until_stopped(
-            asyncio.Event(), self._lead(), *(child.run() for child in (self._scheduler, *self._shards))
+            asyncio.Event(),
+            self._lead(),
+            self._confirm_view(),
+            *(child.run() for child in (self._scheduler, *self._shards)),
         )
 
     async def wait_until_ready(self) -> None:
@@ -85,6 +93,19 @@ class Supervisor:
             await wait_for_event(self._has_epoch_changed, None)
             if self.dispatcher:
                 await run_until_stopped(self._has_epoch_changed, self.dispatcher.run())
+
+    async def _confirm_view(self) -> None:
+        while True:
+            started_at, delay_s = time.monotonic(), _RETRY_DELAY_S
+            with contextlib.suppress(ClusterUnavailableError):
+                await self._catalog.synchronize()
+                self._confirmation, delay_s = (
+                    messages.ViewConfirmed(started_at + VIEW_LIFETIME_S),
+                    VIEW_LIFETIME_S / 3,
+                )
+                for shard in self._shards:
+                    shard.send_message(self._confirmation)
+            await asyncio.sleep(delay_s)
 
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
         if self.dispatcher:
@@ -131,6 +152,7 @@ class Supervisor:
             self._scheduler.send_message(message)
 
     def _initialize_child(self, child: Child) -> None:
+        child.send_message(self._confirmation)
         child.send_message(self._build_view())
 
     def _forget_child(self, child: Child) -> None:

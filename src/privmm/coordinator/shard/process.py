@@ -4,6 +4,8 @@ import asyncio
 import socket
 import time
 
+from aiohttp import web
+from aiohttp.typedefs import Handler
 from yarl import URL
 
 from privmm.chunks.replication import ChunkReplicator
@@ -25,6 +27,7 @@ from privmm.coordinator.shard.verifiers import EXPECTED_VALUES_ROUTE, PROJECTION
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.protocol import commands
 from privmm.protocol import messages as worker_messages
+from privmm.protocol.authorization import IDENTITY_KEY
 from privmm.protocol.connection import encode_frame
 from privmm.protocol.counters import Counters
 from privmm.protocol.identity import create_transport_context
@@ -74,6 +77,7 @@ class Shard:
         )
         self._peers = worker_messages.Peers(self._name, 0, None, [])
         self._has_view, self._is_report_due = asyncio.Event(), asyncio.Event()
+        self._view_expires_at = 0.0
 
     async def run(self, main_socket: socket.socket) -> None:
         """Serve until the main process closes `main_socket`."""
@@ -87,6 +91,7 @@ class Shard:
             HELD_CHUNK_ROUTE, self._blocks.send_held_chunk, name="held", allow_head=False
         )
         prober = LinkProber(self._sessions, self._totals)
+        application.middlewares.append(self._require_current_view)
         application.middlewares.append(prober.count_request_bytes)
         application.router.add_post(LINK_PROBE_ROUTE, prober.measure_rates)
         worker_server = serve_tls(
@@ -102,6 +107,13 @@ class Shard:
             await run_until_stopped(
                 self._main.closed, self._link.run(), self._send_heartbeats(), self._report_changes()
             )
+
+    @web.middleware
+    async def _require_current_view(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request[IDENTITY_KEY].role == "client" and time.monotonic() > self._view_expires_at:
+            error = f"{self._config.name} is cut off from the metadata store, and cannot check revocations"
+            return web.json_response({"error": error}, status=503)
+        return await handler(request)
 
     # Events from the scheduler.
 
@@ -164,6 +176,8 @@ class Shard:
         match message:
             case messages.ClusterView():
                 self._apply_view(message)
+            case messages.ViewConfirmed(expires_at):
+                self._view_expires_at = expires_at
             case messages.OperandReply():
                 self._operands.receive_reply(message)
             case messages.SetsDeleted(set_ids):
