@@ -34,6 +34,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Failover between etcd members, and detecting a dead coordinator](etcd-failover.md)
 - [Starting an etcd member from a disk that may be old](etcd-rejoin.md)
 - [Backup and restore](backup.md)
+- [When the metadata store goes back](rollbacks.md)
 
 ## Users and operators
 
