@@ -12,6 +12,8 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [The planner: the fastest plan that also holds on a degraded fleet](planner.md)
 - [Stalls and growth under the fleet scheduler](stalls.md)
 - [Batches: parts, their shared inputs, and the dry run](batches.md)
+- [The batch's ledger: when an output is complete](batch-ledger.md)
+- [What a batch shows of its values](batch-privacy.md)
 - [The dry run's time and trusted CPU](dry-run.md)
 - [The fleet scheduler against the first release](figures.md)
 - [The latency of tiny jobs](latency.md)
