@@ -232,3 +232,18 @@ def test_rerun_replaces_jobs_that_reappear_after_a_finished_run(client, monkeypa
     os.unlink("scores/a__m.npy")
     check_scores(client.run_batch("cohorts", "v1", "scores"), OLD_WEIGHTS)
     assert client.list_jobs() == client.list_matrices() == []
+
+
+@pytest.mark.parametrize("output_format", ["npy", "csv", "parquet"])
+def test_output_is_complete_only_for_the_tolerance_that_it_met(client, output_format):
+    def run_batch(tolerance):
+        weights, options = {"m": [[0.3], [0.7]]}, {"fractional_bits": 4, "format": output_format}
+        return client.run_batch("cohorts", weights, "scores", tolerance=tolerance, **options)
+
+    assert "tolerance" in run_batch(1e-9).failures[f"a__m.{output_format}"]
+    assert os.listdir("scores") == [STORE_NAME]
+    assert [run_batch(1).computed_count for _ in range(2)] == [1, 0]
+    for _ in range(2):
+        summary = run_batch(1e-9)
+        assert (summary.succeeded_count, summary.stale_paths) == (0, [f"scores/a__m.{output_format}"])
+    assert client.list_jobs() == client.list_matrices() == []
