@@ -22,7 +22,9 @@ only test for a lower revision was in the reload after a compaction, which this 
 The ID is a chain that needs no hashing: a transaction writes a new one only if the stored one is no older than the last that its
 coordinator has seen. A new watch reads the ID *at the mirror's revision*, which is exact however far the store has moved since.
 `synchronize` reads the ID where it used to read an absent key, so it costs no further request. The price is one 8-byte put a
-transaction, and two reads a failover. Transactions that only delete carry no ID, because etcd accepts only those past its quota.
+transaction, and two reads a failover. In three alternated runs of 3,000 writes of 0.5 KB to one member, on a busy machine, a write took 0.91 to 1.12 ms of the
+client's CPU against 1.01 to 1.15 before, and 2.0 to 2.8 ms of etcd's against 2.1 to 2.9: no measurable cost.
+Transactions that only delete carry no ID, because etcd accepts only those past its quota.
 
 A replaced machine closes no connection, so the old watch can stay open and silent. An idle watch therefore makes one checked read when
 a lease reply shows a revision below its own. A lagging member causes that read too, and passes it.

@@ -165,7 +165,7 @@ def test_lost_registry_is_not_recreated(authority, issue):
 def test_revocation_covers_renewed_certificates_and_prevents_renewal(authority, issue):
     directory = issue("worker")
     serials = [load_identity(directory).serial, authority.renew(directory).serial]
-    assert authority.revoke_identity("worker", "worker") == serials
+    assert authority.revoke_identities("worker", ["worker"]) == serials
     with pytest.raises(InvalidInputError, match="revoked"):
         authority.renew(directory)
 

@@ -110,7 +110,12 @@ def test_holders_that_are_late_elsewhere_do_not_count():
     for index in 0, 1:
         harness.deliver_pieces(sorted(set(harness.list_assignees(index)) - silent_keys), index)
     harness.advance(2.0)
-    assert len(harness.list_recipients("ja-0")) == 4
+    recipients = harness.list_recipients("ja-0")
+    assert len(recipients) == len(silent_keys)
+    harness.deliver_shares(recipients)
+    for index in 0, 1:  # Each cell completes at once, although none of the silent holders ever answers.
+        harness.deliver_pieces([key for key in harness.list_assignees(index) if key in recipients], index)
+    assert not harness.scheduler.window.collecting and harness.list_recipients("ja-0") == recipients
 
 
 def test_a_slow_link_carries_one_share_at_a_time():

@@ -227,11 +227,8 @@ class CertificateAuthority:
         with lock_registry(self._registry_path) as registry:
             return registry.list_certificates()
 
-    def revoke_identity(self, role: str, name: str) -> list[str]:
-        """Prevent renewal of an identity's certificates, and return their serials."""
-        return self.revoke_identities(role, [name])
-
     def revoke_identities(self, role: str, names: Collection[str]) -> list[str]:
+        """Prevent renewal of these identities' certificates, and return their serials."""
         with lock_registry(self._registry_path) as registry:
             serials = [
                 item.serial for name in names for item in _list_identity_certificates(registry, role, name)

@@ -28,7 +28,6 @@ from privmm.protocol.identity import (
 
 PREFIX = "privmm1."
 """Holds the format version."""
-DEFAULT_LIFETIME_S = 3600.0
 _DER = serialization.Encoding.DER
 
 
