@@ -33,6 +33,7 @@ FULL_SHAPE = (200_000, 20_000, 4_000)
 LYING_BEHAVIORS = ("random", "single_entry", "late", "replay", "malformed")
 SLOWDOWN = 3
 POLL_PERIOD_S = 0.3
+CHECK_DELAY_S = 100
 
 
 def parse_arguments(**defaults):
@@ -163,12 +164,16 @@ class Night:
         features = {names[0]: self.cohorts[a] for names, (a, _) in pairs_by_names.items()}
         weights = {names[1]: self.models[b] for names, (_, b) in pairs_by_names.items()}
         executor, compute_summary = ThreadPoolExecutor(1), self._checker.compute_expected_summary
+        has_first_block = threading.Event()
+        if arguments.background_checks:  # The first upload needs the client's cores.
+            executor.submit(has_first_block.wait, CHECK_DELAY_S)
         expected = {
             (a, b): executor.submit(compute_summary, self.cohorts[a], self.models[b]) for a, b in repeats
         }
         executor.shutdown(wait=not arguments.background_checks)
 
         def check_product(product, blocks):
+            has_first_block.set()
             pair, finished_s = (
                 pairs_by_names[product.features, product.weights],
                 time.monotonic() - started_at,

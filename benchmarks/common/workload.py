@@ -3,7 +3,8 @@
 import numpy as np
 
 _BLOCK_BYTES = 1 << 22
-_MAX_RESIDENT_BYTES = 1 << 28
+_MAX_RESIDENT_BYTES = 1 << 27
+"""Below a full-size model, of which every client has 40."""
 
 
 class RandomMatrix:
