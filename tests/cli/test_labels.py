@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 
 COHORT = "patient_id,age,bmi\np1,54,22\n"
@@ -79,3 +80,110 @@ def test_cohort_without_names_needs_one_row_order(client, run_cli, cohort):
     write_inputs("models", m="feature,risk\nage,2\nbmi,1\n", n="feature,risk\nbmi,1\nage,2\n")
     assert "'m' and 'n'" in run_cli(*BATCH, exit_code=1).output
     assert read_scores() == {"named__m": [130], "named__n": [130]}
+
+
+CLINICAL = pd.DataFrame(
+    {
+        "PATID": [977, 12],
+        "sex": ["F", None],
+        "age": [54, 61],
+        "admitted": pd.to_datetime(["2026-01-02", None]),
+        "lactate": [np.nan, 1.5],
+        "bmi": [22.5, np.nan],
+    }
+)
+ZERO = ("--missing-weights", "zero")
+
+
+def read_table(name):
+    return pd.read_csv(f"scores/{name}.csv").to_numpy().tolist()
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+def test_columns_that_no_model_uses_may_hold_anything(client, run_cli, suffix):
+    write_inputs("cohorts")
+    getattr(CLINICAL, f"to_{suffix}")(f"cohorts/a.{suffix}", index=False)
+    write_inputs("models", m="feature,risk\nage,2\nintercept,1\n", broken="feature,risk\nsex,high\n")
+    write_inputs("models", unnamed="risk\n1\n")
+    options = ("--intercept", "intercept", "--as-float")
+    assert "--missing-weights zero" in run_cli(*BATCH, *options, exit_code=1).output
+    command = (*BATCH, *options, *ZERO, "--format", "csv")
+    failures = json.loads(run_cli(*command, "--json", exit_code=1).stdout)["failures"]
+    assert failures.keys() == {"a__broken.csv", "a__unnamed.csv"}
+    Path("models/unnamed.csv").unlink()
+    assert read_table("a__m") == [[977, 109], [12, 123]]
+    run_cli("multiply", f"cohorts/a.{suffix}", "models/m.csv", *options, *ZERO, "-o", "scores/one.csv")
+    assert read_table("one") == read_table("a__m")
+    write_inputs("models", broken="feature,risk\nbmi,2\n")
+    assert "--fill-missing" in run_cli(*command, exit_code=1).output
+    run_cli(*command, "--fill-missing", "bmi=25,age=50")
+    assert read_table("a__broken") == [[977, pytest.approx(45)], [12, pytest.approx(50)]]
+
+
+@pytest.mark.parametrize(
+    ("names", "model", "options"),
+    [
+        ("age,bmi", MODEL, {}),
+        ("age,bmi", "feature,risk\nAlter,2\nKMI,1\n", {"match_by_position": True}),
+        ("0,1", "risk\n2\n1\n", {}),
+        ("0,1", "row,risk\n1,2\n2,1\n", {}),
+    ],
+    ids=["array", "other_names", "no_ids", "row_numbers"],
+)
+def test_model_that_is_matched_by_position_uses_every_column(client, names, model, options):
+    write_inputs("cohorts", a=COHORT.replace("age,bmi", names))
+    write_inputs("models", bare=model, named=f"feature,risk\n{names.split(',')[0]},2\n")
+    client.run_batch("cohorts", "models", "scores", missing_weights="zero", **options)
+    assert read_scores() == {"a__bare": [130], "a__named": [108]}
+
+
+def test_stored_cohort_is_not_reused_for_a_model_of_other_columns(client):
+    def interrupt(progress):
+        if progress.finished_count:
+            raise KeyboardInterrupt
+
+    write_inputs("cohorts", a=COHORT)
+    write_inputs("models", m="feature,risk\nage,2\n")
+    with pytest.raises(KeyboardInterrupt):
+        client.run_batch("cohorts", "models", "scores", missing_weights="zero", progress=interrupt)
+    assert client.list_matrices()
+    write_inputs("models", n="feature,risk\nbmi,1\n")
+    client.run_batch("cohorts", "models", "scores", missing_weights="zero")
+    assert read_scores() == {"a__m": [108], "a__n": [22]}
+
+
+def test_changed_fill_values_recompute_the_scores(client):
+    write_inputs("cohorts", a="patient_id,age,bmi\np1,,\n")
+    write_inputs("models", m=MODEL)
+    for bmi in (20, 30):
+        Path("medians.csv").write_text(f"feature,median\nbmi,{bmi}\nage,50\n")
+        for options in (
+            {"fill_missing": "medians.csv"},
+            {"features_options": {"fill_missing": "medians.csv"}},
+        ):
+            client.run_batch("cohorts", "models", "scores", **options)
+            assert read_scores() == {"a__m": [100 + bmi]}
+    client.run_batch("cohorts", "models", "scores", features_options={"fill_missing": {"age": 1, "bmi": 5}})
+    assert read_scores() == {"a__m": [7]}
+
+
+def test_decimal_commas_are_not_two_models(client, run_cli):
+    write_inputs("inputs", a=np.array([[10, 100]]), b="1,3\n2,7\n")
+    command = ("multiply", "inputs/a.npy", "inputs/b.csv", "--as-float", "-o", "c.npy")
+    assert "--b-option decimal=" in run_cli(*command, exit_code=1).output
+    run_cli(*command, "--b-option", "decimal=,")
+    assert np.load("c.npy").tolist() == [[pytest.approx(283)]]
+
+
+def test_scores_do_not_lose_their_ids_without_notice(client, run_cli):
+    write_inputs("cohorts", a=COHORT, b="nr,age,bmi\n977,54,22\n")
+    write_inputs("models", m="feature,risk\nage,2\nbmi,1\n")
+    id_notice, npy_notice = [line for line in run_cli(*BATCH, *ZERO).stderr.splitlines() if "row IDs" in line]
+    assert "'a'" in npy_notice and "parquet" in npy_notice
+    assert "'b'" in id_notice and "--features-option id_column=" in id_notice
+    summary = client.run_batch("cohorts", "models", "other", missing_weights="zero")
+    assert len(summary.notices) == 2
+    assert "row IDs" in run_cli("multiply", "cohorts/a.csv", "models/m.csv", "-o", "c.npy").stderr
+    result = run_cli(*BATCH, *ZERO, "--format", "csv", "--features-option", "id_column=0")
+    assert "row IDs" not in result.stderr
+    assert (read_table("a__m"), read_table("b__m")) == ([["p1", 130]], [[977, 130]])

@@ -8,6 +8,7 @@ import click
 from privmm.cli.connection import open_client, pass_client, pass_target
 from privmm.cli.inputs import (
     PathOrUrlType,
+    add_flag_hint,
     add_input_options,
     pop_scoring_options,
 )
@@ -105,6 +106,8 @@ def group(as_json: bool, dry_run: bool, **arguments: Any) -> None:
         raise
     print_json(summary) if as_json else print_summary(plan, summary)
     print_stale_paths(summary.stale_paths)
+    for notice in summary.notices:
+        print_line(add_flag_hint(notice, "features"), is_diagnostic=True)
     if summary.failures:
         print_failures(summary.failures)
         raise click.ClickException(f"{len(summary.failures)} failed; a rerun retries only these")

@@ -9,6 +9,7 @@ import click
 from privmm.cli.connection import open_client, pass_target
 from privmm.cli.inputs import (
     PathOrUrlType,
+    add_flag_hint,
     add_input_options,
     explain_flags,
     pop_scoring_options,
@@ -66,7 +67,9 @@ run_options = combine_options(
     ),
     match_by_position_option,
     allow_duplicate_ids_option,
-    add_option("--fill-missing", metavar="VALUE", help="Replaces each missing feature value."),
+    add_option(
+        "--fill-missing", metavar="VALUE", help="Replaces missing features: 0, age=54,bmi=22 or a table."
+    ),
     result_bits_option,
     tolerance_option,
     as_float_option,
@@ -94,6 +97,8 @@ def multiply_files(
     from privmm.client import as_completed
     from privmm.client.batch.inputs import is_same_location
     from privmm.client.formats import check_output_path, get_stem
+    from privmm.client.formats.suffixes import get_suffix
+    from privmm.client.labels import describe_lost_ids
     from privmm.client.temporary_inputs import open_temporary_job
 
     def explain_errors(*sides: str) -> contextlib.AbstractContextManager[None]:
@@ -116,6 +121,8 @@ def multiply_files(
         list(as_completed([job], progress=is_interactive))
         save_product(job, output, scoring.as_float, (get_stem(a), get_stem(b)))
     print_line(f"Wrote the {format_shape(job.shape)} product to {output}.")
+    if notice := describe_lost_ids(matrices[0], get_suffix(output), bool(scoring.missing_weights)):
+        print_line(add_flag_hint(f"The features {notice}.", "a"), is_diagnostic=True)
     error, name = max(
         (matrix.max_rounding_error, path.name) for matrix, path in zip(matrices, (a, b), strict=True)
     )
@@ -135,12 +142,16 @@ def save_product(job: "Job", path: "Location", as_float: bool, names: tuple[str,
 def _check_inputs(a: "Location", b: "Location", scoring: "ScoringOptions") -> None:
     """Refuse unreadable files and mismatched shapes before a cluster is started or contacted."""
     from privmm.client.scoring.factors import Factor
+    from privmm.client.scoring.read_settings import apply_read_settings
     from privmm.client.temporary_inputs import check_shapes
     from privmm.client.upload import UploadSource
 
     sources = []
-    for side, path, options in (("a", a, scoring.features_options), ("b", b, scoring.weights_options)):
-        with explain_flags(side), Factor(side, path, side, options).open_source() as source:
+    features = Factor("a", a, "features", scoring.features_options)
+    weights = Factor("b", b, "weights", scoring.weights_options)
+    apply_read_settings(scoring, [features], [weights])
+    for factor in (features, weights):
+        with explain_flags(factor.name), factor.open_source() as source:
             sources.append(UploadSource(source))
     if not scoring.changes_model:
         with explain_flags("a"):

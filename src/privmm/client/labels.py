@@ -6,6 +6,7 @@ from typing import Literal
 
 import msgspec
 
+from privmm.chunks.manifests import Matrix
 from privmm.client.formats.names import DefaultNames, is_counter
 from privmm.client.transport import Transport
 from privmm.metadata.records import Chunk, LabelDigest
@@ -34,6 +35,17 @@ def compute_digest(labels: Sequence[str] | None) -> LabelDigest | None:
         return None
     sha256 = hashlib.sha256(msgspec.msgpack.encode(labels)).hexdigest()
     return LabelDigest(sha256, is_counter(labels), len(set(labels)) < len(labels))
+
+
+def describe_lost_ids(features: Matrix, output_suffix: str | None, may_skip_columns: bool) -> str | None:
+    """Return the predicate of a notice, if the scores lack row IDs that `features` has or may have."""
+    if features.row_labels and output_suffix == ".npy":
+        return (
+            "have row IDs, which .npy cannot hold. The scores are in their order; parquet and csv keep them"
+        )
+    if not features.row_labels and features.column_labels and may_skip_columns:
+        return "have no row IDs. If a column that no model uses holds them, name it in id_column"
+    return None
 
 
 async def write_labels(transport: Transport, matrix_id: str, labels: Labels) -> tuple[Chunk, ...]:

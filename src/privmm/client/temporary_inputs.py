@@ -16,6 +16,7 @@ from privmm.client.progress import Progress, open_progress
 from privmm.client.scoring.factors import Factor
 from privmm.client.scoring.options import ScoringOptions
 from privmm.client.scoring.preparation import Preparer
+from privmm.client.scoring.read_settings import apply_read_settings
 from privmm.client.transport import create_path
 from privmm.client.upload import UploadSource, upload_source
 from privmm.errors import InvalidInputError, PrivmmError
@@ -67,6 +68,7 @@ def open_temporary_job(
     """Leaving the context deletes the job, and each input that was not already a Matrix."""
     check_duration("deadline_s", deadline_s)
     features, weights = _create_factor(a, "features", scoring), _create_factor(b, "weights", scoring)
+    apply_read_settings(scoring, [features], [weights])
     connection, job_id, temporary_paths = client._connection, secrets.token_hex(12), list[str]()
     preparer, has_failed = Preparer(connection, scoring, [features], [weights]), threading.Event()
     deleted_paths: set[str] = set()

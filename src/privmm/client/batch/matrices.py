@@ -14,6 +14,8 @@ from privmm.chunks.manifests import Matrix
 from privmm.client.batch.inputs import Input
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan, Product
+from privmm.client.formats.names import format_names
+from privmm.client.labels import describe_lost_ids
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.upload import upload_source
 from privmm.errors import InvalidInputError
@@ -45,6 +47,7 @@ class BatchMatrices:
 
     def __init__(self, client: "Client", plan: BatchPlan, ledger: Ledger) -> None:
         self.uploaded_sizes: list[int] = []
+        self._names_by_notice: dict[str, list[str]] = {}
         self.preparer = Preparer(client._connection, plan.scoring, plan.features, plan.weights)
         self._client = client
         self._plan = plan
@@ -93,6 +96,19 @@ class BatchMatrices:
             if not self.preparer.mode.is_scaled:
                 self._ledger.record_rounding_error(slot.item, matrix.max_rounding_error)
             self._matrices[slot] = matrix
+            if slot.item.side == "features":
+                self._record_notice(slot.item, matrix)
+
+    def list_notices(self) -> list[str]:
+        return [
+            f"The features {format_names(sorted(names))} {notice}."
+            for notice, names in sorted(self._names_by_notice.items())
+        ]
+
+    def _record_notice(self, features: Input, matrix: Matrix) -> None:
+        suffix = f".{self._plan.options.format}" if self._plan.output_directory else None
+        if notice := describe_lost_ids(matrix, suffix, bool(self._plan.scoring.missing_weights)):
+            self._names_by_notice.setdefault(notice, []).append(features.name)
 
     def get_matrix(self, slot: Slot) -> Matrix:
         return self._matrices[slot]

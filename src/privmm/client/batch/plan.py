@@ -12,6 +12,7 @@ from privmm.client.batch.inputs import Input, InputListing, compute_key
 from privmm.client.batch.options import BatchOptions
 from privmm.client.formats import PathOrUrl, parse_location
 from privmm.client.scoring.options import ScoringOptions
+from privmm.client.scoring.read_settings import apply_read_settings
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import MAX_NAME_LENGTH, MAX_REQUEST_JOB_COUNT
 
@@ -89,6 +90,7 @@ class BatchPlan:
         for item in (*self.features, *self.weights):
             if isinstance(item.source, Matrix) and scoring.changes_model:
                 scoring.check_stored_input(item.side)
+        apply_read_settings(scoring, self.features, self.weights)
         own_weights = set(self.weights[self.part_index :: self.part_count])
         self.products = [product for product in all_products if product.weights in own_weights]
         """This part's."""

@@ -113,6 +113,7 @@ class _Run:
             uncomputed = [product for product in self.missing if product not in self._spooled]
             BatchRunner(own_client, plan, ledger, matrices, limit, report_delivery).run(uncomputed)
         summary.uploaded_bytes, summary.trusted_cpu_s = sum(matrices.uploaded_sizes), meter.cpu_s
+        summary.notices = matrices.list_notices()
         summary.local_cpu_s = self._mac_count / blas_speed.result()
 
     def summarize_outputs(self) -> BatchSummary:

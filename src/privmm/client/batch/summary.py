@@ -40,6 +40,8 @@ class BatchSummary(msgspec.Struct, kw_only=True):
     """Hidden files and the like in an input directory."""
     stale_paths: list[str] = []
     """The files in the output directory that are named like outputs, and are not from the present inputs."""
+    notices: list[str] = []
+    """Which of the computed scores have no row IDs, and why."""
     elapsed_s: float
     uploaded_bytes: int = 0
     downloaded_bytes: int = 0

@@ -2,7 +2,7 @@
 
 import collections
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from typing import Any, cast
 
 import numpy as np
@@ -17,6 +17,7 @@ from privmm.client.formats.values import MAX_VALUE_BITS, FloatConverter
 from privmm.client.labels import Labels
 from privmm.client.pairing import read_manifest
 from privmm.client.upload import UploadSource
+from privmm.errors import InvalidInputError
 
 
 class Factor:
@@ -30,6 +31,10 @@ class Factor:
         self.source = source
         self.side = side
         self.options = options
+        self.expects_decimals = False
+        self.used_columns: Container[str] | None = None
+        self.read_error: str | None = None
+        """Once set, every read fails with it."""
 
     @property
     def declared_bits(self) -> int | None:
@@ -37,7 +42,10 @@ class Factor:
         return self.source.value_bits if isinstance(self.source, Matrix) else self.options["value_bits"]
 
     def open_source(self, as_float: bool = False) -> MatrixSource:
+        if self.read_error is not None:
+            raise InvalidInputError(self.read_error)
         options = {name: value for name, value in self.options.items() if name != "public"}
+        options |= {"expects_decimals": self.expects_decimals, "used_columns": self.used_columns}
         source = self.source() if callable(self.source) else self.source
         return open_source(source, converter=FloatConverter() if as_float else None, **options)
 
@@ -45,6 +53,9 @@ class Factor:
         """Return the labels and the column count. The row IDs are complete only for weights."""
         if isinstance(self.source, Matrix):
             return read_manifest(connection, self.source.id)[1], self.source.shape[1]
+        return self.read_source_labels()
+
+    def read_source_labels(self) -> tuple[Labels, int]:
         with self.open_source(as_float=True) as source:
             if self.side == "weights" and source.row_ids is not None:
                 collections.deque(iterate_blocks(source), 0)

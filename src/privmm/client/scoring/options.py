@@ -29,7 +29,7 @@ class ScoringKeywords(TypedDict, total=False):
         missing_weights: "zero" gives a weight of 0 to each feature that a model does not list.
         match_by_position: Accept a table of weights that holds none of the features' names.
         allow_duplicate_ids: Accept a row ID that occurs in two part files of one table.
-        fill_missing: The number that replaces each missing feature value.
+        fill_missing: Replaces each missing feature value, as in ReadOptions.
         tolerance, result_bits: As in `Client.submit`.
     """
 
@@ -48,7 +48,7 @@ class ScoringKeywords(TypedDict, total=False):
     missing_weights: Literal["zero"] | None
     match_by_position: bool
     allow_duplicate_ids: bool
-    fill_missing: float | str | None
+    fill_missing: float | str | Mapping[str, float] | None
     tolerance: float | None
     result_bits: int | None
 
@@ -130,8 +130,10 @@ def _get_upload_options(side: str, keywords: Mapping[str, Any]) -> dict[str, Any
             f"Use {', '.join(ReadOptions.__annotations__)}"
         )
     for name, value in reader_options.items():
+        if name == "fill_missing":
+            reader_options[name] = parse_fill_value(value)
         # Keys are made from the options' text, which NumPy and pandas would abbreviate.
-        if isinstance(value, Iterable) and not isinstance(value, str | list | tuple | set | frozenset):
+        elif isinstance(value, Iterable) and not isinstance(value, str | list | tuple | set | frozenset):
             reader_options[name] = [item.item() if isinstance(item, np.generic) else item for item in value]
     if check_flag("allow_duplicate_ids", keywords.get("allow_duplicate_ids")):
         reader_options["allow_duplicate_ids"] = True

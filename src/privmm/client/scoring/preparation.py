@@ -99,6 +99,8 @@ class Preparer:
         def compute_variant() -> str:
             scale_id = compute_scale_id(self._get_factors(layout))
             fields = [layout, scale_id, self.mode.is_scaled, self._scoring.describe_model()]
+            if (used_columns := features.used_columns) is not None:  # The stored features are 0 elsewhere.
+                fields.append([name in used_columns for name in layout.column_names or ()])
             return hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:12]
 
         return self._memoize(("variant", layout), compute_variant)
