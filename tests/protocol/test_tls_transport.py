@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import functools
+import gc
 import random
 import socket
 import ssl
@@ -11,6 +12,7 @@ import struct
 
 import pytest
 import uvloop
+from cryptography.hazmat.bindings.openssl.binding import Binding
 
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.protocol import tls_sockets, tls_transport
@@ -228,6 +230,19 @@ async def test_protocol_exception_ends_the_connection(credentials):
     server.data_received = lambda _: 1 / 0
     client.transport.write(b"x")
     assert isinstance(await server.lost, ZeroDivisionError)
+
+
+@pytest.mark.parametrize("recorder_type", [Recorder, BufferedRecorder])
+@run_on_both_loops
+async def test_no_memoryview_stays_exported_to_openssl(credentials, recorder_type):
+    """Python 3.11 crashes if it collects such a memoryview in a reference cycle."""
+    client, server = await connect_pair(credentials, recorder_type)
+    client.transport.write(b"x")
+    client.transport.get_extra_info("socket").send(b"\x17\x03\x03\x00\x20" + bytes(32))
+    assert isinstance(await server.lost, ssl.SSLError) and server.data == b"x"
+    export_type = type(Binding.ffi.from_buffer(b""))
+    exporters = gc.get_referents(*(item for item in gc.get_objects() if type(item) is export_type))
+    assert exporters and not any(isinstance(item, memoryview) for item in exporters)
 
 
 @run_on_both_loops

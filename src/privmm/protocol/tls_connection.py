@@ -4,17 +4,17 @@ Its public methods allocate and copy twice for each 16 KB record, which costs as
 call the same OpenSSL functions through the bindings that pyOpenSSL uses. See journal/transport.md.
 
 OpenSSL sees memory BIOs only. On a socket, a peer's endless key updates would never return from one read.
+
+Every `from_buffer` of a memoryview is in a `with` statement, because a traceback can keep its frame, and
+Python 3.11 crashes if it collects a memoryview that is still exported.
 """
 
-from collections.abc import Iterable, Iterator
 from typing import Any
 
 from cryptography.hazmat.bindings.openssl.binding import Binding
 from OpenSSL import SSL
 
-Buffer = bytes | bytearray | memoryview
-
-_SLICE_BYTES = 1 << 17
+_SLICE_BYTES = 1 << 16
 """OpenSSL encrypts this much at a time. Each connection keeps an output BIO of about this size."""
 _ffi: Any = Binding.ffi
 _lib: Any = Binding().lib
@@ -27,31 +27,29 @@ class TlsConnection(SSL.Connection):
         self._error: SSL.Error | None = None
         self.set_input(b"")
 
-    def set_input(self, ciphertext: Buffer) -> None:
-        """Have OpenSSL read `ciphertext` in place. It replaces any input that is still unread."""
+    def set_input(self, ciphertext: bytes | bytearray, size_bytes: int | None = None) -> None:
+        """Have OpenSSL read the first `size_bytes` in place. They replace any input that is still unread."""
         self._input = _ffi.from_buffer(ciphertext)
-        self._input_bio = _lib.BIO_new_mem_buf(self._input, len(self._input))
+        self._input_bytes = len(ciphertext) if size_bytes is None else size_bytes
+        self._input_bio = _lib.BIO_new_mem_buf(self._input, self._input_bytes)
         if self._input_bio == _ffi.NULL:
             raise MemoryError
         _lib.BIO_set_mem_eof_return(self._input_bio, -1)  # An empty BIO means "retry", and not "closed".
         _lib.SSL_set_bio(self._ssl, self._input_bio, self._from_ssl)
 
     def copy_unread_input(self) -> None:
-        """Release the buffer of `set_input`, so that the caller may reuse it.
+        """After this, the caller may overwrite the buffer of `set_input`."""
+        if unread_bytes := _lib.BIO_get_mem_data(self._input_bio, _ffi.NULL):
+            self.set_input(_ffi.buffer(self._input)[self._input_bytes - unread_bytes : self._input_bytes])
 
-        No export of a memoryview may stay: Python 3.11 crashes if it collects both in a reference cycle.
-        """
-        unread_bytes = _lib.BIO_get_mem_data(self._input_bio, _ffi.NULL)
-        self.set_input(_ffi.buffer(self._input)[len(self._input) - unread_bytes :])
-
-    def decrypt_into(self, buffer: Buffer) -> int:
+    def decrypt_into(self, buffer: memoryview) -> int:
         """Return the number of bytes written to `buffer`, or 0 once the input is used up.
 
         An error is raised only after the data that precedes it has been returned.
         """
         offset, result, read = 0, 1, _lib.SSL_read
         if self._error is None:
-            with _ffi.from_buffer(buffer, require_writable=True) as target:  # A traceback keeps this frame.
+            with _ffi.from_buffer(buffer, require_writable=True) as target:
                 size_bytes = len(target)
                 while (
                     offset < size_bytes
@@ -67,19 +65,16 @@ class TlsConnection(SSL.Connection):
             raise self._error
         return offset
 
-    def encrypt_buffers(self, buffers: Iterable[Buffer], scratch: memoryview) -> Iterator[memoryview]:
-        """Yield the records of `buffers` as views of `scratch`, each valid until the next one."""
-        target, offset = _ffi.from_buffer(scratch, require_writable=True), 0
-        for buffer in buffers:
-            view = memoryview(buffer)
-            for start in range(0, view.nbytes, _SLICE_BYTES):
-                if offset + 2 * _SLICE_BYTES > len(scratch):
-                    yield scratch[:offset]
-                    offset = 0
-                self.send(view.cast("B")[start : start + _SLICE_BYTES])
-                offset += max(0, _lib.BIO_read(self._from_ssl, target + offset, len(scratch) - offset))
-        if offset:
-            yield scratch[:offset]
+    def encrypt_into(self, plaintext: memoryview, buffer: memoryview) -> int:
+        """Write the records of the bytes `plaintext` to `buffer`, which must hold them. Return their size."""
+        offset = 0
+        with _ffi.from_buffer(plaintext) as source, _ffi.from_buffer(buffer, require_writable=True) as target:
+            for start in range(0, len(plaintext), _SLICE_BYTES):
+                result = _lib.SSL_write(self._ssl, source + start, min(_SLICE_BYTES, len(plaintext) - start))
+                if result <= 0:
+                    self._raise_ssl_error(self._ssl, result)
+                offset += _lib.BIO_read(self._from_ssl, target + offset, len(buffer) - offset)
+        return offset
 
     def read_output(self) -> bytes:
         """Return the records of a handshake or an alert."""

@@ -17,7 +17,7 @@ from typing import Any, cast
 
 from OpenSSL import SSL
 
-from privmm.protocol.tls_connection import Buffer, TlsConnection
+from privmm.protocol.tls_connection import TlsConnection
 
 CLOSE_TIMEOUT_S = 30.0
 _CLOCK_CHECK_INTERVAL_S = 300.0
@@ -26,19 +26,22 @@ _READ_BYTES = 1 << 19
 """A connection reads this much before the others get their turn."""
 _MIN_READ_CHARGE_BYTES = _READ_BYTES // 4
 """A shorter read counts as this much, which bounds the number of reads in one turn."""
-_WRITE_BYTES = 3 << 18
+_WRITE_BYTES = 1 << 19
 """Holds a typical tile, so that it leaves in one system call."""
 _BUFFERS_PER_SEND = 64
 _DEFAULT_HIGH_WATER_BYTES = 1 << 16
+
+Buffer = bytes | bytearray | memoryview
 
 
 class _ThreadBuffers(threading.local):
     """All connections of an event loop share these, so that they stay in the CPU's cache."""
 
     def __init__(self) -> None:
-        self.received = memoryview(bytearray(_READ_BYTES))
+        self.received = bytearray(_READ_BYTES)
         self.decrypted = memoryview(bytearray(_READ_BYTES))
-        self.encrypted = memoryview(bytearray(_WRITE_BYTES))
+        self.encrypted = memoryview(bytearray(3 * _WRITE_BYTES))
+        """Holds under _WRITE_BYTES of records, and those of _WRITE_BYTES more."""
 
 
 _thread_buffers = _ThreadBuffers()
@@ -129,8 +132,16 @@ class TlsTransport(asyncio.Transport):
             self._run_guarded(self._encrypt_buffers, list_of_data)
 
     def _encrypt_buffers(self, buffers: Iterable[Buffer]) -> None:
-        for records in self._tls.encrypt_buffers(buffers, _thread_buffers.encrypted):
-            self._send_records(records)
+        records, size_bytes = _thread_buffers.encrypted, 0
+        for buffer in buffers:
+            view = memoryview(buffer).cast("B")
+            for start in range(0, len(view), _WRITE_BYTES):
+                size_bytes += self._tls.encrypt_into(view[start : start + _WRITE_BYTES], records[size_bytes:])
+                if size_bytes >= _WRITE_BYTES:
+                    self._send_records(records[:size_bytes])
+                    size_bytes = 0
+        if size_bytes:
+            self._send_records(records[:size_bytes])
         if not self._is_protocol_paused and self._backlog_bytes > self._high_water_bytes:
             self._is_protocol_paused = True
             self._protocol.pause_writing()
@@ -201,11 +212,9 @@ class TlsTransport(asyncio.Transport):
                 self._close_socket(None if self._is_closing else ConnectionResetError("no TLS close_notify"))
             remaining_bytes -= max(size_bytes, _MIN_READ_CHARGE_BYTES)
             if not self._is_closing:
-                self._tls.set_input(buffer[:size_bytes])
-                try:
-                    self._deliver_input()
-                finally:
-                    self._tls.copy_unread_input()
+                self._tls.set_input(buffer, size_bytes)
+                self._deliver_input()  # An error closes the connection, which then reads no more.
+                self._tls.copy_unread_input()
 
     def _deliver_input(self) -> None:
         """Decrypt until the input is used up, or the protocol pauses or closes."""
