@@ -7,6 +7,7 @@ from privmm.errors import ClusterUnavailableError, InvalidInputError, JobFailedE
 
 if TYPE_CHECKING:
     from privmm.client import Client, Job, Matrix, as_completed
+    from privmm.client.scoring.export import export_weights
     from privmm.deploy.local.cluster import LocalCluster
 
 # Imported on first use, so that a worker process loads no client or coordinator code.
@@ -15,6 +16,7 @@ _LAZY_MODULES = {
     "Job": "privmm.client",
     "Matrix": "privmm.client",
     "as_completed": "privmm.client",
+    "export_weights": "privmm.client.scoring.export",
     "LocalCluster": "privmm.deploy.local.cluster",
 }
 
@@ -28,6 +30,7 @@ __all__ = [
     "Matrix",
     "PrivmmError",
     "as_completed",
+    "export_weights",
 ]
 
 

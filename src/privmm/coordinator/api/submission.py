@@ -48,12 +48,14 @@ def get_magnitude_bits(a: MatrixRecord, b: MatrixRecord) -> int:
     bound = min(bound, compute_max_magnitude(a, b))
     if bound > INT64_MAX:
         excess_bits = bound.bit_length() - 63
-        advice = (
-            f"lower precision_bits by {-(-excess_bits // (bool(a.scaling) + bool(b.scaling)))}"
-            if a.scaling or b.scaling
-            else f"lower the inputs' fractional_bits ({a.fractional_bits} and {b.fractional_bits}) "
-            "by that many in total, or scale the inputs down"
-        )
+        advice = "scale the inputs down"
+        if any(matrix.scaling and matrix.value_bits - excess_bits >= 2 for matrix in (a, b)):
+            advice = f"lower precision_bits by {excess_bits}, or {advice}"
+        elif a.fractional_bits + b.fractional_bits >= excess_bits:
+            advice = (
+                f"lower the inputs' fractional_bits ({a.fractional_bits} and {b.fractional_bits}) "
+                f"by that many in total, or {advice}"
+            )
         raise InvalidInputError(
             f"the product may overflow int64: the bound on its entries is {bound}, above 2**63 - 1 = "
             f"{INT64_MAX}. Drop {excess_bits} bit{'s' * (excess_bits > 1)}: {advice}"

@@ -1,0 +1,99 @@
+"""The weight table of a fitted scikit-learn estimator.
+
+The weights are measured through the estimator's own `decision_function` or `predict`, so no knowledge of its
+attributes is needed, and the steps of a Pipeline fold into them.
+"""
+
+import warnings
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+
+from privmm.client.formats.extras import import_extra
+from privmm.errors import InvalidInputError
+from privmm.tolerance import Floats
+
+_INTERCEPT_ID = "intercept"
+_STEP = 2.0**100
+"""So large that no intercept costs a weight any precision, and still within float32's range."""
+_MAX_BLOCK_ENTRY_COUNT = 1 << 22
+_CHECK_MAGNITUDES = np.repeat(10.0 ** np.arange(-6, 25), 8)
+_MAX_RELATIVE_ERROR = 1e-9
+"""Of the sum of a score's absolute terms."""
+_DISCRETE_PARAMETERS = ("categories", "missing_values")
+"""Encoders and imputers treat a few values apart, which no random row would hit."""
+
+
+def export_weights(estimator: Any, name: str = "score", feature_names: Sequence[str] | None = None) -> Any:
+    """Return a pandas frame with a row for each feature, a row "intercept", and a column for each output.
+
+    The scores are those of `decision_function`, or of `predict` for a regressor. An estimator for which they
+    are not an affine function of the features is refused.
+
+    Args:
+        name: Of the column. With several outputs, each gets its class or index as a suffix.
+        feature_names: For an estimator that was fitted without names. The default is x0, x1, ...
+    """
+    pandas, description = import_extra("pandas", "pandas"), type(estimator).__name__
+    if not hasattr(estimator, "n_features_in_"):
+        raise InvalidInputError(f"the {description} is not a fitted scikit-learn estimator: fit it first")
+    fitted_names = getattr(estimator, "feature_names_in_", None)
+    names = _get_feature_names(estimator.n_features_in_, fitted_names, feature_names)
+    method = "decision_function" if hasattr(estimator, "decision_function") else "predict"
+
+    def compute_scores(rows: Floats) -> Floats:
+        features = rows if fitted_names is None else pandas.DataFrame(rows, columns=fitted_names, copy=False)
+        return np.asarray(getattr(estimator, method)(features), np.float64).reshape(len(rows), -1)
+
+    try:
+        if method == "predict" and hasattr(estimator, "classes_"):
+            raise ValueError("it gives classes, and there is no decision_function")
+        if keys := [key for key in estimator.get_params() if key.endswith(_DISCRETE_PARAMETERS)]:
+            raise ValueError(f"the step with the parameter {keys[0]} encodes or imputes values")
+        with warnings.catch_warnings(action="ignore"):  # A nonlinear function may overflow.
+            weights = _measure_weights(compute_scores, len(names))
+    except (ValueError, TypeError, AttributeError, ArithmeticError) as error:
+        raise InvalidInputError(
+            f"the {description}'s {method} is not an affine function of its features: {error}. "
+            "Apply any nonlinear step to the cohorts, and export a linear model that was fitted on the result"
+        ) from error
+    classes = list(getattr(estimator, "classes_", []))
+    suffixes = classes if len(classes) == weights.shape[1] else range(weights.shape[1])
+    columns = [name] if weights.shape[1] == 1 else [f"{name}_{suffix}" for suffix in suffixes]
+    return pandas.DataFrame(weights, pandas.Index([*names, _INTERCEPT_ID], name="feature"), columns)
+
+
+def _get_feature_names(count: int, fitted_names: Any, given_names: Sequence[str] | None) -> list[str]:
+    default_names = [f"x{index}" for index in range(count)] if fitted_names is None else list(fitted_names)
+    names = default_names if given_names is None else list(given_names)
+    if len(names) != count or (fitted_names is not None and names != default_names):
+        raise InvalidInputError(f"feature_names must name the {count} features as the estimator was fitted")
+    if _INTERCEPT_ID in names:
+        raise InvalidInputError(f"a feature is named {_INTERCEPT_ID!r}: rename it, and fit again")
+    return names
+
+
+def _measure_weights(compute_scores: Callable[[Floats], Floats], feature_count: int) -> Floats:
+    """Return the weights followed by the intercepts. Raise ValueError unless they reproduce the scores."""
+
+    def score_each_feature(value: float) -> Floats:
+        height = 1 + _MAX_BLOCK_ENTRY_COUNT // feature_count
+        blocks = (
+            value * np.eye(min(height, feature_count - start), feature_count, start)
+            for start in range(0, feature_count, height)
+        )
+        return np.vstack([compute_scores(rows) for rows in blocks])
+
+    intercepts = compute_scores(np.zeros((1, feature_count)))
+    weights = (score_each_feature(_STEP) - intercepts) / _STEP
+    rows = np.random.default_rng(0).normal(size=(len(_CHECK_MAGNITUDES), feature_count))
+    rows *= _CHECK_MAGNITUDES[:, None]
+    rows[::2] = np.rint(rows[::2])
+    # Each feature is also checked alone, because the terms of the others could hide a threshold in it.
+    expected = np.vstack([compute_scores(rows), score_each_feature(-_STEP)])
+    errors = np.abs(np.vstack([rows @ weights, -_STEP * weights]) + intercepts - expected)
+    term_sums = np.vstack([np.abs(rows) @ np.abs(weights), _STEP * np.abs(weights)]) + np.abs(intercepts)
+    if not ((errors <= _MAX_RELATIVE_ERROR * term_sums).all() and np.isfinite(term_sums).all()):
+        raise ValueError("no weights reproduce its scores")
+    return np.vstack([weights, intercepts])

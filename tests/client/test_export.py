@@ -1,0 +1,161 @@
+import numpy as np
+import pandas as pd
+import pytest
+from sklearn import linear_model, preprocessing, svm
+from sklearn.compose import TransformedTargetRegressor, make_column_transformer
+from sklearn.cross_decomposition import PLSRegression
+from sklearn.decomposition import PCA
+from sklearn.discriminant_analysis import LinearDiscriminantAnalysis
+from sklearn.ensemble import GradientBoostingClassifier, RandomForestRegressor
+from sklearn.feature_selection import SelectKBest
+from sklearn.impute import SimpleImputer
+from sklearn.model_selection import GridSearchCV
+from sklearn.multiclass import OneVsRestClassifier
+from sklearn.neural_network import MLPRegressor
+from sklearn.pipeline import make_pipeline
+from sklearn.tree import DecisionTreeClassifier, DecisionTreeRegressor
+
+import privmm
+
+pytestmark = pytest.mark.filterwarnings("ignore::sklearn.exceptions.ConvergenceWarning")
+
+GENERATOR = np.random.default_rng(0)
+COHORT = pd.DataFrame(GENERATOR.normal(size=(120, 4)), columns=["age", "ph", "troponin", "year"])
+RAW_COHORT = (COHORT * [12, 0.05, 1e-3, 1] + [60, 7.4, 0.01, 2020]).round({"year": 0})
+SIGNAL = COHORT.to_numpy() @ GENERATOR.normal(size=(4, 3)) + GENERATOR.normal(size=(120, 3))
+TARGETS = {
+    "binary": SIGNAL[:, 0] > 0,
+    "classes": np.array(["low", "mid", "high"])[SIGNAL.argmax(axis=1)],
+    "value": SIGNAL[:, 0] + 5,
+    "values": SIGNAL + 5,
+}
+CLASSIFIERS = [
+    linear_model.LogisticRegression(),
+    linear_model.RidgeClassifier(),
+    linear_model.SGDClassifier(random_state=0),
+    linear_model.Perceptron(),
+    svm.LinearSVC(),
+    LinearDiscriminantAnalysis(),
+    OneVsRestClassifier(linear_model.LogisticRegression()),
+]
+MULTI_OUTPUT_REGRESSORS = [
+    linear_model.LinearRegression(),
+    linear_model.Ridge(fit_intercept=False),
+    linear_model.Lasso(alpha=0.5),
+    linear_model.ElasticNet(alpha=0.1),
+    linear_model.Lars(),
+    PLSRegression(),
+]
+REGRESSORS = [
+    linear_model.SGDRegressor(random_state=0),
+    svm.LinearSVR(),
+    svm.SVR(kernel="linear"),
+    linear_model.HuberRegressor(),
+    linear_model.BayesianRidge(),
+    linear_model.ARDRegression(),
+    linear_model.QuantileRegressor(alpha=0),
+    linear_model.RANSACRegressor(random_state=0),
+    linear_model.TweedieRegressor(link="identity"),
+    GridSearchCV(linear_model.Ridge(), {"alpha": [1, 10]}),
+    TransformedTargetRegressor(linear_model.Ridge(), transformer=preprocessing.StandardScaler()),
+]
+
+
+def assert_same_scores(estimator, cohort):
+    weights = privmm.export_weights(estimator, name="risk")
+    expected = getattr(estimator, "decision_function", estimator.predict)(cohort).reshape(len(cohort), -1)
+    assert weights.index.tolist() == [*cohort.columns, "intercept"]
+    np.testing.assert_allclose(cohort.assign(intercept=1.0) @ weights, expected, atol=1e-9)
+
+
+@pytest.mark.parametrize(
+    ("estimator", "target"),
+    [(estimator, target) for estimator in CLASSIFIERS for target in ("binary", "classes")]
+    + [(estimator, target) for estimator in MULTI_OUTPUT_REGRESSORS for target in ("value", "values")]
+    + [(estimator, "value") for estimator in REGRESSORS]
+    + [(svm.SVC(kernel="linear"), "binary"), (linear_model.MultiTaskLasso(alpha=0.1), "values")],
+    ids=lambda value: value if isinstance(value, str) else type(value).__name__,
+)
+def test_every_shape_of_linear_estimator_gives_its_own_scores(estimator, target):
+    assert_same_scores(estimator.fit(COHORT, TARGETS[target]), COHORT)
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        [preprocessing.StandardScaler()],
+        [preprocessing.MinMaxScaler(), SelectKBest(k=2)],
+        [preprocessing.RobustScaler(), PCA(3, whiten=True)],
+        [
+            make_column_transformer(
+                (preprocessing.StandardScaler(), ["ph", "age"]), ("passthrough", ["troponin"])
+            )
+        ],
+    ],
+    ids=lambda steps: type(steps[-1]).__name__,
+)
+def test_affine_steps_fold_into_the_weights(steps, monkeypatch):
+    monkeypatch.setattr("privmm.client.scoring.export._MAX_BLOCK_ENTRY_COUNT", 8)
+    pipeline = make_pipeline(*steps, linear_model.LogisticRegression())
+    assert_same_scores(pipeline.fit(RAW_COHORT, TARGETS["classes"]), RAW_COHORT)
+
+
+def create_pipeline(step, columns=("age",)):
+    transformer = make_column_transformer((step, list(columns)), remainder="passthrough")
+    return make_pipeline(transformer, linear_model.LinearRegression())
+
+
+@pytest.mark.parametrize(
+    ("estimator", "target"),
+    [
+        (DecisionTreeRegressor(max_depth=1), "value"),
+        (DecisionTreeClassifier(), "binary"),
+        (RandomForestRegressor(3), "value"),
+        (GradientBoostingClassifier(n_estimators=3), "binary"),
+        (MLPRegressor(max_iter=3), "value"),
+        (svm.SVC(), "binary"),
+        (linear_model.PoissonRegressor(), "binary"),
+        (create_pipeline(preprocessing.PolynomialFeatures()), "value"),
+        (create_pipeline(preprocessing.PolynomialFeatures(interaction_only=True), ["age", "ph"]), "value"),
+        (create_pipeline(preprocessing.FunctionTransformer(np.log1p)), "value"),
+        (create_pipeline(preprocessing.FunctionTransformer(np.abs)), "value"),
+        (create_pipeline(preprocessing.MinMaxScaler(clip=True)), "value"),
+        (create_pipeline(preprocessing.Binarizer(threshold=2020), ["year"]), "value"),
+        (create_pipeline(preprocessing.QuantileTransformer(n_quantiles=9)), "value"),
+        (create_pipeline(preprocessing.OneHotEncoder(handle_unknown="ignore"), ["year"]), "value"),
+        (create_pipeline(SimpleImputer(missing_values=-9999)), "value"),
+    ],
+)
+def test_estimator_that_is_not_affine_is_refused(estimator, target):
+    with pytest.raises(privmm.InvalidInputError, match="not an affine function"):
+        privmm.export_weights(estimator.fit(RAW_COHORT, TARGETS[target]))
+
+
+def test_columns_and_rows_are_named():
+    def export_fitted(estimator, target, cohort=COHORT, **options):
+        return privmm.export_weights(estimator.fit(cohort, TARGETS[target]), name="risk", **options)
+
+    classifier, lasso = linear_model.LogisticRegression(), linear_model.Lasso(alpha=0.5)
+    assert list(export_fitted(classifier, "binary")) == ["risk"]
+    assert list(export_fitted(classifier, "classes")) == ["risk_high", "risk_low", "risk_mid"]
+    assert list(export_fitted(lasso, "values")) == ["risk_0", "risk_1", "risk_2"]
+    weights = export_fitted(lasso, "value", COHORT.to_numpy(), feature_names=COHORT.columns)
+    assert weights["risk"].to_dict() == dict(
+        zip(COHORT, lasso.coef_, strict=True), intercept=lasso.intercept_
+    )
+    assert export_fitted(lasso, "value", COHORT.to_numpy()).index[0] == "x0"
+    with pytest.raises(privmm.InvalidInputError, match="feature_names must"):
+        export_fitted(lasso, "value", feature_names=COHORT.columns[::-1])
+    with pytest.raises(privmm.InvalidInputError, match="named 'intercept'"):
+        export_fitted(lasso, "value", COHORT.assign(intercept=1))
+    with pytest.raises(privmm.InvalidInputError, match="fit it first"):
+        privmm.export_weights(linear_model.Ridge())
+
+
+def test_exported_file_gives_the_scores_of_every_class(harness, client, tmp_path):
+    harness.finishes_jobs = True
+    pipeline = make_pipeline(preprocessing.StandardScaler(), linear_model.LogisticRegression())
+    privmm.export_weights(pipeline.fit(RAW_COHORT, TARGETS["classes"])).to_csv(tmp_path / "model.csv")
+    cohort = RAW_COHORT.iloc[:, ::-1]
+    scores = client.multiply(cohort, tmp_path / "model.csv", as_float=True, intercept="intercept")
+    np.testing.assert_allclose(scores, pipeline.decision_function(RAW_COHORT), atol=1e-6)
