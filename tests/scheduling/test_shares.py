@@ -289,6 +289,14 @@ def test_only_the_holders_of_a_deleted_set_are_told_to_forget_it():
     assert harness.list_commands(Forget) == [("holder", Forget(["old"]))]
 
 
+def test_a_worker_whose_transfer_was_cancelled_is_told_to_forget_the_part_that_arrived():
+    harness = Harness()
+    harness.add_job("j")
+    harness.scheduler.remove_job("j")
+    harness.scheduler.forget_sets(["ja"])
+    assert {key for key, _ in harness.list_commands(Forget)} == set(harness.list_recipients("ja-0")) != set()
+
+
 def test_a_large_share_of_side_a_is_split_so_that_few_shares_in_transit_use_all_shards():
     harness = Harness(300, shard_count=8, shard_memory_bytes=1 << 33, memory_bytes=1 << 33)
     harness.add_job("j", inner=400_000, reused="ab")

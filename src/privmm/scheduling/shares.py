@@ -90,6 +90,7 @@ class ShareTracker:
             for sharing_id, holders in list(group.items()):
                 holders.held -= worker.as_set
                 holders.held_or_pending -= worker.as_set
+                holders.recipients -= worker.as_set
                 holders.dropped -= worker.as_set
                 holders.refused -= worker.as_set
                 if not holders.held and sharing_id not in self._shares:
@@ -102,7 +103,7 @@ class ShareTracker:
         workers = NO_WORKERS
         for set_id in set_ids:
             for sharing_id, holders in self._holders.pop(set_id, {}).items():
-                workers |= holders.held_or_pending
+                workers |= holders.held | holders.recipients
                 if share := self._shares.pop(sharing_id, None):
                     self.cancel_share(share, holders.pending)
         self._outbox.send_to_workers(self._fleet.list_keys(workers), Forget(set_ids))
@@ -123,6 +124,7 @@ class ShareTracker:
         if workers := workers - share.holders.held_or_pending:
             self.dispatcher.add_recipients(share, workers, is_first=share.run is None)
             share.holders.held_or_pending |= workers
+            share.holders.recipients |= workers
             share.run, share.size_class = job.spec.run, job.spec.size_class
             self.in_transit.add(share)
             for worker in self._fleet.iterate_workers(workers):

@@ -21,6 +21,8 @@ class Holders:
 
     held: WorkerSet = NO_WORKERS
     held_or_pending: WorkerSet = NO_WORKERS
+    recipients: WorkerSet = NO_WORKERS
+    """All that it was ever ordered for. One whose transfer was cancelled keeps the tiles that arrived."""
     dropped: WorkerSet = NO_WORKERS
     """Those that lost it since a job last finished with it. They get it again only if a cell needs them."""
     refused: WorkerSet = NO_WORKERS
