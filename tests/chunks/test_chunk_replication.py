@@ -13,6 +13,7 @@ from privmm.chunks import routing as chunk_routing
 from privmm.chunks import server as data_server
 from privmm.chunks.concurrency import FrameLimiter
 from privmm.chunks.format import HEADER, MAX_FRAME_BYTES, create_chunk_id, encode_frame
+from privmm.chunks.replication import PEER_FRAME_COUNT, ChunkReplicator
 from privmm.config import Endpoint
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.protocol.identity import create_client_context, load_identity
@@ -88,6 +89,25 @@ async def test_opaque_bytes_round_trip(cluster, size_bytes):
 async def test_single_coordinator_keeps_one_copy(tmp_path):
     async with ChunkCluster(tmp_path, 1) as cluster:
         assert (await write_chunk(cluster.nodes[0])).holders == ("c0",)
+
+
+async def test_a_process_sends_few_large_replicas_at_a_time(cluster, monkeypatch):
+    receiving_ids, counts, write_copy = set(), [], ChunkReplicator.write_local_copy
+
+    async def count_copies(replicator, chunk_id, frame):
+        if replicator.name != "c0":
+            receiving_ids.add(chunk_id)
+            counts.append(len(receiving_ids))
+        await write_copy(replicator, chunk_id, frame)
+        if replicator.name != "c0":
+            receiving_ids.discard(chunk_id)
+
+    monkeypatch.setattr(ChunkReplicator, "write_local_copy", count_copies)
+    values = np.zeros((1, 1 << 19), np.int8)
+    await asyncio.gather(
+        *(cluster.nodes[0].replicator.write_matrix("run", values, 0, 0, 1) for _ in range(12))
+    )
+    assert len(counts) >= 12 and max(counts) <= PEER_FRAME_COUNT
 
 
 async def test_replicas_are_spread_evenly(cluster):

@@ -30,8 +30,9 @@ from privmm.metadata.records import Chunk, CoordinatorRecord
 from privmm.protocol.identity import create_transport_context
 
 FRAME_COUNT = 8
-_REMOTE_READ_COUNT = 2
-"""More would only queue on the links between coordinators, ahead of etcd's heartbeats."""
+PEER_FRAME_COUNT = 2
+"""Large frames that a process reads from other coordinators at a time, and as many that it writes to them.
+More would only queue on the links between coordinators, ahead of etcd's heartbeats."""
 READ_BUFFER_BYTES = 1 << 20
 KEEPALIVE_TIMEOUT_S = 600.0
 
@@ -45,7 +46,8 @@ class ChunkReplicator(ChunkTransfer):
         self.store = ChunkStore(
             config.data_directory, config.etcd is not None and config.name in config.etcd.members
         )
-        self._remote_limiter = FrameLimiter(_REMOTE_READ_COUNT)
+        self._peer_read_limiter = FrameLimiter(PEER_FRAME_COUNT)
+        self._peer_write_limiter = FrameLimiter(PEER_FRAME_COUNT)
         connector = TlsConnector(create_transport_context(config.credential_directory), KEEPALIVE_TIMEOUT_S)
         super().__init__(
             aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES),
@@ -92,14 +94,20 @@ class ChunkReplicator(ChunkTransfer):
             async with send_request(self.session, attempt, "PUT", path, frame.size, frame=frame):
                 pass
 
-        candidates = [
-            peer
-            for peer in self.router.order_peers([self.name])
-            if not peer.record.is_retiring and peer.record.name not in holders
-        ]
-        description = f"store a chunk on {self.copy_count} coordinator{'s' * (self.copy_count > 1)}"
-        missing_count = max(0, self.copy_count - len(holders))
-        return (*holders, *await self.router.run_hedged(description, candidates, write_copy, missing_count))
+        # The wait precedes the attempts, because a waiting attempt would count as a silent peer.
+        limit = (
+            self._peer_write_limiter.reserve(frame.size) if self.copy_count > 1 else contextlib.nullcontext()
+        )
+        async with limit:
+            candidates = [
+                peer
+                for peer in self.router.order_peers([self.name])
+                if not peer.record.is_retiring and peer.record.name not in holders
+            ]
+            description = f"store a chunk on {self.copy_count} coordinator{'s' * (self.copy_count > 1)}"
+            missing_count = max(0, self.copy_count - len(holders))
+            new_holders = await self.router.run_hedged(description, candidates, write_copy, missing_count)
+        return (*holders, *new_holders)
 
     async def write_local_copy(self, chunk_id: str, frame: Frame) -> None:
         try:
@@ -131,7 +139,7 @@ class ChunkReplicator(ChunkTransfer):
 
     async def _read_remote_copy(self, chunk: Chunk, part: Chunk) -> Frame:
         query = None if part == chunk else asdict(PartQuery.from_part(chunk, part))
-        async with self._remote_limiter.reserve(get_frame_size(part)):
+        async with self._peer_read_limiter.reserve(get_frame_size(part)):
             return await self._download_frame(part, query)
 
     async def _read_local_copy(self, chunk: Chunk) -> Frame | None:
