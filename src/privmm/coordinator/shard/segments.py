@@ -3,9 +3,11 @@
 The shard that encodes a segment projects it in the same pass.
 """
 
+import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Collection
 from dataclasses import dataclass, field
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -66,6 +68,7 @@ class SegmentStore:
         self._projectors = LruCache[Projector](
             int(OWN_PROJECTION_FRACTION * PROJECTION_MEMORY_FRACTION * memory_bytes)
         )
+        self._projection_locks = WeakKeyDictionary[Projector, asyncio.Lock]()
 
     def forget_sets(self, set_ids: Collection[str]) -> None:
         self._operands.forget_sets(set_ids)
@@ -99,10 +102,12 @@ class SegmentStore:
         projector = (
             Projector(segment.sharing, segment.tiles, secret) if secret else self.get_projector(segment)
         )
-        if projector.projection is not None:
-            return projector.projection
-        async with self.open_source(segment, 0) as source:
-            return await run_computation(segment.coefficient_residue_count, projector.finish, source)
+        # After a failover, many shards ask for one projection at once. Only the first reads the plaintext.
+        async with self._projection_locks.setdefault(projector, asyncio.Lock()):
+            if projector.projection is not None:
+                return projector.projection
+            async with self.open_source(segment, 0) as source:
+                return await run_computation(segment.coefficient_residue_count, projector.finish, source)
 
     async def _read_source(self, segment: Segment) -> Source:
         operand, sharing = segment.operand, segment.sharing

@@ -2,10 +2,11 @@
 
 The projections of side a stay on the shards that encoded them, because each cell of a job has another one.
 The owner of a segment of side a gathers the same inner range of side b, which many cells share, and returns
-their product: a few kilobytes. If an owner does not answer, the asking shard computes the answer itself.
+their product: a few kilobytes. If an owner falls silent, the asking shard computes the answer itself.
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Collection
 
@@ -16,6 +17,7 @@ from aiohttp import web
 from yarl import URL
 
 from privmm.chunks.concurrency import map_concurrently, run_computation
+from privmm.chunks.routing import REQUEST_IDLE_TIMEOUT_S
 from privmm.coding.masks import draw_keys
 from privmm.coding.verification import (
     FULL_REPETITION_COUNT,
@@ -39,6 +41,7 @@ PROJECTION_ROUTE = "/internal/projections"
 EXPECTED_VALUES_ROUTE = "/internal/expected-values"
 _PEER_TIMEOUT_FACTOR = 1.5
 """Times the silence limit, so that a frozen owner's segments have moved by then."""
+_PROBES_PER_TIMEOUT = 4
 _PEER_REQUEST_COUNT = 6
 _TOTAL_BYTES = 16
 _logger = logging.getLogger(__name__)
@@ -143,15 +146,29 @@ class VerifierBuilder:
         owner = specs[0].shard
         if owner == self._shard_name or owner not in self.shard_urls:
             return None
+        url, timeout = self.shard_urls[owner], asyncio.timeout(_PEER_TIMEOUT_FACTOR * self._silence.timeout_s)
+        prober = asyncio.create_task(self._extend_timeout(timeout, url))
         try:
             async with (
-                asyncio.timeout(_PEER_TIMEOUT_FACTOR * self._silence.timeout_s),
-                self._session.post(
-                    self.shard_urls[owner].with_path(route), data=msgspec.json.encode(specs)
-                ) as response,
+                timeout,
+                self._session.post(url.with_path(route), data=msgspec.json.encode(specs)) as response,
             ):
                 response.raise_for_status()
                 return await response.read()
         except (aiohttp.ClientError, OSError) as error:
             _logger.info("projection_recomputed", extra={"owner": owner, "error": type(error).__name__})
             return None
+        finally:
+            prober.cancel()
+
+    async def _extend_timeout(self, timeout: asyncio.Timeout, url: URL) -> None:
+        """An owner that answers probes is only busy, and a recomputation would add to the load."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + REQUEST_IDLE_TIMEOUT_S
+        while loop.time() < deadline:
+            timeout_s = _PEER_TIMEOUT_FACTOR * self._silence.timeout_s
+            await asyncio.sleep(timeout_s / _PROBES_PER_TIMEOUT)
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with self._session.get(url.with_path("/ping")):
+                    if not timeout.expired():
+                        timeout.reschedule(loop.time() + timeout_s)
