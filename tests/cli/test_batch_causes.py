@@ -26,7 +26,7 @@ CASES = {
         FEATURES.format(31337),
         WEIGHTS.format(0.3),
         {"fractional_bits": 1, "tolerance": 1e-6},
-        "miss the tolerance",
+        "miss the tolerance in row 1, column 0",
     ),
 }
 

@@ -1,5 +1,6 @@
 """A rerun keeps an output only if it is the product of the present inputs and options."""
 
+import itertools
 import json
 import os
 import shutil
@@ -11,7 +12,7 @@ import fsspec
 import numpy as np
 import pytest
 
-from privmm import Client, ClusterUnavailableError, InvalidInputError
+from privmm import Client, ClusterUnavailableError, InvalidInputError, Job
 from privmm.client.batch.inputs import compute_key
 from privmm.client.batch.ledger_store import STORE_NAME
 from privmm.client.batch.streamed_job import StreamedJob
@@ -247,3 +248,22 @@ def test_output_is_complete_only_for_the_tolerance_that_it_met(client, output_fo
         summary = run_batch(1e-9)
         assert (summary.succeeded_count, summary.stale_paths) == (0, [f"scores/a__m.{output_format}"])
     assert client.list_jobs() == client.list_matrices() == []
+
+
+def test_adopted_scaled_job_is_right_after_the_other_inputs_have_changed(client, monkeypatch):
+    """The scales follow from all inputs, so the rerun chooses others than the job was submitted with."""
+
+    def fail_download(*arguments, **options):
+        raise OSError("planted failure")
+
+    generator = np.random.default_rng(0)
+    features, weights = generator.normal(50, 1, (200, 4)), generator.normal(size=(4, 1))
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="planted"):
+        patch.setattr(Job, "save", fail_download)
+        client.run_batch({"a": features}, {"m": weights}, "scores", as_float=True)
+    assert len(client.list_jobs()) == 1
+    units = np.array([1, 30, 0.1, 7])
+    cohorts, models = {"a": features, "0": features * units}, {"m": weights, "0": weights / units[:, None]}
+    assert client.run_batch(cohorts, models, "scores", as_float=True).failures == {}
+    for a, b in itertools.product(cohorts, models):
+        np.testing.assert_allclose(np.load(f"scores/{a}__{b}.npy"), cohorts[a] @ models[b], rtol=1e-4)

@@ -8,6 +8,7 @@ import pytest
 
 from privmm import Client
 from privmm.client.batch import plan
+from privmm.planning.factors import create_factor
 from privmm.testing.profile import WorkerProfile, load_trace
 from tests.cluster.support import start_cluster
 
@@ -103,10 +104,10 @@ def observe_batch(cluster, monkeypatch, directory, case_index, values_index):
     submissions, submit_pairs = [], Client.submit_pairs
 
     def record_submission(self, pairs, **options):
+        """On a larger fleet, the planner would choose the code from these factors."""
         use_counts = options["expected_use_counts"]
-        submissions.append(
-            [(item.shape, item.value_bits, use_counts[item]) for pair in pairs for item in pair]
-        )
+        matrices = [matrix for pair in pairs for matrix in pair]
+        submissions.append([(m.shape, create_factor(1, m.value_bits, 1, use_counts[m])) for m in matrices])
         return submit_pairs(self, pairs, **options)
 
     generator = np.random.default_rng([case_index, values_index])

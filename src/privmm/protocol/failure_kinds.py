@@ -21,7 +21,7 @@ _KINDS_BY_PATTERN = {
 }
 _SIDE_PATTERN = re.compile("(features|weights) ")
 _LINE_PATTERN = re.compile(r"(?:,| on) line ([0-9]+)")
-_CELL_PATTERN = re.compile(r", row ([0-9]+)(?: \(.*?\))?, column ([0-9]+)")
+_CELL_PATTERN = re.compile(r"(?:,| in) row ([0-9]+)(?: \(.*?\))?, column ([0-9]+)")
 
 
 def redact_cause(message: str) -> str:
