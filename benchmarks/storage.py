@@ -5,18 +5,22 @@ reads the whole input into memory, or writes data that is already there. For S3 
 or with --native-s3 Arrow's own client. Outside the timed runs, every value is checked.
 
 The default server (moto) copies a whole object for each range request, so it dominates the time of a large
-object. --minio takes the path of MinIO's server program, which does not.
+object. --minio takes the path of MinIO's server program, which does not. --latency-ms and --stream-mb-s put
+it behind a relay that delays each request and limits each connection, as a distant object store does.
 """
 
 import argparse
+import asyncio
+import multiprocessing
 import os
 import socket
 import subprocess
 import sys
 import tempfile
 import time
-from contextlib import contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pyarrow.csv
@@ -42,11 +46,13 @@ from tests.formats.s3_server import run_s3_server, use_s3_port
 from tests.waiting import wait_until
 
 PART_COUNT = 16
+SMALL_GROUP_BYTES = 4 << 20
 # Name: (kind of values, bytes per value that count toward the size).
 CASES = {
     "local/partitioned": ("int16", 2),
     "s3/partitioned": ("int16", 2),
     "s3/int16.parquet": ("int16", 2),
+    "s3/small_groups.parquet": ("int16", 2),
     "s3/int16.npy": ("int16", 2),
     "s3/integer.csv": ("int16", 6.16),
     "s3/product.parquet": ("product", 8),
@@ -55,8 +61,46 @@ CASES = {
 }
 
 
+def run_relay(listener, address, latency_s, bytes_per_second):
+    async def copy_stream(reader, writer):
+        due_s = 0.0
+        with suppress(ConnectionError), closing(writer):
+            while data := await reader.read(1 << 20):
+                is_request = data.startswith((b"GET /", b"HEAD /", b"PUT /", b"POST /"))
+                # The allowance of 10 ms absorbs late wake-ups.
+                due_s = max(due_s, time.monotonic() - 0.01) + len(data) / bytes_per_second
+                await asyncio.sleep(latency_s if is_request else due_s - time.monotonic())
+                writer.write(data)
+                await writer.drain()
+
+    async def relay_connection(reader, writer):
+        server_reader, server_writer = await asyncio.open_connection(*address, limit=1 << 20)
+        await asyncio.gather(copy_stream(reader, server_writer), copy_stream(server_reader, writer))
+
+    async def serve_connections():
+        await (await asyncio.start_server(relay_connection, sock=listener, limit=1 << 20)).serve_forever()
+
+    asyncio.run(serve_connections())
+
+
 @contextmanager
-def run_minio(program):
+def open_port(address, arguments):
+    """Yield the port of the server at `address`, or of a relay to it."""
+    if not arguments.latency_ms:
+        yield address[1]
+        return
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        settings = (listener, address, arguments.latency_ms / 1e3, arguments.stream_mb_s * 1e6)
+        process = multiprocessing.get_context("spawn").Process(target=run_relay, args=settings)
+        process.start()
+        try:
+            yield listener.getsockname()[1]
+        finally:
+            process.kill()
+
+
+@contextmanager
+def run_minio(arguments):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = listener.getsockname()
 
@@ -64,7 +108,7 @@ def run_minio(program):
         with socket.socket() as probe:
             return probe.connect_ex(address) == 0
 
-    with use_s3_port(address[1]), tempfile.TemporaryDirectory() as directory:
+    with open_port(address, arguments) as port, use_s3_port(port), tempfile.TemporaryDirectory() as directory:
         environment = {
             "HOME": directory,
             "MINIO_ROOT_USER": os.environ["AWS_ACCESS_KEY_ID"],
@@ -72,7 +116,13 @@ def run_minio(program):
             "MINIO_BROWSER": "off",
             "MINIO_UPDATE": "off",
         }
-        command = [program, "server", "--quiet", "--address", f"127.0.0.1:{address[1]}", f"{directory}/data"]
+        command = [
+            arguments.minio,
+            "server",
+            "--quiet",
+            f"--address=127.0.0.1:{address[1]}",
+            f"{directory}/a",
+        ]
         with subprocess.Popen(command, env=environment) as process:
             try:
                 wait_until(is_listening)
@@ -87,7 +137,8 @@ def write_with_library(file, name, source):
     elif name.endswith(".csv"):
         pyarrow.csv.write_csv(source, file)
     else:
-        pq.write_table(source, file, use_dictionary=False)
+        row_group_size = SMALL_GROUP_BYTES // (2 * source.num_columns) if "small_groups" in name else None
+        pq.write_table(source, file, row_group_size, use_dictionary=False)
 
 
 def create_input(url, kind, shape):
@@ -153,7 +204,10 @@ def run_case(name, url, kind, shape, arguments):
     runs = {True: [], False: []}
     for _ in range(arguments.repeat_count):
         for uses_library, results in runs.items():
-            results.append(run_in_process(measure_run, url, kind, shape, uses_library, arguments.native_s3))
+            baseline = [arguments.baseline] if uses_library and arguments.baseline else []
+            settings = (uses_library and not baseline, arguments.native_s3)
+            with mock.patch.object(sys, "path", baseline + sys.path):  # A new process inherits it.
+                results.append(run_in_process(measure_run, url, kind, shape, *settings))
     run_in_process(check_values, url, kind, shape)
     print_row(f"{'write' if kind == 'product' else 'read'} {name}", runs)
 
@@ -166,6 +220,9 @@ def main():
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--native-s3", action="store_true")
     parser.add_argument("--minio", metavar="PROGRAM")
+    parser.add_argument("--latency-ms", type=float, default=0, help="with --minio")
+    parser.add_argument("--stream-mb-s", type=float, default=90, help="with --latency-ms")
+    parser.add_argument("--baseline", metavar="SRC", help="another version's src, in place of the library")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     arguments = parser.parse_args()
     cores = sorted(os.sched_getaffinity(0))
@@ -175,7 +232,7 @@ def main():
         kind, value_size_bytes = CASES[name]
         row_count = int(arguments.size_gb * 1e9 / value_size_bytes / arguments.column_count)
         os.sched_setaffinity(0, cores)
-        server = run_minio(arguments.minio) if arguments.minio else run_s3_server()
+        server = run_minio(arguments) if arguments.minio else run_s3_server()
         with server, tempfile.TemporaryDirectory() as directory:
             os.sched_setaffinity(0, cores[-arguments.core_count :])
             s3fs.S3FileSystem().mkdir("benchmark")

@@ -1,20 +1,20 @@
 import functools
 import http.server
 import threading
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import pytest
+import zarr
 
 from privmm.client.formats import (
     OUTPUT_SUFFIXES,
     check_output_path,
     open_source,
-    parquet_sources,
+    parquet,
     parse_location,
-    remote_files,
+    remote_locations,
     write_matrix,
 )
 from privmm.errors import InvalidInputError
@@ -41,7 +41,7 @@ def directory(request, tmp_path):
 
 @pytest.mark.parametrize("name", WRITERS | TABLE_WRITERS)
 def test_each_format_is_read_from_s3(s3, bucket_url, tmp_path, monkeypatch, name):
-    monkeypatch.setattr(remote_files, "RANGE_SIZE_BYTES", 700)
+    monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 700)
     (WRITERS | TABLE_WRITERS)[name](tmp_path / name, VALUES)
     for path in tmp_path.rglob("*"):
         if path.is_file():
@@ -50,11 +50,11 @@ def test_each_format_is_read_from_s3(s3, bucket_url, tmp_path, monkeypatch, name
     assert (rows, matrix.row_ids) == (VALUES.tolist(), list(FRAME.index) if name in TABLE_WRITERS else None)
 
 
-@pytest.mark.parametrize("max_memory_bytes", [0, 1 << 30], ids=["temporary_file", "memory"])
+@pytest.mark.parametrize("column_bytes", [100, 1 << 20], ids=["bands", "sequential"])
 @pytest.mark.parametrize("column_count", [5, 300])
-def test_remote_parquet_is_fetched_by_row_groups(bucket_url, monkeypatch, max_memory_bytes, column_count):
-    monkeypatch.setattr(parquet_sources, "MAX_MEMORY_BYTES", max_memory_bytes)
-    monkeypatch.setattr(remote_files, "RANGE_SIZE_BYTES", 300 * column_count)
+def test_remote_parquet_is_fetched_by_row_groups(bucket_url, monkeypatch, column_bytes, column_count):
+    monkeypatch.setattr(parquet, "_REMOTE_BAND_BYTES", column_bytes * column_count)
+    monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 300 * column_count)
     values = np.random.default_rng(0).integers(-(2**40), 2**40, (200, column_count))
     frame = pd.DataFrame(values, [f"p{index}" for index in range(200)]).add_prefix("f")
     parse_location(f"{bucket_url}/a.parquet").write_bytes(frame.to_parquet(row_group_size=30))
@@ -63,23 +63,26 @@ def test_remote_parquet_is_fetched_by_row_groups(bucket_url, monkeypatch, max_me
 
 
 def test_wide_remote_row_group_is_fetched_once_in_bands(bucket_url, monkeypatch):
-    monkeypatch.setattr(remote_files, "RANGE_SIZE_BYTES", 1 << 15)
-    monkeypatch.setattr(parquet_sources, "MAX_MEMORY_BYTES", 1 << 17)
+    monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 1 << 19)
+    monkeypatch.setattr(parquet, "_REMOTE_BAND_BYTES", 1 << 19)
     values = np.random.default_rng(0).integers(-(2**15), 2**15, (500, 300))
     frame = pd.DataFrame(
         {f"f{index}": values[:, index].astype(("f8", "i2", "i8")[index % 3]) for index in range(300)}
     )
     data, url = frame.to_parquet(), f"{bucket_url}/a.parquet"
     parse_location(url).write_bytes(data)
-    sizes, read_ranges = [], remote_files.RemoteFile.read_ranges
+    file_system = parse_location(url).file_system
+    sizes, cat_file = [], file_system.cat_file
 
-    def record_ranges(file, byte_ranges):
-        sizes.extend(stop - start for start, stop in byte_ranges)
-        return read_ranges(file, byte_ranges)
+    def record_range(path, start, end):
+        sizes.append(end - start)
+        return cat_file(path, start=start, end=end)
 
-    monkeypatch.setattr(remote_files.RemoteFile, "read_ranges", record_ranges)
+    monkeypatch.setattr(file_system, "cat_file", record_range)
     assert read_matrix(url)[0] == values.tolist()
-    assert max(sizes) <= 1 << 16 and 0.8 * len(data) < sum(sizes) < len(data)
+    band_sizes = sizes[2:]  # The footer takes two requests.
+    assert len(band_sizes) == 3 and max(sizes) < len(data) / 2
+    assert 0.8 * len(data) < sum(band_sizes) < len(data)
     with open_source(url) as source:
         parse_location(url).write_bytes(data[:100] + bytes([data[100] ^ 1]) + data[101:])
         with pytest.raises(InvalidInputError, match="changed while it was read"):
@@ -87,11 +90,26 @@ def test_wide_remote_row_group_is_fetched_once_in_bands(bucket_url, monkeypatch)
 
 
 def test_object_replaced_during_a_read_is_refused(bucket_url, monkeypatch):
-    monkeypatch.setattr(remote_files, "RANGE_SIZE_BYTES", 1 << 14)
+    monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 1 << 14)
     url, shape = f"{bucket_url}/a.npy", (4000, 8)
     write_matrix(url, shape, [np.zeros(shape, int)])
     with open_source(url) as source:
         write_matrix(url, shape, [np.ones(shape, int)])
+        with pytest.raises(InvalidInputError, match="changed while it was read"):
+            list(source.iterate_blocks(100))
+
+
+@pytest.mark.parametrize("name", ["a.npy", "a.zarr"])
+def test_input_that_is_rewritten_during_a_read_is_refused(directory, name):
+    def write_values(values):
+        if name == "a.npy":
+            write_matrix(directory / name, values.shape, [values])
+        else:
+            zarr.create_array(str(directory / name), data=values, chunks=(30, 7), overwrite=True)
+
+    write_values(VALUES)
+    with open_source(directory / name) as source:
+        write_values(VALUES + 1)
         with pytest.raises(InvalidInputError, match="changed while it was read"):
             list(source.iterate_blocks(100))
 
@@ -105,7 +123,6 @@ def test_output_appears_whole_or_not_at_all(directory, monkeypatch, suffix):
             raise error
         yield VALUES[10:]
 
-    monkeypatch.setattr(remote_files, "RANGE_SIZE_BYTES", 20)
     location = directory / f"c{suffix}"
     location.write_bytes(b"previous")
     with pytest.raises(KeyboardInterrupt):
@@ -189,21 +206,9 @@ def test_http_and_file_urls(tmp_path, monkeypatch):
             assert read_matrix(url)[0] == VALUES.tolist()
             with pytest.raises(InvalidInputError, match="can only be read"):
                 check_output_path(url)
-            monkeypatch.setattr(remote_files, "RANGE_SIZE_BYTES", 700)
+            monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 700)
             with pytest.raises(InvalidInputError, match="ignores range requests") as error:
                 read_matrix(url)
             assert "secret" not in str(error.value)
         finally:
             server.shutdown()
-
-
-def test_threads_keep_their_own_position_in_a_remote_file():
-    """Arrow measures a file by seeking to its end, without the lock that guards its reads."""
-    data = bytes(range(100))
-    window = parquet_sources._Window(
-        remote_files.RemoteFile(len(data), lambda start, stop: data[start:stop], None)
-    )
-    window.seek(10)
-    with ThreadPoolExecutor(1) as executor:
-        assert executor.submit(window.seek, 0, 2).result() == 100
-    assert window.read(2) == data[10:12]

@@ -2,7 +2,10 @@
 
 import math
 import os
-from contextlib import ExitStack
+import shutil
+import tempfile
+from collections.abc import Generator
+from contextlib import ExitStack, suppress
 from io import BufferedIOBase
 from numbers import Integral
 from typing import Any, BinaryIO, Unpack, cast
@@ -12,12 +15,12 @@ import numpy as np
 from privmm.client.formats.arrays import NpyStream, open_array, open_sequence
 from privmm.client.formats.containers import open_hdf5, open_member, open_npz, open_sparse, open_zarr
 from privmm.client.formats.extras import import_extra
-from privmm.client.formats.locations import FileStatus, Location, RemoteLocation, parse_location
+from privmm.client.formats.locations import FileStatus, LocalLocation, Location, parse_location
 from privmm.client.formats.missing import parse_fill_value
 from privmm.client.formats.names import DefaultNames, check_label_count, format_row_ids
 from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.partitions import PartitionedTable
-from privmm.client.formats.source import MatrixReader, MatrixSource, translate_read_errors
+from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader, MatrixSource, translate_read_errors
 from privmm.client.formats.suffixes import (
     HDF5_SUFFIXES,
     INPUT_SUFFIXES,
@@ -25,7 +28,7 @@ from privmm.client.formats.suffixes import (
     TEXT_SUFFIXES,
     get_suffix,
 )
-from privmm.client.formats.values import MAX_FRACTIONAL_BITS, MAX_VALUE_BITS, ValueConverter
+from privmm.client.formats.values import MAX_FRACTIONAL_BITS, MAX_VALUE_BITS, IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
 
 _LABEL_ATTRIBUTES = ("columns", "column_names", "colnames", "var_names", "coords", "to_pandas")
@@ -141,38 +144,65 @@ def _open_object(source: Any, options: ReadSettings) -> MatrixReader:
 def _open_location(
     location: Location, options: ReadSettings, resources: ExitStack, needs_dtype_bits: bool
 ) -> MatrixReader:
-    status, suffix, description = location.get_status(), get_suffix(location), str(location)
-    if suffix == ".zarr" and (isinstance(location, RemoteLocation) or status or location.is_directory()):
-        return open_zarr(location, options)
-    if status is None and location.is_directory():
+    status = location.get_status()
+    if get_suffix(location) == ".zarr" and (status or location.is_directory() or _is_remote(location)):
+        statuses, reader = _list_statuses(location), open_zarr(location, options)
+    elif status:
+        statuses, reader = {status}, _open_file(status, options, resources)
+    elif location.is_directory():
         return PartitionedTable(location, options, _open_table).create_reader(needs_dtype_bits)
-    if status is None:
+    else:
         raise InvalidInputError(f"{location} does not exist.")
+    read_blocks = reader.read_blocks
+
+    def read_one_version(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
+        yield from read_blocks(converter, preferred_row_count)
+        if _list_statuses(location) != statuses:
+            raise InvalidInputError(f"{location} changed while it was read. Wait for its writer.")
+
+    reader.read_blocks = read_one_version
+    return reader
+
+
+def _is_remote(location: Location) -> bool:
+    return not isinstance(location, LocalLocation)
+
+
+def _list_statuses(location: Location) -> set[FileStatus]:
+    with suppress(FileNotFoundError, PermissionError):  # A server need not list a Zarr array's chunks.
+        return set(location.list_files())
+    return set()
+
+
+def _open_file(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:
+    location, suffix, description = status.location, get_suffix(status.location), str(status.location)
+    is_remote = _is_remote(location)
+
+    def open_seekable() -> BinaryIO:
+        """A format that needs many small reads in any order is downloaded first."""
+        file = resources.enter_context(location.open_input(status))
+        if not is_remote:
+            return file
+        copy = resources.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+        shutil.copyfileobj(file, copy, READ_SIZE_BYTES)
+        copy.seek(0)
+        return copy
+
     if suffix == ".npy":
         stream = NpyStream(cast(BufferedIOBase, resources.enter_context(location.open_input(status))))
-        if stream.is_column_major and isinstance(location, RemoteLocation):
-            resources.close()
-            stream = NpyStream(cast(BufferedIOBase, resources.enter_context(_open_seekable(status))))
+        if stream.is_column_major and is_remote:
+            stream = NpyStream(cast(BufferedIOBase, open_seekable()))
         return stream.open_matrix(description)
     if suffix == ".npz":
-        return open_npz(description, resources.enter_context(_open_seekable(status)), options, resources)
+        return open_npz(description, open_seekable(), options, resources)
     if suffix in HDF5_SUFFIXES:
-        is_remote = isinstance(location, RemoteLocation)
-        file = resources.enter_context(_open_seekable(status)) if is_remote else description
-        return open_hdf5(description, file, options, resources)
+        return open_hdf5(description, open_seekable() if is_remote else description, options, resources)
     if suffix in (*PARQUET_SUFFIXES, *TEXT_SUFFIXES):
         return _open_table(status, options, resources)
     raise InvalidInputError(
         f"{location} has an unsupported suffix. Use one of {', '.join(INPUT_SUFFIXES)}. "
         "Save a spreadsheet as CSV."
     )
-
-
-def _open_seekable(status: FileStatus) -> BinaryIO:
-    """A format that needs many small reads in any order is downloaded first."""
-    if isinstance(status.location, RemoteLocation):
-        return status.location.open_file(status).download_range(0, status.size_bytes)
-    return status.location.open_input()
 
 
 def _open_table(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:

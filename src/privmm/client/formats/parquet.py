@@ -1,46 +1,63 @@
 """Reader of Parquet files."""
 
+import io
+import math
 from collections.abc import Generator, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
-from pyarrow import ArrowInvalid
 
 from privmm.client.formats.bands import Band, assemble_rows
-from privmm.client.formats.locations import FileStatus
+from privmm.client.formats.locations import FileStatus, LocalLocation
 from privmm.client.formats.options import ReadSettings
-from privmm.client.formats.parquet_sources import RowGroups, open_row_groups
 from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.tables import ArrowLayout, get_batch_values
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
 
+_LOCAL_BUFFER_BYTES = 1 << 14
+_REMOTE_BAND_BYTES = 32 << 20
+"""Arrow holds the bytes that it fetches for one call, and a much smaller request is mostly latency."""
 _BAND_WIDTH = 128
 _BAND_BATCH_ROW_COUNT = 1 << 15
 
 
 class _ReaderPool:
-    """Arrow readers of one source. One is not thread-safe, and opening one has a cost per column."""
+    """Arrow readers of one file. One is not thread-safe, and opening one has a cost per column."""
 
-    def __init__(self, row_groups: RowGroups, metadata: Any) -> None:
-        self.row_groups, self._metadata = row_groups, metadata
+    def __init__(self, status: FileStatus, resources: ExitStack) -> None:
+        self._status, self._resources = status, resources
+        self._is_remote = not isinstance(status.location, LocalLocation)
         self._idle_readers: list[Any] = []
+        self._footer_file = self._open_file(reads_ahead=False)
+        self.footer = pq.ParquetFile(self._footer_file)
+
+    def _open_file(self, reads_ahead: bool) -> Any:
+        if not self._is_remote:
+            return self._resources.enter_context(pa.OSFile(str(self._status.location)))
+        file = self._status.location.open_input(self._status, reads_ahead=reads_ahead)
+        if isinstance(file, io.BytesIO):
+            return pa.py_buffer(file.getvalue())
+        return pa.PythonFile(self._resources.enter_context(file), "r")
 
     @contextmanager
-    def acquire_reader(self) -> Iterator[Any]:
+    def acquire_reader(self, is_sequential: bool = False) -> Iterator[Any]:
         try:
             reader = self._idle_readers.pop()
         except IndexError:
+            is_shared = not isinstance(self._footer_file, pa.PythonFile)  # Which serializes its reads.
             reader = pq.ParquetReader()
             reader.open(
-                self.row_groups.source,
-                metadata=self._metadata,
-                buffer_size=self.row_groups.buffer_size_bytes,
-                pre_buffer=False,
+                self._footer_file if is_shared else self._open_file(is_sequential),
+                metadata=self.footer.metadata,
+                # A local file is read by pages, and a remote one in a few requests for each call.
+                buffer_size=0 if self._is_remote else _LOCAL_BUFFER_BYTES,
+                pre_buffer=not is_shared,
                 page_checksum_verification=True,
             )
         yield reader
@@ -51,38 +68,41 @@ class _ReaderPool:
             return reader.read_row_group(group_index, [index], use_threads=False).column(0)
 
 
+def _choose_band_width(status: FileStatus, metadata: Any, value_count: int, field_count: int) -> int:
+    """Return how many columns to read at once, or 0 to read whole row groups."""
+    if metadata.num_columns != field_count:  # Arrow numbers the leaves of nested columns separately.
+        return 0
+    if isinstance(status.location, LocalLocation):  # Arrow holds a page of every column that it reads.
+        return _BAND_WIDTH if value_count > 2 * _BAND_WIDTH else 0
+    band_count = math.ceil(status.size_bytes / max(1, metadata.num_row_groups) / _REMOTE_BAND_BYTES)
+    return min(_BAND_WIDTH, math.ceil(field_count / band_count)) if band_count > 1 else 0
+
+
 def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:
     try:
-        metadata, schema, iterate_spans = open_row_groups(status, resources)
-    except ArrowInvalid as error:
+        readers = _ReaderPool(status, resources)
+    except pa.ArrowInvalid as error:
         raise InvalidInputError(
             f"{status.location} is not Parquet, or is incomplete ({error}). "
             "Write it again as Parquet, or give it the suffix .csv or .tsv if it is text."
         ) from error
+    metadata, schema = readers.footer.metadata, readers.footer.schema_arrow
     layout = ArrowLayout(str(status.location), schema, metadata.num_rows, options)
-    # Arrow holds a page of every column that it reads. It numbers the leaves of nested columns separately.
-    uses_bands = len(layout.value_indexes) > 2 * _BAND_WIDTH and metadata.num_columns == len(schema)
+    band_width = _choose_band_width(status, metadata, len(layout.value_indexes), len(schema))
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
-        start = 0
-        for span in iterate_spans(uses_bands):
-            readers = _ReaderPool(span, metadata)
-            row_counts = {index: metadata.row_group(index).num_rows for index in span.indexes}
-            if not uses_bands and row_counts:
-                with readers.acquire_reader() as arrow_reader:
-                    batches = arrow_reader.iter_batches(layout.batch_row_count, list(row_counts))
-                    yield from layout.convert_batches(reader, converter, batches, start)
-            for index, row_count in row_counts.items():
-                rows, start = range(start, start + row_count), start + row_count
-                if uses_bands and rows:
-                    yield from read_bands(readers, converter, index, rows, preferred_row_count)
+        rows = range(0)
+        for index in range(metadata.num_row_groups):
+            rows = range(rows.stop, rows.stop + metadata.row_group(index).num_rows)
+            if rows and band_width:
+                yield from read_bands(converter, index, rows, preferred_row_count)
+            elif rows:
+                with readers.acquire_reader(is_sequential=True) as arrow_reader:
+                    batches = arrow_reader.iter_batches(layout.batch_row_count, [index])
+                    yield from layout.convert_batches(reader, converter, batches, rows.start)
 
     def read_bands(
-        readers: _ReaderPool,
-        converter: ValueConverter,
-        group_index: int,
-        rows: range,
-        preferred_row_count: int,
+        converter: ValueConverter, group_index: int, rows: range, preferred_row_count: int
     ) -> Iterator[IntegerBlock]:
         def read_band(columns: range) -> Iterator[IntegerBlock]:
             row, indexes = rows.start, layout.value_indexes[columns.start : columns.stop]
@@ -91,7 +111,7 @@ def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack
             def get_values(batch: Any, indexes: list[int], dtype: np.dtype[Any]) -> NDArray[Any]:
                 return get_batch_values(batch, [positions[index] for index in indexes], dtype)
 
-            with readers.row_groups.load_columns(indexes), readers.acquire_reader() as arrow_reader:
+            with readers.acquire_reader() as arrow_reader:
                 for batch in arrow_reader.iter_batches(
                     _BAND_BATCH_ROW_COUNT, [group_index], indexes, use_threads=False
                 ):
@@ -101,10 +121,9 @@ def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack
                     )
 
         layout.add_row_ids(reader, rows, partial(readers.read_column, group_index))
-        bands = [
-            Band(columns, partial(read_band, columns))
-            for columns in readers.row_groups.split_columns(layout.value_indexes, _BAND_WIDTH)
-        ]
+        columns = range(reader.column_count)
+        ranges = [columns[start : start + band_width] for start in columns[::band_width]]
+        bands = [Band(band_columns, partial(read_band, band_columns)) for band_columns in ranges]
         return assemble_rows((len(rows), reader.column_count), converter.dtype, bands, preferred_row_count)
 
     reader = layout.create_reader(metadata.num_rows, read_blocks)

@@ -15,7 +15,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from privmm.client.formats.locations import FileStatus, RemoteLocation
+from privmm.client.formats.locations import FileStatus, LocalLocation
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.provenance import read_fractional_bits
@@ -39,7 +39,7 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     options = _check_options(options)
     if ".tsv" in suffix and not options.get("delimiter"):
         options = {**options, "delimiter": "\t"}
-    is_remote = isinstance(status.location, RemoteLocation)
+    is_remote = not isinstance(status.location, LocalLocation)
     source = resources.enter_context(status.location.open_input(status)) if is_remote else description
     stream = resources.enter_context(pa.input_stream(source, get_codec(status.location)))
     file = io.TextIOWrapper(

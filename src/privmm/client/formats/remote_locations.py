@@ -1,0 +1,201 @@
+"""Files behind a URL. fsspec buffers the transfers; this module adds atomic writes and uniform errors."""
+
+import io
+import posixpath
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from datetime import datetime
+from pathlib import PurePosixPath
+from typing import Any, BinaryIO, cast
+
+import fsspec
+
+from privmm.client.formats.locations import FileStatus, Location, create_temporary_name
+from privmm.client.formats.parallel import map_in_threads
+from privmm.errors import InvalidInputError
+
+REQUEST_SIZE_BYTES = 8 << 20
+"""A smaller file is fetched whole. A sequential read stays four such ranges ahead."""
+_VERSION_FIELDS = ("ETag", "etag", "generation", "LastModified", "Last-Modified", "mtime", "created")
+_QUERY_PATTERN = re.compile(r"\?\S+=\S*")  # It may hold a signature.
+
+
+def parse_url(text: str) -> Location:
+    scheme, _, remainder = text.lower().partition(":/")
+    if not re.fullmatch(r"[a-z][a-z0-9+.-]*", scheme) or scheme == "file":
+        raise InvalidInputError(f"Cannot open {scheme}:// URLs. Give a local path, or a URL with one scheme.")
+    if not remainder.startswith("/"):
+        raise InvalidInputError(
+            f"{text} is a URL with one slash, as pathlib.Path makes it. Pass the URL as a str, "
+            "or start a local path with ./"
+        )
+    url = ("s3" if scheme in ("s3a", "s3n") else scheme) + text[len(scheme) :]
+    try:
+        file_system, path = fsspec.core.url_to_fs(url)
+    except (ImportError, ValueError) as error:
+        hint = ' Run `pip install ".[s3]"` in a clone of privmm.' if url.startswith("s3:") else ""
+        raise InvalidInputError(f"Cannot open {scheme}:// URLs: {error}.{hint}") from error
+    url = re.sub(r"(?<=://)([^/:@]*):[^/]*@", r"\1@", url)
+    return RemoteLocation(file_system, path, url.partition("?")[0] if scheme.startswith("http") else url)
+
+
+class RemoteLocation(Location):
+    def __init__(self, file_system: Any, path: str, url: str) -> None:
+        self.file_system = file_system
+        self.path = path.rstrip("/")
+        self._url = url.rstrip("/")
+        # fsspec's asynchronous file systems are object stores: they have atomic uploads and no directories.
+        self._is_object_store: bool = file_system.async_impl
+
+    def __str__(self) -> str:
+        return self._url
+
+    @property
+    def parent(self) -> Location:
+        if "/" not in self.path:  # A bucket is a root.
+            return self
+        return RemoteLocation(self.file_system, posixpath.dirname(self.path), posixpath.dirname(self._url))
+
+    def __truediv__(self, name: str) -> Location:
+        return RemoteLocation(self.file_system, f"{self.path}/{name}", f"{self._url}/{name}")
+
+    def get_status(self) -> FileStatus | None:
+        info = self._read_info()
+        return _create_status(self, info) if info and info["type"] != "directory" else None
+
+    def is_directory(self) -> bool:
+        return self._read_info().get("type") == "directory"
+
+    def _read_info(self) -> dict[str, Any]:
+        """Some tools mark a directory with an empty object of the same name."""
+        with suppress(FileNotFoundError), self.make_request():
+            info: dict[str, Any] = self.file_system.info(self.path)
+            is_empty_object = self._is_object_store and info["type"] == "file" and info["size"] == 0
+            return {"type": "directory"} if is_empty_object and self.list_children() else info
+        return {}
+
+    def list_children(self) -> list[Location]:
+        with self.make_request():
+            paths = self.file_system.ls(self.path, detail=False)
+        return [self / name for name in sorted({path[len(self.path) :].strip("/") for path in paths}) if name]
+
+    def list_tree(self) -> dict[str, FileStatus | None]:
+        with self.make_request():
+            infos = self.file_system.find(self.path, detail=True, withdirs=True)
+        tree: dict[str, FileStatus | None] = {}
+        for full_path, info in sorted(infos.items()):
+            if path := full_path[len(self.path) :].strip("/"):
+                is_file = info["type"] != "directory" and not full_path.endswith("/")
+                tree[path] = _create_status(self / path, info) if is_file else None
+                tree |= dict.fromkeys(map(str, PurePosixPath(path).parents[:-1]))
+        return tree
+
+    def open_input(self, status: FileStatus | None = None, *, reads_ahead: bool = True) -> BinaryIO:
+        if (status := status or self.get_status()) is None:
+            raise FileNotFoundError(f"{self} does not exist")
+        if status.size_bytes <= REQUEST_SIZE_BYTES:
+            return io.BytesIO(self.read_bytes())
+        cache = (
+            {"cache_type": "background", "cache_options": {"maxblocks": 4}}
+            if reads_ahead
+            else {"cache_type": "none"}
+        )
+        return cast(
+            BinaryIO, _InputFile(self, size=status.size_bytes, block_size=4 * REQUEST_SIZE_BYTES, **cache)
+        )
+
+    def read_bytes(self) -> bytes:
+        with self.make_request():
+            return bytes(self.file_system.cat_file(self.path))
+
+    @contextmanager
+    def open_output(self) -> Iterator[BinaryIO]:
+        temporary_path = posixpath.join(posixpath.dirname(self.path), create_temporary_name(self.name))
+        with self.make_request():
+            if self._is_object_store:
+                file = self.file_system.open(self.path, "wb", autocommit=False)
+            else:
+                file = self.file_system.open(temporary_path, "wb")
+        file.flush = self.make_request()(file.flush)  # A write calls it to send a part.
+        try:
+            yield file
+            with self.make_request():
+                file.close()
+                file.commit() if self._is_object_store else self.file_system.mv(temporary_path, self.path)
+        except BaseException:
+            for clean_up in (
+                file.close,
+                file.discard if self._is_object_store else lambda: self.file_system.rm_file(temporary_path),
+            ):
+                with suppress(Exception):
+                    clean_up()
+            raise
+
+    def check_writable(self) -> None:
+        if self._url.startswith("http"):
+            raise InvalidInputError(f"{self} can only be read. Write to a directory or an object store.")
+        root = self
+        if self._is_object_store:
+            bucket_name = self.path.partition("/")[0]
+            root = RemoteLocation(
+                self.file_system, bucket_name, self._url.removesuffix(self.path[len(bucket_name) :])
+            )
+        try:
+            with suppress(
+                PermissionError
+            ):  # A credential may be allowed to write a prefix, and nothing else.
+                # s3fs 2024.10 has no info for an empty bucket.
+                if not (root.is_directory() or self.file_system.exists(root.path)):
+                    raise FileNotFoundError(f"{root} does not exist. Create it first.")
+        except OSError as error:
+            raise InvalidInputError(f"Cannot write to {self}: {error}") from error
+
+    def create_directory(self) -> None:
+        if not self._is_object_store:
+            with self.make_request():
+                self.file_system.makedirs(self.path, exist_ok=True)
+
+    def delete_file(self) -> None:
+        if self.get_status():
+            with self.make_request():
+                self.file_system.rm_file(self.path)
+
+    @contextmanager
+    def make_request(self) -> Iterator[None]:
+        self.file_system.invalidate_cache()
+        try:
+            yield
+        except (FileNotFoundError, PermissionError) as error:
+            raise type(error)(f"{self}: {_QUERY_PATTERN.sub('', str(error))}") from error
+        except Exception as error:
+            raise OSError(f"{self}: {_QUERY_PATTERN.sub('', str(error))}") from error
+
+
+class _InputFile(fsspec.spec.AbstractBufferedFile):  # type: ignore[misc]
+    """Unlike a file system's own class, it makes no request to open, and its errors hold no signature."""
+
+    def __init__(self, location: RemoteLocation, **options: Any) -> None:
+        self._location = location
+        super().__init__(location.file_system, location.path, **options)
+
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        """One connection to an object store carries under 100 MB/s. See journal/tables.md."""
+        offsets = range(start, min(end, self.size), REQUEST_SIZE_BYTES)
+        stops = [*offsets[1:], offsets.stop]
+        return b"".join(map_in_threads(self._fetch_piece, map(range, offsets, stops)))
+
+    def _fetch_piece(self, piece: range) -> bytes:
+        with self._location.make_request():
+            data: bytes = self.fs.cat_file(self.path, start=piece.start, end=piece.stop)
+        if len(data) != len(piece):
+            raise OSError(f"{self._location} changed while it was read, or its server ignores range requests")
+        return data
+
+
+def _create_status(location: Location, info: dict[str, Any]) -> FileStatus:
+    if info.get("size") is None:
+        raise OSError("its server does not state its size")
+    version = next((info[field] for field in _VERSION_FIELDS if info.get(field)), None)
+    version = version.timestamp() if isinstance(version, datetime) else version
+    return FileStatus(location, info["size"], (str(version).strip('"'),))
