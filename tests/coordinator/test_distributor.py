@@ -1,0 +1,145 @@
+"""The distributor's passes over a segment, its buffering for laggards, and the send window."""
+
+import asyncio
+import contextlib
+import time
+from collections import Counter
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from privmm.coding.parameters import Code, Partition
+from privmm.coding.sharing import Sharing, Source
+from privmm.coordinator.shard import send_window
+from privmm.coordinator.shard.distributor import Distributor
+from privmm.coordinator.shard.segments import Segment
+from privmm.coordinator.shard.send_window import SendWindow
+from privmm.protocol.commands import SendSegment
+from privmm.protocol.counters import Counters
+from privmm.protocol.specs import SegmentSpec
+from tests.waiting import wait_until_async
+
+SHARING = Sharing("set", Partition(Code(2, 1, 1, 2, 2, 2), "a", False, (0, 8), (0, 128), 128), 0, bytes(32))
+SOURCE = Source(0, np.random.default_rng(0).integers(-100, 100, (8, 128), np.int16))
+TILES = list(range(SHARING.tile_count))
+LINK_BYTES_PER_SECOND = 1e8
+TILE_BYTES = 1 << 19
+
+
+class Session:
+    """A worker's connection. While it is not writable, its tiles stay in its write buffer."""
+
+    def __init__(self, point, is_writable=True, buffered_bytes=0):
+        self.key, self.holder_id, self.identity = str(point), bytes([point]), SimpleNamespace(point=point)
+        self.is_active, self.is_writable, self.buffered_bytes = True, is_writable, buffered_bytes
+        self.transport = SimpleNamespace(get_write_buffer_size=lambda: self.buffered_bytes)
+        self.tiles = []
+
+    def get_bytes_in_transit(self):
+        return self.buffered_bytes
+
+    def send_payload(self, message, payload):
+        coefficients = SHARING.build_coefficients(SOURCE, message.tile_index)
+        assert bytes(payload) == SHARING.encode_tile(coefficients, [self.identity.point]).tobytes()
+        self.tiles.append(message.tile_index)
+        self.buffered_bytes += 0 if self.is_writable else payload.nbytes
+
+
+async def start_transfer(sessions, memory_bytes=1 << 30, refused_sessions=()):
+    """Return the distributor and the builds of each tile, once the writable sessions have the segment."""
+    spec, builds = SegmentSpec("shard", SHARING.id, 0, len(TILES)), Counter()
+    operand = Mock(holder_ids={item.holder_id for item in sessions if item not in refused_sessions})
+
+    async def get_segment(_):
+        return Segment(spec, operand, SHARING)
+
+    async def add_holders(*_):
+        pass
+
+    segments = SimpleNamespace(
+        get_segment=get_segment,
+        open_source=lambda *_: contextlib.nullcontext(SOURCE),
+        get_projector=lambda _: Mock(add_tile=lambda index, _: builds.update([index])),
+        source_budget=Mock(has_waiters=False),
+    )
+    table = SimpleNamespace(active={session.key: session for session in sessions})
+    distributor = Distributor(
+        table, Mock(add_holders=add_holders), segments, memory_bytes, Counters(), Mock(), Mock()
+    )
+    distributor.send_segment(SendSegment(Mock(), spec, list(table.active), 1, LINK_BYTES_PER_SECOND))
+    await wait_until_async(lambda: all(item.tiles == TILES for item in sessions if item.is_writable))
+    return distributor, builds
+
+
+async def test_a_laggard_gets_its_tiles_from_the_same_pass():
+    laggard = Session(9, is_writable=False)
+    _, builds = await start_transfer([Session(1), Session(2), laggard])
+    assert len(TILES) > 1 and laggard.tiles == TILES and builds == Counter(TILES)
+
+
+@pytest.mark.parametrize(
+    ("laggard_count", "buffered_bytes", "memory_bytes"),
+    [(1, int(LINK_BYTES_PER_SECOND), 1 << 40), (1, 0, 1000), (20, 0, 1 << 30)],
+    ids=["a second of data is buffered", "the shard lacks memory", "a second pass is cheaper"],
+)
+async def test_unbuffered_laggards_share_a_second_pass(laggard_count, buffered_bytes, memory_bytes):
+    laggards = [Session(9 + index, False, buffered_bytes) for index in range(laggard_count)]
+    distributor, builds = await start_transfer([Session(1), *laggards], memory_bytes)
+    assert not any(laggard.tiles for laggard in laggards)
+    for laggard in laggards:
+        laggard.is_writable = True
+    distributor.wake_transfers()
+    await wait_until_async(lambda: all(laggard.tiles == TILES for laggard in laggards))
+    assert builds == Counter(2 * TILES)
+
+
+async def test_a_laggard_beyond_the_holder_limit_gets_no_tile():
+    laggard = Session(9, is_writable=False)
+    await start_transfer([Session(1), laggard], refused_sessions=[laggard])
+    assert laggard.tiles == []
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(now=time.monotonic())
+    monkeypatch.setattr(send_window, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    return clock
+
+
+async def fill_window(window):
+    """Send a tile to new sessions until the window blocks. Return them, and the task that waits."""
+    sessions = []
+    while True:
+        waiter = asyncio.create_task(window.wait_for_room())
+        await asyncio.sleep(0)
+        if not waiter.done():
+            return sessions, waiter
+        assert len(sessions) * TILE_BYTES < 64 << 20, "the window has no limit"
+        sessions.append(Session(1, buffered_bytes=TILE_BYTES))
+        window.add_transfer(sessions[-1], TILE_BYTES)
+
+
+async def test_the_window_opens_when_tiles_are_acknowledged(clock):
+    sessions, waiter = await fill_window(SendWindow())
+    for session in sessions[::2]:
+        session.buffered_bytes = 0
+    await asyncio.wait_for(waiter, 30)
+
+
+async def test_silent_workers_do_not_hold_the_window(clock):
+    _, waiter = await fill_window(SendWindow())
+    clock.now += 1
+    await asyncio.wait_for(waiter, 30)
+
+
+async def test_slower_links_get_more_tiles_in_transit(clock):
+    counts = []
+    for link_bytes_per_second in (1e9, 1e7):
+        window = SendWindow()
+        window.set_link_rate(link_bytes_per_second)
+        sessions, waiter = await fill_window(window)
+        waiter.cancel()
+        counts.append(len(sessions))
+    assert 1 < counts[0] < counts[1]
