@@ -1,13 +1,13 @@
 """Measure the CPU-seconds of each trusted arithmetic stage of one full-size job in the night.
 
 Usage: python benchmarks/stages.py [--rows 194]
-Every core that the process may use runs the same stage at once, on reused buffers that are larger than the
-CPU's cache.
+Every core that the process may use runs the same stage at once, with a shard's heap settings.
 """
 
 import argparse
 import multiprocessing
 import os
+import sys
 import time
 
 import numpy as np
@@ -25,6 +25,7 @@ from privmm.coding.verification import (
 from privmm.field.compilation import compile_kernels
 from privmm.field.gemm import multiply
 from privmm.field.packing import pack_residues, unpack_residues
+from privmm.runtime import HEAP_ENVIRONMENT
 
 ROW_COUNT, INNER_COUNT, COLUMN_COUNT, WORKER_COUNT, ITEM_SIZE = 200_000, 20_000, 4_000, 300, 6
 A_REUSE_COUNT, B_REUSE_COUNT = 40, 10
@@ -61,8 +62,6 @@ def compute_pieces(a, b):
 
 def build_encoding_stages(side, width, calls_per_tile):
     sharing, source = create_source(side, width, 1024)
-    sizes = sharing.coefficients_size_bytes, WORKER_COUNT * sharing.packed_tile_size_bytes
-    buffers = [np.ones(size, np.uint8) for size in sizes]
     coefficients, secret = sharing.build_coefficients(source, 0), CheckSecret.from_sharing(sharing)
     call_count, points = calls_per_tile * INNER_COUNT / sharing.tile_inner, range(1, WORKER_COUNT + 1)
     tile_source = Source(0, source.values[:, : sharing.tile_inner])
@@ -73,9 +72,9 @@ def build_encoding_stages(side, width, calls_per_tile):
         projector.finish(tile_source)
 
     return {
-        f"mask {side}": (call_count, lambda: sharing.build_coefficients(source, 0, buffers[0])),
+        f"mask {side}": (call_count, lambda: sharing.build_coefficients(source, 0)),
         f"project {side}": (call_count, project_tile),
-        f"encode {side}": (call_count, lambda: sharing.encode_tile(coefficients, points, buffers[1])),
+        f"encode {side}": (call_count, lambda: sharing.encode_tile(coefficients, points)),
     }
 
 
@@ -118,6 +117,8 @@ def measure_stages(arguments):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", type=int, default=194, help="rows of a piece")
+    if not HEAP_ENVIRONMENT.items() <= os.environ.items():
+        os.execve(sys.executable, sys.orig_argv, os.environ | HEAP_ENVIRONMENT)
     compile_kernels()
     context, core_count = multiprocessing.get_context("fork"), len(os.sched_getaffinity(0))
     BARRIER = context.Barrier(core_count)

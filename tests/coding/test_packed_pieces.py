@@ -76,21 +76,3 @@ def test_congruent_residue_out_of_range_is_rejected():
     piece[3].flat[piece[3].argmin()] += 4073
     assert piece.max() - 2036 <= 4095 - 4072, "the code must fit 12 bits"
     assert not stripe.build_verifier().check_packed_piece(points[0], pack_piece(piece))
-
-
-def test_encoding_reuses_the_given_buffers():
-    stripe, _, points, _ = create_stripe((21, 200, 9))
-    sharing = stripe.a.sharing
-    coefficient_buffer = np.empty(sharing.coefficients_size_bytes, np.uint8)
-    tile_buffer = np.empty(len(points) * sharing.packed_tile_size_bytes, np.uint8)
-    for tile_indexes, source in stripe.a.segments:
-        for index in tile_indexes:
-            coefficients = sharing.build_coefficients(source, index, coefficient_buffer)
-            tiles = sharing.encode_tile(coefficients, points, tile_buffer)
-            assert np.shares_memory(coefficients, coefficient_buffer)
-            assert np.shares_memory(tiles, tile_buffer)
-            np.testing.assert_array_equal(
-                tiles, sharing.encode_tile(sharing.build_coefficients(source, index), points)
-            )
-    with pytest.raises(ValueError, match="out must have at least"):
-        sharing.encode_tile(coefficients, points, tile_buffer[:5])

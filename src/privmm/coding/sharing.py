@@ -5,14 +5,13 @@ the plaintext. A tile is a pure function of the key, the partition and the plain
 computes the same bytes for a point, at any time.
 """
 
-import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import NDArray
 
 from privmm.coding.geometry import SharingGeometry
 from privmm.coding.masks import KEY_SIZE_BYTES, Purpose, fill_from_key
@@ -45,7 +44,7 @@ class Sharing(SharingGeometry):
 
     @property
     def coefficients_size_bytes(self) -> int:
-        """The size of a buffer that holds the coefficients of any tile."""
+        """The size of the largest tile's coefficients."""
         return 2 * self.code.prime_count * self.coefficient_count * self.block_width * self.tile_inner
 
     @property
@@ -53,11 +52,8 @@ class Sharing(SharingGeometry):
         """The size of one point's largest packed tile."""
         return self.code.prime_count * get_packed_size(self.block_width * self.tile_inner)
 
-    def build_coefficients(self, source: Source, tile_index: int, out: Bytes | None = None) -> Residues:
-        """Return one tile of the polynomial, as (primes, coefficients, block_width, tile's inner).
-
-        The result is a view of `out`, if given: a flat buffer of at least coefficients_size_bytes.
-        """
+    def build_coefficients(self, source: Source, tile_index: int) -> Residues:
+        """Return one tile of the polynomial, as (primes, coefficients, block_width, tile's inner)."""
         code, side = self.code, self.partition.side
         width_splits, inner_splits = code.get_width_splits(side), code.inner_splits
         start, stop = self.get_block_range(range(tile_index, tile_index + 1))
@@ -70,9 +66,7 @@ class Sharing(SharingGeometry):
             values = padded
         blocks = values.reshape(width_splits, self.block_width, inner, inner_splits).transpose(0, 3, 1, 2)
         data_row_count = width_splits * inner_splits * self.block_width
-        rows = _view_or_allocate(
-            out, (code.prime_count, self.coefficient_count * self.block_width, inner), np.int16
-        )
+        rows = np.empty((code.prime_count, self.coefficient_count * self.block_width, inner), np.int16)
         reduce_integers(blocks.reshape(data_row_count, inner), rows[:, :data_row_count])
         masks = rows.reshape(code.prime_count, -1)[:, data_row_count * inner :]
         if source.masks is None:
@@ -81,25 +75,12 @@ class Sharing(SharingGeometry):
             masks[...] = source.masks[:, offset : offset + inner].reshape(masks.shape)
         return rows.reshape(code.prime_count, self.coefficient_count, self.block_width, inner)
 
-    def encode_tile(self, coefficients: Residues, points: Sequence[int], out: Bytes | None = None) -> Bytes:
-        """Return the packed share tile of each point, one a row.
-
-        The result is a view of `out`, if given: a flat buffer with packed_tile_size_bytes for each point.
-        """
+    def encode_tile(self, coefficients: Residues, points: Sequence[int]) -> Bytes:
+        """Return the packed share tile of each point, one a row."""
         if not all(1 <= point <= MAX_POINT for point in points):  # f(0) is a plaintext block.
             raise ValueError(f"every point must be from 1 to {MAX_POINT}")
         powers = _build_powers(self.code, self.partition.side, tuple(points))
-        rows = coefficients.reshape(*coefficients.shape[:2], -1)
-        tiles = _view_or_allocate(out, (len(points), len(rows) * get_packed_size(rows.shape[2])), np.uint8)
-        return multiply_and_pack(powers, rows, tiles)
-
-
-def _view_or_allocate(out: Bytes | None, shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
-    """Return an array over the start of the flat buffer `out`, or a new one if `out` is None."""
-    size_bytes = math.prod(shape) * np.dtype(dtype).itemsize
-    if out is not None and out.nbytes < size_bytes:
-        raise ValueError(f"out must have at least {size_bytes} bytes, got {out.nbytes}")
-    return np.ndarray(shape, dtype, out)
+        return multiply_and_pack(powers, coefficients.reshape(*coefficients.shape[:2], -1))
 
 
 @lru_cache(maxsize=64)
