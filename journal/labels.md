@@ -45,14 +45,29 @@ only refuses, and never selects a layout. Rows and columns share the rule for co
 | 0 to 999, at 21fe8c3 | 0.0 | 0.0 | 0.0 | 0.0 |
 | 0 to 999 | 0.5 | 0.2 | 0.0 | 0.0 |
 | log-normal integers, at 21fe8c3 | 0.9 | 1.1 | 0.1 | 0.0 |
-| log-normal integers | 3.3 | 1.8 | 0.1 | 0.0 |
+| log-normal integers | 3.3 | 1.8 | 0.3 | 0.0 |
 
 Below a header, at most 1.1% are refused, and none were before. A margin of one digit for a row of codes would refuse
-`100,200 / 30,40`, so it is two.
+`100,200 / 30,40`, so it is two unless the file starts with three or more such numbers.
 
 `0,5 / 1,5` is as ambiguous as `1,2 / 3,4`. What separates them is the caller: without fractional bits or `as_float`, the decimal
 reading is an error, so only one reading is valid. Features with `as_float` are exempt, because the inner dimension checks their
 width. Halves and quarters are refused in any case.
+
+**Known tables in random spellings.** 12,000 tables of up to 3 x 4 values were written with random delimiters, quotes, decimal
+marks, titles, names and IDs, and read with no option. The table omits the 1,532 whose IDs were short numbers, which only the pair can reveal.
+
+| reader | right | refused | different from the table |
+|---|---|---|---|
+| 21fe8c3 | 7,095 | 2,596 | 777 |
+| with the header rules simplified, and the rule for years | 6,930 | 3,104 | 434 |
+| final | 7,606 | 2,772 | 90 |
+
+The first simplification was a wrong guess: it refused 261 files that had worked, such as R's one-column tables, and the existing
+tests all passed. The comparison also showed three misreads of 21fe8c3 that nobody had reported. A title above a headerless matrix
+was R's short header, so the first column became row IDs. `# export` was a header of two cells in a file of spaces, and NumPy's real
+`# a b` was not. Quoted numbers above unquoted ones were data. Of the remaining 90, those inspected were one or two numeric names with
+nothing to set them apart, and single lines in which a comma may be a decimal mark.
 
 **What cannot be detected.** If the other side is an array, nothing contradicts a header `7,3`, a second header row `7,3`, or
 short, unordered IDs in weights. Such a file is also a valid matrix, and it is read as one.

@@ -35,13 +35,17 @@ def split_header(
     first, rows = records[0], [row for row in records[1:] if any(row.cells)]
     omits_id_name = bool(rows) and _omits_id_name(first.cells, rows, delimiter)
     if has_header is None:
-        # R's names may all be numbers, but it quotes them, or writes none above the IDs.
-        is_quoted = first.first_line == delimiter.join(f'"{cell}"' for cell in first.cells)
-        has_header = (
-            (is_quoted and rows and rows[0].first_line[0] == '"' and rows[0].first_line[-1] != '"')
-            or (omits_id_name and _is_id(rows[0].cells[0]) and not _is_id(first.cells[0]))
-            or _is_header(description, first, rows)
-        )
+        # A title is a short row too, and spaces split it into cells.
+        if (
+            rows
+            and not any(records[1].cells)
+            and is_label(first.cells[0])
+            and (omits_id_name or delimiter == " ")
+        ):
+            raise _create_header_error(description, first)
+        has_r_names = _has_r_names(first, rows, delimiter, omits_id_name)
+        has_header = has_r_names or _is_header(description, first, rows)
+        omits_id_name &= has_r_names or len(first.cells) > 1 or delimiter.isspace()
     if not has_header:
         return None, records
     return [""] * omits_id_name + [first.cells[0].removeprefix("#").strip(), *first.cells[1:]], records[1:]
@@ -64,6 +68,14 @@ def _count_title_records(records: list[Record]) -> int:
             is_distinct = len(record.cells) > 1 or not any(records[index - 1].cells)
             return index if has_names and is_distinct else comment_count
     return min(comment_count, len(records) - 1)
+
+
+def _has_r_names(first: Record, rows: list[Record], delimiter: str, omits_id_name: bool) -> bool:
+    """R's names may all be numbers, but it quotes them, or writes none above the IDs."""
+    if first.first_line == delimiter.join(f'"{cell}"' for cell in first.cells):
+        return bool(rows) and not rows[0].first_line.endswith('"') and "," not in first.cells[-1]
+    is_short_row = _is_id(first.cells[0]) and not is_label(first.cells[-1])
+    return omits_id_name and _is_id(rows[0].cells[0]) and not is_short_row
 
 
 def _omits_id_name(names: list[str], rows: list[Record], delimiter: str) -> bool:
@@ -92,16 +104,21 @@ def _is_header(description: str, first: Record, rows: list[Record]) -> bool:
         is_data = not number_count
     elif is_label(corner):
         is_header = name_count > number_count or (_is_id_header(corner) and not _is_id_header(next_id))
-        is_data = not name_count and any(map(str.isdigit, corner)) and (not rows or is_label(next_id))
+        has_id = any(map(str.isdigit, corner)) and (not rows or is_label(next_id))
+        is_data = has_id and name_count <= (0 if rows else 1)  # In a single row, the ID counted as a name.
     else:
         is_header, is_data = False, not name_count and not is_counter(first.cells, [0])
     if not is_header and not is_data:
-        raise InvalidInputError(
-            f"{description}, line {first.line_number} ({format_names(first.cells)}) may be a header or data. "
-            "Set header=True if it holds column names, header=False if it holds data, "
-            "skip_rows for a title, or delimiter if its cells were not split."
-        )
+        raise _create_header_error(description, first)
     return bool(is_header)
+
+
+def _create_header_error(description: str, first: Record) -> InvalidInputError:
+    return InvalidInputError(
+        f"{description}, line {first.line_number} ({format_names(first.cells)}) is ambiguous. "
+        "Set header=True if it holds column names, header=False if it holds data, "
+        "skip_rows if it is a title, or delimiter if its cells were not split."
+    )
 
 
 def _is_id_header(cell: str) -> bool:

@@ -94,6 +94,8 @@ def _parse_records(lines: Sequence[str], first_line: int, delimiter: str) -> lis
     line_number = first_line
     for cells in parser:
         line = lines[line_number - first_line].strip(" \n")
+        if delimiter == " " and line.startswith("# "):  # The mark of a comment is no cell.
+            cells = [f"# {cells[1]}", *cells[2:]]
         if records or line:
             records.append(Record(line_number, [cell.strip() for cell in cells], line))
         line_number = first_line + parser.line_num
@@ -123,5 +125,6 @@ def _has_labels(description: str, rows: list[Record], index: int) -> bool:
     row = (padded_rows or label_rows)[0]
     raise InvalidInputError(
         f"{description}, line {row.line_number}: {row.cells[index]!r} is not a plain number, but other cells "
-        f"may be. Set id_column={index} if its column holds row IDs, or id_column=False if it holds values."
+        f"may be. Set id_column={index} if its column holds row IDs, id_column=False if it holds values, "
+        "or skip_rows if a title precedes the header."
     )

@@ -35,8 +35,9 @@ def check_first_row(
     description: str, line_number: int, values: list[list[str]], has_header: bool, has_ids: bool
 ) -> None:
     other_cells = [cell for row in values[1:] for cell in row]
+    margin = 1 if len(values[0]) > 2 and not has_header else 2
     # Among labelled weights, one feature's are often far above the others'.
-    has_codes = not (has_header and has_ids) and _stands_out(values[0], _CODE_PATTERN, other_cells, 2)
+    has_codes = not (has_header and has_ids) and _stands_out(values[0], _CODE_PATTERN, other_cells, margin)
     if has_codes or _counts_up(values[0], values[1]):
         skip_advice = f" and skip_rows={line_number - 1}" if has_header else ""
         raise InvalidInputError(
