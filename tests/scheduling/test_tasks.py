@@ -256,9 +256,7 @@ def test_a_stall_is_reported_if_too_few_workers_on_slow_links_take_their_shares(
     harness.add_job("j", reused="ab", limit="link")
     harness.deliver_shares(harness.keys[:5])
     harness.deliver_pieces(harness.keys[:5])
-    harness.advance(29.0)
-    assert not harness.stalls
-    harness.advance(10.0)
+    harness.advance(30.0)
     assert harness.stalls[-1] == 5
 
 

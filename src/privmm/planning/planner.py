@@ -33,6 +33,9 @@ _LARGE_RECOVERY_FRACTIONS = (0.75, 0.72, 0.69, 0.66, 0.63, 0.6)
 """These move fewer bytes and wait for slow workers, which pays where the coordinators' links are the limit.
 The rest of the fleet is slack for a malicious tenth and for reclaimed workers."""
 _MAX_KEPT_RECOVERY_FRACTION = 0.95
+FLEET_GROWTH_FACTOR = 1.5
+"""A fleet that has grown this much exceeds the holder limits. Its new sharings may as well have a new
+code."""
 _BATCH_CELL_COUNT = 72  # With many, a slow worker's last task is a small part of the time.
 _MIN_OPEN_CELL_COUNT = 16
 _MAX_BLOCK_WIDTH = 4096
@@ -56,6 +59,16 @@ class Factor(NamedTuple):
     """Jobs that are expected to use this matrix, this one included."""
     cached: tuple[Partition, ...] = ()
     """Partitions of its live sharings."""
+
+
+class BatchCode(NamedTuple):
+    """The code of a batch's earlier jobs, and the fleet that it was chosen for."""
+
+    code: Code
+    worker_count: int
+
+    def get_code(self, worker_count: int) -> Code | None:
+        return self.code if worker_count < FLEET_GROWTH_FACTOR * self.worker_count else None
 
 
 class Problem(NamedTuple):
@@ -130,9 +143,6 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
     if not is_within_limits(layout.a.range_count, layout.b.range_count, layout.a.part_count):
         raise _build_limit_error(fleet)  # Subdividing `problem.previous` added ranges.
     a, b = problem.get_factors(best.transposed)
-    # On slow links, a slow worker stays busy on some of several Bs.
-    fitting_count = (fleet.worker_memory_bytes // 2 - layout.a.resident_bytes) // layout.b.resident_bytes
-    interleave_count = max(1, min(_MAX_INTERLEAVE_COUNT, fitting_count)) if estimate.limit == "link" else 1
     limit = {"compute": "worker CPU", "link": "worker links", "trusted": "the coordinators"}[estimate.limit]
     reason = (
         f"K, P, L = {code.splits} needs {code.recovery_threshold} pieces a stripe from "
@@ -144,7 +154,17 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
         f"{estimate.swinging_s:.3g} s on a swinging fleet, and "
         f"{estimate.degraded_s:.3g} s with a tenth lying and half slowed 3x"
     )
-    return Choice(layout, estimate, interleave_count, reason)
+    return Choice(layout, estimate, _count_interleaved_jobs(layout, estimate, fleet), reason)
+
+
+def _count_interleaved_jobs(layout: Layout, estimate: Estimate, fleet: FleetSummary) -> int:
+    a_bytes, b_bytes = layout.a.resident_bytes, layout.b.resident_bytes
+    if a_bytes + b_bytes > _CACHE_FRACTION * fleet.worker_cache_bytes:
+        # Each job would send side a again, so a stripe serves all the Bs that fit before it is evicted.
+        return max(1, fleet.worker_cache_bytes // 2 // b_bytes)
+    # On slow links, a slow worker stays busy on some of several Bs.
+    fitting_count = (fleet.worker_memory_bytes // 2 - a_bytes) // b_bytes
+    return max(1, min(_MAX_INTERLEAVE_COUNT, fitting_count)) if estimate.limit == "link" else 1
 
 
 def is_within_limits(a_range_count: int, b_range_count: int, part_count: int) -> bool:

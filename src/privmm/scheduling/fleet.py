@@ -23,6 +23,8 @@ class FleetShard:
     is_responsive: bool = True
     reserved_bytes: int = 0
     cell_count: int = 0
+    progressed_at: float = 0.0
+    """When it last verified a piece."""
     queued_bytes: int = 0
     """The shares that it has yet to send: its last report, and the orders since."""
 
@@ -94,6 +96,8 @@ class Fleet:
         """The workers whose tasks count for nothing until they deliver a piece in time."""
         self.late = NO_WORKERS
         """The workers that have had a late task since their last piece."""
+        self.unresponsive = NO_WORKERS
+        """The workers that have stalled a plan since their last piece. New plans do not count on them."""
         self.pace = measure_pace([])
         self.max_malicious_count = 0
         self._workers_by_index: dict[int, FleetWorker] = {}
@@ -112,6 +116,7 @@ class Fleet:
         self.usable -= worker.as_set
         self.overdue -= worker.as_set
         self.late -= worker.as_set
+        self.unresponsive -= worker.as_set
         for shard in self.shards.values():
             shard.workers -= worker.as_set
 

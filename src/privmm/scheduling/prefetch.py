@@ -1,7 +1,6 @@
 """The order in which reused shares are sent, ahead of the tasks that need them."""
 
 import itertools
-from collections.abc import Iterator
 
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet
@@ -39,8 +38,10 @@ class Prefetcher:
     def order_shares(self, now: float) -> None:
         if self._shares.receptive_workers - self._satisfied:
             self._order_lookahead()
-        for cell in self._window.collecting if self._shares.receptive_workers else ():
-            if cell.reused and cell.spare_count > 0:
+        if self._shares.receptive_workers:
+            cells = [cell for cell in self._window.collecting if cell.reused and cell.spare_count > 0]
+            # The shares of further cells would evict those of the first.
+            for cell in cells[: max(1, self._count_cells_in_reach([cell.reused for cell in cells]))]:
                 self._add_holders(cell, now)
 
     def _order_lookahead(self) -> None:
@@ -54,7 +55,7 @@ class Prefetcher:
         self._satisfied |= workers & self._shares.free_links
 
     def _build_lookahead(self) -> None:
-        demands, previous_waves = list(self._iterate_lookahead()), self._waves
+        demands, previous_waves = self._list_next_demands(), self._waves
         self._waves, self._refresh_countdown = {}, len(demands)
         for limit, policy in self._policies.items():
             policy.set_lookahead([demand for demand in demands if demand.job.spec.limit == limit])
@@ -64,10 +65,8 @@ class Prefetcher:
         for share in self._waves.keys() - previous_waves.keys():
             share.holders.dropped = NO_WORKERS  # They evicted it while no cell was near.
 
-    def _iterate_lookahead(self) -> Iterator[Demand]:
-        """Yield the next cells, as far as the workers' caches reach."""
-        window, seen = self._window, set[Share]()
-        remaining_bytes = tuning.LOOKAHEAD_CACHE_FRACTION * self._fleet.pace.cache_bytes
+    def _list_next_demands(self) -> list[Demand]:
+        window = self._window
         demands = itertools.chain(
             (Demand(cell.job, cell.reused) for cell in window.collecting if cell.spare_count > 0),
             (
@@ -77,14 +76,20 @@ class Prefetcher:
                 for part_index in range(job.spec.layout.a.part_count)
             ),
         )
-        for demand in itertools.islice(demands, tuning.MAX_LOOKAHEAD_CELL_COUNT):
-            for share in demand.shares:
-                remaining_bytes -= 0 if share in seen else share.spec.resident_bytes
-                seen.add(share)
+        nearest = [item for item in itertools.islice(demands, tuning.MAX_LOOKAHEAD_CELL_COUNT) if item.shares]
+        return nearest[: self._count_cells_in_reach([demand.shares for demand in nearest])]
+
+    def _count_cells_in_reach(self, cell_shares: list[list[Share]]) -> int:
+        """Return how many of the first cells have shares that fit the workers' caches together."""
+        remaining_bytes, seen = tuning.LOOKAHEAD_CACHE_FRACTION * self._fleet.pace.cache_bytes, set[Share]()
+        for index, shares in enumerate(cell_shares):
+            for share in shares:
+                if share not in seen:
+                    seen.add(share)
+                    remaining_bytes -= share.spec.resident_bytes
             if remaining_bytes < 0:
-                return
-            if demand.shares:
-                yield demand
+                return index
+        return len(cell_shares)
 
     def _order_waves(self) -> WorkerSet:
         """Send each share in few waves, since each builds the masks again. Return who awaits no wave.

@@ -20,8 +20,8 @@ from privmm.scheduling.fleet import Fleet, FleetShard
 from privmm.scheduling.policies import create_policies
 from privmm.scheduling.prefetch import Prefetcher
 from privmm.scheduling.queues import TaskQueues
+from privmm.scheduling.replanning import PlanReviewer
 from privmm.scheduling.shares import ShareTracker
-from privmm.scheduling.stalls import StallDetector
 from privmm.scheduling.state import Block, Cell, Share
 from privmm.scheduling.tasks import TaskAssigner
 from privmm.scheduling.window import Window
@@ -40,7 +40,7 @@ class Scheduler:
         self.deadlines = Deadlines(self.fleet, self._queues)
         policies = create_policies(self.fleet, self._shares)
         self._tasks = TaskAssigner(self.fleet, self._shares, self._queues, policies, outbox)
-        self._stalls = StallDetector(self.fleet, self._shares, self.window, policies, outbox)
+        self._reviewer = PlanReviewer(self.fleet, self._shares, self._queues, self.window, policies, outbox)
         self._prefetcher = Prefetcher(self.fleet, self._shares, self.window, policies)
         self._update_at = 0.0
         """When the fleet's membership and pace are next derived."""
@@ -59,7 +59,8 @@ class Scheduler:
         for cell in timed_cells:
             if cell.check_at <= now or have_deadlines_moved:
                 self.deadlines.check_tasks(cell, now)
-                self._stalls.check_cell(cell, now)
+                self._reviewer.check_cell(cell, now)
+        self._reviewer.review_jobs(now)
         self._tasks.assign_tasks(cells, now)
         self.window.add_early_cells()
         self._tasks.assign_early_tasks(self.window.early_cells.values(), now)
@@ -242,7 +243,7 @@ class Scheduler:
             self._revoke_tasks(share, workers)
             self._shares.cancel_share(share, workers)
             if is_refused:
-                share.holders.refused |= workers
+                share.holders.sharing_set.refused |= workers
 
     def _update_membership(self) -> None:
         usable, shards = self.fleet.usable, self.fleet.live_shards
@@ -263,7 +264,9 @@ class Scheduler:
             if may_recover and now < self.deadlines.get_deadlines(cell, assignment)[1]:
                 self._queues.set_overdue(worker, False)
         self._queues.add_credit(worker)
+        worker.delivered_at = now
         self.fleet.late -= worker.as_set
+        self.fleet.unresponsive -= worker.as_set
         cell.assigned |= worker.as_set
         if is_used:
             cell.delivered |= worker.as_set
@@ -275,8 +278,9 @@ class Scheduler:
         return latency_s
 
     def _count_piece(self, cell: Cell, latency_s: float, now: float) -> None:
+        assert cell.block
         bisect.insort(cell.latencies_s, latency_s)
-        cell.progressed_at = cell.job.progressed_at = now
+        cell.progressed_at = cell.block.shard.progressed_at = cell.job.progressed_at = now
         cell.missing_count -= 1
         if len(cell.latencies_s) == self.deadlines.get_quorum(cell):
             cell.check_at = now

@@ -14,7 +14,7 @@ from privmm.protocol.specs import ShareSpec
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet, FleetShard
 from privmm.scheduling.segments import SegmentDispatcher
-from privmm.scheduling.state import Holders, Job, Share
+from privmm.scheduling.state import Holders, Job, Share, SharingSet
 from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
 
 _PACKED_FRACTION = 12 / 16
@@ -38,8 +38,7 @@ class Downlink:
 class ShareTracker:
     def __init__(self, fleet: Fleet, outbox: Outbox, traffic: defaultdict[str, Counters]) -> None:
         self._fleet, self._outbox, self._traffic = fleet, outbox, traffic
-        self._holders: dict[str, dict[str, Holders]] = {}
-        """By set ID and sharing ID. Workers name sharings here before any job does."""
+        self._sets = defaultdict[str, SharingSet](SharingSet)
         self._shares: dict[str, Share] = {}
         self.dispatcher = SegmentDispatcher(fleet, outbox)
         self._paused_until: dict[FleetWorker, float] = {}
@@ -70,6 +69,10 @@ class ShareTracker:
     def find_share(self, sharing_id: str) -> Share | None:
         return self._shares.get(sharing_id)
 
+    def find_set(self, set_id: str) -> SharingSet:
+        """Return an empty set for an unknown ID, and keep no record of it."""
+        return self._sets.get(set_id) or SharingSet()
+
     def add_worker(self, worker: FleetWorker, sharing_ids: Iterable[str]) -> None:
         self.downlinks[worker] = Downlink()
         self.free_links |= worker.as_set
@@ -86,30 +89,30 @@ class ShareTracker:
         self.free_links -= worker.as_set
         self.open_links -= worker.as_set
         self.paused -= worker.as_set
-        for set_id, group in list(self._holders.items()):
-            for sharing_id, holders in list(group.items()):
+        for set_id, sharing_set in list(self._sets.items()):
+            sharing_set.refused -= worker.as_set
+            for sharing_id, holders in list(sharing_set.holders.items()):
                 holders.held -= worker.as_set
                 holders.held_or_pending -= worker.as_set
                 holders.recipients -= worker.as_set
                 holders.dropped -= worker.as_set
-                holders.refused -= worker.as_set
                 if not holders.held and sharing_id not in self._shares:
-                    del group[sharing_id]
-            if not group:
-                del self._holders[set_id]
+                    del sharing_set.holders[sharing_id]
+            if not sharing_set.holders:
+                del self._sets[set_id]
 
     def forget_sets(self, set_ids: list[str]) -> None:
         """No job may use the sets any more."""
         workers = NO_WORKERS
         for set_id in set_ids:
-            for sharing_id, holders in self._holders.pop(set_id, {}).items():
+            for sharing_id, holders in self._sets.pop(set_id, SharingSet()).holders.items():
                 workers |= holders.held | holders.recipients
                 if share := self._shares.pop(sharing_id, None):
                     self.cancel_share(share, holders.pending)
         self._outbox.send_to_workers(self._fleet.list_keys(workers), Forget(set_ids))
 
     def reset_drops(self, set_id: str) -> None:
-        for holders in self._holders.get(set_id, {}).values():
+        for holders in self.find_set(set_id).holders.values():
             holders.dropped = NO_WORKERS
 
     def move_segments(self, lost_shard: FleetShard) -> None:
@@ -149,7 +152,7 @@ class ShareTracker:
 
     def drop_share(self, worker: FleetWorker, sharing_id: str, is_in_use: bool, now: float) -> None:
         """Record a cache miss. A worker that loses shares in use, and delivers no piece, gets ever fewer."""
-        holders = self._holders.get(get_set_id(sharing_id), {}).get(sharing_id)
+        holders = self.find_set(get_set_id(sharing_id)).holders.get(sharing_id)
         if holders is None or worker not in holders.held_or_pending:
             return
         if share := self._shares.get(sharing_id):
@@ -173,7 +176,8 @@ class ShareTracker:
         return min(self._paused_until.values(), default=math.inf)
 
     def _get_holders(self, sharing_id: str) -> Holders:
-        return self._holders.setdefault(get_set_id(sharing_id), {}).setdefault(sharing_id, Holders())
+        sharing_set = self._sets[get_set_id(sharing_id)]
+        return sharing_set.holders.setdefault(sharing_id, Holders(sharing_set))
 
     def _end_fetch(self, worker: FleetWorker, share: Share) -> str:
         share.holders.held_or_pending -= worker.as_set

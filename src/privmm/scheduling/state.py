@@ -16,17 +16,26 @@ Priority = tuple[int, tuple[int, ...], int, int]
 
 
 @dataclass(eq=False)
+class SharingSet:
+    """The sharings of one matrix under one plan. They have one holder limit."""
+
+    holders: dict[str, "Holders"] = field(default_factory=dict)
+    """By sharing ID. Workers name sharings here before any job does."""
+    refused: WorkerSet = NO_WORKERS
+    """The workers beyond the holder limit."""
+
+
+@dataclass(eq=False)
 class Holders:
     """The workers that have to do with one sharing."""
 
+    sharing_set: SharingSet
     held: WorkerSet = NO_WORKERS
     held_or_pending: WorkerSet = NO_WORKERS
     recipients: WorkerSet = NO_WORKERS
     """All that it was ever ordered for. One whose transfer was cancelled keeps the tiles that arrived."""
     dropped: WorkerSet = NO_WORKERS
     """Those that lost it since a job last finished with it. They get it again only if a cell needs them."""
-    refused: WorkerSet = NO_WORKERS
-    """Those beyond its holder limit."""
 
     @property
     def pending(self) -> WorkerSet:
@@ -35,7 +44,7 @@ class Holders:
     @property
     def ineligible(self) -> WorkerSet:
         """Those that do not get it ahead of need."""
-        return self.dropped | self.refused
+        return self.dropped | self.sharing_set.refused
 
 
 @dataclass(eq=False)
@@ -180,7 +189,7 @@ class Cell:
 
     def find_eligible_workers(self, fleet: Fleet) -> WorkerSet:
         """Return the usable workers that have the memory for its shares, and may hold them."""
-        refused = self.a.holders.refused | self.b.holders.refused
+        refused = self.a.holders.sharing_set.refused | self.b.holders.sharing_set.refused
         return fleet.find_fitting_workers(self.operand_bytes) - refused
 
     def count_task(self, timing: Timing, count: int) -> None:

@@ -49,7 +49,10 @@ class TaskAssigner:
         """Latency is all that matters, so busy workers serve it too, and it starts with spare tasks."""
         extra_count = 0 if cell.assigned else int(tuning.EXPRESS_SPARE_FRACTION * cell.recovery_threshold)
         a, b = cell.a.holders.held, cell.b.holders.held
-        self._add_tasks(cell, cell.spare_count + extra_count, now, a & b, a | b, self._fleet.usable)
+        usable = self._fleet.usable
+        timely = usable - self._fleet.overdue
+        count = cell.spare_count + extra_count
+        self._add_tasks(cell, count, now, timely & a & b, timely & (a | b), timely, usable)
 
     def _assign_to_holders(self, cell: Cell, now: float) -> None:
         """A worker with room gets the most urgent cell that lacks tasks, and whose reused shares it holds."""

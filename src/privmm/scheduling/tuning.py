@@ -84,7 +84,7 @@ about 100 cells, which evens out speeds that change by the minute."""
 MAX_EARLY_CELL_COUNT = 256
 """Bounds the cost of `advance` where pieces are small."""
 
-# Stalls.
+# New plans.
 
 STALL_TIMEOUT_S = 2.0
 """The least wait before a new plan. A worker reconnects in less."""
@@ -93,6 +93,8 @@ STALL_FACTOR = 2 * OVERDUE_FACTOR
 replacement."""
 TRANSFER_TIMEOUT_S = 30.0
 """The most that the shares of other cells add to the wait. A worker that takes none keeps them in transit."""
+MAX_REFUSED_FRACTION = 0.05
+"""Of the fleet. If holder limits shut out more, new sharings are considered."""
 
 # Shares.
 

@@ -13,6 +13,8 @@ class FleetWorker:
         self.index = index
         """Its position in every WorkerSet. A later worker reuses it, so a leaver must leave every set."""
         self.status = status
+        self.delivered_at = 0.0
+        """When its last piece was verified."""
         self.as_set = WorkerSet(1 << index)
 
 

@@ -7,7 +7,7 @@ from collections import OrderedDict
 from collections.abc import Hashable, Sequence
 
 from privmm.coding.masks import draw_keys
-from privmm.coding.parameters import Code, Partition
+from privmm.coding.parameters import Partition
 from privmm.coordinator.context import Context
 from privmm.coordinator.control import job_records
 from privmm.coordinator.control.holders import count_eligible_workers
@@ -30,11 +30,12 @@ _MAX_BATCH_COUNT = 1024
 class JobPlanner:
     def __init__(self, context: Context, sharings: SharingIndex) -> None:
         self._config, self._catalog, self._sharings = context.config, context.catalog, sharings
-        self._batch_codes = OrderedDict[Hashable, Code]()
+        self._batch_codes = OrderedDict[Hashable, planner.BatchCode]()
         self._report: FleetReport | None = None
         self._holder_ids: set[bytes] = set()
         self.usable_count = 0
         """The distinct points of the workers that take tasks."""
+        self._responsive_count = 0
 
     def set_fleet(self, report: FleetReport) -> None:
         workers = [worker for worker in report.workers if worker.is_usable]
@@ -43,6 +44,7 @@ class JobPlanner:
             {get_holder_id(worker.name, worker.point) for worker in workers},
         )
         self.usable_count = len({worker.point for worker in workers}) if report.is_settled else 0
+        self._responsive_count = self.usable_count - report.unresponsive_count
 
     def summarize_fleet(self, max_worker_count: int | None = None) -> FleetSummary:
         report, excluded_count = self._report, len(self._catalog.get_all(ExclusionRecord))
@@ -86,8 +88,9 @@ class JobPlanner:
         sets, batch = self._list_usable_sets(job, unsaved_sets), self._get_batch_key(job)
         problem = self._build_problem(job, sets, has_reported_block)
         choice = planner.plan_product(problem, self._summarize_fleet_for_job(job))
-        if (job.worker_limit or self.usable_count) >= self.usable_count:  # A stall sets no code for others.
-            self._batch_codes[batch] = choice.layout.code
+        is_for_whole_fleet = (job.worker_limit or self.usable_count) >= self._responsive_count
+        if is_for_whole_fleet and choice.layout.code != problem.batch_code:
+            self._batch_codes[batch] = planner.BatchCode(choice.layout.code, self.usable_count)
         if len(self._batch_codes) > _MAX_BATCH_COUNT:
             self._batch_codes.popitem(last=False)
         new_sets: list[SharingSetRecord] = []
@@ -164,13 +167,14 @@ class JobPlanner:
 
         now, (left, right), policy = time.time(), self._get_inputs(job), get_policy(self._catalog)
         has_results = has_reported_block or bool(job_records.list_results(self._catalog, job))
+        batch_code = self._batch_codes.get(self._get_batch_key(job))
         return planner.Problem(
             left=build_factor(left, True, job.a_use_count),
             right=build_factor(right, False, job.b_use_count),
             inner=job.shape[1],
             prime_count=self._count_primes(job),
             stores_masks=policy.entropy_device is not None,
-            batch_code=self._batch_codes.get(self._get_batch_key(job)),
+            batch_code=batch_code.get_code(self.usable_count) if batch_code else None,
             previous=job.plan.layout if job.plan and has_results else None,
             min_stripe_count=1 if has_results else self._count_stripes_after_expiry(job.plan, now),
             has_consumer=job.consumer_id is not None,
@@ -178,7 +182,9 @@ class JobPlanner:
 
     def _summarize_fleet_for_job(self, job: JobRecord) -> FleetSummary:
         """After a stall, the plan must also fit the smallest of the workers that any plan needs."""
-        fleet = self.summarize_fleet(job.worker_limit)
+        fleet = self.summarize_fleet(
+            job.worker_limit or max(self._responsive_count, self.get_min_worker_count(job))
+        )
         if job.worker_limit is None or self._report is None:
             return fleet
         sizes = (worker.memory_bytes for worker in self._report.workers if worker.is_usable)

@@ -15,6 +15,7 @@ from privmm.protocol.commands import CloseBlock, Message, ShardCommand, WorkerCo
 from privmm.protocol.identity import Identity
 from privmm.protocol.specs import Run
 from privmm.scheduling.scheduler import Scheduler
+from privmm.scheduling.worker_set import NO_WORKERS
 
 _MIN_ADVANCE_INTERVAL_S = 0.001
 _MAX_ADVANCE_INTERVAL_S = 0.008
@@ -42,7 +43,7 @@ class Term:
         self._expected_shard_count = 0
         self._is_settled = self._is_closed = self._is_report_scheduled = False
         self._reported_fleet: tuple[object, ...] = ()
-        self._reported_at = 0.0
+        self._reported_at, self._reported_unresponsive = 0.0, NO_WORKERS
 
     def close(self) -> None:
         self._is_closed = True
@@ -110,6 +111,8 @@ class Term:
 
     def report_stall(self, run: Run, responsive_count: int) -> None:
         if self._is_settled:
+            if self._scheduler.fleet.unresponsive != self._reported_unresponsive:
+                self._report_fleet()  # The next plan depends on it.
             self._send_to_main(messages.PlanStalled(self.epoch, run, responsive_count))
 
     def _receive_from_shard(self, event: messages.ShardEvent | None) -> None:
@@ -153,6 +156,7 @@ class Term:
 
     def _report_fleet(self) -> None:
         fleet, self._reported_at, self._is_report_scheduled = self._scheduler.fleet, time.monotonic(), False
+        self._reported_unresponsive = fleet.unresponsive
         linked_count = max((len(shard.worker_keys) for shard in fleet.shards.values()), default=0)
         self._is_settled |= self._reported_at > self._started_at + _SETTLE_TIMEOUT_S or (
             len(fleet.live_shards) >= self._expected_shard_count and len(fleet.usable) >= linked_count > 0
@@ -161,7 +165,13 @@ class Term:
         reports = self._workers.list_reports()
         self._send_to_main(
             messages.FleetReport(
-                self.epoch, reports, fleet.pace, len(fleet.live_shards), memory_bytes, self._is_settled
+                self.epoch,
+                reports,
+                fleet.pace,
+                len(fleet.live_shards),
+                memory_bytes,
+                self._is_settled,
+                len(fleet.usable & fleet.unresponsive),
             )
         )
 

@@ -10,11 +10,18 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from privmm.coding.geometry import SharingGeometry, get_set_id
-from privmm.coding.parameters import Code, Layout, Partition
+from privmm.coding.parameters import Layout, Partition
 from privmm.config import DEFAULT_MAX_HOLDER_RATIO
 from privmm.coordinator.messages import CellOpened, PiecesChecked
 from privmm.planning.cost_model import LinkRates
-from privmm.planning.planner import Choice, Factor, Problem, get_min_recovery_threshold, plan_product
+from privmm.planning.planner import (
+    BatchCode,
+    Choice,
+    Factor,
+    Problem,
+    get_min_recovery_threshold,
+    plan_product,
+)
 from privmm.protocol import messages
 from privmm.protocol.commands import Message, ShardCommand, Task, WorkerCommand
 from privmm.protocol.counters import Counters
@@ -61,7 +68,7 @@ class SimulatedJob(NamedTuple):
 class SimulatedBatch:
     def __init__(self, jobs: Sequence[SimulatedJob]) -> None:
         self.use_counts = Counter(key for job in jobs for key in (job.a_id, job.b_id))
-        self.code: Code | None = None
+        self.code: BatchCode | None = None
 
 
 @dataclass
@@ -100,6 +107,7 @@ class SimulatedCluster:
         self.byte_counts = Counter[str]()
         """What the coordinators' links carried, by kind. Traffic between two of them counts at both."""
         self.task_count, self.wave_counts = 0, Counter[SegmentSpec]()
+        self.new_plan_count = 0
         self.scheduler_cpu_s = 0.0
         """Real CPU time, in the scheduler's own code."""
         self.choices: dict[str, Choice] = {}
@@ -289,6 +297,7 @@ class SimulatedCluster:
     def _replan_job(self, run: Run, responsive_count: int) -> None:
         if (job := self.scheduler.window.jobs.get(run.run_id)) and job.spec.run == run:
             self.scheduler.remove_job(run.run_id)
+            self.new_plan_count += 1
             self._jobs[run.run_id].worker_limit = responsive_count
             self._queue.set_running(run.run_id, False)
             self._start_jobs()
@@ -330,14 +339,16 @@ class SimulatedCluster:
             )
             for key, width in ((job.a_id, job.shape[0]), (job.b_id, job.shape[2]))
         )
-        usable_count = min(len(keys), active.worker_limit or len(keys))
+        responsive_count = len(fleet.usable - fleet.unresponsive)
+        usable_count = min(len(keys), active.worker_limit or responsive_count)
+        batch_code = batch.code.get_code(len(keys)) if batch.code else None
         choice = self.choices[run_id] = plan_product(
             Problem(
                 left,
                 right,
                 job.shape[1],
                 PRIME_COUNT,
-                batch_code=batch.code,
+                batch_code=batch_code,
                 previous=active.layout if active.finished_regions else None,
                 has_consumer=job.consumer_id is not None,
             ),
@@ -350,7 +361,8 @@ class SimulatedCluster:
             )._replace(shard_rates=settings.shard_rates),
         )
         layout, position = choice.layout, self._queue.get_position(run_id)
-        batch.code = layout.code if usable_count == len(keys) else batch.code
+        if usable_count >= responsive_count and layout.code != batch_code:
+            batch.code = BatchCode(layout.code, len(keys))
         active.layout, active.worker_limit = layout, None
         a, b = (right, left) if layout.a.transposed else (left, right)
 

@@ -1,0 +1,141 @@
+"""When a job needs a new plan: for fewer workers, or with sharings that newcomers may hold.
+
+A new plan sends every share again, so a fleet that is only overloaded must never cause one.
+"""
+
+import math
+import statistics
+
+from privmm.protocol.commands import Outbox
+from privmm.protocol.specs import count_task_macs
+from privmm.scheduling import tuning
+from privmm.scheduling.fleet import Fleet
+from privmm.scheduling.policies import Policies
+from privmm.scheduling.queues import TaskQueues
+from privmm.scheduling.shares import ShareTracker
+from privmm.scheduling.state import Cell, Job, SharingSet
+from privmm.scheduling.window import Window
+from privmm.scheduling.worker_set import NO_WORKERS, WorkerSet
+
+
+class PlanReviewer:
+    def __init__(
+        self,
+        fleet: Fleet,
+        shares: ShareTracker,
+        queues: TaskQueues,
+        window: Window,
+        policies: Policies,
+        outbox: Outbox,
+    ) -> None:
+        self._fleet, self._shares, self._window = fleet, shares, window
+        self._queues, self._policies, self._outbox = queues, policies, outbox
+        self._review_at = 0.0
+
+    def check_cell(self, cell: Cell, now: float) -> None:
+        """Report a cell that needs more workers than fit its shares, may hold them, or answer."""
+        if cell.missing_count <= 0:
+            return
+        fleet, run, threshold = self._fleet, cell.job.spec.run, cell.recovery_threshold
+        workers = cell.find_eligible_workers(fleet) | cell.delivered
+        if len(workers) < threshold:
+            # Workers that have left may return. Those that are present but ineligible stay so.
+            if len(fleet.usable) >= threshold or now > cell.progressed_at + tuning.STALL_TIMEOUT_S:
+                self._outbox.report_stall(run, len(fleet.usable))
+        elif cell.progressed_at < (silent_since := now - self._get_timeout(cell)):
+            is_first_served = cell is self._window.collecting[0] and bool(cell.latencies_s)
+            hung = self._find_hung_workers(silent_since) if is_first_served else NO_WORKERS
+            if len(workers - hung) < threshold:
+                self._mark_unresponsive(hung)
+                self._outbox.report_stall(run, len(fleet.usable - fleet.unresponsive))
+            elif self._is_fleet_silent(cell, silent_since):
+                if cell.latencies_s:  # Otherwise the cause may be on the trusted side.
+                    self._mark_unresponsive(WorkerSet.from_workers(cell.assignments))
+                self._outbox.report_stall(run, len(cell.latencies_s))
+
+    def review_jobs(self, now: float) -> None:
+        """Report the jobs whose plans no longer suit the fleet, without waiting for each to stall."""
+        if now < self._review_at:
+            return
+        self._review_at = now + tuning.MAX_CHECK_INTERVAL_S
+        fleet, jobs = self._fleet, self._window.jobs.values()
+        responsive_count = len(fleet.usable - fleet.unresponsive)
+        outdated = [job for job in jobs if fleet.unresponsive and job.recovery_threshold > responsive_count]
+        max_refused_count = tuning.MAX_REFUSED_FRACTION * len(fleet.usable)
+        # Where the coordinators are the limit, more workers would gain nothing.
+        exclusive = [
+            job
+            for job in jobs
+            if job.spec.limit != "trusted" and len(self._find_refused_workers(job)) > max_refused_count
+        ]
+        if exclusive and self._does_resharing_pay(exclusive):
+            outdated += exclusive
+        for job in outdated:
+            self._outbox.report_stall(job.spec.run, responsive_count)
+
+    def _find_refused_workers(self, job: Job) -> WorkerSet:
+        a, b = (self._shares.find_set(set_id) for set_id in (job.spec.run.a_set_id, job.spec.run.b_set_id))
+        return (a.refused | b.refused) & self._fleet.usable
+
+    def _does_resharing_pay(self, jobs: list[Job]) -> bool:
+        """Whether the refused workers would save more time than it takes to send the held shares again."""
+        fleet, set_sizes = self._fleet, dict[SharingSet, int]()
+        for job in jobs:
+            for share in self._window.list_reused_shares(job, 0, 0):
+                sharing_set = share.holders.sharing_set
+                held_count = sum(bool(holders.held) for holders in sharing_set.holders.values())
+                set_sizes[sharing_set] = held_count * share.spec.packed_bytes
+        shard_rate = tuning.SHARD_BYTES_PER_SECOND * len(fleet.live_shards) / len(fleet.usable)
+        transfer_s = sum(set_sizes.values()) / min(fleet.pace.link_bytes_per_second, shard_rate)
+        return sum(map(self._estimate_saved_time, jobs)) > transfer_s + tuning.STALL_TIMEOUT_S
+
+    def _estimate_saved_time(self, job: Job) -> float:
+        """Return the time to finish on the eligible workers, less that to finish or redo each cell on all."""
+        pace, usable_count = self._fleet.pace, len(self._fleet.usable)
+        a, b = self._window.get_block_shares(job, 0, 0)
+        task_s = count_task_macs(a.spec, b.spec) / pace.macs_per_second / statistics.mean(pace.thread_counts)
+        cells = [cell for block in job.blocks.values() for cell in block.cells]
+        task_count = job.recovery_threshold * (len(cells) + len(job.pending) * job.spec.layout.a.part_count)
+        missing_count = task_count - sum(len(cell.latencies_s) for cell in cells)
+        eligible_count = max(1, usable_count - len(self._find_refused_workers(job)))
+        return task_s * (missing_count / eligible_count - task_count / usable_count)
+
+    def _find_hung_workers(self, silent_since: float) -> WorkerSet:
+        """Return those that deliver nothing, though they have a task, its shares, and a shard that works."""
+        hung = NO_WORKERS
+        for cell in self._window.collecting:
+            if cell.block and cell.block.shard.progressed_at > silent_since and not cell.is_backlogged:
+                silent = WorkerSet.from_workers(
+                    worker
+                    for worker, assignment in cell.assignments.items()
+                    if max(worker.delivered_at, assignment.assigned_at) < silent_since
+                )
+                hung |= silent & cell.a.holders.held & cell.b.holders.held
+        return hung
+
+    def _mark_unresponsive(self, workers: WorkerSet) -> None:
+        self._fleet.unresponsive |= workers
+        for worker in self._fleet.iterate_workers(workers):
+            self._queues.set_overdue(worker, True)
+
+    def _is_fleet_silent(self, cell: Cell, silent_since: float) -> bool:
+        """Whether no job that needs as many workers as `cell` gets any piece."""
+        return all(
+            job.progressed_at < silent_since
+            for job in self._window.jobs.values()
+            if job.recovery_threshold >= cell.recovery_threshold and job.is_express == cell.job.is_express
+        )
+
+    def _get_timeout(self, cell: Cell) -> float:
+        slowest_piece_s = cell.latencies_s[-1] if cell.latencies_s else 0.0
+        timeout_s = max(tuning.STALL_TIMEOUT_S, tuning.STALL_FACTOR * slowest_piece_s)
+        if cell.job.is_express and not cell.has_shares_in_transit:
+            return timeout_s
+        # The workers that the cell needs may be downloading its shares, or those of other cells. In the worst
+        # case, one link's speed is all that the shards have for the shares in transit.
+        s_per_byte = tuning.STALL_FACTOR / self._fleet.pace.link_bytes_per_second
+        transit_s = s_per_byte * self._shares.transit_bytes
+        has_slow_links = self._policies[cell.job.spec.limit].has_slow_links
+        if has_slow_links and not self._shares.in_transit <= {cell.a, cell.b}:
+            transit_s = math.inf
+        return max(timeout_s, min(transit_s, tuning.TRANSFER_TIMEOUT_S), s_per_byte * cell.operand_bytes)
