@@ -13,7 +13,10 @@ from privmm.scheduling.tuning import SHARD_BYTES_PER_SECOND
 _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 4 << 20, 12 << 20
 _TYPICAL_TILE_BYTES = 1 << 19
 _MIN_TRANSFER_BYTES = 1 << 13
-_POLL_INTERVAL_S = 0.004
+_MIN_POLL_INTERVAL_S, _MAX_POLL_INTERVAL_S = 0.004, 0.025
+_REFILL_FRACTION = 2 / 3
+"""A full window takes tiles again once it has drained to this. Each poll costs system calls for every tile in
+transit, so the interval adapts until one poll finds the window between this and half of it."""
 _MAX_TRANSFER_S = 0.4
 """A tile that takes longer is on a slow or silent worker's link, and no longer counts."""
 
@@ -22,6 +25,8 @@ class SendWindow:
     def __init__(self) -> None:
         self._transfers: list[tuple[WorkerSession, int, float]] = []
         self._size_bytes, self._limit_bytes = 0, _MIN_WINDOW_BYTES
+        self._poll_interval_s = _MIN_POLL_INTERVAL_S
+        self._poll_lock = asyncio.Lock()
 
     def set_link_rate(self, link_bytes_per_second: float) -> None:
         """Use no more connections than fill the link, because etcd and the clients get one's share of it."""
@@ -29,18 +34,29 @@ class SendWindow:
         self._limit_bytes = min(max(size_bytes, _MIN_WINDOW_BYTES), _MAX_WINDOW_BYTES)
 
     async def wait_for_room(self) -> None:
-        while self._size_bytes > self._limit_bytes:
-            since = time.monotonic() - _MAX_TRANSFER_S
-            self._transfers = [
-                (session, remaining_bytes, sent_at)
-                for session, size_bytes, sent_at in self._transfers
-                if sent_at > since and (remaining_bytes := min(size_bytes, session.get_bytes_in_transit()))
-            ]
-            self._size_bytes = sum(size_bytes for _, size_bytes, _ in self._transfers)
-            if self._size_bytes > self._limit_bytes * 3 // 4:
-                await asyncio.sleep(_POLL_INTERVAL_S)
+        async with self._poll_lock:
+            if self._size_bytes <= self._limit_bytes:
+                return
+            refill_bytes = _REFILL_FRACTION * self._limit_bytes
+            self._update_transfers()
+            while self._size_bytes > refill_bytes:
+                await asyncio.sleep(self._poll_interval_s)
+                self._update_transfers()
+                if self._size_bytes > refill_bytes:
+                    self._poll_interval_s = min(1.5 * self._poll_interval_s, _MAX_POLL_INTERVAL_S)
+                elif self._size_bytes < refill_bytes / 2:
+                    self._poll_interval_s = max(self._poll_interval_s / 2, _MIN_POLL_INTERVAL_S)
 
     def add_transfer(self, session: WorkerSession, size_bytes: int) -> None:
         size_bytes = max(size_bytes, _MIN_TRANSFER_BYTES)  # Bounds the length of the list.
         self._transfers.append((session, size_bytes, time.monotonic()))
         self._size_bytes += size_bytes
+
+    def _update_transfers(self) -> None:
+        since = time.monotonic() - _MAX_TRANSFER_S
+        self._transfers = [
+            (session, remaining_bytes, sent_at)
+            for session, size_bytes, sent_at in self._transfers
+            if sent_at > since and (remaining_bytes := min(size_bytes, session.get_bytes_in_transit()))
+        ]
+        self._size_bytes = sum(size_bytes for _, size_bytes, _ in self._transfers)
