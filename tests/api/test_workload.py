@@ -5,7 +5,7 @@ import time
 import msgspec
 import pytest
 
-from privmm.coordinator.api.workload import SPEED_WINDOW_S, Series, WorkloadMeter
+from privmm.coordinator.api.monitoring.workload import SPEED_WINDOW_S, Series, WorkloadMeter
 from privmm.coordinator.telemetry import Telemetry
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.catalog import Catalog

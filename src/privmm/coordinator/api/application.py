@@ -14,18 +14,17 @@ from privmm.coordinator.api import (
     enrollment,
     jobs,
     matrices,
-    monitoring,
     npy_streams,
     operations,
-    overview,
     policy,
-    reports,
     retirements,
+    streams,
     submission,
 )
-from privmm.coordinator.api.event_log import EventLog
 from privmm.coordinator.api.housekeeping import run_housekeeping
 from privmm.coordinator.api.job_lookup import JobLookup
+from privmm.coordinator.api.monitoring import batches, metrics, overview
+from privmm.coordinator.api.monitoring.event_log import EventLog
 from privmm.coordinator.api.openapi import create_description
 from privmm.coordinator.api.routing import ApiState, Call, LimitError, NotFoundError, RouteTable
 from privmm.coordinator.context import Context
@@ -51,6 +50,8 @@ ROUTES = RouteTable(
         matrices,
         npy_streams,
         submission,
+        batches,
+        streams,
         jobs,
         operations,
         overview,
@@ -58,8 +59,7 @@ ROUTES = RouteTable(
         credentials,
         backups,
         retirements,
-        reports,
-        monitoring,
+        metrics,
     )
     for route in module.routes
 )

@@ -5,12 +5,12 @@ from collections.abc import Iterable, Sequence
 import msgspec
 
 from privmm.chunks.manifests import Manifest, ManifestWaitReply
-from privmm.coordinator.api import batches, streams
+from privmm.coordinator.api import streams
 from privmm.coordinator.api.matrices import get_coordinators
-from privmm.coordinator.api.reports import NodeReport, gather_reports
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
 from privmm.coordinator.control import job_records
 from privmm.coordinator.control.holders import count_holders
+from privmm.coordinator.reports import NodeReport, gather_reports
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
     Chunk,
@@ -26,7 +26,7 @@ from privmm.protocol.api import JobInfo, JobState, JobStatus, PlanInfo, RunQuery
 
 _MAX_SMALL_PRODUCT_BYTES = 8 << 20
 
-routes = RouteTable([*batches.routes, *streams.routes])
+routes = RouteTable()
 
 
 def _find_job(transaction: Transaction, job_id: str, query: RunQuery) -> JobRecord | None:

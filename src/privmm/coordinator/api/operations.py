@@ -5,8 +5,12 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from privmm.coordinator.api.cluster_status import describe_workers, find_revoked_workers, read_reports
 from privmm.coordinator.api.matrices import get_coordinators
+from privmm.coordinator.api.monitoring.cluster_status import (
+    describe_workers,
+    find_revoked_workers,
+    read_reports,
+)
 from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteTable, project_record
 from privmm.coordinator.control import exclusions
 from privmm.metadata.catalog import Catalog

@@ -3,7 +3,7 @@
 import time
 
 from privmm.config import MINIMUM_VOTER_COUNT_AFTER_RETIREMENT
-from privmm.coordinator.api.cluster_status import read_reports
+from privmm.coordinator.api.monitoring.cluster_status import read_reports
 from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteTable
 from privmm.coordinator.control import exclusions
 from privmm.coordinator.control.maintenance import get_replication_status

@@ -12,7 +12,7 @@ import msgspec
 from aiohttp import web
 
 from privmm.coordinator.api.job_lookup import JobLookup
-from privmm.coordinator.api.workload import WorkloadMeter
+from privmm.coordinator.api.monitoring.workload import WorkloadMeter
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.revocations import AccessStateWriter
 from privmm.errors import ClusterUnavailableError, InvalidInputError

@@ -10,7 +10,6 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from privmm.chunks.format import get_item_size
-from privmm.coordinator.api.reports import gather_reports
 from privmm.coordinator.context import Context
 from privmm.coordinator.control import job_records
 from privmm.coordinator.control.job_planner import JobPlanner
@@ -19,6 +18,7 @@ from privmm.coordinator.control.link_rates import LinkRateKeeper
 from privmm.coordinator.control.streams import Streams
 from privmm.coordinator.control.write_group import MAX_GROUP_BYTES, WriteGroup
 from privmm.coordinator.messages import StartJob
+from privmm.coordinator.reports import gather_reports
 from privmm.coordinator.stored_masks import store_masks
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.metadata.access_records import POLICY_KEY, get_policy

@@ -8,7 +8,7 @@ therefore appears under its random `run_id`, and a batch under its ID, which is 
 import asyncio
 import logging
 
-from privmm.coordinator.api.batch_status import describe_batch, describe_running_batches
+from privmm.coordinator.api.monitoring.batch_status import describe_batch, describe_running_batches
 from privmm.coordinator.control.membership import find_leader
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.catalog import Catalog

@@ -9,17 +9,17 @@ from typing import get_args
 
 from msgspec.structs import asdict, replace
 
-from privmm.coordinator.api.batch_status import describe_batch, is_running
 from privmm.coordinator.api.housekeeping import record_seen_nodes
 from privmm.coordinator.api.matrices import list_visible_matrices
-from privmm.coordinator.api.reports import (
+from privmm.coordinator.api.monitoring.batch_status import describe_batch, is_running
+from privmm.coordinator.api.routing import ApiState, project_record
+from privmm.coordinator.control.maintenance import get_replication_status
+from privmm.coordinator.reports import (
     NodeReport,
-    fetch_workload,
+    fetch_leader_workload,
     find_unavailable_members,
     gather_reports,
 )
-from privmm.coordinator.api.routing import ApiState, project_record
-from privmm.coordinator.control.maintenance import get_replication_status
 from privmm.metadata.access_records import RenewalRecord, RevokedIdentityRecord, get_policy
 from privmm.metadata.backup_records import is_restoring
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
@@ -196,6 +196,10 @@ def _find_batch_problems(batches: Sequence[BatchRow]) -> Iterator[str]:
             yield f"batch {batch.name}: {batch.failed_count} failed, of {batch.product_count} products"
         elif batch.state == "incomplete":
             yield f"batch {batch.name} stopped at {batch.succeeded_count} of {batch.product_count} products"
+
+
+async def fetch_workload(api: ApiState, history_s: float = 0.0) -> Workload:
+    return await fetch_leader_workload(api.context, history_s) or api.workload.describe_workload(history_s)
 
 
 async def read_reports(api: ApiState) -> list[NodeReport]:

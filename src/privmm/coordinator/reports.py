@@ -6,13 +6,13 @@ import os
 import shutil
 from importlib.metadata import version
 from pathlib import Path
+from typing import TypeVar
 
 import aiohttp
 import msgspec
 import psutil
 from yarl import URL
 
-from privmm.coordinator.api.routing import ApiState, Call, RouteTable, TargetT, project_record
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.membership import find_leader
 from privmm.coordinator.telemetry import Telemetry
@@ -21,7 +21,7 @@ from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 from privmm.protocol.api import Reply
 from privmm.protocol.operations_api import CoordinatorInfo
-from privmm.protocol.status_api import Workload, WorkloadQuery
+from privmm.protocol.status_api import Workload
 
 PEER_TIMEOUT_S = 0.75
 _ABSENT_PEER_TIMEOUT_S = 0.2
@@ -30,7 +30,7 @@ REPORT_PATH = "/v1/report"
 WORKLOAD_PATH = "/v1/workload"
 VERSION = version("privmm")
 
-routes = RouteTable()
+ReplyT = TypeVar("ReplyT")
 
 
 class NodeReport(Reply, frozen=True):
@@ -108,26 +108,24 @@ async def fetch_leader_report(context: Context) -> NodeReport | None:
     return report if report and report.coordinator.is_leader else None
 
 
-async def fetch_workload(api: ApiState, history_s: float = 0.0) -> Workload:
-    """Prefer the leader's, because only it knows the progress of streamed jobs."""
-    leader, _ = find_leader(api.catalog)
-    if leader and leader.name != api.context.config.name:
-        path = URL(WORKLOAD_PATH).with_query(history_s=history_s)
-        if workload := await _fetch_reply(api.context, leader, path, Workload):
-            return workload
-    return api.workload.describe_workload(history_s)
+async def fetch_leader_workload(context: Context, history_s: float = 0.0) -> Workload | None:
+    """Return None unless another coordinator leads and answers. Only the leader sees streamed rows."""
+    leader, _ = find_leader(context.catalog)
+    if leader is None or leader.name == context.config.name:
+        return None
+    return await _fetch_reply(context, leader, URL(WORKLOAD_PATH).with_query(history_s=history_s), Workload)
 
 
 async def _fetch_report(context: Context, record: CoordinatorRecord) -> NodeReport:
     if record.name == context.config.name:
         return create_local_report(context)
     report = await _fetch_reply(context, record, URL(REPORT_PATH), NodeReport)
-    return report or NodeReport(project_record(record, CoordinatorInfo), Telemetry())
+    return report or NodeReport(msgspec.convert(record, CoordinatorInfo, from_attributes=True), Telemetry())
 
 
 async def _fetch_reply(
-    context: Context, peer: CoordinatorRecord, path: URL, reply_type: type[TargetT]
-) -> TargetT | None:
+    context: Context, peer: CoordinatorRecord, path: URL, reply_type: type[ReplyT]
+) -> ReplyT | None:
     url = URL.build(scheme="https", host=peer.endpoint.host, port=peer.endpoint.port).join(path)
     try:
         async with asyncio.timeout(PEER_TIMEOUT_S), context.chunks.session.get(url) as response:
@@ -135,15 +133,3 @@ async def _fetch_reply(
             return msgspec.json.decode(await response.read(), type=reply_type)
     except (aiohttp.ClientError, OSError):
         return None
-
-
-@routes.add("GET", WORKLOAD_PATH)
-async def get_workload(call: Call, query: WorkloadQuery) -> Workload:
-    """Report the speed, backlog and throughput as this coordinator has measured them."""
-    return call.api.workload.describe_workload(query.history_s)
-
-
-@routes.add("GET", REPORT_PATH)
-async def get_report(call: Call) -> NodeReport:
-    """Report this coordinator's own load and telemetry."""
-    return create_local_report(call.api.context)

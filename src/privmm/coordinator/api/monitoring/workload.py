@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 from operator import attrgetter
 from typing import NamedTuple
 
-from privmm.coordinator.api.batch_status import describe_running_batches
+from privmm.coordinator.api.monitoring.batch_status import describe_running_batches
 from privmm.coordinator.control.job_records import compute_progress
 from privmm.coordinator.telemetry import Telemetry
 from privmm.metadata.catalog import Catalog

@@ -12,22 +12,22 @@ from prometheus_client import CONTENT_TYPE_LATEST, PROCESS_COLLECTOR, Metric, ge
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily
 from prometheus_client.registry import Collector
 
-from privmm.coordinator.api.batch_status import describe_batch
-from privmm.coordinator.api.cluster_status import (
+from privmm.coordinator.api.monitoring.batch_status import describe_batch
+from privmm.coordinator.api.monitoring.cluster_status import (
     describe_cluster,
     describe_workers,
+    fetch_workload,
     find_outage,
     read_cluster_status,
 )
-from privmm.coordinator.api.reports import (
+from privmm.coordinator.api.routing import ApiState, Call, RouteTable
+from privmm.coordinator.control.holders import count_holders
+from privmm.coordinator.reports import (
     VERSION,
     NodeReport,
     create_local_report,
     fetch_leader_report,
-    fetch_workload,
 )
-from privmm.coordinator.api.routing import ApiState, Call, RouteTable
-from privmm.coordinator.control.holders import count_holders
 from privmm.metadata.batch_records import BatchRecord
 from privmm.metadata.records import CoordinatorRecord, SharingSetRecord
 from privmm.protocol.authorization import IDENTITY_KEY

@@ -7,14 +7,19 @@ from typing import get_args
 
 from msgspec.structs import asdict
 
-from privmm.coordinator.api.cluster_status import describe_workers, find_computing_runs, read_cluster_status
 from privmm.coordinator.api.jobs import describe_job
+from privmm.coordinator.api.monitoring.cluster_status import (
+    describe_workers,
+    find_computing_runs,
+    read_cluster_status,
+)
 from privmm.coordinator.api.operations import get_audit_events
 from privmm.coordinator.api.routing import Call, RouteTable
+from privmm.coordinator.reports import REPORT_PATH, WORKLOAD_PATH, NodeReport, create_local_report
 from privmm.metadata.records import JobRecord
 from privmm.protocol.authorization import IDENTITY_KEY, has_role
 from privmm.protocol.operations_api import ClusterStatus, Overview
-from privmm.protocol.status_api import MAX_PAGE_SIZE, JobPhase, JobRow, OverviewQuery
+from privmm.protocol.status_api import MAX_PAGE_SIZE, JobPhase, JobRow, OverviewQuery, Workload, WorkloadQuery
 
 routes = RouteTable()
 
@@ -34,6 +39,18 @@ def _list_jobs(
 def _join_searchable_text(job: JobRecord) -> str:
     fields = (job.id, job.run_id, job.batch_id, job.a_name, job.b_name, job.error)
     return "\n".join(filter(None, fields)).casefold()
+
+
+@routes.add("GET", WORKLOAD_PATH)
+async def get_workload(call: Call, query: WorkloadQuery) -> Workload:
+    """Report the speed, backlog and throughput as this coordinator has measured them."""
+    return call.api.workload.describe_workload(query.history_s)
+
+
+@routes.add("GET", REPORT_PATH)
+async def get_report(call: Call) -> NodeReport:
+    """Report this coordinator's own load and telemetry."""
+    return create_local_report(call.api.context)
 
 
 @routes.add("GET", "/v1/cluster", role="analyst")

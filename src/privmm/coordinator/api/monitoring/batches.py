@@ -5,9 +5,9 @@ from typing import cast
 
 import msgspec
 
-from privmm.coordinator.api.batch_status import describe_batch, is_running
-from privmm.coordinator.api.reports import gather_reports
+from privmm.coordinator.api.monitoring.batch_status import describe_batch, is_running
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
+from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.catalog import Catalog
