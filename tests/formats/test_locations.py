@@ -41,7 +41,7 @@ def directory(request, tmp_path):
 
 @pytest.mark.parametrize("name", WRITERS | TABLE_WRITERS)
 def test_each_format_is_read_from_s3(s3, bucket_url, tmp_path, monkeypatch, name):
-    monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 700)
+    monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 350)
     (WRITERS | TABLE_WRITERS)[name](tmp_path / name, VALUES)
     for path in tmp_path.rglob("*"):
         if path.is_file():
@@ -63,7 +63,7 @@ def test_remote_parquet_is_fetched_by_row_groups(bucket_url, monkeypatch, column
 
 
 def test_wide_remote_row_group_is_fetched_once_in_bands(bucket_url, monkeypatch):
-    monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 1 << 19)
+    monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 400_000)
     monkeypatch.setattr(parquet, "_REMOTE_BAND_BYTES", 1 << 19)
     values = np.random.default_rng(0).integers(-(2**15), 2**15, (500, 300))
     frame = pd.DataFrame(
@@ -184,6 +184,19 @@ def test_unusable_urls_are_refused(bucket_url, tmp_path, monkeypatch):
     assert list(tmp_path.iterdir()) == []
 
 
+def test_credential_may_be_limited_to_a_prefix(bucket_url, monkeypatch):
+    async def refuse_bucket_request(method, *arguments, **options):
+        if not options.get("Key") and not options.get("Prefix"):
+            raise PermissionError("Access Denied")
+        return await call_s3(method, *arguments, **options)
+
+    file_system = parse_location(bucket_url).file_system
+    call_s3 = file_system._call_s3
+    monkeypatch.setattr(file_system, "_call_s3", refuse_bucket_request)
+    write_matrix(f"{bucket_url}/data/a.parquet", VALUES.shape, [VALUES])
+    assert read_matrix(f"{bucket_url}/data")[0] == VALUES.tolist()
+
+
 def test_loss_of_the_server_is_an_error():
     with run_s3_server() as server:
         location = parse_location("s3://bucket/c.npy")
@@ -206,7 +219,7 @@ def test_http_and_file_urls(tmp_path, monkeypatch):
             assert read_matrix(url)[0] == VALUES.tolist()
             with pytest.raises(InvalidInputError, match="can only be read"):
                 check_output_path(url)
-            monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 700)
+            monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 350)
             with pytest.raises(InvalidInputError, match="ignores range requests") as error:
                 read_matrix(url)
             assert "secret" not in str(error.value)

@@ -7,15 +7,15 @@ import tempfile
 from collections.abc import Generator
 from contextlib import ExitStack, suppress
 from io import BufferedIOBase
-from numbers import Integral
 from typing import Any, BinaryIO, Unpack, cast
 
 import numpy as np
 
+from privmm.client.arguments import check_bit_count, check_flag
 from privmm.client.formats.arrays import NpyStream, open_array, open_sequence
 from privmm.client.formats.containers import open_hdf5, open_member, open_npz, open_sparse, open_zarr
 from privmm.client.formats.extras import import_extra
-from privmm.client.formats.locations import FileStatus, LocalLocation, Location, parse_location
+from privmm.client.formats.locations import FileStatus, Location, parse_location
 from privmm.client.formats.missing import parse_fill_value
 from privmm.client.formats.names import DefaultNames, check_label_count, format_row_ids
 from privmm.client.formats.options import ReadOptions, ReadSettings
@@ -51,15 +51,14 @@ def open_source(
             rounded, ties to even. With None, every value must be a whole number.
         converter: Replaces the conversion to fixed point.
     """
-    value_bits = _check_bit_count("value_bits", value_bits, 1, MAX_VALUE_BITS)
-    fractional_bits = _check_bit_count("fractional_bits", fractional_bits, 0, MAX_FRACTIONAL_BITS)
+    value_bits = check_bit_count("value_bits", value_bits, 1, MAX_VALUE_BITS)
+    fractional_bits = check_bit_count("fractional_bits", fractional_bits, 0, MAX_FRACTIONAL_BITS)
     if unknown_names := sorted(options.keys() - ReadSettings.__annotations__.keys()):
         raise InvalidInputError(
             f"Unknown reader option {unknown_names[0]!r}. Use {', '.join(ReadOptions.__annotations__)}."
         )
     for name in ("header", "skip_empty_rows", "raw_values", "allow_duplicate_ids"):
-        if not isinstance(options.get(name), bool | None):
-            raise InvalidInputError(f"{name} must be True or False, not {options.get(name)!r}.")
+        check_flag(name, options.get(name))
     fill_value = parse_fill_value(options.get("fill_missing"))
     if fractional_bits:
         options["expects_decimals"] = True
@@ -78,14 +77,6 @@ def open_source(
         default_bits = min(reader.dtype_bits + (fractional_bits or 0), MAX_VALUE_BITS)
         converter = converter or ValueConverter(value_bits or default_bits, fractional_bits)
         return MatrixSource(reader, converter, resources.pop_all())
-
-
-def _check_bit_count(name: str, value: object, minimum: int, maximum: int) -> int | None:
-    if value is None:
-        return None
-    if isinstance(value, bool) or not isinstance(value, Integral) or not minimum <= int(value) <= maximum:
-        raise InvalidInputError(f"{name} must be an integer from {minimum} to {maximum}, not {value!r}.")
-    return int(value)
 
 
 def _apply_label_options(reader: MatrixReader, options: ReadSettings) -> None:
@@ -145,7 +136,7 @@ def _open_location(
     location: Location, options: ReadSettings, resources: ExitStack, needs_dtype_bits: bool
 ) -> MatrixReader:
     status = location.get_status()
-    if get_suffix(location) == ".zarr" and (status or location.is_directory() or _is_remote(location)):
+    if get_suffix(location) == ".zarr" and (status or location.is_directory() or location.is_remote):
         statuses, reader = _list_statuses(location), open_zarr(location, options)
     elif status:
         statuses, reader = {status}, _open_file(status, options, resources)
@@ -164,10 +155,6 @@ def _open_location(
     return reader
 
 
-def _is_remote(location: Location) -> bool:
-    return not isinstance(location, LocalLocation)
-
-
 def _list_statuses(location: Location) -> set[FileStatus]:
     with suppress(FileNotFoundError, PermissionError):  # A server need not list a Zarr array's chunks.
         return set(location.list_files())
@@ -176,12 +163,11 @@ def _list_statuses(location: Location) -> set[FileStatus]:
 
 def _open_file(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:
     location, suffix, description = status.location, get_suffix(status.location), str(status.location)
-    is_remote = _is_remote(location)
 
     def open_seekable() -> BinaryIO:
         """A format that needs many small reads in any order is downloaded first."""
         file = resources.enter_context(location.open_input(status))
-        if not is_remote:
+        if not location.is_remote:
             return file
         copy = resources.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
         shutil.copyfileobj(file, copy, READ_SIZE_BYTES)
@@ -190,13 +176,15 @@ def _open_file(status: FileStatus, options: ReadSettings, resources: ExitStack) 
 
     if suffix == ".npy":
         stream = NpyStream(cast(BufferedIOBase, resources.enter_context(location.open_input(status))))
-        if stream.is_column_major and is_remote:
+        if stream.is_column_major and location.is_remote:
             stream = NpyStream(cast(BufferedIOBase, open_seekable()))
         return stream.open_matrix(description)
     if suffix == ".npz":
         return open_npz(description, open_seekable(), options, resources)
     if suffix in HDF5_SUFFIXES:
-        return open_hdf5(description, open_seekable() if is_remote else description, options, resources)
+        return open_hdf5(
+            description, open_seekable() if location.is_remote else description, options, resources
+        )
     if suffix in (*PARQUET_SUFFIXES, *TEXT_SUFFIXES):
         return _open_table(status, options, resources)
     raise InvalidInputError(

@@ -28,6 +28,8 @@ class FileStatus(NamedTuple):
 class Location(ABC):
     """str() gives the path or the URL, without a password or a query."""
 
+    is_remote = False
+
     @property
     def name(self) -> str:
         return posixpath.basename(str(self))

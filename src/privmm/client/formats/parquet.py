@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from privmm.client.formats.bands import Band, assemble_rows
-from privmm.client.formats.locations import FileStatus, LocalLocation
+from privmm.client.formats.locations import FileStatus
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.tables import ArrowLayout, get_batch_values
@@ -32,13 +32,12 @@ class _ReaderPool:
 
     def __init__(self, status: FileStatus, resources: ExitStack) -> None:
         self._status, self._resources = status, resources
-        self._is_remote = not isinstance(status.location, LocalLocation)
         self._idle_readers: list[Any] = []
         self._footer_file = self._open_file(reads_ahead=False)
         self.footer = pq.ParquetFile(self._footer_file)
 
     def _open_file(self, reads_ahead: bool) -> Any:
-        if not self._is_remote:
+        if not self._status.location.is_remote:
             return self._resources.enter_context(pa.OSFile(str(self._status.location)))
         file = self._status.location.open_input(self._status, reads_ahead=reads_ahead)
         if isinstance(file, io.BytesIO):
@@ -56,7 +55,7 @@ class _ReaderPool:
                 self._footer_file if is_shared else self._open_file(is_sequential),
                 metadata=self.footer.metadata,
                 # A local file is read by pages, and a remote one in a few requests for each call.
-                buffer_size=0 if self._is_remote else _LOCAL_BUFFER_BYTES,
+                buffer_size=0 if self._status.location.is_remote else _LOCAL_BUFFER_BYTES,
                 pre_buffer=not is_shared,
                 page_checksum_verification=True,
             )
@@ -72,7 +71,7 @@ def _choose_band_width(status: FileStatus, metadata: Any, value_count: int, fiel
     """Return how many columns to read at once, or 0 to read whole row groups."""
     if metadata.num_columns != field_count:  # Arrow numbers the leaves of nested columns separately.
         return 0
-    if isinstance(status.location, LocalLocation):  # Arrow holds a page of every column that it reads.
+    if not status.location.is_remote:  # Arrow holds a page of every column that it reads.
         return _BAND_WIDTH if value_count > 2 * _BAND_WIDTH else 0
     band_count = math.ceil(status.size_bytes / max(1, metadata.num_row_groups) / _REMOTE_BAND_BYTES)
     return min(_BAND_WIDTH, math.ceil(field_count / band_count)) if band_count > 1 else 0

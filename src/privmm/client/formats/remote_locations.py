@@ -16,7 +16,7 @@ from privmm.client.formats.parallel import map_in_threads
 from privmm.errors import InvalidInputError
 
 REQUEST_SIZE_BYTES = 8 << 20
-"""A smaller file is fetched whole. A sequential read stays four such ranges ahead."""
+"""A sequential read stays four requests ahead. A file of up to two is fetched whole, with no range."""
 _VERSION_FIELDS = ("ETag", "etag", "generation", "LastModified", "Last-Modified", "mtime", "created")
 _QUERY_PATTERN = re.compile(r"\?\S+=\S*")  # It may hold a signature.
 
@@ -41,6 +41,8 @@ def parse_url(text: str) -> Location:
 
 
 class RemoteLocation(Location):
+    is_remote = True
+
     def __init__(self, file_system: Any, path: str, url: str) -> None:
         self.file_system = file_system
         self.path = path.rstrip("/")
@@ -94,16 +96,10 @@ class RemoteLocation(Location):
     def open_input(self, status: FileStatus | None = None, *, reads_ahead: bool = True) -> BinaryIO:
         if (status := status or self.get_status()) is None:
             raise FileNotFoundError(f"{self} does not exist")
-        if status.size_bytes <= REQUEST_SIZE_BYTES:
+        if status.size_bytes <= 2 * REQUEST_SIZE_BYTES:
             return io.BytesIO(self.read_bytes())
-        cache = (
-            {"cache_type": "background", "cache_options": {"maxblocks": 4}}
-            if reads_ahead
-            else {"cache_type": "none"}
-        )
-        return cast(
-            BinaryIO, _InputFile(self, size=status.size_bytes, block_size=4 * REQUEST_SIZE_BYTES, **cache)
-        )
+        cache = {"cache_type": "background", "cache_options": {"maxblocks": 4}} if reads_ahead else {}
+        return cast(BinaryIO, _InputFile(self, status.size_bytes, **cache))
 
     def read_bytes(self) -> bytes:
         with self.make_request():
@@ -135,21 +131,16 @@ class RemoteLocation(Location):
     def check_writable(self) -> None:
         if self._url.startswith("http"):
             raise InvalidInputError(f"{self} can only be read. Write to a directory or an object store.")
-        root = self
-        if self._is_object_store:
-            bucket_name = self.path.partition("/")[0]
-            root = RemoteLocation(
-                self.file_system, bucket_name, self._url.removesuffix(self.path[len(bucket_name) :])
-            )
+        root = self.path.partition("/")[0] if self._is_object_store else self.path
         try:
-            with suppress(
-                PermissionError
-            ):  # A credential may be allowed to write a prefix, and nothing else.
-                # s3fs 2024.10 has no info for an empty bucket.
-                if not (root.is_directory() or self.file_system.exists(root.path)):
-                    raise FileNotFoundError(f"{root} does not exist. Create it first.")
+            # A credential may be allowed to write a prefix, and nothing else.
+            with suppress(PermissionError), self.make_request():
+                if not self.file_system.exists(root):  # s3fs returns False for any failure.
+                    self.file_system.info(root)
+        except FileNotFoundError as error:
+            raise InvalidInputError(f"Cannot write to {self}: {root} does not exist. Create it.") from error
         except OSError as error:
-            raise InvalidInputError(f"Cannot write to {self}: {error}") from error
+            raise InvalidInputError(f"Cannot write to {error}") from error
 
     def create_directory(self) -> None:
         if not self._is_object_store:
@@ -175,9 +166,16 @@ class RemoteLocation(Location):
 class _InputFile(fsspec.spec.AbstractBufferedFile):  # type: ignore[misc]
     """Unlike a file system's own class, it makes no request to open, and its errors hold no signature."""
 
-    def __init__(self, location: RemoteLocation, **options: Any) -> None:
+    def __init__(self, location: RemoteLocation, size: int, cache_type: Any = "none", **options: Any) -> None:
         self._location = location
-        super().__init__(location.file_system, location.path, **options)
+        super().__init__(
+            location.file_system,
+            location.path,
+            block_size=4 * REQUEST_SIZE_BYTES,
+            size=size,
+            cache_type=cache_type,
+            **options,
+        )
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         """One connection to an object store carries under 100 MB/s. See journal/tables.md."""
