@@ -42,6 +42,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 
 - [The client API](api.md)
 - [Reading and writing matrix files](formats.md)
+- [Tables that are directories, two thread races, and remote files on fsspec](tables.md)
 - [Labels: refuse a pair without common names, in place of searching its values](labels.md)
 - [Deployment: identities, local clusters and resumable batches](deployment.md)
 - [Access: the policy, roles, short certificates, revocation and retirement](access.md)

@@ -269,3 +269,14 @@ def test_compressed_text_of_several_members(write_dataset, suffix, codec):
         data += sink.getvalue().to_pybytes()
     path = write_dataset({f"a{suffix}": data})
     assert read_matrix(path)[0] == read_matrix(f"{path}/a{suffix}")[0] == ROWS
+
+
+def test_one_partition_that_holds_its_own_key(tmp_path):
+    """A batch reads each partition of a table as a cohort."""
+    pl.from_pandas(FRAME.assign(site="a")).write_parquet(tmp_path / "a", partition_by="site")
+    assert read_matrix(tmp_path / "a/site=a")[0] == ROWS
+    assert read_matrix(tmp_path / "a/site=a", ignore_columns="site")[0] == ROWS
+    pl.from_pandas(FRAME).write_parquet(tmp_path / "b", partition_by="age")
+    assert read_matrix(tmp_path / "b/age=54", partition_columns="age")[0] == ROWS[:1]
+    pl.from_pandas(FRAME).write_parquet(tmp_path / "c", partition_by="patient_id")
+    assert read_matrix(tmp_path / "c/patient_id=007")[1].row_ids == ["007"]

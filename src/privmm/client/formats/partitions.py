@@ -38,18 +38,16 @@ class PartitionedTable:
         keys, id_column = list(self._parts[0].keys), options.get("id_column")
         value_keys = _convert_to_list(options.get("partition_columns"))
         ignore_columns = _convert_to_list(options.get("ignore_columns"))
-        if absent_keys := [key for key in value_keys if key not in keys]:
-            raise InvalidInputError(
-                f"{self._parts[0].status.location} is in no directory {absent_keys[0]}=VALUE. "
-                "Change partition_columns."
-            )
+        # Polars also stores each key as a column of the files, and `directory` may itself be a partition.
+        own_key, separator, _ = directory.name.partition("=")
+        is_own_key_unused = separator and own_key != id_column and not is_id_name(own_key)
+        stored_keys = [*keys, own_key] if is_own_key_unused else keys
         self._id_key = id_column if isinstance(id_column, str) and id_column in keys else None
         self._part_options: ReadSettings = {
             **options,
             "id_column": PartitionKey(self._id_key) if self._id_key else id_column,
-            # Polars also stores each key as a column of the files.
             "ignore_columns": [column for column in ignore_columns if column not in keys]
-            + [PartitionKey(key) for key in keys if key not in value_keys],
+            + [PartitionKey(key) for key in stored_keys if key not in value_keys],
         }
         self._first, has_one_row = self._open_first_part()
         if id_column is None:
@@ -60,6 +58,11 @@ class PartitionedTable:
                 f"partition_columns needs files with a header, but {self._first.description} has none."
             )
         self._value_keys = [key for key in value_keys if key not in (self._first.column_names or ())]
+        if absent_keys := [key for key in self._value_keys if key not in keys]:
+            raise InvalidInputError(
+                f"{self._first.description} is in no directory {absent_keys[0]}=VALUE. "
+                "Change partition_columns."
+            )
 
     def create_reader(self, needs_dtype_bits: bool) -> MatrixReader:
         """With `needs_dtype_bits`, each file is opened to find the widest type."""
