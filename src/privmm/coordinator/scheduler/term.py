@@ -19,11 +19,16 @@ from privmm.scheduling.worker_set import NO_WORKERS
 
 _MIN_ADVANCE_INTERVAL_S = 0.001
 _MAX_ADVANCE_INTERVAL_S = 0.008
-"""Events are gathered after an `advance`. The interval doubles with the size class of the smallest job."""
 _SETTLE_TIMEOUT_S = 2.0
 _FLEET_REPORT_INTERVAL_S = 1.0
 _FLEET_REPORT_DELAY_S = 0.02
 _logger = logging.getLogger(__name__)
+
+
+def get_advance_interval(scheduler: Scheduler) -> float:
+    """Return how long events are gathered after an `advance`. It doubles with the smallest job's class."""
+    size_class = min((job.spec.size_class for job in scheduler.window.jobs.values()), default=1)
+    return min(_MIN_ADVANCE_INTERVAL_S * 2.0**size_class, _MAX_ADVANCE_INTERVAL_S)
 
 
 class Term:
@@ -95,8 +100,7 @@ class Term:
             case _:
                 return
         if isinstance(message, messages.StartJob | messages.PromoteJob | messages.StopJob):
-            size_class = min((job.spec.size_class for job in scheduler.window.jobs.values()), default=1)
-            self._advance_interval_s = min(_MIN_ADVANCE_INTERVAL_S * 2**size_class, _MAX_ADVANCE_INTERVAL_S)
+            self._advance_interval_s = get_advance_interval(scheduler)
         self._request_advance()
 
     # The Scheduler's Outbox.

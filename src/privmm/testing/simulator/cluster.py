@@ -13,6 +13,7 @@ from privmm.coding.geometry import SharingGeometry, get_set_id
 from privmm.coding.parameters import Layout, Partition
 from privmm.config import DEFAULT_MAX_HOLDER_RATIO
 from privmm.coordinator.messages import CellOpened, PiecesChecked
+from privmm.coordinator.scheduler.term import get_advance_interval
 from privmm.planning.cost_model import LinkRates
 from privmm.planning.planner import (
     BatchCode,
@@ -29,7 +30,7 @@ from privmm.protocol.specs import JobSpec, Run, SegmentSpec
 from privmm.scheduling.fleet import summarize_fleet
 from privmm.scheduling.job_queue import JobQueue
 from privmm.scheduling.scheduler import Scheduler
-from privmm.testing.simulator.clock import MESSAGE_LATENCY_S, Clock
+from privmm.testing.simulator.clock import Clock
 from privmm.testing.simulator.links import UNLIMITED_RATES, Link, SimulatedClient
 from privmm.testing.simulator.shard import SimulatedShard
 from privmm.testing.simulator.worker import SimulatedProfile, SimulatedWorker
@@ -115,7 +116,8 @@ class SimulatedCluster:
         self._queue, self._run_ids = JobQueue(), map(str, itertools.count())
         self._jobs: dict[str, _ActiveJob] = {}
         self._sets: dict[str, _SharingSet] = {}
-        self._advance_at = math.inf
+        self._advance_at, self._advanced_at = math.inf, 0.0
+        self._advance_interval_s = get_advance_interval(self.scheduler)
         self.links = [
             Link(self.clock, LinkRates(*(_PAYLOAD_FRACTION * rate for rate in rates)))
             for rates in settings.coordinator_rates or [UNLIMITED_RATES]
@@ -280,16 +282,19 @@ class SimulatedCluster:
         started_at = time.thread_time()
         event(*arguments, *[self.clock.now] * is_timed)
         self.scheduler_cpu_s += time.thread_time() - started_at
-        self._schedule_advance(self.clock.now + 2 * MESSAGE_LATENCY_S)
+        if event in (self.scheduler.add_job, self.scheduler.remove_job):
+            self._advance_interval_s = get_advance_interval(self.scheduler)
+        self._schedule_advance(self.clock.now)
 
     def _schedule_advance(self, time_s: float) -> None:
+        time_s = max(time_s, self._advanced_at + self._advance_interval_s)
         if time_s < self._advance_at:
             self._advance_at = time_s
             self.clock.call_at(time_s, self._advance_scheduler, time_s)
 
     def _advance_scheduler(self, time_s: float) -> None:
         if time_s == self._advance_at:
-            self._advance_at, started_at = math.inf, time.thread_time()
+            self._advance_at, self._advanced_at, started_at = math.inf, time_s, time.thread_time()
             wakeup_at = self.scheduler.advance(self.clock.now)
             self.scheduler_cpu_s += time.thread_time() - started_at
             self._schedule_advance(wakeup_at)
