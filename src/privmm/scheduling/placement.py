@@ -1,7 +1,8 @@
 """Which share a worker gets next, where links are the limit and no slow worker can download them all.
 
 A worker gets the share that completes the most cells for each byte. A cell weighs more the fewer holders it
-has, so that the slow workers' shares cover all cells between them.
+has. The fast workers will hold nearly everything in the end, so a slow worker compares cells by their slow
+holders alone. The slow workers' shares then cover all cells evenly from the start.
 """
 
 import functools
@@ -15,9 +16,9 @@ from privmm.scheduling.worker_set import FleetWorker, WorkerSet
 
 
 class Placement:
-    def __init__(self, demands: list[Demand], counted: WorkerSet) -> None:
+    def __init__(self, demands: list[Demand], counted: WorkerSet, slow: WorkerSet) -> None:
         """`demands` are most urgent first. Only the holders in `counted` add to a cell's."""
-        self._counted = counted
+        self._counted, self._slow = counted, slow
         self._jobs: dict[Share, Job] = {}
         for job, shares in demands:
             for share in shares:
@@ -30,12 +31,13 @@ class Placement:
         """For each cell, the indexes of its two reused shares, or of its one twice."""
         self._sizes = np.array([share.spec.packed_bytes for share in self._shares])
         self._thresholds = np.array([job.recovery_threshold for job, _ in demands])
-        self._holder_counts = np.array(
-            [
-                len(shares[0].holders.held_or_pending & shares[-1].holders.held_or_pending & counted)
-                for _, shares in demands
-            ]
-        )
+        holders = [
+            shares[0].holders.held_or_pending & shares[-1].holders.held_or_pending & counted
+            for _, shares in demands
+        ]
+        self._holder_counts = np.array([len(workers) for workers in holders])
+        self._final_counts = len(counted - slow) + np.array([len(workers & slow) for workers in holders])
+        """The holders once every fast worker has every share."""
 
     def find_full_holders(self) -> WorkerSet:
         """Return the workers that hold or await every share."""
@@ -46,7 +48,11 @@ class Placement:
         is_held = np.array([worker in share.holders.held_or_pending for share in self._shares])
         is_ineligible = [worker in share.holders.ineligible for share in self._shares]
         has_first, has_last = is_held[first], is_held[last] | (first == last)
-        weights = np.minimum(self._thresholds / (self._holder_counts + 1), 1) ** tuning.SCARCITY_EXPONENT
+        if worker in self._slow:
+            scarcity = self._thresholds / (self._final_counts + 1)
+        else:  # Cells with fewer than R holders are equal, so that fast workers complete the same ones first.
+            scarcity = np.minimum(self._thresholds / (self._holder_counts + 1), 1)
+        weights = scarcity**tuning.SCARCITY_EXPONENT
         weights /= 1 + np.arange(len(weights)) / tuning.HALF_WEIGHT_CELL_INDEX
         gains = np.bincount(first, weights * (has_last + tuning.FIRST_SHARE_WEIGHT), len(is_held))
         gains += np.bincount(last, weights * (has_first + tuning.FIRST_SHARE_WEIGHT), len(is_held))
@@ -55,5 +61,8 @@ class Placement:
         if not gains[index]:
             return None
         if worker in self._counted:
-            self._holder_counts += (first == index) & has_last | (last == index) & has_first
+            is_completed = (first == index) & has_last | (last == index) & has_first
+            self._holder_counts += is_completed
+            if worker in self._slow:
+                self._final_counts += is_completed
         return self._shares[index], self._jobs[self._shares[index]]

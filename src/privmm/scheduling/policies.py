@@ -6,6 +6,7 @@ A share that only one cell uses needs no policy: it is sent with each task.
 import math
 
 from privmm.planning.cost_model import HOLDER_MARGIN, Limit
+from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet
 from privmm.scheduling.placement import Placement
 from privmm.scheduling.shares import ShareTracker
@@ -94,7 +95,12 @@ class PlacementPolicy(Policy):
         return NO_WORKERS
 
     def set_lookahead(self, demands: list[Demand]) -> None:
-        self._placement = Placement(demands, self._fleet.usable - self._fleet.overdue) if demands else None
+        fleet, slow = self._fleet, NO_WORKERS
+        min_fast_rate = tuning.SLOW_LINK_FRACTION * fleet.pace.link_bytes_per_second
+        for worker in fleet.workers.values() if demands else ():
+            if worker.status.link_bytes_per_second < min_fast_rate:
+                slow |= worker.as_set
+        self._placement = Placement(demands, fleet.usable - fleet.overdue, slow) if demands else None
 
     def order_individual_shares(self, workers: WorkerSet) -> None:
         """Workers choose one share each in turn, so that each choice takes account of the others."""
