@@ -30,7 +30,7 @@ class PlanReviewer:
     ) -> None:
         self._fleet, self._shares, self._window = fleet, shares, window
         self._queues, self._policies, self._outbox = queues, policies, outbox
-        self._review_at = 0.0
+        self._review_at, self._reviewed_worker_count = 0.0, 0
 
     def check_cell(self, cell: Cell, now: float) -> None:
         """Report a cell that needs more workers than fit its shares, may hold them, or answer."""
@@ -68,7 +68,10 @@ class PlanReviewer:
             for job in jobs
             if job.spec.limit != "trusted" and len(self._find_refused_workers(job)) > max_refused_count
         ]
-        if exclusive and self._does_resharing_pay(exclusive):
+        # A plan that is made while workers are still joining would soon be replaced again.
+        is_growing = len(fleet.usable) > self._reviewed_worker_count
+        self._reviewed_worker_count = len(fleet.usable)
+        if exclusive and not is_growing and self._does_resharing_pay(exclusive):
             outdated += exclusive
         for job in outdated:
             self._outbox.report_stall(job.spec.run, responsive_count)
