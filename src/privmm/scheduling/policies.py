@@ -33,11 +33,12 @@ class Policy:
     def order_individual_shares(self, workers: WorkerSet) -> None:
         """Fill the downlinks of `workers` with shares that no wave brings, as far as any are of use."""
 
-    def choose_extra_holders(
-        self, cell: Cell, candidates: WorkerSet, count: int, may_wait: bool
-    ) -> WorkerSet:
-        """Return up to `count` more holders for `cell`. If `may_wait`, the shards have other work for now."""
-        return _prefer_partial_holders(cell, candidates, count, NO_WORKERS)
+    def choose_extra_holders(self, cell: Cell, lacking: WorkerSet, count: int, may_wait: bool) -> WorkerSet:
+        """Choose among `lacking` for a cell that is `count` holders short.
+
+        `may_wait` is whether the shards have other work for now.
+        """
+        return _prefer_partial_holders(cell, lacking & self._shares.free_links, count)
 
     def remove_worker(self, worker: FleetWorker) -> None:
         pass
@@ -66,20 +67,20 @@ class HolderGroupPolicy(Policy):
                 count = math.ceil(HOLDER_MARGIN * job.recovery_threshold)
                 self._members |= workers.take(count, self._members, first & last, first | last)
 
-    def choose_extra_holders(
-        self, cell: Cell, candidates: WorkerSet, count: int, may_wait: bool
-    ) -> WorkerSet:
-        """A new member needs every share, and sending those makes other members late, which asks for more.
+    def choose_extra_holders(self, cell: Cell, lacking: WorkerSet, count: int, may_wait: bool) -> WorkerSet:
+        """Choose the members that lack a share, in one wave. Add members only if those are too few.
 
-        So the group stops growing once R of its members must be honest, unless nothing else can advance.
+        A new member needs every share, and sending those makes other members late, which asks for more. So
+        the group stops growing once R of its members must be honest, unless nothing else can advance.
         """
+        fleet, members = self._fleet, lacking & self._members
+        count -= len(members - fleet.late)
         if may_wait:
-            honest_count = len(self._members & self._fleet.usable) - self._fleet.max_malicious_count
-            vacancy_count = max(0, cell.recovery_threshold - honest_count)
-            candidates = (candidates & self._members) | (candidates - self._members).take(vacancy_count)
-        recipients = _prefer_partial_holders(cell, candidates, count, self._members)
-        self._members |= recipients
-        return recipients
+            honest_count = len(self._members & fleet.usable) - fleet.max_malicious_count
+            count = min(count, cell.recovery_threshold - honest_count)
+        newcomers = super().choose_extra_holders(cell, lacking - members, max(0, count), may_wait)
+        self._members |= newcomers
+        return members | newcomers
 
     def remove_worker(self, worker: FleetWorker) -> None:
         self._members -= worker.as_set
@@ -126,10 +127,8 @@ def create_policies(fleet: Fleet, shares: ShareTracker) -> Policies:
     }
 
 
-def _prefer_partial_holders(cell: Cell, candidates: WorkerSet, count: int, members: WorkerSet) -> WorkerSet:
+def _prefer_partial_holders(cell: Cell, candidates: WorkerSet, count: int) -> WorkerSet:
     """One that has the cell's other share costs least. One that has evicted either may do so again."""
     first, last = cell.reused[0].holders, cell.reused[-1].holders
     reliable = candidates - first.dropped - last.dropped
-    return candidates.take(
-        count, reliable & (first.held_or_pending | last.held_or_pending), reliable & members, reliable
-    )
+    return candidates.take(count, reliable & (first.held_or_pending | last.held_or_pending), reliable)

@@ -124,12 +124,13 @@ class Prefetcher:
         for share in cell.reused:
             if holders - share.holders.held_or_pending:
                 holders &= share.holders.held_or_pending | self._get_wave_recipients(share)
-        if not (candidates := (self._shares.receptive_workers & eligible) - holders):
+        lacking = eligible - holders - self._shares.paused
+        if not lacking & self._shares.free_links:
             return
         # A late worker is often raced before it is overdue, so no cell may depend on one.
         if (count := cell.spare_count - len(holders - fleet.late)) > 0:
             policy = self._policies[cell.job.spec.limit]
-            recipients = policy.choose_extra_holders(cell, candidates, count, self._may_wait(cell, now))
+            recipients = policy.choose_extra_holders(cell, lacking, count, self._may_wait(cell, now))
             self._satisfied -= recipients
             for share in cell.reused:
                 self._shares.order_share(share, recipients, cell.job)
