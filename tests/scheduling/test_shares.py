@@ -66,14 +66,15 @@ def test_a_late_holder_within_the_margin_sends_no_share():
     assert harness.list_recipients("ja-0") == []
 
 
-def test_a_new_holder_is_not_one_that_has_evicted_the_share():
+def test_holders_that_evict_a_share_get_it_again_and_no_other_worker_gets_any():
     harness = Harness()
     harness.add_job("j", reused="ab", limit="trusted")
     harness.deliver_shares()
     for key in "w0", "w1":
         harness.scheduler.drop_share(key, "ja-0", harness.now)
     harness.advance()
-    assert harness.list_recipients("ja-0") == harness.keys[: R + 2]
+    assert harness.list_recipients("ja-0") == [*harness.keys[: R + 1], "w0", "w1"]
+    assert harness.list_recipients("jb-0") == harness.keys[: R + 1]
 
 
 def test_a_holder_that_is_refused_the_cells_other_share_does_not_count():

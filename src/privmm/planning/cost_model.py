@@ -72,6 +72,10 @@ class FleetSummary(NamedTuple):
         return self.shard_rates is not None and self.shard_count * self.shard_rates.outbound < fleet_rate
 
     @property
+    def shard_bytes_per_second(self) -> float | None:
+        return self.shard_rates.outbound if self.shard_rates and self.has_slow_coordinator_links else None
+
+    @property
     def planned_count(self) -> float:
         """Excluded workers are the tenth that the degraded fleet lacks, so their loss changes no plan."""
         return min(self.usable_count + self.excluded_count, self.usable_count / 0.9)

@@ -90,6 +90,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     is_b_reused: bool
     """Whether other jobs are expected to use the side's sharings."""
     block_indexes: list[int]
+    shard_bytes_per_second: float | None = None
+    """The probed outbound rate of a shard, if the coordinators' links are slower than the workers'."""
 
 
 class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):

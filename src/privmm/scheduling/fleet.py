@@ -99,6 +99,8 @@ class Fleet:
         self.unresponsive = NO_WORKERS
         """The workers that have stalled a plan since their last piece. New plans do not count on them."""
         self.pace = measure_pace([])
+        self.shard_bytes_per_second = tuning.SHARD_BYTES_PER_SECOND
+        """What a shard's core or its part of a coordinator's link carries, whichever is less."""
         self.max_malicious_count = 0
         self._workers_by_index: dict[int, FleetWorker] = {}
         self._fitting_workers: dict[int, WorkerSet] = {}

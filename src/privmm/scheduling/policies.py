@@ -38,7 +38,9 @@ class Policy:
 
         `may_wait` is whether the shards have other work for now.
         """
-        return _prefer_partial_holders(cell, lacking & self._shares.free_links, count)
+        # A worker that has one of the cell's two shares costs least.
+        partial_holders = cell.reused[0].holders.held_or_pending | cell.reused[-1].holders.held_or_pending
+        return (lacking & self._shares.free_links).take(count, partial_holders)
 
     def remove_worker(self, worker: FleetWorker) -> None:
         pass
@@ -125,10 +127,3 @@ def create_policies(fleet: Fleet, shares: ShareTracker) -> Policies:
         "trusted": HolderGroupPolicy(fleet, shares),
         "link": PlacementPolicy(fleet, shares),
     }
-
-
-def _prefer_partial_holders(cell: Cell, candidates: WorkerSet, count: int) -> WorkerSet:
-    """One that has the cell's other share costs least. One that has evicted either may do so again."""
-    first, last = cell.reused[0].holders, cell.reused[-1].holders
-    reliable = candidates - first.dropped - last.dropped
-    return candidates.take(count, reliable & (first.held_or_pending | last.held_or_pending), reliable)

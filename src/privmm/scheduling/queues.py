@@ -77,7 +77,7 @@ class TaskQueues:
             if not cell.job.is_express:  # Express shares overtake the others.
                 shard_bytes = shares.transit_bytes / len(self._fleet.live_shards)
                 assignment.expected_s += shares.downlinks[worker].size_bytes / link_rate
-                assignment.shard_s += shard_bytes / tuning.SHARD_BYTES_PER_SECOND
+                assignment.shard_s += shard_bytes / self._fleet.shard_bytes_per_second
         cell.assigned |= worker.as_set
         cell.count_task(timing, 1)
         cell.check_at = min(cell.check_at, now + tuning.LATE_FACTOR * assignment.expected_s)
@@ -157,7 +157,7 @@ class TaskQueues:
             share_bytes / pace.link_bytes_per_second,
         )
         expected_s = sum(stages_s) + tuning.MESSAGE_LATENCY_S
-        shard_s = (piece_bytes + share_bytes) * cell.recovery_threshold / tuning.SHARD_BYTES_PER_SECOND
+        shard_s = (piece_bytes + share_bytes) * cell.recovery_threshold / self._fleet.shard_bytes_per_second
         return Assignment(now, expected_s, expected_s, shard_s, max(stages_s), timing)
 
     def _update_sets(self, worker: FleetWorker) -> None:

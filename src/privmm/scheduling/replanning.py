@@ -88,7 +88,7 @@ class PlanReviewer:
                 sharing_set = share.holders.sharing_set
                 held_count = sum(bool(holders.held) for holders in sharing_set.holders.values())
                 set_sizes[sharing_set] = held_count * share.spec.packed_bytes
-        shard_rate = tuning.SHARD_BYTES_PER_SECOND * len(fleet.live_shards) / len(fleet.usable)
+        shard_rate = fleet.shard_bytes_per_second * len(fleet.live_shards) / len(fleet.usable)
         transfer_s = sum(set_sizes.values()) / min(fleet.pace.link_bytes_per_second, shard_rate)
         return sum(map(self._estimate_saved_time, jobs)) > transfer_s + tuning.STALL_TIMEOUT_S
 

@@ -74,6 +74,8 @@ class Scheduler:
     def add_job(self, spec: JobSpec) -> None:
         """Start a job, in place of any earlier plan of its run."""
         self.remove_job(spec.run.run_id)
+        link_rate = spec.shard_bytes_per_second or math.inf
+        self.fleet.shard_bytes_per_second = min(tuning.SHARD_BYTES_PER_SECOND, link_rate)
         self.window.add_job(spec)
         self._prefetcher.reset_lookahead(is_forced=True)
 

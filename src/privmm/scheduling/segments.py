@@ -42,7 +42,7 @@ class SegmentDispatcher:
         """Shards differ in speed, so a long segment goes to whichever is free first, and then stays there."""
         segment_count = len(self.place_share(share))
         size_bytes = share.spec.packed_bytes * len(self._fleet.usable)
-        if is_first and segment_count > 1 and size_bytes > segment_count * tuning.SEGMENT_BACKLOG_BYTES:
+        if is_first and segment_count > 1 and size_bytes > segment_count * self._get_backlog_bytes():
             self.waiting[share] = 0
         self._orders[share] = workers | self._orders.get(share, NO_WORKERS)
 
@@ -60,7 +60,7 @@ class SegmentDispatcher:
         for share in sorted(self.waiting, key=lambda share: share.size_class):
             for index in range(self.waiting[share], len(share.segments)):
                 shard = min(self._fleet.live_shards, key=lambda shard: shard.queued_bytes)
-                if shard.queued_bytes >= tuning.SEGMENT_BACKLOG_BYTES:
+                if shard.queued_bytes >= self._get_backlog_bytes():
                     return
                 share.segments[index] = replace(share.segments[index], shard=shard.name)
                 self.waiting[share] = index + 1
@@ -80,9 +80,12 @@ class SegmentDispatcher:
         if indexes:
             self._announce_segments(share)
 
+    def _get_backlog_bytes(self) -> float:
+        return tuning.SEGMENT_BACKLOG_S * self._fleet.shard_bytes_per_second
+
     def _count_segments(self, share: Share) -> int:
         shards, geometry = self._fleet.live_shards, share.geometry
-        send_s = share.spec.packed_bytes * len(self._fleet.usable) / tuning.SHARD_BYTES_PER_SECOND
+        send_s = share.spec.packed_bytes * len(self._fleet.usable) / self._fleet.shard_bytes_per_second
         if share.spec.side == "a":  # Other stripes keep the other shards busy.
             return min(int(send_s / tuning.MAX_SEGMENT_S) + 1, len(shards), share.spec.tile_count)
         # Every cell waits for side b, so all shards send it. Each segment's plaintext must also fit.

@@ -194,7 +194,7 @@ class ShareTracker:
         downlink.segment_count += sign * len(share.segments)
         memory_bytes = FETCH_MEMORY_FRACTION * _PACKED_FRACTION * worker.status.memory_bytes
         # A shard divides its rate among all workers, so a fast link needs several segments at once.
-        rate_load = downlink.segment_count * tuning.SHARD_BYTES_PER_SECOND / (rate * len(self.downlinks))
+        rate_load = downlink.segment_count * self._fleet.shard_bytes_per_second / (rate * len(self.downlinks))
         latency_load = downlink.size_bytes / (rate * tuning.ORDER_LATENCY_S)
         load = max(downlink.size_bytes / (memory_bytes + 1), min(rate_load, latency_load))
         self.free_links = self.free_links.with_membership(worker, load <= 1)

@@ -20,7 +20,7 @@ DEFAULT_MACS_PER_SECOND = 5e10
 DEFAULT_LINK_BYTES_PER_SECOND = 2.5e8
 """Of a typical worker, until the fleet has been measured."""
 SHARD_BYTES_PER_SECOND = 5e8
-"""The rate at which one shard's core sends shares or receives pieces."""
+"""The rate at which one shard's core sends shares or receives pieces. Its link may be slower."""
 MESSAGE_LATENCY_S = 0.02
 """From a command to a worker until the report of its piece, without the task itself."""
 PACE_INTERVAL_S = 0.25
@@ -44,7 +44,7 @@ URGENT_MEMORY_FRACTION = 0.1
 """A cell may exceed a shard's capacity by this much if a less urgent class fills it, so small jobs never
 wait."""
 HOME_SHARD_LEAD = 1.5
-"""In open cells: the preference for the shard that holds a stripe's projection, which then need not move."""
+"""In open cells: the preference for the shard that has a stripe's projection, and so computes its checks."""
 MIN_PRELOAD_BYTES = 32 << 20
 """A smaller share is read from a worker's disk while the task before it runs, and needs no notice."""
 
@@ -115,7 +115,7 @@ ORDER_LATENCY_S = 0.05
 work."""
 MAX_SEGMENT_S = 10.0
 """A longer segment would leave other shards idle, and hold its plaintext's memory for too long."""
-SEGMENT_BACKLOG_BYTES = SHARD_BYTES_PER_SECOND
+SEGMENT_BACKLOG_S = 1.0
 """A shard with less to send takes another long segment. It lasts for two of the shard's reports."""
 FREE_LOSS_COUNT = 2
 """After this many shares lost in use, a worker waits for the next: ORDER_LATENCY_S, doubled for each loss."""

@@ -169,6 +169,7 @@ class JobStarter:
                     plan.is_a_reused,
                     plan.is_b_reused,
                     indexes,
+                    self._planner.summarize_fleet().shard_bytes_per_second,
                 )
             )
         )

@@ -347,6 +347,13 @@ class SimulatedCluster:
         responsive_count = len(fleet.usable - fleet.unresponsive)
         usable_count = min(len(keys), active.worker_limit or responsive_count)
         batch_code = batch.code.get_code(len(keys)) if batch.code else None
+        summary = summarize_fleet(
+            fleet.pace,
+            usable_count,
+            len(self.excluded_keys),
+            settings.shard_count,
+            settings.shard_memory_bytes,
+        )._replace(shard_rates=settings.shard_rates)
         choice = self.choices[run_id] = plan_product(
             Problem(
                 left,
@@ -357,13 +364,7 @@ class SimulatedCluster:
                 previous=active.layout if active.finished_regions else None,
                 has_consumer=job.consumer_id is not None,
             ),
-            summarize_fleet(
-                fleet.pace,
-                usable_count,
-                len(self.excluded_keys),
-                settings.shard_count,
-                settings.shard_memory_bytes,
-            )._replace(shard_rates=settings.shard_rates),
+            summary,
         )
         layout, position = choice.layout, self._queue.get_position(run_id)
         if usable_count >= responsive_count and layout.code != batch_code:
@@ -395,4 +396,5 @@ class SimulatedCluster:
             a.reuse_count > 1 or layout.a in a.cached,
             b.reuse_count > 1 or layout.b in b.cached,
             active.list_unfinished_blocks(layout),
+            summary.shard_bytes_per_second,
         )
