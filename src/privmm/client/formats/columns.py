@@ -7,6 +7,7 @@ from numbers import Integral
 
 from privmm.client.formats.names import format_names
 from privmm.client.formats.options import PartitionKey, ReadSettings
+from privmm.client.formats.source import BlockReader, MatrixReader
 from privmm.errors import InvalidInputError
 
 UNUSED_ADVICE = "With missing_weights='zero', a column of features that no model lists may hold anything."
@@ -30,9 +31,19 @@ class ColumnSelection:
     id_index: int | None
     id_name: str | None
     value_indexes: list[int]
-    unused_indexes: set[int]
+    value_names: list[str]
+    unused_names: set[str]
     may_hide_ids: bool
     """Whether id_column is unset and no column with a name holds the row IDs, so a value column might."""
+
+    def create_reader(
+        self, description: str, row_count: int | None, dtype_bits: int, read_blocks: BlockReader
+    ) -> MatrixReader:
+        reader = MatrixReader(description, row_count, len(self.value_indexes), dtype_bits, read_blocks)
+        reader.column_names, reader.unused_names = self.value_names, self.unused_names
+        reader.row_ids, reader.row_id_name = None if self.id_index is None else [], self.id_name
+        reader.may_hide_ids = self.may_hide_ids
+        return reader
 
 
 def is_id_name(name: str) -> bool:
@@ -78,11 +89,14 @@ def select_columns(
     is_named = id_index is not None and not _UNNAMED_PATTERN.fullmatch(names[id_index])
     id_name = names[id_index] if id_index is not None and is_named else None
     value_indexes = [index for index in candidates if index != id_index]
-    used = options.get("used_columns")
-    unused_indexes = set() if used is None else {i for i in value_indexes if names[i] not in used}
-    return ColumnSelection(
-        id_index, id_name, value_indexes, unused_indexes, id_column is None and not is_named
-    )
+    value_names = [names[index] for index in value_indexes]
+    unused_names, may_hide_ids = find_unused_names(value_names, options), id_column is None and not is_named
+    return ColumnSelection(id_index, id_name, value_indexes, value_names, unused_names, may_hide_ids)
+
+
+def find_unused_names(names: Sequence[str], options: ReadSettings) -> set[str]:
+    used_columns = options.get("used_columns")
+    return set() if used_columns is None else {name for name in names if name not in used_columns}
 
 
 def _detect_id_column(

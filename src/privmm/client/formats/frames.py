@@ -62,7 +62,7 @@ def open_frame(frame: Any, options: ReadSettings) -> MatrixReader:
 
     reader = layout.create_reader(len(frame), read_blocks)
     if has_default_names:
-        reader.column_names = DefaultNames(layout.column_names)
+        reader.column_names = DefaultNames(selection.value_names)
     if selection.id_index is not None:
         ids = get_column(selection.id_index)
         reader.row_ids = format_row_ids(description, ids.astype(object).where(ids.notna(), None).tolist())

@@ -13,6 +13,7 @@ import numpy as np
 
 from privmm.client.arguments import check_bit_count, check_flag
 from privmm.client.formats.arrays import NpyStream, open_array, open_sequence
+from privmm.client.formats.columns import find_unused_names
 from privmm.client.formats.containers import open_hdf5, open_member, open_npz, open_sparse, open_zarr
 from privmm.client.formats.extras import import_extra
 from privmm.client.formats.locations import FileStatus, Location, parse_location
@@ -71,7 +72,9 @@ def open_source(
             with translate_read_errors(f"the {type(source).__name__}"):
                 reader = _open_object(source, options)
         _apply_label_options(reader, options)
-        reader.fill_value, reader.used_columns = fill_value, options.get("used_columns")
+        reader.fill_value = fill_value
+        if reader.column_names and not isinstance(reader.column_names, DefaultNames):
+            reader.unused_names = find_unused_names(reader.column_names, options)
         for number in fill_value.values() if isinstance(fill_value, dict) else [fill_value or 0]:
             reader.dtype_bits = max(reader.dtype_bits, math.ceil(abs(number)).bit_length() + 1)
         default_bits = min(reader.dtype_bits + (fractional_bits or 0), MAX_VALUE_BITS)
@@ -199,6 +202,4 @@ def _open_table(status: FileStatus, options: ReadSettings, resources: ExitStack)
     from privmm.client.formats.text.reader import open_text
 
     is_text = get_suffix(status.location) in TEXT_SUFFIXES  # A Parquet part may have any suffix, or none.
-    reader = (open_text if is_text else open_parquet)(status, options, resources)
-    reader.used_columns = options.get("used_columns")
-    return reader
+    return (open_text if is_text else open_parquet)(status, options, resources)

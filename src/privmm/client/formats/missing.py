@@ -51,10 +51,9 @@ class Substitutes:
 
     def __init__(self, names: Sequence[str], fill_value: FillValue, unused_names: Collection[str]) -> None:
         self.is_unused = np.array([name in unused_names for name in names], bool)
-        numbers = [0 if name in unused_names else get_column_fill(fill_value, name) for name in names]
-        self.numbers = numbers
-        self._is_filled = np.array([number is not None for number in numbers], bool)
-        self._objects = np.array([number or 0 for number in numbers], object)
+        self.numbers = [0 if name in unused_names else get_column_fill(fill_value, name) for name in names]
+        self._is_filled = np.array([number is not None for number in self.numbers], bool)
+        self._objects = np.array([number or 0 for number in self.numbers], object)
         self._dtype = np.array(self._objects.tolist()).dtype
         self._magnitude = np.abs(self._objects).max(initial=0)
 

@@ -1,6 +1,6 @@
 """The one-pass stream of integer row blocks that every reader provides."""
 
-from collections.abc import Callable, Collection, Container, Generator, Iterable, Iterator
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from functools import cached_property
@@ -10,9 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.formats.missing import FillValue, Substitutes
-from privmm.client.formats.names import DefaultNames
 from privmm.client.formats.options import ReadOptions
-from privmm.client.formats.values import CellLocator, IntegerBlock, ValueConverter
+from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError, PrivmmError
 
 READ_SIZE_BYTES = 32 << 20
@@ -39,23 +38,17 @@ class MatrixReader:
     may_hide_ids: bool = False
     """Whether the source is a table that may have row IDs which the default rules did not recognize."""
     fill_value: FillValue = None
-    used_columns: Container[str] | None = None
+    unused_names: Collection[str] = ()
     vector_names: Collection[str] = ()
     """The vectors of a container, which column_names and row_ids may name."""
 
     @cached_property
     def substitutes(self) -> Substitutes | None:
-        names, used_columns = self.column_names, self.used_columns
-        if names is None and isinstance(self.fill_value, dict):
-            raise InvalidInputError(
-                f"{self.description} has no column_names, so fill_missing must be one number."
-            )
-        unused_names = set()
-        if names and used_columns is not None and not isinstance(names, DefaultNames):
-            unused_names = {name for name in names if name not in used_columns}
-        if self.fill_value is None and not unused_names:
+        if self.column_names is None and isinstance(self.fill_value, dict):
+            raise InvalidInputError(f"{self.description} has no column_names: give fill_missing one number.")
+        if self.fill_value is None and not self.unused_names:
             return None
-        return Substitutes(names or [""] * self.column_count, self.fill_value, unused_names)
+        return Substitutes(self.column_names or [""] * self.column_count, self.fill_value, self.unused_names)
 
     def convert_block(
         self,
@@ -64,13 +57,6 @@ class MatrixReader:
         first_row: int,
         column_indexes: list[int] | None = None,
     ) -> IntegerBlock:
-        if self.substitutes:
-            values = self.substitutes.replace_cells(values, column_indexes or slice(None))
-        return converter.convert_block(values, self.create_locator(first_row, column_indexes))
-
-    def create_locator(self, first_row: int, column_indexes: list[int] | None = None) -> CellLocator:
-        """Return the locator of a block that starts at first_row and holds the given columns."""
-
         def locate(row: int, column: int) -> str:
             row += first_row
             column = column_indexes[column] if column_indexes else column
@@ -78,7 +64,9 @@ class MatrixReader:
             column_label = f" ({self.column_names[column]!r})" if self.column_names else ""
             return f"{self.description}, row {row}{row_label}, column {column}{column_label} (zero-based)"
 
-        return locate
+        if self.substitutes:
+            values = self.substitutes.replace_cells(values, column_indexes or slice(None))
+        return converter.convert_block(values, locate)
 
 
 class MatrixSource:

@@ -42,11 +42,10 @@ class TableLayout:
     ) -> None:
         self.description, self.selection = description, selection
         self.value_indexes = selection.value_indexes
-        self.column_names = [names[index] for index in self.value_indexes]
         self.groups: dict[np.dtype[Any], list[int]] = defaultdict(list)
         for column, index in enumerate(self.value_indexes):
             dtype = get_dtype(index)
-            if index in selection.unused_indexes and (dtype is None or dtype.kind == "O"):
+            if names[index] in selection.unused_names and (dtype is None or dtype.kind == "O"):
                 continue
             if dtype is None:
                 raise InvalidInputError(
@@ -61,17 +60,7 @@ class TableLayout:
         self.batch_row_count = min(_MAX_BATCH_ROW_COUNT, max(row_count, min(4 * row_count, 8192)))
 
     def create_reader(self, row_count: int, read_blocks: BlockReader) -> MatrixReader:
-        return MatrixReader(
-            self.description,
-            row_count,
-            len(self.column_names),
-            self.dtype_bits,
-            read_blocks,
-            self.column_names,
-            None if self.selection.id_index is None else [],
-            self.selection.id_name,
-            self.selection.may_hide_ids,
-        )
+        return self.selection.create_reader(self.description, row_count, self.dtype_bits, read_blocks)
 
     def convert_rows(
         self,

@@ -4,7 +4,7 @@ import csv
 import re
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from privmm.client.formats.columns import ColumnSelection, select_columns
 from privmm.client.formats.names import format_names
@@ -64,7 +64,7 @@ def detect_layout(
     values = [[row.get_cell(index) for index in indexes] for row in filled_rows]
     if names and options.get("header") is None:
         skip_count = filled_rows[0].line_number - 1 if filled_rows else first_line
-        _check_single_header(description, [names[index] for index in selection.value_indexes], skip_count)
+        _check_single_header(description, selection.value_names, skip_count)
     if not names and not given_delimiter and delimiter == "," and len(indexes) == 2:
         check_decimal_commas(description, [row.first_line for row in filled_rows], options)
     if len(values) > 1 and len(indexes) > 1:
@@ -73,14 +73,14 @@ def detect_layout(
         if options.get("header") is None:
             location = description, filled_rows[0].line_number
             check_first_row(*location, values, names is not None, selection.id_index is not None)
-    used_indexes = [index for index in selection.value_indexes if index not in selection.unused_indexes]
+    used_indexes = [i for i in selection.value_indexes if not names or names[i] not in selection.unused_names]
     cells = ((row.line_number, row.get_cell(i)) for row in rows for i in used_indexes[:_SAMPLE_COLUMN_COUNT])
     return TextLayout(
         delimiter,
         rows[0].line_number if rows else first_line + len(lines),
         field_count,
         names,
-        selection if names else replace(selection, id_name=None),
+        selection,
         [index for index in empty_columns if index != selection.id_index],
         detect_number_format(description, cells, delimiter, options),
         selection.id_index is not None or bool(options.get("skip_empty_rows")),

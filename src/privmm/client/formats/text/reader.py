@@ -63,27 +63,16 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
             if reader.row_ids is not None:
                 reader.row_ids += row_ids
             yield block
-        if (
-            options.get("id_column") is None
-            and reader.row_ids
-            and reader.row_ids[-1].lower() in _TOTAL_ROW_IDS
-        ):
+        last_id = reader.row_ids[-1] if reader.row_ids else ""
+        if options.get("id_column") is None and last_id.lower() in _TOTAL_ROW_IDS:
             raise InvalidInputError(
-                f"{description} ends with a row {reader.row_ids[-1]!r}. Remove it if it is a summary, "
+                f"{description} ends with a row {last_id!r}. Remove it if it is a summary, "
                 f"or set id_column={selection.id_index} to read it as data."
             )
 
-    reader = MatrixReader(
-        description,
-        None,
-        len(selection.value_indexes),
-        64,
-        read_blocks,
-        layout.names and [layout.names[index] for index in selection.value_indexes],
-        None if selection.id_index is None else [],
-        selection.id_name,
-        selection.may_hide_ids,
-    )
+    reader = selection.create_reader(description, None, 64, read_blocks)
+    if layout.names is None:
+        reader.column_names = reader.row_id_name = None
     return reader
 
 
