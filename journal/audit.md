@@ -1,5 +1,12 @@
 # The audits
 
+## Rollbacks
+
+The audit gained [five faults](rollbacks.md#the-audit), for 33 kinds. A run of all of them (commit `395b4b1`, seed 31, 12 workers, 9,396 succeeded jobs, 256 batches)
+held every promise for 52 faults, and only the two coordinators that ran through a rollback logged one. The 53rd stopped it. Two of a
+client's three coordinators had been replaced, and the third was cut off. That client only listed jobs and batches, and a client learned
+new addresses only when it transferred chunks, although the docs promised it in general. Any client in use now asks every 10 s.
+
 ## The second design: one scheduler, and streamed batches
 
 The first audit passed unchanged on the new scheduler (18 faults, 2,019 jobs), but it had no batch, never stopped the

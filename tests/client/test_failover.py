@@ -8,6 +8,7 @@ import pytest
 
 from privmm import ClusterUnavailableError, InvalidInputError
 from privmm.client import job as job_module
+from privmm.client import transport as transport_module
 from privmm.client import upload as upload_module
 from privmm.coordinator.api import housekeeping
 from privmm.coordinator.telemetry import WorkerReport
@@ -219,3 +220,12 @@ def test_unusable_credential_fails_without_retries(harness, client, tmp_path):
     directory = harness.issue_credential("client", "expired", lifetime_days=1e-9)
     with pytest.raises(ClusterUnavailableError, match="expired"):
         harness.connect(credential_directory=directory, **options)
+
+
+def test_client_that_transfers_no_chunk_learns_the_other_coordinators(harness, monkeypatch):
+    """Its profile's coordinators may be replaced one by one while it runs."""
+    monkeypatch.setattr(transport_module, "DISCOVERY_INTERVAL_S", 0.05)
+    client = harness.connect(harness.nodes[:1], retry_timeout_s=5)
+    wait_until(lambda: client.list_jobs() == [] and len(client._connection.transport._endpoints) == 3, 5)
+    harness.nodes[0].mode = "crashed"
+    assert client.list_jobs() == []

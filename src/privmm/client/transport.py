@@ -5,6 +5,7 @@ next one, and the first answer counts.
 """
 
 import asyncio
+import contextlib
 import datetime
 import email.utils
 import random
@@ -23,7 +24,7 @@ from privmm.chunks.routing import SUSPICION_DURATION_S
 from privmm.chunks.transfer import ChunkTransfer
 from privmm.client.retry_clock import RetryClock
 from privmm.config import ClientConfig, Endpoint
-from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.metadata.attempts import create_request_id
 from privmm.metadata.records import CoordinatorRecord
 from privmm.protocol.api import REQUEST_ID_HEADER, ErrorReply
@@ -32,6 +33,8 @@ from privmm.protocol.identity import create_client_context, load_certificate
 HEDGE_DELAY_S = 1.0
 ATTEMPT_TIMEOUT_S = 20.0
 RETRY_DELAY_S = 0.25
+DISCOVERY_INTERVAL_S = 10.0
+"""A client in use learns the coordinators this often, so that those of its profile may be replaced."""
 KEEPALIVE_TIMEOUT_S = 60.0
 READ_BUFFER_BYTES = 1 << 20
 
@@ -69,12 +72,15 @@ class Transport:
         """For those that were silent or failed. Chunk transfers avoid them too."""
         self._clock_offset_s: float | None = None
         """The coordinators' clock less this machine's, from the last reply."""
+        self._discovered_at = time.monotonic()
+        self._discovery: asyncio.Task[None] | None = None
 
     def copy_preferences(self, other: "Transport") -> None:
         """Avoid the coordinators that `other` has found silent. Any thread may call this."""
         self._endpoints, self._suspected_until = list(other._endpoints), dict(other._suspected_until)
 
     def set_coordinators(self, coordinators: Sequence[CoordinatorRecord]) -> None:
+        self._discovered_at = time.monotonic()
         self.chunks.set_coordinators(coordinators)
         for peer in self.chunks.router.peers.values():
             peer.suspected_until = max(
@@ -175,6 +181,13 @@ class Transport:
         self._endpoints = list(dict.fromkeys([endpoint, *others, *failed]))
         self._suspected_until |= dict.fromkeys(failed, time.monotonic() + SUSPICION_DURATION_S)
         self._suspected_until.pop(endpoint, None)
+        if time.monotonic() > self._discovered_at + DISCOVERY_INTERVAL_S:
+            self._discovered_at = time.monotonic()
+            self._discovery = asyncio.create_task(self._discover_coordinators())
+
+    async def _discover_coordinators(self) -> None:
+        with contextlib.suppress(PrivmmError):
+            await self.refresh_coordinators()
 
     async def _send(
         self, method: str, url: URL, payload: bytes | None, headers: Mapping[str, str], wait_s: float
