@@ -52,9 +52,11 @@ def test_page_shows_users_text_as_text(harness, client, page, url):
     progress = {"ledger_id": "l", "run_id": "r", "sequence_number": 1, "state": "finished"}
     progress |= {"failed_count": 1, "failures": [failure]}
     report = {"name": MARKUP, "part_index": 0, "part_count": 1, "product_count": 1, "progress": progress}
+    report["page"] = {"index": 0, "format": "npy", "products": [[MARKUP, MARKUP, "failed", MARKUP]]}
     assert harness.send_request("PUT", "/v1/batches/b", report)[0] == 200
     page.goto(url)
-    for section, count in (("health", 1), ("batches", 3), ("workers", 1), ("jobs", 3), ("audit", 1)):
+    counts = {"health": 1, "batches": 3, "workers": 1, "products": 3, "jobs": 3, "audit": 1}
+    for section, count in counts.items():
         expect(page.locator(f"#{section}")).to_contain_text(MARKUP)
         assert page.locator(f"#{section}").inner_text().count(MARKUP) == count
     assert page.locator("img").count() == 0
@@ -120,16 +122,16 @@ def test_page_stays_usable_with_300_workers_and_400_jobs(harness, client, page, 
 
     run_ids = set()
     for start in range(1, 400, 10):
-        expect(page.locator(".pages span")).to_have_text(re.compile(f"^{start}.{start + 9} of 400"))
+        expect(page.locator("#jobs .pages span")).to_have_text(re.compile(f"^{start}.{start + 9} of 400"))
         run_ids.update(rows.evaluate_all("rows => rows.map(row => row.dataset.key)"))
         if start < 391:
-            page.get_by_role("button", name="Next").click()
+            page.locator("#jobs").get_by_role("button", name="Next").click()
     assert run_ids == {job.info.run_id for job in jobs}
-    expect(page.get_by_role("button", name="Next")).to_be_disabled()
+    expect(page.locator("#jobs").get_by_role("button", name="Next")).to_be_disabled()
     assert client.get_overview(offset=2, limit=0).matching_job_count == 400
     page.get_by_role("button", name="Failed 4").click()
     expect(rows).to_have_count(4)
-    page.get_by_role("searchbox").fill("RESULTS_9")
+    page.get_by_role("searchbox", name="Search jobs").fill("RESULTS_9")
     expect(rows).to_have_count(1)
 
 

@@ -81,7 +81,7 @@ def test_batch_shows_its_failures_while_it_runs_and_afterwards(cluster, client, 
         expect(page.locator("#health")).to_contain_text("Needs attentionBatch bad night: 4 failed")
     expect(batch.locator(".badge")).to_have_text("failed")
     [failure] = client.list_batches()[-1].failures
-    expect(batch.locator("li")).to_have_text(f"4 failed: {failure.cause}{', '.join(failure.names)}")
+    expect(batch.locator("li")).to_have_text(f"4 failed: {failure.cause}Show all{', '.join(failure.names)}")
     expect(page.locator("#health")).to_contain_text("Batch bad night: 4 failed")
     assert find_overflow(page) == []
     _, text = read_status(cluster)

@@ -26,6 +26,7 @@ ANALYST_PREFIXES = (
     "/v1/jobs",
     "/v1/wait",
     "/v1/batches",
+    "/v1/products",
     "/v1/consumers",
     "/v1/runs",
     "/v1/fleet",

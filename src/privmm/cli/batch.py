@@ -1,4 +1,4 @@
-"""`privmm batch`, `privmm batch list` and `privmm batch status`."""
+"""`privmm batch`, and its subcommands `list`, `status` and `products`."""
 
 import contextlib
 from typing import TYPE_CHECKING, Any
@@ -23,7 +23,7 @@ if TYPE_CHECKING:
 _INPUT_DIRECTORY = PathOrUrlType(exists=True, file_okay=False)
 
 
-@click.group("batch", invoke_without_command=True, subcommand_metavar="[list | status]")
+@click.group("batch", invoke_without_command=True, subcommand_metavar="[list | status | products]")
 @add_option("--features", type=_INPUT_DIRECTORY, help="Left factors, one a file.  [required]")
 @add_option("--weights", type=_INPUT_DIRECTORY, help="Right factors, one a file.  [required]")
 @add_option(
@@ -135,6 +135,8 @@ def list_batches(client: "Client", as_json: bool) -> None:
 @pass_client
 def show_batch(client: "Client", batch_id: str | None, as_json: bool) -> None:
     """Show the counts, parts and causes of failure of a batch, by default the newest."""
+    from privmm.cli.cluster_status import describe_failures
+
     if batch_id is None:
         if not (batches := client.list_batches()):
             raise click.ClickException("the cluster has run no batch")
@@ -144,7 +146,8 @@ def show_batch(client: "Client", batch_id: str | None, as_json: bool) -> None:
         print_json(status)
         return
     print_line(f"Batch {status.id} ({status.name}): {status.state}")
-    print_line(f"{status.succeeded_count} of {status.product_count} succeeded, {status.failed_count} failed.")
+    count = f"{'At least ' * status.has_silent_part}{status.succeeded_count}"
+    print_line(f"{count} of {status.product_count} succeeded, {status.failed_count} failed.")
     descriptions = {
         part.index: f"{part.progress.state}, {part.progress.succeeded_count} succeeded, "
         f"{part.progress.failed_count} failed, last report at {format_time(part.updated_at)}"
@@ -152,8 +155,32 @@ def show_batch(client: "Client", batch_id: str | None, as_json: bool) -> None:
     }
     for index in range(status.part_count):
         print_line(f"Part {index}/{status.part_count}: {descriptions.get(index, 'not started')}")
-    for failure in status.failures:
-        omitted = (
-            f" and {failure.count - len(failure.names)} more" if failure.count > len(failure.names) else ""
-        )
-        print_line(f"Failed {', '.join(failure.names)}{omitted}: {failure.cause}")
+    for line in describe_failures(status):
+        print_line(line)
+    if status.failed_count:
+        print_line(f"`privmm batch products {status.id} --state failed` lists each product with its cause.")
+
+
+@group.command("products")
+@click.argument("batch_id", required=False)
+@click.option("--state", type=click.Choice(["failed", "pending", "succeeded"]))
+@click.option("--search", help="Text in a product's names or cause, in any case.")
+@json_option
+@pass_client
+def list_products(client: "Client", as_json: bool, **query: str | None) -> None:
+    """List the products of a batch, or of all batches, with their states and causes of failure."""
+    from privmm.protocol.batch_api import MAX_LISTED_PRODUCT_COUNT
+
+    reply = client.list_products(limit=MAX_LISTED_PRODUCT_COUNT, **query)
+    products = reply.products
+    for offset in range(MAX_LISTED_PRODUCT_COUNT, reply.matching_count, MAX_LISTED_PRODUCT_COUNT):
+        products += client.list_products(offset=offset, limit=MAX_LISTED_PRODUCT_COUNT, **query).products
+    columns = {
+        "BATCH": lambda product: product.batch_id,
+        "STATE": lambda product: product.state,
+        "OUTPUT": lambda product: product.output_name,
+        "CAUSE": lambda product: product.cause or "",
+    }
+    print_records(products, columns, as_json)
+    if reply.unlisted_count:
+        print_line(f"No part has reported the names of {reply.unlisted_count} more.", is_diagnostic=True)

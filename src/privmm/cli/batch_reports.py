@@ -1,14 +1,13 @@
 """The text of a batch's estimate, summary and failures."""
 
 from privmm.cli.inputs import add_flag_hint, report_fixed_point
-from privmm.cli.output import format_duration, format_size, print_line
+from privmm.cli.output import format_duration, format_examples, format_size, print_line
 from privmm.client.batch.estimate import BatchEstimate
 from privmm.client.batch.plan import BatchPlan
-from privmm.client.batch.reporting import group_failures
 from privmm.client.batch.summary import BatchSummary
+from privmm.protocol.failure_kinds import DEADLINE_PATTERN
 
 _SIDES = ["features", "weights"]
-_MAX_LISTED_COUNT = 10
 _LOCAL_IS_CHEAPER = "Multiplying locally is cheaper for this batch."
 
 
@@ -37,9 +36,12 @@ def print_estimate(estimate: BatchEstimate) -> None:
 
 
 def print_summary(plan: BatchPlan, summary: BatchSummary) -> None:
+    rejected_count = len(plan.input_failures)
+    rejections = f" {rejected_count} of the input files cannot be scored." if rejected_count else ""
     print_line(
         f"{summary.computed_count} computed, {summary.skipped_count} already complete, "
-        f"{len(summary.failures)} failed. Outputs are in {plan.output_directory}."
+        f"{len(summary.failures) - rejected_count} failed.{rejections} "
+        f"Outputs are in {plan.output_directory}."
     )
     report_fixed_point(
         summary.fractional_bits,
@@ -69,16 +71,24 @@ def print_summary(plan: BatchPlan, summary: BatchSummary) -> None:
 
 def print_stale_paths(paths: list[str]) -> None:
     if paths:
-        omitted = f" and {len(paths) - _MAX_LISTED_COUNT} more" if len(paths) > _MAX_LISTED_COUNT else ""
         print_line(
             f"These outputs are not from the present inputs and options, and were left as they are: "
-            f"{', '.join(paths[:_MAX_LISTED_COUNT])}{omitted}.",
+            f"{format_examples(paths, len(paths))}.",
             is_diagnostic=True,
         )
 
 
 def print_failures(failures: dict[str, str]) -> None:
-    for cause, names in group_failures(failures).items():
+    """Print each cause once, the most frequent first. One bad input fails all of its products."""
+    names_by_cause: dict[str, list[str]] = {}
+    for name, cause in sorted(failures.items()):
+        deadline = DEADLINE_PATTERN.match(cause)  # The rest says how far each job had come.
+        names_by_cause.setdefault(deadline[0] if deadline else cause, []).append(name)
+    for names in sorted(names_by_cause.values(), key=len, reverse=True):
+        cause = failures[names[0]]
         sides = [side for side in _SIDES if cause.startswith(side)] or _SIDES
-        cause = add_flag_hint(cause, *sides)
-        print_line(f"Failed {', '.join(names)}: {cause.rstrip('.')}.", is_diagnostic=True)
+        if any(failures[name] != cause for name in names):
+            cause = f"for example, {cause}"
+        print_line(
+            f"Failed {', '.join(names)}: {add_flag_hint(cause, *sides).rstrip('.')}.", is_diagnostic=True
+        )

@@ -1,14 +1,20 @@
 """The text of `privmm cluster status`, in the order of the status page."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import Any
 
-from privmm.cli.output import format_duration, format_quantity, format_size, print_line, print_records
+from privmm.cli.output import (
+    format_duration,
+    format_examples,
+    format_quantity,
+    format_size,
+    print_line,
+    print_records,
+)
+from privmm.protocol.batch_api import BatchInfo
 from privmm.protocol.operations_api import ClusterStatus, CoordinatorInfo, Overview, WorkerInfo
 from privmm.protocol.status_api import BatchRow
-
-_MAX_NAME_COUNT = 10
 
 
 def print_overview(overview: Overview) -> None:
@@ -20,6 +26,8 @@ def print_overview(overview: Overview) -> None:
     if status.batches:
         print_line("")
         _print_batches(status.batches)
+        if count := status.batch_count - len(status.batches):
+            print_line(f"`privmm batch list` shows {count} more.")
     print_line("")
     _print_coordinators(status)
     print_line("")
@@ -60,9 +68,15 @@ def _print_batches(batches: list[BatchRow]) -> None:
     }
     print_records(batches, columns, as_json=False)
     for batch in batches:
-        if batch.failures:
-            first = batch.failures[0]
-            print_line(f"  {batch.id}: {first.count} failed: {first.cause}")
+        for line in describe_failures(batch):
+            print_line(f"  {batch.id}: {line}")
+
+
+def describe_failures(batch: BatchInfo) -> Iterator[str]:
+    for failure in batch.failures:
+        yield f"{failure.count} failed: {failure.cause}: {format_examples(failure.names, failure.count)}"
+    if count := batch.rejected_input_count:
+        yield f"{count} of the input files cannot be scored: {format_examples(batch.rejected_inputs, count)}"
 
 
 def _describe_state(info: CoordinatorInfo) -> str:
@@ -99,5 +113,4 @@ def _print_inactive_workers(workers: list[WorkerInfo]) -> None:
                 worker.name
             )
     for state, names in sorted(names_by_state.items()):
-        suffix = f" and {len(names) - _MAX_NAME_COUNT} more" if len(names) > _MAX_NAME_COUNT else ""
-        print_line(f"  {state}: {', '.join(names[:_MAX_NAME_COUNT])}{suffix}")
+        print_line(f"  {state}: {format_examples(names, len(names))}")

@@ -7,6 +7,7 @@ from typing import Any
 import click
 
 _UNIT_PREFIXES = ("", "k", "M", "G", "T")
+_MAX_EXAMPLE_COUNT = 10
 
 
 def escape_text(text: str) -> str:
@@ -67,6 +68,12 @@ def format_quantity(value: float, unit: str) -> str:
 
 def format_size(size_bytes: float) -> str:
     return format_quantity(size_bytes, "B")
+
+
+def format_examples(names: Sequence[str], count: int) -> str:
+    """Join the first of `count` names, and say how many are left out."""
+    examples = names[:_MAX_EXAMPLE_COUNT]
+    return ", ".join(examples) + (f" and {count - len(examples)} more" if count > len(examples) else "")
 
 
 def format_shape(shape: Sequence[int]) -> str:

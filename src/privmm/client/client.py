@@ -47,7 +47,7 @@ from privmm.protocol.api import (
     SubmitRequest,
     check_name,
 )
-from privmm.protocol.batch_api import BatchInfo, BatchStatus
+from privmm.protocol.batch_api import BatchInfo, BatchStatus, ProductList
 
 DEFAULT_RETRY_TIMEOUT_S = 30.0
 _SUBMIT_TIME_PER_JOB_S = 0.001
@@ -322,6 +322,11 @@ class Client(ClusterOperations):
         return self._connection.request(
             "GET", create_path("batches", check_name("batch_id", batch_id)), BatchStatus
         )
+
+    def list_products(self, **query: object) -> ProductList:
+        """Return one page of the products of batches. `query` holds fields of ProductQuery."""
+        fields = {name: str(value) for name, value in query.items() if value is not None}
+        return self._connection.request("GET", create_path("products"), ProductList, query=fields)
 
     def get_job(self, job_id: str) -> Job:
         path = create_path("jobs", check_name("job_id", job_id))

@@ -1,9 +1,13 @@
 """Records of batches. They outlive the batch's jobs and matrices."""
 
+import zlib
+from collections import Counter
+
+import msgspec
 from msgspec.structs import replace
 
 from privmm.metadata.records import Record
-from privmm.protocol.batch_api import PartProgress
+from privmm.protocol.batch_api import PartProgress, ProductOutcome, ProductPage, ProductState
 from privmm.protocol.failure_kinds import redact_cause
 
 
@@ -26,9 +30,32 @@ class BatchPartRecord(Record, frozen=True, kw_only=True):
     updated_at: float
     """A running part holds its lease until PART_LEASE_S after this time."""
     progress: PartProgress
+    actor: str = ""
+    """The client that sent the report."""
     is_redacted: bool = False
     """False in a record of version 0.1.0, whose causes of failure may quote row IDs and values."""
 
     def redact_causes(self) -> "BatchPartRecord":
         failures = [replace(item, cause=redact_cause(item.cause)) for item in self.progress.failures]
         return replace(self, progress=replace(self.progress, failures=failures), is_redacted=True)
+
+
+class ProductPageRecord(Record, frozen=True, kw_only=True):
+    """A ProductPage, named "<batch ID>/<part index>/<page index>", both indexes with leading zeros."""
+
+    PREFIX = "batch-products/"
+    run_id: str
+    """The page is obsolete once no part has this run."""
+    format: str
+    state_counts: dict[ProductState, int]
+    products: bytes
+    """A MessagePack array of ProductOutcome, compressed with zlib."""
+
+    @classmethod
+    def encode_page(cls, run_id: str, page: ProductPage) -> "ProductPageRecord":
+        state_counts = dict(Counter(product.state for product in page.products))
+        products = zlib.compress(msgspec.msgpack.encode(page.products))
+        return cls(run_id=run_id, format=page.format, state_counts=state_counts, products=products)
+
+    def decode_products(self) -> list[ProductOutcome]:
+        return msgspec.msgpack.decode(zlib.decompress(self.products), type=list[ProductOutcome])

@@ -11,21 +11,48 @@ MAX_BATCH_COUNT = 1000
 MAX_CAUSE_COUNT = 20
 MAX_CAUSE_LENGTH = 1000
 MAX_EXAMPLE_COUNT = 10
+MAX_FILE_NAME_LENGTH = 255
+PAGE_PRODUCT_COUNT = 1000
+MAX_PAGE_COUNT = 10_000
+MAX_LISTED_PRODUCT_COUNT = 10_000
 PART_LEASE_S = 15.0
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 Key = Annotated[str, msgspec.Meta(max_length=32)]
 Keys = Annotated[list[Key], msgspec.Meta(max_length=1000)]
 Name = Annotated[str, msgspec.Meta(max_length=MAX_NAME_LENGTH)]
+FileName = Annotated[str, msgspec.Meta(max_length=MAX_FILE_NAME_LENGTH)]
+Examples = Annotated[list[FileName], msgspec.Meta(max_length=MAX_EXAMPLE_COUNT)]
+Cause = Annotated[str, msgspec.Meta(max_length=MAX_CAUSE_LENGTH)]
+ProductState = Literal["failed", "pending", "succeeded"]
+"""In the order of display."""
 PartState = Literal["running", "finished", "interrupted"]
 BatchState = Literal["running", "succeeded", "failed", "incomplete"]
 
 
 class FailureCause(msgspec.Struct, frozen=True):
-    cause: Annotated[str, msgspec.Meta(max_length=MAX_CAUSE_LENGTH)]
+    """The failures of one kind."""
+
+    cause: Cause
+    """Their common cause, or only its kind if they differ in a position or another detail."""
     count: Count
-    names: Annotated[list[Name], msgspec.Meta(max_length=MAX_EXAMPLE_COUNT)]
-    """The first outputs or inputs that failed for this cause."""
+    names: Examples
+    """The first of their outputs."""
+
+
+class ProductOutcome(msgspec.Struct, frozen=True, array_like=True):
+    features: FileName
+    weights: FileName
+    state: ProductState
+    cause: Cause | None = None
+
+
+class ProductPage(Request, frozen=True):
+    """Consecutive products of a part, by name. A run sends each page at its start, and after each change."""
+
+    index: Annotated[int, msgspec.Meta(ge=0, lt=MAX_PAGE_COUNT)]
+    format: Key
+    products: Annotated[list[ProductOutcome], msgspec.Meta(max_length=PAGE_PRODUCT_COUNT)]
 
 
 class PartProgress(msgspec.Struct, frozen=True, kw_only=True):
@@ -38,6 +65,11 @@ class PartProgress(msgspec.Struct, frozen=True, kw_only=True):
     succeeded_count: Count = 0
     failed_count: Count = 0
     failures: Annotated[list[FailureCause], msgspec.Meta(max_length=MAX_CAUSE_COUNT)] = []
+    rejected_input_count: Count = 0
+    """The entries of the input directories that are not matrices, and so have no products."""
+    rejected_inputs: Examples = []
+    products_per_job: Annotated[float, msgspec.Meta(ge=1, le=1e9)] = 1.0
+    """The mean. It exceeds 1 if models are packed into one matrix."""
     group_index: Count = 0
     """The first group of left factors that the part has not finished."""
     claimed_keys: Keys = []
@@ -53,6 +85,7 @@ class PartReport(Request, frozen=True, kw_only=True):
     product_count: Count
     """Of all parts."""
     progress: PartProgress
+    page: ProductPage | None = None
 
 
 class PartStatus(Reply, frozen=True, kw_only=True):
@@ -72,7 +105,13 @@ class BatchInfo(Reply, frozen=True, kw_only=True):
     product_count: int
     succeeded_count: int
     failed_count: int
+    has_silent_part: bool
+    """Whether a part stopped without a last report. More products may then have succeeded."""
     failures: list[FailureCause]
+    """The most frequent first. Their counts add up to `failed_count`."""
+    rejected_input_count: int
+    rejected_inputs: list[str]
+    """The first of them."""
     started_at: float
     updated_at: float
 
@@ -80,3 +119,31 @@ class BatchInfo(Reply, frozen=True, kw_only=True):
 class BatchStatus(BatchInfo, frozen=True, kw_only=True):
     parts: list[PartStatus]
     """Those that have started."""
+
+
+class ProductQuery(Request, frozen=True):
+    batch_id: Name | None = None
+    state: ProductState | None = None
+    search: Annotated[str, msgspec.Meta(max_length=MAX_CAUSE_LENGTH)] = ""
+    """Selects the products whose names, output name or cause hold this text, in any case."""
+    offset: Count = 0
+    limit: Annotated[int, msgspec.Meta(ge=0, le=MAX_LISTED_PRODUCT_COUNT)] = 100
+
+
+class ProductInfo(Reply, frozen=True):
+    batch_id: str
+    features: str
+    weights: str
+    output_name: str
+    state: ProductState
+    cause: str | None
+
+
+class ProductList(Reply, frozen=True, kw_only=True):
+    products: list[ProductInfo]
+    matching_count: int
+    """The products that the query selects, of which `products` is one page."""
+    state_counts: dict[ProductState, int]
+    """Of the products that the query would select without its `state`."""
+    unlisted_count: int
+    """The products that no part has named: their part has not started, or version 0.1.0 ran it."""

@@ -1,10 +1,14 @@
-"""What the cluster may store of a failure that a batch's client has found.
+"""What the cluster may store of the failure of a batch's product, and how failures are grouped.
 
 The client's message can quote row IDs, column names and values, and a batch's record outlives its data. So
 only constant phrases and indexes are stored.
 """
 
+import functools
 import re
+from collections.abc import Iterable
+
+from privmm.protocol.batch_api import MAX_CAUSE_COUNT, MAX_EXAMPLE_COUNT, FailureCause
 
 _KINDS_BY_PATTERN = {
     "tolerance": "the scores would miss the tolerance",
@@ -22,6 +26,9 @@ _KINDS_BY_PATTERN = {
 _SIDE_PATTERN = re.compile("(features|weights) ")
 _LINE_PATTERN = re.compile(r"(?:,| on) line ([0-9]+)")
 _CELL_PATTERN = re.compile(r"(?:,| in) row ([0-9]+)(?: \(.*?\))?, column ([0-9]+)")
+_POSITION_PATTERN = re.compile(r" in row \d+, column \d+ \(zero-based\)| on line \d+")
+_NUMBER_PATTERN = re.compile(r"\b\d+(?:\.\d+)?\b")
+DEADLINE_PATTERN = re.compile(r"the deadline of \S+ s passed")
 
 
 def redact_cause(message: str) -> str:
@@ -35,3 +42,37 @@ def redact_cause(message: str) -> str:
     elif line := _LINE_PATTERN.search(message):
         cause += f" on line {line[1]}"
     return f"{cause}; the batch's own summary has the details"
+
+
+@functools.lru_cache(1024)
+def get_failure_kind(cause: str) -> str:
+    """Return a stored cause without what differs between products: its position, and other numbers."""
+    if deadline := DEADLINE_PATTERN.match(cause):
+        return deadline[0]
+    return _NUMBER_PATTERN.sub("N", _POSITION_PATTERN.sub("", cause))
+
+
+class FailureGroups:
+    def __init__(self, failures: Iterable[FailureCause] = ()) -> None:
+        self._groups: dict[str, FailureCause] = {}
+        """By kind."""
+        for failure in failures:
+            self.add_failure(failure)
+
+    def add_failure(self, failure: FailureCause) -> None:
+        kind = get_failure_kind(failure.cause)
+        if (group := self._groups.get(kind)) is not None:
+            failure = _merge_failures(group.cause if group.cause == failure.cause else kind, [group, failure])
+        self._groups[kind] = failure
+
+    def list_groups(self) -> list[FailureCause]:
+        """Return the most frequent first. The last of MAX_CAUSE_COUNT groups stands for all the others."""
+        groups = sorted(self._groups.values(), key=lambda group: -group.count)
+        if len(groups) > MAX_CAUSE_COUNT:
+            groups[MAX_CAUSE_COUNT - 1 :] = [_merge_failures("other causes", groups[MAX_CAUSE_COUNT - 1 :])]
+        return groups
+
+
+def _merge_failures(cause: str, failures: list[FailureCause]) -> FailureCause:
+    names = sorted(name for failure in failures for name in failure.names)
+    return FailureCause(cause, sum(failure.count for failure in failures), names[:MAX_EXAMPLE_COUNT])

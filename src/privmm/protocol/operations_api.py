@@ -175,13 +175,16 @@ class ClusterStatus(Reply, frozen=True, kw_only=True):
     problems: list[str] = msgspec.field(default_factory=list)
     """Of the cluster itself. One that stops all jobs is first."""
     batch_problems: list[str] = msgspec.field(default_factory=list)
-    """The listed batches that had failures or were interrupted in the last day."""
+    """Of the unresolved batches: those that had a failure or stopped in the last day, and have no rerun."""
+    failed_product_count: int = 0
+    """Of the unresolved batches."""
     usable_worker_count: int = 0
     """Workers that share a point count as one."""
     phase_counts: dict[JobPhase, int] = msgspec.field(default_factory=dict)
     workload: Workload = Workload()
     batches: list[BatchRow] = msgspec.field(default_factory=list)
-    """The running batches, and then the five that ended last."""
+    """The running batches, the unresolved ones, and the five others that ended last."""
+    batch_count: int = 0
 
 
 class Overview(Reply, frozen=True, kw_only=True):

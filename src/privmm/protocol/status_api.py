@@ -4,8 +4,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from privmm.protocol.api import MAX_NAME_LENGTH, JobStatus, Reply, Request
-from privmm.protocol.batch_api import BatchInfo
+from privmm.protocol.api import JobStatus, Reply, Request
+from privmm.protocol.batch_api import MAX_CAUSE_LENGTH, BatchInfo
 
 MAX_HISTORY_S = 24 * 3600.0
 MAX_PAGE_SIZE = 100
@@ -20,7 +20,7 @@ class WorkloadQuery(Request, frozen=True):
 
 class OverviewQuery(WorkloadQuery, frozen=True):
     phase: JobPhase | None = None
-    search: Annotated[str, msgspec.Meta(max_length=MAX_NAME_LENGTH)] = ""
+    search: Annotated[str, msgspec.Meta(max_length=MAX_CAUSE_LENGTH)] = ""
     """Selects the jobs whose ID, run ID, batch ID, input names or error hold this text, in any case."""
     offset: Annotated[int, msgspec.Meta(ge=0)] = 0
     limit: Annotated[int, msgspec.Meta(ge=0, le=MAX_PAGE_SIZE)] = MAX_PAGE_SIZE
@@ -57,3 +57,5 @@ class BatchRow(BatchInfo, frozen=True, kw_only=True):
 
 class JobRow(JobStatus, frozen=True, kw_only=True):
     phase: JobPhase
+    label: str
+    """The names of both inputs, without what a batch adds to them."""

@@ -58,6 +58,15 @@ class Ledger:
     def record_cluster_data(self, has_cluster_data: bool) -> None:
         self._write_entries({"has_cluster_data": has_cluster_data})
 
+    @property
+    def report_key(self) -> object:
+        """Identifies the last run's final report to the cluster, if all of that run's products succeeded."""
+        return self._entries.get("report_key")
+
+    def record_report_key(self, report_key: str | None) -> None:
+        if report_key != self.report_key:
+            self._write_entries({"report_key": report_key})
+
     def is_complete(self, product: Product) -> bool:
         """Return whether the output is the unchanged product of the current inputs and options."""
         compute_version = functools.partial(self._compute_output_version, product)

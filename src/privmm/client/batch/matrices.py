@@ -5,7 +5,6 @@ Their names derive from the inputs' keys, so a rerun finds what an interrupted r
 
 import contextlib
 import math
-import re
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -28,7 +27,8 @@ LIFETIME_S = 7 * 24 * 3600.0
 
 
 def create_name(prefix: str, label: str, key: str) -> str:
-    return f"{prefix}{re.sub(r'[^A-Za-z0-9_.-]', '_', label)[:100]}-{key}"
+    printable_label = "".join(character if character.isprintable() else "_" for character in label[:100])
+    return f"{prefix}{printable_label}-{key}"
 
 
 def get_stored_size(matrix: Matrix) -> int:

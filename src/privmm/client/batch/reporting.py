@@ -1,69 +1,83 @@
-"""The reports of one part to the cluster. They make the batch's status, and tell parts about each other."""
+"""The reports of one part to the cluster. They make the batch's status, and tell parts about each other.
 
+A product has succeeded once the ledger has recorded it, so an interrupted run reports every complete output.
+"""
+
+import asyncio
 import concurrent.futures
 import contextlib
-import itertools
 import secrets
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from typing import Any
 
 import msgspec
 
 from privmm.client.batch.delivery import Delivery
+from privmm.client.batch.inputs import compute_key
 from privmm.client.batch.ledger import Ledger
-from privmm.client.batch.plan import BatchPlan
+from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.connection import CLEANUP_TIMEOUT_S, Connection
 from privmm.client.transport import create_path
 from privmm.errors import PrivmmError
-from privmm.protocol.api import MAX_NAME_LENGTH
 from privmm.protocol.batch_api import (
-    MAX_CAUSE_COUNT,
     MAX_CAUSE_LENGTH,
     MAX_EXAMPLE_COUNT,
+    MAX_FILE_NAME_LENGTH,
+    PAGE_PRODUCT_COUNT,
     PART_LEASE_S,
     BatchStatus,
     FailureCause,
     PartProgress,
     PartReport,
+    ProductOutcome,
+    ProductPage,
 )
-from privmm.protocol.failure_kinds import redact_cause
+from privmm.protocol.failure_kinds import FailureGroups, redact_cause
 
 REPORT_PERIOD_S = PART_LEASE_S / 7
 
 
-def group_failures(failures: Mapping[str, str]) -> dict[str, list[str]]:
-    """Return the names by cause, the most frequent cause first. One bad input fails all of its products."""
-    names_by_cause: dict[str, list[str]] = {}
-    for name, cause in sorted(failures.items()):
-        names_by_cause.setdefault(cause, []).append(name)
-    return dict(sorted(names_by_cause.items(), key=lambda item: -len(item[1])))
+def compute_report_key(plan: BatchPlan) -> str:
+    """Return a key of what the last report says if every product has succeeded."""
+    return compute_key(sorted(plan.output_names), sorted(plan.input_failures))
 
 
-def _truncate_text(text: str, length: int) -> str:
-    return text.encode(errors="replace").decode()[:length]
+def _truncate_text(text: str, length: int = MAX_FILE_NAME_LENGTH) -> str:
+    text = text.encode(errors="replace").decode()
+    return text if len(text) <= length else f"{text[: length - 1]}…"
 
 
 class PartReporter:
     """Thread-safe."""
 
-    def __init__(self, connection: Connection, plan: BatchPlan, ledger: Ledger, skipped_count: int) -> None:
-        self._failures = {name: redact_cause(cause) for name, cause in plan.input_failures.items()}
-        self._succeeded_count = skipped_count
-        self._connection = connection
-        self._plan = plan
-        self._path = create_path("batches", ledger.batch_id)
+    def __init__(self, connection: Connection, plan: BatchPlan, ledger: Ledger) -> None:
+        self._connection, self._plan, self._ledger = connection, plan, ledger
+        self._products = sorted(plan.products, key=lambda product: product.names)
+        self._page_indexes = {item: index // PAGE_PRODUCT_COUNT for index, item in enumerate(self._products)}
+        self._changed_page_indexes = set(self._page_indexes.values())
+        self._causes: dict[Product, str] = {}
+        self._failures = FailureGroups()
         self._progress = PartProgress(
-            ledger_id=ledger.id, run_id=secrets.token_hex(8), sequence_number=0, state="running"
+            ledger_id=ledger.id,
+            run_id=secrets.token_hex(8),
+            sequence_number=0,
+            state="running",
+            rejected_input_count=len(plan.input_failures),
+            rejected_inputs=list(map(_truncate_text, sorted(plan.input_failures)[:MAX_EXAMPLE_COUNT])),
         )
         self._lock = threading.Lock()
+        self._send_lock = asyncio.Lock()
+        """The cluster drops a report that a later one has overtaken, and its page with it."""
 
-    def record_outcome(self, name: str, delivery: Delivery) -> None:
+    def record_outcome(self, product: Product, delivery: Delivery) -> None:
+        if delivery.failure_cause is None:
+            return
+        cause = _truncate_text(delivery.job_error or redact_cause(delivery.failure_cause), MAX_CAUSE_LENGTH)
         with self._lock:
-            if delivery.failure_cause is None:
-                self._succeeded_count += 1
-            else:
-                self._failures[name] = delivery.job_error or redact_cause(delivery.failure_cause)
+            self._causes[product] = cause
+            self._failures.add_failure(FailureCause(cause, 1, [_truncate_text(product.output_name)]))
+            self._changed_page_indexes.add(self._page_indexes[product])
 
     def update_progress(self, **fields: Any) -> None:
         """Change fields of PartProgress, for the next report."""
@@ -71,7 +85,7 @@ class PartReporter:
             self._progress = msgspec.structs.replace(self._progress, **fields)
 
     def send_report(self) -> BatchStatus:
-        return self._connection.wait(self._start_report())
+        return self._connection.run(self._send_changes())
 
     @contextlib.contextmanager
     def hold_lease(self) -> Iterator[None]:
@@ -83,44 +97,76 @@ class PartReporter:
                 with contextlib.suppress(PrivmmError):
                     self.send_report()
 
-        self.send_report()
-        threading.Thread(target=report_periodically, name="privmm-batch-report", daemon=True).start()
+        self._ledger.record_report_key(None)
         try:
+            self.send_report()
+            threading.Thread(target=report_periodically, name="privmm-batch-report", daemon=True).start()
             yield
         except BaseException:
             self.update_progress(state="interrupted")
             with contextlib.suppress(PrivmmError):
-                concurrent.futures.wait([self._start_report()], CLEANUP_TIMEOUT_S)
+                concurrent.futures.wait([self._connection.start(self._send_changes())], CLEANUP_TIMEOUT_S)
             raise
         finally:
             stop.set()
         self.update_progress(state="finished")
         self.send_report()
+        if not self._causes:
+            self._ledger.record_report_key(compute_report_key(self._plan))
 
-    def _start_report(self) -> concurrent.futures.Future[BatchStatus]:
+    async def _send_changes(self) -> BatchStatus:
+        """Send the progress with each page that has changed, or once without a page."""
+        path = create_path("batches", self._ledger.batch_id)
+        async with self._send_lock:
+            page_indexes: list[int | None] = [*self._count_outcomes()]
+            for page_index in page_indexes or [None]:
+                try:
+                    status: BatchStatus = await self._connection.transport.request(
+                        "PUT", path, BatchStatus, self._create_report(page_index)
+                    )
+                except BaseException:
+                    if page_index is not None:
+                        self._changed_page_indexes.add(page_index)
+                    raise
+        return status
+
+    def _count_outcomes(self) -> list[int]:
+        """Update the counts of the progress. Return the indexes of the pages that have changed."""
+        succeeded = list(self._ledger.records)
         with self._lock:
-            causes = [
-                FailureCause(
-                    _truncate_text(cause, MAX_CAUSE_LENGTH),
-                    len(names),
-                    [_truncate_text(name, MAX_NAME_LENGTH) for name in names[:MAX_EXAMPLE_COUNT]],
-                )
-                for cause, names in itertools.islice(group_failures(self._failures).items(), MAX_CAUSE_COUNT)
-            ]
-            self._progress = progress = msgspec.structs.replace(
+            new_products = succeeded[self._progress.succeeded_count :]
+            self._changed_page_indexes.update(self._page_indexes[product] for product in new_products)
+            self._progress = msgspec.structs.replace(
                 self._progress,
-                sequence_number=self._progress.sequence_number + 1,
-                succeeded_count=self._succeeded_count,
-                failed_count=len(self._failures),
-                failures=causes,
+                succeeded_count=len(succeeded),
+                failed_count=len(self._causes),
+                failures=self._failures.list_groups(),
             )
-        report = PartReport(
-            name=self._plan.name,
-            part_index=self._plan.part_index,
-            part_count=self._plan.part_count,
-            product_count=self._plan.product_count,
+            return sorted(self._changed_page_indexes)
+
+    def _create_report(self, page_index: int | None) -> PartReport:
+        plan, page = self._plan, None
+        with self._lock:
+            self._progress = progress = msgspec.structs.replace(
+                self._progress, sequence_number=self._progress.sequence_number + 1
+            )
+            if page_index is not None:
+                self._changed_page_indexes.discard(page_index)
+                start = page_index * PAGE_PRODUCT_COUNT
+                outcomes = list(map(self._get_outcome, self._products[start : start + PAGE_PRODUCT_COUNT]))
+                page = ProductPage(page_index, plan.options.format, outcomes)
+        return PartReport(
+            name=plan.name,
+            part_index=plan.part_index,
+            part_count=plan.part_count,
+            product_count=plan.product_count,
             progress=progress,
+            page=page,
         )
-        return self._connection.start(
-            self._connection.transport.request("PUT", self._path, BatchStatus, report)
-        )
+
+    def _get_outcome(self, product: Product) -> ProductOutcome:
+        features, weights = map(_truncate_text, product.names)
+        if product in self._ledger.records:
+            return ProductOutcome(features, weights, "succeeded")
+        cause = self._causes.get(product)
+        return ProductOutcome(features, weights, "failed" if cause else "pending", cause)

@@ -15,7 +15,7 @@ from privmm.client.batch.ledger import Ledger, open_ledger
 from privmm.client.batch.matrices import BatchMatrices
 from privmm.client.batch.options import BatchProgress
 from privmm.client.batch.plan import BatchPlan, Product
-from privmm.client.batch.reporting import PartReporter
+from privmm.client.batch.reporting import PartReporter, compute_report_key
 from privmm.client.batch.runner import BatchRunner
 from privmm.client.batch.shared_matrices import SharedMatrices
 from privmm.client.batch.spool import TextFormatter, recover_spooled_products
@@ -38,6 +38,8 @@ def run_batch(plan: BatchPlan, connect: Connector) -> BatchSummary:
         if run.missing or ledger.has_cluster_data or plan.part_count > 1:
             with connect(bool(run.missing)) as client:
                 run.compute_missing(client)
+        elif ledger.report_key != compute_report_key(plan):
+            run.update_cluster_status(connect)
         summary = run.summarize_outputs()
     summary.elapsed_s, summary.client_cpu_s = (
         time.monotonic() - started_at,
@@ -65,6 +67,14 @@ class _Run:
             elapsed_s=0.0,
         )
 
+    def update_cluster_status(self, connect: Connector) -> None:
+        """Replace an outdated report, as after a failed input was removed. The outputs need no cluster."""
+        try:
+            with connect(False) as client:
+                self.compute_missing(client)
+        except PrivmmError as error:
+            self._summary.notices = [f"The cluster's status of this batch was not updated: {error}"]
+
     def compute_missing(self, client: "Client") -> None:
         plan, ledger, summary = self._plan, self._ledger, self._summary
         status = client.get_cluster_status()
@@ -74,11 +84,7 @@ class _Run:
             if plan.options.result_space is None
             else plan.options.result_space
         )
-        reporter, meter = (
-            PartReporter(client._connection, plan, ledger, summary.skipped_count),
-            CpuMeter(client),
-        )
-
+        reporter, meter = PartReporter(client._connection, plan, ledger), CpuMeter(client)
         formatter = TextFormatter(plan, ledger)
 
         def report_delivery(product: Product, delivery: Delivery) -> None:
@@ -87,7 +93,7 @@ class _Run:
                     product, lambda cause: report_delivery(product, Delivery(delivery.status, cause))
                 )
             else:
-                reporter.record_outcome(product.output_name, delivery)
+                reporter.record_outcome(product, delivery)
                 self._record_delivery(product, delivery)
 
         self._report_progress("")
@@ -163,7 +169,7 @@ class _Run:
         with self._lock:
             self._finished_count += 1
             if delivery.failure_cause is not None:
-                summary.failures[product.output_name] = delivery.failure_cause
+                summary.failures[product.output_name] = delivery.job_error or delivery.failure_cause
             else:
                 summary.computed_count += 1
                 summary.succeeded_count += 1

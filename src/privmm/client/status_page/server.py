@@ -5,8 +5,9 @@ The page is read-only. Its URL holds a random token, which keeps out other local
 
 import secrets
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib.resources import files
@@ -18,6 +19,7 @@ import msgspec
 from privmm.client.client import Client
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.protocol.api import ErrorReply
+from privmm.protocol.batch_api import ProductQuery
 from privmm.protocol.status_api import OverviewQuery
 
 _OVERVIEW_TIMEOUT_S = 8.0
@@ -38,12 +40,16 @@ def _create_response(client: Client, token: str, path: str) -> tuple[int, str, b
     for file in (files(__package__) / "static").iterdir():
         if file.name == (name or "index.html"):
             return HTTPStatus.OK, _CONTENT_TYPES[PurePath(file.name).suffix], file.read_bytes()
-    if name != "overview":
+    requests: dict[str, tuple[type[msgspec.Struct], Callable[..., object]]] = {
+        "overview": (OverviewQuery, partial(client.get_overview, timeout_s=_OVERVIEW_TIMEOUT_S)),
+        "products": (ProductQuery, client.list_products),
+    }
+    if name not in requests:
         return HTTPStatus.NOT_FOUND, "text/plain", b"No such resource."
-    query = {key: value for key, value in parse_qsl(query_text) if key in OverviewQuery.__struct_fields__}
+    query_type, fetch_reply = requests[name]
+    query = {key: value for key, value in parse_qsl(query_text) if key in query_type.__struct_fields__}
     try:
-        overview = client.get_overview(timeout_s=_OVERVIEW_TIMEOUT_S, **query)
-        return HTTPStatus.OK, "application/json", msgspec.json.encode(overview)
+        return HTTPStatus.OK, "application/json", msgspec.json.encode(fetch_reply(**query))
     except PrivmmError as error:
         return HTTPStatus.SERVICE_UNAVAILABLE, "application/json", msgspec.json.encode(ErrorReply(str(error)))
 

@@ -23,7 +23,7 @@ from privmm.coordinator.api import (
 )
 from privmm.coordinator.api.housekeeping import run_housekeeping
 from privmm.coordinator.api.job_lookup import JobLookup
-from privmm.coordinator.api.monitoring import batches, metrics, overview
+from privmm.coordinator.api.monitoring import batches, metrics, overview, products
 from privmm.coordinator.api.monitoring.event_log import EventLog
 from privmm.coordinator.api.openapi import create_description
 from privmm.coordinator.api.routing import ApiState, Call, LimitError, NotFoundError, RouteTable
@@ -51,6 +51,7 @@ ROUTES = RouteTable(
         npy_streams,
         submission,
         batches,
+        products,
         streams,
         jobs,
         operations,

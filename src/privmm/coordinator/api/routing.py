@@ -23,7 +23,7 @@ from privmm.protocol.authorization import IDENTITY_KEY, RequiredRole
 
 JSON = "application/json"
 MAX_STREAM_COUNT = 4
-_DATA_PATH_PATTERN = re.compile(r"/v1/(matrices|uploads|jobs|wait|batches|consumers)(/|$)")
+_DATA_PATH_PATTERN = re.compile(r"/v1/(matrices|uploads|jobs|wait|batches|products|consumers)(/|$)")
 
 HandlerT = TypeVar("HandlerT", bound=Callable[..., Awaitable[Any]])
 TargetT = TypeVar("TargetT")

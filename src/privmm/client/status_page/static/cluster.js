@@ -1,7 +1,7 @@
 // The sections about health, coordinators, workers and the audit trail. Each function returns its nodes.
 
 import { createElement, createTable } from "./dom.js";
-import { capitalize, formatCount, formatDuration, formatQuantity, formatTime, shortenName } from "./format.js";
+import { capitalize, formatCount, formatDuration, formatQuantity, formatTime } from "./format.js";
 
 const SPEED_LEVEL_COUNT = 4;
 
@@ -31,7 +31,7 @@ export function createSummary(cluster) {
     ["Replication", replication.is_healthy ? "healthy" : "degraded", replication.is_healthy ? `${formatCount(replication.chunk_count)} chunks` : "stop no coordinator", !replication.is_healthy],
     ["Backlog", !workload.backlog_macs ? "none" : speed ? formatDuration(workload.backlog_s) : "unknown", speed ? `at ${formatQuantity(speed, "MAC/s")}` : "no measured speed"],
     ["Computing jobs", formatCount(phases.computing), `${formatCount(phases.waiting)} waiting`],
-    ["Failed products", formatCount(cluster.batches.reduce((sum, batch) => sum + batch.failed_count, 0) + phases.failed), "in batches and jobs", phases.failed > 0 || cluster.batches.some((batch) => batch.failed_count)],
+    ["Failed products", formatCount(cluster.failed_product_count), `of batches; ${formatCount(phases.failed)} failed jobs`, cluster.failed_product_count + phases.failed > 0],
   ].map(([label, value, note, isBad]) => createElement("div", {},
     createElement("dt", {}, label), createElement("dd", { class: isBad && "failed" }, value), createElement("dd", { class: "note" }, note)));
 }
@@ -93,6 +93,6 @@ export function createAuditTrail(events) {
     event.action,
     event.subject,
     event.actor,
-    event.detail + (event.job_id ? ` (job ${shortenName(event.job_id)})` : ""),
+    event.detail + (event.job_id ? ` (job ${event.job_id})` : ""),
   ]), "No event.")];
 }

@@ -21,6 +21,3 @@ export function formatQuantity(value, unit) {
   const exponent = Math.min(5, Math.floor(Math.log10(Math.max(1, value)) / 3));
   return `${Number((value / 1000 ** exponent).toPrecision(3))} ${["", "k", "M", "G", "T", "P"][exponent]}${unit}`;
 }
-
-/** A batch names its jobs and matrices "batch-<ledger ID>-<file names>-<key>". */
-export const shortenName = (name) => name.match(/^batch-[0-9a-f]+-(.+)-[0-9a-f]{24}(\+.*)?$/)?.[1] ?? name;

@@ -3,7 +3,7 @@
 import { assessHealth, createAuditTrail, createCoordinators, createHealth, createSummary, createWorkers } from "./cluster.js";
 import { createElement, updateChildren } from "./dom.js";
 import { formatDuration, formatTime } from "./format.js";
-import { createBatches, createJobs, createThroughput } from "./work.js";
+import { createBatches, createJobs, createProducts, createThroughput } from "./work.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const STALE_AFTER_MS = 4000;
@@ -11,8 +11,12 @@ const REQUEST_TIMEOUT_MS = 12000;
 
 const getElement = (id) => document.getElementById(id);
 const main = document.querySelector("main");
-let query = { phase: "", search: "", offset: 0, limit: 10, history_s: getElement("history").value };
-let overview, selectedWorker, refreshTimer;
+/** By the ID of the section that each selects the rows of. A change replaces the whole object. */
+let queries = {
+  jobs: { phase: "", search: "", offset: 0, limit: 10, history_s: getElement("history").value },
+  products: { batch_id: "", state: "", search: "", offset: 0, limit: 10 },
+};
+let overview, products, productsKey, selectedWorker, refreshTimer;
 let receivedAt = Date.now();
 let errorMessage = "";
 
@@ -20,12 +24,13 @@ function showOverview() {
   const { cluster } = overview;
   const sections = {
     health: createHealth(cluster),
-    batches: createBatches(cluster.batches),
+    batches: createBatches(cluster),
     summary: createSummary(cluster),
     throughput: createThroughput(cluster.workload.history),
     coordinators: createCoordinators(cluster.coordinators),
     workers: createWorkers(overview, selectedWorker),
-    jobs: createJobs(overview, query),
+    products: createProducts(products, queries.products),
+    jobs: createJobs(overview, queries.jobs),
     audit: createAuditTrail(overview.audit_events),
     updated: [new Text(`Updated ${formatTime(overview.generated_at)}`)],
   };
@@ -47,8 +52,8 @@ function showFreshness() {
   ] : []);
 }
 
-async function fetchOverview(parameters) {
-  const response = await fetch(`overview?${new URLSearchParams(parameters)}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })
+async function fetchReply(resource, query) {
+  const response = await fetch(`${resource}?${new URLSearchParams(query)}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })
     .catch(() => Promise.reject(new Error("The dashboard process does not answer.")));
   if (response.status === 403) throw new Error(await response.text());
   const body = await response.json();
@@ -57,16 +62,22 @@ async function fetchOverview(parameters) {
 }
 
 async function refreshPage() {
-  const sentQuery = query;
+  const sentQueries = queries;
   try {
-    const reply = await fetchOverview(sentQuery);
-    if (sentQuery !== query) return;
-    const lastOffset = query.limit * Math.max(0, Math.ceil(reply.matching_job_count / query.limit) - 1);
-    if (query.offset > lastOffset) return changeQuery({ offset: lastOffset });
-    [overview, receivedAt, errorMessage] = [reply, Date.now(), ""];
+    const reply = await fetchReply("overview", sentQueries.jobs);
+    // A search reads the products of every batch, so it is repeated only after a batch has reported.
+    const key = JSON.stringify([sentQueries.products, reply.cluster.batches.map((batch) => batch.updated_at)]);
+    const productList = key === productsKey ? products : await fetchReply("products", sentQueries.products);
+    if (sentQueries !== queries) return;
+    for (const [id, matchCount] of [["jobs", reply.matching_job_count], ["products", productList.matching_count]]) {
+      const { offset, limit } = queries[id];
+      const lastOffset = limit * Math.max(0, Math.ceil(matchCount / limit) - 1);
+      if (offset > lastOffset) return changeQuery(id, { offset: lastOffset });
+    }
+    [overview, products, productsKey, receivedAt, errorMessage] = [reply, productList, key, Date.now(), ""];
     showOverview();
   } catch (error) {
-    if (sentQuery !== query) return;
+    if (sentQueries !== queries) return;
     errorMessage = error.message;
   }
   showFreshness();
@@ -74,17 +85,21 @@ async function refreshPage() {
 }
 
 /** The reply to an earlier query is dropped, and schedules no refresh. */
-function changeQuery(changes) {
-  query = { ...query, ...changes };
+function changeQuery(id, changes) {
+  queries = { ...queries, [id]: { ...queries[id], ...changes } };
   clearTimeout(refreshTimer);
   refreshPage();
 }
 
-getElement("search").addEventListener("input", ({ target }) => changeQuery({ search: target.value, offset: 0 }));
-getElement("history").addEventListener("change", ({ target }) => changeQuery({ history_s: target.value }));
-getElement("jobs").addEventListener("click", ({ target: { dataset } }) => {
-  if ("phase" in dataset) changeQuery({ phase: dataset.phase, offset: 0 });
-  if ("offset" in dataset) changeQuery({ offset: Number(dataset.offset) });
+for (const id of Object.keys(queries)) {
+  getElement(`${id}-search`).addEventListener("input", ({ target }) => changeQuery(id, { search: target.value, offset: 0 }));
+  getElement(id).addEventListener("click", ({ target: { dataset } }) => dataset.changes && changeQuery(id, JSON.parse(dataset.changes)));
+}
+getElement("history").addEventListener("change", ({ target }) => changeQuery("jobs", { history_s: target.value }));
+getElement("batches").addEventListener("click", ({ target: { dataset } }) => {
+  if (!dataset.selection) return;
+  changeQuery("products", { ...JSON.parse(dataset.selection), offset: 0 });
+  Object.assign(getElement("products-search"), { value: queries.products.search }).scrollIntoView();
 });
 getElement("workers").addEventListener("click", ({ target: { dataset } }) => {
   selectedWorker = dataset.worker ?? selectedWorker;

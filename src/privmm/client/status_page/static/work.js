@@ -1,9 +1,7 @@
-// The sections about batches, throughput and jobs. Each function returns the nodes of its section.
+// The sections about batches, throughput, products and jobs. Each function returns the nodes of its section.
 
 import { createElement, createTable } from "./dom.js";
-import { capitalize, formatCount, formatDuration, formatPercent, formatQuantity, formatTime, shortenName } from "./format.js";
-
-const PHASES = ["computing", "waiting", "failed", "succeeded", "cancelled"];
+import { capitalize, formatCount, formatDuration, formatPercent, formatQuantity, formatTime } from "./format.js";
 
 function describePace(batch) {
   if (batch.state !== "running") return `took ${formatDuration(batch.updated_at - batch.started_at)}, until ${formatTime(batch.updated_at)}`;
@@ -13,11 +11,20 @@ function describePace(batch) {
   return `${formatCount(Number(rate.toPrecision(3)))} products an hour · about ${formatDuration(remainingS)} left, until ${endTime}`;
 }
 
-function createFailure({ cause, count, names }) {
+/** `selection` is the query of the products that a click on "Show all" lists. */
+function createFailure(text, count, names, selection) {
   const suffix = count > names.length ? ` and ${formatCount(count - names.length)} more` : "";
-  return createElement("li", { "data-key": cause },
-    createElement("span", { class: "failed" }, `${formatCount(count)} failed: ${cause}`),
-    createElement("small", {}, names.join(", ") + suffix));
+  return createElement("li", { "data-key": text },
+    createElement("span", { class: "failed" }, `${formatCount(count)} ${text}`),
+    selection && createElement("button", { class: "link", "data-selection": JSON.stringify(selection) }, "Show all"),
+    createElement("small", {}, names.flatMap((name, index) => [index > 0 && ", ", createElement("bdi", {}, name)]), suffix));
+}
+
+function createFailures(batch) {
+  const items = batch.failures.map(({ cause, count, names }) =>
+    createFailure(`failed: ${cause}`, count, names, { batch_id: batch.id, state: "failed", search: cause === "other causes" ? "" : cause }));
+  if (batch.rejected_input_count) items.push(createFailure("of the input files cannot be scored", batch.rejected_input_count, batch.rejected_inputs));
+  return items.length > 0 && createElement("ul", { class: "scroll" }, items);
 }
 
 function createBatch(batch) {
@@ -32,14 +39,15 @@ function createBatch(batch) {
       createSegment(batch.state === "running" ? "running" : "succeeded", 0, progress - failedFraction),
       createSegment("failed", progress - failedFraction, failedFraction)),
     createElement("div", { class: "heading" },
-      createElement("span", {}, `${formatCount(batch.succeeded_count)} of ${formatCount(batch.product_count)} succeeded, ${formatCount(batch.failed_count)} failed`),
+      createElement("span", {}, `${batch.has_silent_part ? "At least " : ""}${formatCount(batch.succeeded_count)} of ${formatCount(batch.product_count)} succeeded, ${formatCount(batch.failed_count)} failed`),
       createElement("span", { class: batch.state === "running" ? "pace" : "muted" }, describePace(batch))),
     batch.state === "incomplete" && createElement("p", { class: "incomplete" }, "A part was interrupted or has not started. Run the same command again to continue."),
-    batch.failures.length > 0 && createElement("ul", { class: "scroll" }, batch.failures.map(createFailure)));
+    createFailures(batch));
 }
 
-export function createBatches(batches) {
-  return batches.length ? batches.map(createBatch) : [createElement("p", { class: "muted" }, "No batch has run.")];
+export function createBatches({ batches, batch_count: count }) {
+  const note = !count ? "No batch has run." : count > batches.length && `privmm batch list shows ${formatCount(count - batches.length)} more.`;
+  return [...batches.map(createBatch), note && createElement("p", { class: "muted" }, note)].filter(Boolean);
 }
 
 export function createThroughput(history) {
@@ -68,27 +76,49 @@ function describeJob(job) {
     `${formatCount(job.accepted_piece_count)} pieces${rejections}, ${formatQuantity(job.sent_bytes + job.received_bytes, "B")}${threshold}`);
 }
 
-export function createJobs({ cluster, jobs, matching_job_count: matchCount }, { phase, offset, limit }) {
-  const counts = cluster.phase_counts;
-  const createFilter = (value, text, count) => createElement("button",
-    { "data-phase": value, "aria-pressed": String(value === phase), class: value === "failed" && count > 0 && "failed" }, `${text} ${formatCount(count)}`);
-  const createPageButton = (text, target) => createElement("button", { "data-offset": Math.max(0, target), disabled: (target <= -limit || target >= matchCount) && "" }, text);
+/** A table of one page of rows, below a filter for each key of `counts`, which sets the query's `field`. */
+function createListing(table, counts, matchCount, field, { offset, limit, [field]: selected }) {
+  const createButton = (changes, text, attributes) => createElement("button", { "data-changes": JSON.stringify(changes), ...attributes }, text);
+  const createFilter = (value, count) => createButton({ [field]: value, offset: 0 }, `${capitalize(value || "all")} ${formatCount(count)}`,
+    { "aria-pressed": String(value === selected), class: value === "failed" && count > 0 && "failed" });
+  const createPageButton = (text, target) => createButton({ offset: Math.max(0, target) }, text, { disabled: (target <= -limit || target >= matchCount) && "" });
+  return [
+    createElement("nav", {},
+      createFilter("", Object.values(counts).reduce((sum, count) => sum + count, 0)),
+      Object.entries(counts).map(([value, count]) => createFilter(value, count))),
+    table,
+    createElement("nav", { class: "pages", hidden: matchCount <= limit && "" },
+      createElement("span", {}, `${formatCount(offset + 1)}–${formatCount(Math.min(matchCount, offset + limit))} of ${formatCount(matchCount)}`),
+      createPageButton("Previous", offset - limit), createPageButton("Next", offset + limit)),
+  ];
+}
+
+export function createProducts({ products, state_counts: counts, matching_count: matchCount, unlisted_count: unlistedCount }, query) {
+  const rows = products.map((product) => [
+    `${product.batch_id}/${product.output_name}`,
+    createElement("span", { class: `badge ${product.state}` }, product.state),
+    [createElement("bdi", {}, product.features), " × ", createElement("bdi", {}, product.weights)],
+    product.batch_id,
+    product.cause && createElement("span", { class: "failed" }, product.cause),
+  ]);
+  return [
+    query.batch_id && createElement("p", { "data-key": "batch" }, `Only batch ${query.batch_id}`,
+      createElement("button", { class: "link", "data-changes": JSON.stringify({ batch_id: "", offset: 0 }) }, "Show every batch")),
+    ...createListing(createTable(["State", "Product", "Batch", "Cause"], rows, "No product matches."), counts, matchCount, "state", query),
+    unlistedCount > 0 && createElement("p", { class: "muted" }, `No part has reported the names of ${formatCount(unlistedCount)} more.`),
+  ].filter(Boolean);
+}
+
+export function createJobs({ cluster, jobs, matching_job_count: matchCount }, query) {
   const rows = jobs.map((job) => [
     job.run_id,
     createElement("span", { class: `badge ${job.phase}` }, job.phase),
-    [createElement("span", {}, `${shortenName(job.a_name)} × ${shortenName(job.b_name)}`),
+    [createElement("span", {}, job.label),
       createElement("small", { title: `Job ${job.id}, run ${job.run_id}` }, job.batch_id ? `batch ${job.batch_id}` : job.id)],
     job.shape.map(formatCount).join(" × "),
     job.phase === "computing" && [createElement("progress", { value: job.progress }), formatPercent(job.progress)],
     describeJob(job),
   ]);
-  return [
-    createElement("nav", {},
-      createFilter("", "All", Object.values(counts).reduce((sum, count) => sum + count, 0)),
-      PHASES.map((value) => createFilter(value, capitalize(value), counts[value]))),
-    createTable(["State", "Job", "Shape", "Progress", "Details"], rows, "No job matches."),
-    createElement("nav", { class: "pages", hidden: matchCount <= limit && "" },
-      createElement("span", {}, `${formatCount(offset + 1)}–${formatCount(offset + jobs.length)} of ${formatCount(matchCount)}`),
-      createPageButton("Previous", offset - limit), createPageButton("Next", offset + limit)),
-  ];
+  const table = createTable(["State", "Job", "Shape", "Progress", "Details"], rows, "No job matches.");
+  return createListing(table, cluster.phase_counts, matchCount, "phase", query);
 }

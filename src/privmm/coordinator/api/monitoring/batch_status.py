@@ -1,19 +1,16 @@
 """The status of a batch, from the last reports of its parts."""
 
 import time
+from collections.abc import Mapping
 
 import msgspec
 
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.catalog import Catalog
-from privmm.protocol.batch_api import (
-    MAX_EXAMPLE_COUNT,
-    PART_LEASE_S,
-    BatchState,
-    BatchStatus,
-    FailureCause,
-    PartStatus,
-)
+from privmm.protocol.batch_api import PART_LEASE_S, BatchState, BatchStatus, PartStatus
+from privmm.protocol.failure_kinds import FailureGroups
+
+PROBLEM_LIFETIME_S = 24 * 3600.0
 
 
 def is_running(part: BatchPartRecord) -> bool:
@@ -21,48 +18,73 @@ def is_running(part: BatchPartRecord) -> bool:
 
 
 def _describe_part(record: BatchPartRecord) -> PartStatus:
-    part = msgspec.convert(record, PartStatus, from_attributes=True)
+    part = PartStatus(
+        index=record.index,
+        started_at=record.started_at,
+        updated_at=record.updated_at,
+        progress=record.progress,
+    )
     if record.progress.state == "running" and not is_running(record):
         progress = msgspec.structs.replace(part.progress, state="interrupted", claimed_keys=[])
         return msgspec.structs.replace(part, progress=progress)
     return part
 
 
-def _merge_failures(parts: list[PartStatus]) -> list[FailureCause]:
-    failures: dict[str, FailureCause] = {}
-    for part in parts:
-        for item in part.progress.failures:
-            total = failures.get(item.cause, FailureCause(item.cause, 0, []))
-            names = (total.names + item.names)[:MAX_EXAMPLE_COUNT]
-            failures[item.cause] = FailureCause(item.cause, total.count + item.count, names)
-    return list(failures.values())
-
-
 def describe_batch(catalog: Catalog, batch: BatchRecord) -> BatchStatus:
     """During a restore, a batch may have no part yet."""
     records = catalog.get_group(BatchPartRecord, batch.id).values()
     parts = sorted(map(_describe_part, records), key=lambda part: part.index)
-    states = [part.progress.state for part in parts]
-    failed_count = sum(part.progress.failed_count for part in parts)
+    progresses = [part.progress for part in parts]
+    states = [item.state for item in progresses]
+    failed_count = sum(item.failed_count for item in progresses)
+    # Every part reads the whole input directories, so the parts reject the same files.
+    rejected_input_count, rejected_inputs = max(
+        ((item.rejected_input_count, item.rejected_inputs) for item in progresses), default=(0, [])
+    )
     state: BatchState = "running" if "running" in states else "incomplete"
     if states.count("finished") == batch.part_count:
-        state = "failed" if failed_count else "succeeded"
+        state = "failed" if failed_count or rejected_input_count else "succeeded"
     return BatchStatus(
         id=batch.id,
         name=batch.name,
         state=state,
         part_count=batch.part_count,
         product_count=batch.product_count,
-        succeeded_count=sum(part.progress.succeeded_count for part in parts),
+        succeeded_count=sum(item.succeeded_count for item in progresses),
         failed_count=failed_count,
-        failures=_merge_failures(parts),
+        has_silent_part=any(item.progress.state == "running" and not is_running(item) for item in records),
+        failures=FailureGroups(failure for item in progresses for failure in item.failures).list_groups(),
+        rejected_input_count=rejected_input_count,
+        rejected_inputs=rejected_inputs,
         started_at=min((part.started_at for part in parts), default=0.0),
         updated_at=max((part.updated_at for part in parts), default=0.0),
         parts=parts,
     )
 
 
+def describe_batches(catalog: Catalog) -> list[BatchStatus]:
+    """Return all batches, the most recently reported first."""
+    batches = (describe_batch(catalog, batch) for batch in catalog.get_all(BatchRecord).values())
+    return sorted(batches, key=lambda batch: batch.updated_at, reverse=True)
+
+
 def describe_running_batches(catalog: Catalog) -> list[BatchStatus]:
     parts = catalog.get_all(BatchPartRecord).items()
     batch_ids = {name.partition("/")[0] for name, part in parts if is_running(part)}
     return [describe_batch(catalog, batch) for key in batch_ids if (batch := catalog.get(BatchRecord, key))]
+
+
+def find_unresolved_batches(batches: list[BatchStatus]) -> Mapping[str, BatchStatus]:
+    """Return, by ID, those of `describe_batches` that had a failure or stopped in the last day.
+
+    A rerun replaces the reports of its batch. But a batch in parts gets a new ID when an input is added or
+    removed, so a batch is also resolved once later batches have run with all of its ledgers.
+    """
+    unresolved, later_ledger_ids, min_updated_at = {}, set[str](), time.time() - PROBLEM_LIFETIME_S
+    for batch in batches:
+        ledger_ids = {part.progress.ledger_id for part in batch.parts}
+        has_problem = batch.failed_count or batch.rejected_input_count or batch.state == "incomplete"
+        if has_problem and batch.updated_at > min_updated_at and not ledger_ids <= later_ledger_ids:
+            unresolved[batch.id] = batch
+        later_ledger_ids |= ledger_ids
+    return unresolved

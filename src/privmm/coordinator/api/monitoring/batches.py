@@ -5,16 +5,23 @@ from typing import cast
 
 import msgspec
 
-from privmm.coordinator.api.monitoring.batch_status import describe_batch, is_running
-from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
+from privmm.coordinator.api.monitoring.batch_status import (
+    describe_batch,
+    describe_batches,
+    find_unresolved_batches,
+    is_running,
+)
+from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
 from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
-from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
+from privmm.metadata.batch_records import BatchPartRecord, BatchRecord, ProductPageRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.link_records import get_shard_rates
 from privmm.metadata.records import ExclusionRecord
-from privmm.metadata.transactions import Transaction, run_transaction
+from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
+from privmm.metadata.transactions import Transaction
 from privmm.planning.cost_model import FleetSummary
+from privmm.protocol.api import MAX_MANIFEST_BYTES
 from privmm.protocol.batch_api import (
     MAX_BATCH_COUNT,
     BatchInfo,
@@ -24,10 +31,13 @@ from privmm.protocol.batch_api import (
 from privmm.protocol.specs import WorkerStatus
 from privmm.scheduling.fleet import measure_pace, summarize_fleet
 
+MAX_PRODUCT_LIST_BYTES = 16 << 20
+"""Of the compressed pages of all batches. Every coordinator holds them in memory, and a search reads them."""
+
 routes = RouteTable()
 
 
-def _store_report(transaction: Transaction, batch_id: str, report: PartReport) -> None:
+def _store_report(transaction: Transaction, batch_id: str, report: PartReport, actor: str) -> None:
     now, progress, name = time.time(), report.progress, f"{batch_id}/{report.part_index}"
     batch = BatchRecord(
         id=batch_id, name=report.name, part_count=report.part_count, product_count=report.product_count
@@ -57,17 +67,38 @@ def _store_report(transaction: Transaction, batch_id: str, report: PartReport) -
             elif is_new_attempt:
                 transaction.delete(BatchPartRecord, f"{batch_id}/{index}")
     record = BatchPartRecord(
-        index=report.part_index, started_at=started_at, updated_at=now, progress=progress, is_redacted=True
+        index=report.part_index,
+        started_at=started_at,
+        updated_at=now,
+        progress=progress,
+        actor=actor,
+        is_redacted=True,
     )
     transaction.put(name, record)
+    if report.page:
+        page = ProductPageRecord.encode_page(progress.run_id, report.page)
+        if len(page.products) > MAX_MANIFEST_BYTES:
+            raise InvalidInputError(f"the compressed page exceeds {MAX_MANIFEST_BYTES} bytes")
+        transaction.put(f"{batch_id}/{report.part_index:02}/{report.page.index:04}", page)
 
 
-def _delete_oldest_batch(transaction: Transaction) -> None:
-    batches = transaction.catalog.get_all(BatchRecord)
-    if len(batches) > MAX_BATCH_COUNT:
-        oldest = min(
-            batches.values(), key=lambda batch: describe_batch(transaction.catalog, batch).updated_at
-        )
+def _delete_old_records(transaction: Transaction) -> None:
+    """Delete obsolete pages, or else one batch if a limit is exceeded: the oldest that needs no attention."""
+    catalog = transaction.catalog
+    pages, parts = catalog.get_all(ProductPageRecord), catalog.get_all(BatchPartRecord)
+    run_ids = {part.progress.run_id for part in parts.values()}
+    obsolete_names = [name for name, page in pages.items() if page.run_id not in run_ids]
+    for name in obsolete_names[:MAX_TRANSACTION_OPERATIONS]:
+        transaction.get(ProductPageRecord, name)
+        transaction.delete(ProductPageRecord, name)
+    size_bytes = sum(len(page.products) for page in pages.values())
+    is_full = len(catalog.get_all(BatchRecord)) > MAX_BATCH_COUNT or size_bytes > MAX_PRODUCT_LIST_BYTES
+    if obsolete_names or not is_full:
+        return
+    batches = describe_batches(catalog)
+    unresolved = find_unresolved_batches(batches)
+    if ended := [batch for batch in batches[1:] if batch.state != "running"]:
+        oldest = min(ended, key=lambda batch: (batch.id in unresolved, batch.updated_at))
         transaction.get(BatchRecord, oldest.id)
         transaction.delete(BatchRecord, oldest.id)
         for index in range(oldest.part_count):
@@ -75,10 +106,10 @@ def _delete_oldest_batch(transaction: Transaction) -> None:
             transaction.delete(BatchPartRecord, f"{oldest.id}/{index}")
 
 
-def _require_batch(catalog: Catalog, batch_id: str) -> BatchStatus:
+def require_batch(catalog: Catalog, batch_id: str) -> BatchStatus:
     if batch := catalog.get(BatchRecord, batch_id):
         return describe_batch(catalog, batch)
-    raise NotFoundError(f"batch {batch_id!r} does not exist: the cluster keeps the newest {MAX_BATCH_COUNT}")
+    raise NotFoundError(f"batch {batch_id!r} does not exist: the cluster keeps only the newest batches")
 
 
 @routes.add("PUT", "/v1/batches/{batch_id}")
@@ -87,10 +118,12 @@ async def report_part(call: Call, batch_id: str, body: PartReport) -> BatchStatu
     if "/" in batch_id or body.part_index >= body.part_count:
         raise InvalidInputError("batch_id must have no slash, and part_index must be below part_count")
     catalog = call.api.catalog
-    await call.commit(lambda transaction: _store_report(transaction, batch_id, body))
-    status = _require_batch(catalog, batch_id)
-    if len(catalog.get_all(BatchRecord)) > MAX_BATCH_COUNT:
-        await run_transaction(catalog, _delete_oldest_batch)
+    await call.commit(lambda transaction: _store_report(transaction, batch_id, body, call.actor))
+    status = require_batch(catalog, batch_id)
+    while body.progress.sequence_number == 1 or body.progress.state != "running":
+        _delete_old_records(transaction := Transaction(catalog))
+        if not transaction.writes or not await catalog.transact(transaction.expected, transaction.writes):
+            break
     return status
 
 
@@ -114,18 +147,13 @@ async def get_fleet_summary(call: Call) -> FleetSummary:
 @routes.add("GET", "/v1/batches")
 async def list_batches(call: Call) -> list[BatchInfo]:
     """List batches, oldest first."""
-    catalog = call.api.catalog
-    await catalog.synchronize()
-    batches = [describe_batch(catalog, batch) for batch in catalog.get_all(BatchRecord).values()]
-    fields = BatchInfo.__struct_fields__
-    return [
-        BatchInfo(**{name: getattr(batch, name) for name in fields})
-        for batch in sorted(batches, key=lambda batch: batch.started_at)
-    ]
+    await call.api.catalog.synchronize()
+    batches = sorted(describe_batches(call.api.catalog), key=lambda batch: batch.started_at)
+    return project_record(batches, list[BatchInfo])
 
 
 @routes.add("GET", "/v1/batches/{batch_id}")
 async def get_batch_status(call: Call, batch_id: str) -> BatchStatus:
     """Describe a batch, with its counts, causes of failure and parts."""
     await call.api.catalog.synchronize()
-    return _require_batch(call.api.catalog, batch_id)
+    return require_batch(call.api.catalog, batch_id)

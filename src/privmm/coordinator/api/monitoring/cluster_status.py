@@ -1,17 +1,15 @@
 """The state and the problems of the cluster. `/health`, the metrics, the page and the CLI share them."""
 
 import asyncio
-import heapq
-import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from typing import get_args
 
 from msgspec.structs import asdict, replace
 
 from privmm.coordinator.api.housekeeping import record_seen_nodes
 from privmm.coordinator.api.matrices import list_visible_matrices
-from privmm.coordinator.api.monitoring.batch_status import describe_batch, is_running
+from privmm.coordinator.api.monitoring.batch_status import describe_batches, find_unresolved_batches
 from privmm.coordinator.api.routing import ApiState, project_record
 from privmm.coordinator.control.maintenance import get_replication_status
 from privmm.coordinator.reports import (
@@ -22,7 +20,6 @@ from privmm.coordinator.reports import (
 )
 from privmm.metadata.access_records import RenewalRecord, RevokedIdentityRecord, get_policy
 from privmm.metadata.backup_records import is_restoring
-from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
     ExclusionRecord,
@@ -33,7 +30,7 @@ from privmm.metadata.records import (
     WorkerRecord,
 )
 from privmm.protocol.api import JobState
-from privmm.protocol.batch_api import BatchInfo
+from privmm.protocol.batch_api import BatchInfo, BatchStatus
 from privmm.protocol.operations_api import (
     ClusterStatus,
     CoordinatorInfo,
@@ -45,7 +42,6 @@ from privmm.protocol.status_api import BatchEstimate, BatchRow, Workload
 
 LOW_DISK_FRACTION = 0.05
 _ENDED_BATCH_COUNT = 5
-_BATCH_PROBLEM_LIFETIME_S = 24 * 3600.0
 
 
 def find_revoked_workers(catalog: Catalog) -> set[str]:
@@ -172,15 +168,15 @@ def _find_problems(api: ApiState, status: ClusterStatus) -> Iterator[str]:
         yield f"revocations would not survive the loss of the metadata store: {error}"
 
 
-def _list_batches(catalog: Catalog, workload: Workload) -> list[BatchRow]:
-    parts = [(name.partition("/")[0], part) for name, part in catalog.get_all(BatchPartRecord).items()]
-    running_ids = {batch_id for batch_id, part in parts if is_running(part)}
-    parts.sort(key=lambda item: item[1].updated_at)
-    end_times = {batch_id: part.updated_at for batch_id, part in parts if batch_id not in running_ids}
-    batch_ids = sorted(running_ids) + heapq.nlargest(_ENDED_BATCH_COUNT, end_times, end_times.__getitem__)
+def _list_batches(
+    batches: list[BatchStatus], unresolved_ids: Container[str], workload: Workload
+) -> list[BatchRow]:
+    running = sorted((batch for batch in batches if batch.state == "running"), key=lambda batch: batch.id)
+    ended = [batch for batch in batches if batch.parts and batch.state != "running"]
+    unresolved = [batch for batch in ended if batch.id in unresolved_ids]
+    others = [batch for batch in ended if batch.id not in unresolved_ids]
     rows = []
-    for record in filter(None, (catalog.get(BatchRecord, batch_id) for batch_id in batch_ids)):
-        batch = project_record(describe_batch(catalog, record), BatchInfo)
+    for batch in project_record(running + unresolved + others[:_ENDED_BATCH_COUNT], list[BatchInfo]):
         progress = min(1.0, (batch.succeeded_count + batch.failed_count) / max(1, batch.product_count))
         estimate = workload.batches.get(batch.id) if batch.state == "running" else None
         estimate = replace(estimate, progress=max(progress, estimate.progress)) if estimate else None
@@ -188,14 +184,14 @@ def _list_batches(catalog: Catalog, workload: Workload) -> list[BatchRow]:
     return rows
 
 
-def _find_batch_problems(batches: Sequence[BatchRow]) -> Iterator[str]:
-    for batch in batches:
-        if batch.updated_at < time.time() - _BATCH_PROBLEM_LIFETIME_S:
-            continue
-        if batch.failed_count:
-            yield f"batch {batch.name}: {batch.failed_count} failed, of {batch.product_count} products"
-        elif batch.state == "incomplete":
-            yield f"batch {batch.name} stopped at {batch.succeeded_count} of {batch.product_count} products"
+def _find_batch_problems(batch: BatchStatus) -> Iterator[str]:
+    if batch.failed_count:
+        yield f"batch {batch.name}: {batch.failed_count:,} failed, of {batch.product_count:,} products"
+    if batch.state == "incomplete":
+        count = f"{'at least ' * batch.has_silent_part}{batch.succeeded_count:,}"
+        yield f"batch {batch.name} stopped with {count} of {batch.product_count:,} products complete"
+    if count_of_files := batch.rejected_input_count:
+        yield f"batch {batch.name}: {count_of_files:,} of its input files cannot be scored"
 
 
 async def fetch_workload(api: ApiState, history_s: float = 0.0) -> Workload:
@@ -224,12 +220,15 @@ async def read_cluster_status(
     if outage:  # The recent rates then predict nothing.
         estimates = {key: BatchEstimate(item.progress) for key, item in workload.batches.items()}
         workload = replace(workload, macs_per_second=None, batches=estimates)
-    batches = _list_batches(api.catalog, workload)
+    batches = describe_batches(api.catalog)
+    unresolved = find_unresolved_batches(batches)
     return replace(
         status,
         can_run_jobs=outage is None,
         problems=[*filter(None, [outage]), *_find_problems(api, status)],
-        batch_problems=list(_find_batch_problems(batches)),
+        batch_problems=[text for batch in unresolved.values() for text in _find_batch_problems(batch)],
+        failed_product_count=sum(batch.failed_count for batch in unresolved.values()),
         workload=workload,
-        batches=batches,
+        batches=_list_batches(batches, unresolved, workload),
+        batch_count=len(batches),
     ), reports

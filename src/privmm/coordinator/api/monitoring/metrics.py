@@ -12,7 +12,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, PROCESS_COLLECTOR, Metric, ge
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily
 from prometheus_client.registry import Collector
 
-from privmm.coordinator.api.monitoring.batch_status import describe_batch
+from privmm.coordinator.api.monitoring.batch_status import describe_batches, find_unresolved_batches
 from privmm.coordinator.api.monitoring.cluster_status import (
     describe_cluster,
     describe_workers,
@@ -28,7 +28,6 @@ from privmm.coordinator.reports import (
     create_local_report,
     fetch_leader_report,
 )
-from privmm.metadata.batch_records import BatchRecord
 from privmm.metadata.records import CoordinatorRecord, SharingSetRecord
 from privmm.protocol.authorization import IDENTITY_KEY
 from privmm.protocol.batch_api import BatchState
@@ -104,8 +103,8 @@ class _ApiCollector(Collector):
 
     def _collect_work(self, cluster: ClusterStatus) -> Iterator[Metric]:
         """What only the leader knows is absent while none answers, because a count of 0 would be false."""
-        catalog, workload = self._api.catalog, self._workload
-        batches = [describe_batch(catalog, batch) for batch in catalog.get_all(BatchRecord).values()]
+        batches, workload = describe_batches(self._api.catalog), self._workload
+        unresolved = find_unresolved_batches(batches).values()
         state_counts = Counter(batch.state for batch in batches)
         yield _create_state_gauge("batches", {state: state_counts[state] for state in get_args(BatchState)})
         failed_at = max((batch.updated_at for batch in batches if batch.failed_count), default=0.0)
@@ -115,6 +114,8 @@ class _ApiCollector(Collector):
             ("backlog_macs", "Multiply-adds of the unfinished work", workload.backlog_macs),
             ("speed_macs_per_second", "The present speed, or 0 if unknown", workload.macs_per_second or 0.0),
             ("last_batch_failure_timestamp_seconds", "The last report of a batch with failures", failed_at),
+            ("unresolved_batches", "Batches that failed or stopped in the last day", len(unresolved)),
+            ("failed_products", "Of unresolved batches", sum(batch.failed_count for batch in unresolved)),
         ]
         if self._leader_reports:
             yield _create_state_gauge("workers", cluster.worker_counts)

@@ -1,5 +1,6 @@
 """What `privmm cluster status` and the status page show."""
 
+import re
 import time
 from collections.abc import Collection, Container, Iterable
 from operator import attrgetter
@@ -13,6 +14,7 @@ from privmm.coordinator.api.monitoring.cluster_status import (
     find_computing_runs,
     read_cluster_status,
 )
+from privmm.coordinator.api.monitoring.products import normalize_text
 from privmm.coordinator.api.operations import get_audit_events
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.reports import REPORT_PATH, WORKLOAD_PATH, NodeReport, create_local_report
@@ -20,6 +22,9 @@ from privmm.metadata.records import JobRecord
 from privmm.protocol.authorization import IDENTITY_KEY, has_role
 from privmm.protocol.operations_api import ClusterStatus, Overview
 from privmm.protocol.status_api import MAX_PAGE_SIZE, JobPhase, JobRow, OverviewQuery, Workload, WorkloadQuery
+
+_BATCH_NAME_PATTERN = re.compile(r"batch-[0-9a-f]+-(.+)-[0-9a-f]{24}(?:[+-].*)?")
+"""A batch names its matrices "batch-<ID>-<input's name>-<key>"."""
 
 routes = RouteTable()
 
@@ -36,9 +41,18 @@ def _list_jobs(
     return sorted(selected, key=attrgetter("submitted_at"))
 
 
+def _shorten_name(name: str) -> str:
+    match = _BATCH_NAME_PATTERN.fullmatch(name)
+    return match[1] if match else name
+
+
+def _create_label(job: JobRecord) -> str:
+    return f"{_shorten_name(job.a_name)} \N{MULTIPLICATION SIGN} {_shorten_name(job.b_name)}"
+
+
 def _join_searchable_text(job: JobRecord) -> str:
     fields = (job.id, job.run_id, job.batch_id, job.a_name, job.b_name, job.error)
-    return "\n".join(filter(None, fields)).casefold()
+    return normalize_text("\n".join(filter(None, (_create_label(job), *fields))))
 
 
 @routes.add("GET", WORKLOAD_PATH)
@@ -65,7 +79,7 @@ async def get_overview(call: Call, query: OverviewQuery) -> Overview:
     """Return the content of the status page, with one page of jobs and, for an operator, audit events."""
     catalog, (status, reports) = call.api.catalog, await read_cluster_status(call.api, query.history_s)
     jobs: Collection[JobRecord] = catalog.get_all(JobRecord).values()
-    if search := query.search.casefold():
+    if search := normalize_text(query.search):
         jobs = [job for job in jobs if search in _join_searchable_text(job)]
     run_ids, match_count, rows = find_computing_runs(call.api, reports), 0, list[JobRow]()
     for phase in [query.phase] if query.phase else get_args(JobPhase):
@@ -74,7 +88,7 @@ async def get_overview(call: Call, query: OverviewQuery) -> Overview:
         if count and (search or start < min(end, count)):  # A scan of 100,000 jobs takes tens of ms.
             matches = _list_jobs(jobs, phase, run_ids)
             rows += [
-                JobRow(**asdict(describe_job(catalog, job, reports)), phase=phase)
+                JobRow(**asdict(describe_job(catalog, job, reports)), phase=phase, label=_create_label(job))
                 for job in matches[start:end]
             ]
             count = len(matches)

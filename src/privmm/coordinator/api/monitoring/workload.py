@@ -8,6 +8,7 @@ import asyncio
 import bisect
 import itertools
 import math
+import statistics
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -157,7 +158,8 @@ class WorkloadMeter:
         for batch_id, batch in self._batches.items():
             status = batch.status
             open_count = status.product_count - status.failed_count
-            unsubmitted_count = open_count - status.succeeded_count - self._unfinished_counts[batch_id]
+            job_count = (open_count - status.succeeded_count) / _get_products_per_job(status)
+            unsubmitted_count = job_count - self._unfinished_counts[batch_id]
             backlog_macs += max(0, unsubmitted_count) * batch.mac_count / max(1, batch.job_count)
             remaining_count = max(0.0, open_count - batch.products.total)
             rate = batch.products.compute_rate(BATCH_WINDOW_S)
@@ -190,7 +192,8 @@ class WorkloadMeter:
         previous, self._batches = self._batches, {}
         for status in describe_running_batches(self._catalog):
             jobs = self.running_jobs.values()
-            total = status.succeeded_count + sum(j.progress for j in jobs if j.record.batch_id == status.id)
+            progress = sum(job.progress for job in jobs if job.record.batch_id == status.id)
+            total = status.succeeded_count + progress * _get_products_per_job(status)
             batch = previous.get(status.id) or _Batch(status)
             # A part that starts reports its earlier outputs at once, which says nothing of the rate.
             if status.id not in previous or _list_runs(status) != _list_runs(batch.status):
@@ -235,6 +238,10 @@ class WorkloadMeter:
         remaining_macs = (1 - job.progress) * job.mac_count
         self._backlog_macs = self._backlog_macs - remaining_macs if self._jobs else 0.0
         self._unfinished_counts -= Counter([job.record.batch_id])
+
+
+def _get_products_per_job(status: BatchStatus) -> float:
+    return statistics.fmean(part.progress.products_per_job for part in status.parts)
 
 
 def _list_runs(status: BatchStatus) -> list[str]:
