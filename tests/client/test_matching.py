@@ -6,16 +6,22 @@ import polars as pl
 import pytest
 
 from privmm import InvalidInputError
+from tests.api.harness import Harness
 
 NAMED = "patient_id,age,visits\np1,54,2\n"
 NUMBERED = "patient_id,1,2,3\np1,1,10,100\n"
 FROM_ZERO = "patient_id,0,1,2\np1,1,10,100\n"
 
 
-@pytest.fixture
-def create_source(harness, tmp_path):
-    harness.finishes_jobs = True
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    with Harness(tmp_path_factory.mktemp("cluster"), 1) as harness:
+        harness.finishes_jobs = True
+        yield harness.connect()
 
+
+@pytest.fixture
+def create_source(tmp_path):
     def create(source, name):
         if not isinstance(source, str):
             return source

@@ -53,7 +53,7 @@ def _find_position_problem(features: Labels, weights: Labels) -> str | None:
         if has_no_labels:
             return None
     if not is_counter(header) and not set(names).isdisjoint(header):
-        return "The weights have feature names in their header. Transpose them, to give each feature a row"
+        return "The weights have a column for each feature. Transpose them, to give each feature a row"
     if row_ids is None or is_counter(row_ids):
         return (
             f"The features have names ({format_names(names)}), but no row IDs of the weights hold them. "

@@ -43,6 +43,7 @@ def check_first_row(
         raise InvalidInputError(
             f"{description}: the numbers of line {line_number} look like a header of years or codes. Set "
             f"header=True{skip_advice} if they are the column names, or header={has_header} if they are data."
+            " If they are neither, remove the line."
         )
 
 
