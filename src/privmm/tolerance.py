@@ -65,7 +65,7 @@ class Refusal(msgspec.Struct, frozen=True):
 
         worst_row, *other_rows = (describe_index(row, row_ids) for row in self.rows)
         text = (
-            f"rounding the inputs may change the score in row {worst_row}, column "
+            f"rounding the inputs may change the score in {'a ' * (self.rows[0] < 0)}row {worst_row}, column "
             f"{describe_index(self.column, column_names)} (zero-based) by up to {self.bound:.3g}, "
             f"above the tolerance of {self.limit:.3g}"
         )

@@ -168,3 +168,29 @@ def test_bound_covers_the_conversion_to_float64(client, tmp_path, convert):
 def test_large_whole_numbers_are_scaled_at_any_depth(client, value):
     scores = client.multiply(np.full((2, 8200), value), np.full((8200, 1), value), as_float=True)
     assert all(math.isclose(score, 8200 * value**2, rel_tol=1e-6) for score in scores[:, 0])
+
+
+def test_genotypes_pass_the_default(client):
+    generator = np.random.default_rng(0)
+    dosages = generator.binomial(2, generator.uniform(0.01, 0.5, 100_000), (100, 100_000)).astype(np.int8)
+    weights = 1e-3 * generator.standard_t(3, (100_000, 2))
+    np.testing.assert_allclose(client.multiply(dosages, weights, as_float=True), dosages @ weights, atol=1e-6)
+
+
+def test_withheld_product_is_refused_to_every_reader(harness, client):
+    a, b = client.upload([[250000, 1]]), client.upload([[2.5e-5, 1], [0.5, 1]], fractional_bits=14)
+    [job] = client.submit_pairs([(a, b)], job_ids=["j"], batch_id="night")
+    with pytest.raises(InvalidInputError, match="above the tolerance") as refusal:
+        client.get_job(job.id).result()
+    assert refusal.value.select_columns(0, 1) and not refusal.value.select_columns(1, 2)
+    status, body = harness.send_request("GET", "/v1/jobs/j/result.npy")
+    assert status == 400 and b"above the tolerance" in body
+
+
+def test_centred_product_cannot_be_read_without_its_centres(client):
+    def read_from_other_handle(product, blocks):
+        with pytest.raises(InvalidInputError, match="only its own batch"):
+            client.get_job(product.job.id).result(as_float=True)
+
+    batch = {"a": create_site(0)}, {"b": MODELS["acidosis"]}
+    assert client.run_batch(*batch, consumer=read_from_other_handle, as_float=True, **OPTIONS).computed_count

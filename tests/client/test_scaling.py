@@ -70,7 +70,7 @@ def test_bound_is_never_below_the_true_error(client, score, monkeypatch):
         return values.astype(generator.choice(["float32", "float64"]))
 
     for index in range(80):
-        monkeypatch.setattr("privmm.coordinator.api.rounding.MAX_SAMPLE_ENTRY_COUNT", 1 if index % 2 else 99)
+        monkeypatch.setattr("privmm.protocol.api.MAX_SAMPLE_ENTRY_COUNT", 1 if index % 2 else 99)
         row_count, inner_count, column_count = generator.integers(1, 6, 3)
         a, b = create_values((row_count, inner_count)), create_values((inner_count, column_count))
         inputs = [a, b]

@@ -100,7 +100,7 @@ def test_reasonable_models_pass_the_default(client):
 
 @pytest.mark.parametrize("sample_entry_count", [1, 1 << 26])
 def test_bound_is_never_below_the_true_error(harness, client, tmp_path, monkeypatch, sample_entry_count):
-    monkeypatch.setattr("privmm.coordinator.api.rounding.MAX_SAMPLE_ENTRY_COUNT", sample_entry_count)
+    monkeypatch.setattr("privmm.protocol.api.MAX_SAMPLE_ENTRY_COUNT", sample_entry_count)
     monkeypatch.setattr("privmm.client.upload.MAX_BLOCK_BYTES", 64)
     harness.finishes_jobs = True
     generator = np.random.default_rng(sample_entry_count)
@@ -135,3 +135,28 @@ def test_text_that_float64_puts_on_the_grid_is_not_exact(client, tmp_path):
     (tmp_path / "b.csv").write_text("0.1\n")
     job = client.submit(client.upload([[1]]), client.upload(tmp_path / "b.csv", fractional_bits=55))
     assert job.info.error_bound >= abs(Fraction(0.1) - Fraction(1, 10)) > 0
+
+
+def test_documented_grid_passes_the_default(client):
+    """Its worst-case bound is twice the tolerance, and its true errors are below it."""
+    generator = np.random.default_rng(0)
+    cohorts = [client.upload(generator.integers(0, 3, (1000, 50), dtype=np.int8)) for _ in range(2)]
+    models = [
+        client.upload(generator.normal(size=(50, 4)), fractional_bits=12, value_bits=16) for _ in range(3)
+    ]
+    assert all(0 < job.info.error_bound < 0.004 for job in client.submit_grid(cohorts, models))
+
+
+def test_rows_outside_the_sample_are_bounded(client, monkeypatch):
+    monkeypatch.setattr("privmm.protocol.api.MAX_SAMPLE_ENTRY_COUNT", 100)
+    monkeypatch.setattr("privmm.coordinator.api.rounding._MAX_READ_ENTRY_COUNT", 500)
+    monkeypatch.setattr("privmm.client.upload.MAX_BLOCK_BYTES", 1024)
+    features = np.random.default_rng(0).integers(0, 100, (1000, 2))
+    b = client.upload([[0.3], [-0.3 + 1e-8]], fractional_bits=20)
+    assert client.submit(client.upload(features), b).info.error_bound < 1e-4
+    features[501] = 10**12
+    with pytest.raises(InvalidInputError, match="in a row outside the sample"):
+        client.submit(client.upload(features), b)
+    codes = np.zeros((1000, 2), np.int8)
+    codes[501] = 1, 0
+    assert client.submit(client.upload(codes), b).info.error_bound < 1e-5

@@ -46,6 +46,7 @@ from privmm.protocol.api import (
     JobInfo,
     SubmitRequest,
     check_name,
+    count_sample_rows,
 )
 from privmm.protocol.batch_api import BatchInfo, BatchStatus, ProductList
 
@@ -53,6 +54,7 @@ DEFAULT_RETRY_TIMEOUT_S = 30.0
 _SUBMIT_TIME_PER_JOB_S = 0.001
 _READ_TIME_PER_MATRIX_S = 0.01
 _READ_ENTRIES_PER_S = 2e7
+_CHECK_MACS_PER_S = 1e9
 
 UseCounts = Mapping[Matrix, int] | Mapping[str, int]
 
@@ -60,14 +62,16 @@ UseCounts = Mapping[Matrix, int] | Mapping[str, int]
 def _estimate_submit_time(pairs: Sequence[tuple[Matrix, Matrix]]) -> float:
     """Return the seconds that a healthy coordinator may take. It reads the inputs of rounded pairs."""
     entry_counts: dict[tuple[str, str], int] = {}
+    mac_count = 0
     for a, b in pairs:
         if a.max_rounding_error or b.max_rounding_error:
-            entry_counts["a", a.id] = min(math.prod(a.shape), MAX_SAMPLE_ENTRY_COUNT)
+            entry_counts["a", a.id] = min(math.prod(a.shape), 4 * MAX_SAMPLE_ENTRY_COUNT)
             entry_counts["b", b.id] = math.prod(b.shape)
+            mac_count += count_sample_rows(*a.shape, b.shape[1]) * math.prod(b.shape)
     read_time_s = sum(
         _READ_TIME_PER_MATRIX_S + count / _READ_ENTRIES_PER_S for count in entry_counts.values()
     )
-    return _SUBMIT_TIME_PER_JOB_S * len(pairs) + read_time_s
+    return _SUBMIT_TIME_PER_JOB_S * len(pairs) + read_time_s + mac_count / _CHECK_MACS_PER_S
 
 
 def _check_job_count(job_count: int) -> None:

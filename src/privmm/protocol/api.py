@@ -28,6 +28,8 @@ MAX_FRACTIONAL_BITS = 62
 MAX_PRECISION_BITS = 31
 MAX_SAMPLE_ENTRY_COUNT = 1 << 24
 """Of a rounded job, a coordinator multiplies the right factor by a sample of the left one, of this size."""
+ENTRIES_PER_SAMPLED_SCORE = 4
+"""A score of that product takes the memory of this many entries."""
 
 MATRIX_ID_PATTERN = r"m-[0-9a-f]{32}"
 REQUEST_ID_HEADER = "Privmm-Request-Id"
@@ -56,6 +58,13 @@ def check_matrix_size(shape: tuple[int, int], chunk_shape: tuple[int, int]) -> N
             f"a matrix of shape {shape} exceeds the limit of {MAX_CHUNK_COUNT} chunks or {MAX_DIMENSION} "
             "rows or columns: declare a smaller value_bits, or split the matrix"
         )
+
+
+def count_sample_rows(row_count: int, inner_count: int, column_count: int) -> int:
+    """Return the rows of a rounded job that its coordinator multiplies: 2**30 multiply-adds, or 64 rows."""
+    affordable_count = max(64, (1 << 30) // max(1, inner_count * column_count))
+    fitting_count = MAX_SAMPLE_ENTRY_COUNT // max(1, inner_count + ENTRIES_PER_SAMPLED_SCORE * column_count)
+    return max(1, min(row_count, affordable_count, fitting_count))
 
 
 def check_inner_dimension(a_column_count: int, b_row_count: int) -> None:

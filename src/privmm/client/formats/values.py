@@ -25,6 +25,7 @@ MAX_FRACTIONAL_BITS = 62
 MAX_FLOAT_MAGNITUDE = 1e100
 _TILE_ELEMENT_COUNT = 1 << 15  # The temporaries of one tile stay in the L2 cache.
 _MIN_THREADED_COLUMN_COUNT = 256
+_AS_FLOAT_ADVICE = " Or pass as_float alone to multiply or a batch, which then choose the scales."
 _MAX_DECIMAL_EXPONENT = 400  # Beyond float64's range; bounds the size of an exact fraction.
 
 
@@ -58,6 +59,7 @@ class ValueConverter:
         self.dtype: np.dtype[Any] = np.dtype(
             f"int{next(bits for bits in (8, 16, 32, 64) if bits >= value_bits)}"
         )
+        self.advises_as_float = True
         self.max_rounding_error = 0.0
         self._underflow_sum = 0.0
         self._has_zeroed_column = False
@@ -147,8 +149,9 @@ class ValueConverter:
             if not self.allows_rounding:
                 raise InvalidInputError(
                     f"{locate(row, column)}: {value} is not a whole number. "
-                    "Set fractional_bits (for example 14) to round to fixed point, or pass as_float alone "
-                    "to multiply or a batch, which then choose the scales."
+                    "Set fractional_bits (for example 14) for this input, to round it to fixed point."
+                    + _AS_FLOAT_ADVICE
+                    * self.advises_as_float
                 )
             error = max(float(abs(Fraction(scaled - rounded, scale))), sys.float_info.min)
             self.record_rounding_error(error, 0.0 if rounded else error)

@@ -31,7 +31,7 @@ class Factor:
         self.source = source
         self.side = side
         self.options = options
-        self.expects_decimals = False
+        self.has_as_float = False
         self.used_columns: Container[str] | None = None
         self.read_error: str | None = None
         """Once set, every read fails with it."""
@@ -45,9 +45,12 @@ class Factor:
         if self.read_error is not None:
             raise InvalidInputError(self.read_error)
         options = {name: value for name, value in self.options.items() if name != "public"}
-        options |= {"expects_decimals": self.expects_decimals, "used_columns": self.used_columns}
+        expects_decimals = self.has_as_float and self.side == "weights"
+        options |= {"expects_decimals": expects_decimals, "used_columns": self.used_columns}
         source = self.source() if callable(self.source) else self.source
-        return open_source(source, converter=FloatConverter() if as_float else None, **options)
+        opened = open_source(source, converter=FloatConverter() if as_float else None, **options)
+        opened.converter.advises_as_float = not self.has_as_float
+        return opened
 
     def read_labels(self, connection: Connection) -> tuple[Labels, int]:
         """Return the labels and the column count. The row IDs are complete only for weights."""

@@ -46,9 +46,10 @@ def apply_read_settings(
     scoring: ScoringOptions, features: Sequence[Factor], weights: Sequence[Factor]
 ) -> None:
     """Call it before any read. With missing_weights, a column that no model lists is then read as 0."""
-    for factor in weights:
-        factor.expects_decimals = scoring.as_float
-    if scoring.missing_weights and not scoring.match_by_position:
+    for factor in (*features, *weights):
+        factor.has_as_float = scoring.as_float
+    # The zeros of public features would show workers which columns the private models use.
+    if scoring.missing_weights and not (scoring.match_by_position or scoring.features_options["public"]):
         used_columns = UsedColumns(weights, scoring.intercept)
         for factor in features:
             factor.used_columns = used_columns

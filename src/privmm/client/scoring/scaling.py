@@ -42,7 +42,8 @@ def round_rows(values: Floats, limits: IntegerRange) -> tuple[NDArray[Any], NDAr
     shifts = np.frexp(np.sqrt(np.einsum("ij,ij->i", values, values)) / norm_limit)[1].clip(0)
     values *= np.ldexp(1.0, -shifts)[:, None]
     integers = np.rint(values)
-    np.sign(values, out=integers, where=integers == 0)
+    if (is_underflow := (integers == 0) & (values != 0)).any():
+        integers[is_underflow] = np.sign(values[is_underflow])
     values -= integers
     exponents = np.where(maxima > 0, exponents + shifts, _ZERO_ROW_EXPONENT)
     return integers.astype(get_item_dtype(get_item_size(limits.value_bits))), exponents.astype(EXPONENT_DTYPE)

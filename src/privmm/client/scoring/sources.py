@@ -33,9 +33,12 @@ def compute_scale_id(factors: Floats | None) -> str:
 
 
 def _describe_scaling(scaling: Scaling, source: MatrixSource, is_rounded: bool) -> dict[str, Any]:
-    """Return the fields of CommitRequest. The error is in units of the integers."""
-    is_exact = not (is_rounded or source.max_rounding_error or scaling.feature_scale_id)
-    return {"max_rounding_error": float(not is_exact), "underflow": Underflow(0.0, False), "scaling": scaling}
+    """Return the fields of CommitRequest. The error is in units of the integers.
+
+    A matrix with feature scales states none, because the client bounds its products.
+    """
+    has_error = (is_rounded or source.max_rounding_error > 0) and not scaling.feature_scale_id
+    return {"max_rounding_error": float(has_error), "underflow": Underflow(0.0, False), "scaling": scaling}
 
 
 class FixedFeatures(UploadSource):

@@ -19,7 +19,13 @@ from numpy.typing import NDArray
 from privmm.chunks.scales import RESIDUAL_UNIT, Scales, read_scales
 from privmm.chunks.transfer import ChunkTransfer
 from privmm.metadata.records import MatrixRecord
-from privmm.protocol.api import MAX_FRACTIONAL_BITS, MAX_PRECISION_BITS, MAX_SAMPLE_ENTRY_COUNT
+from privmm.protocol.api import (
+    ENTRIES_PER_SAMPLED_SCORE,
+    MAX_FRACTIONAL_BITS,
+    MAX_PRECISION_BITS,
+    MAX_SAMPLE_ENTRY_COUNT,
+    count_sample_rows,
+)
 from privmm.tolerance import (
     RELATIVE_LIMIT,
     SPREAD_ROW_COUNT,
@@ -36,8 +42,6 @@ _FLOAT_MARGIN = 1 + 2.0**-20
 """Covers the float64 error of a sum of 2**31 non-negative terms."""
 _PARSING_ERROR = 2.0**-51
 """Relative. A decimal text's rounding error is measured on the nearest float64."""
-_MAX_SAMPLE_MAC_COUNT = 1 << 30
-_MIN_SAMPLE_ROW_COUNT = 64
 _MAX_READ_ENTRY_COUNT = 4 * MAX_SAMPLE_ENTRY_COUNT
 """Of a left factor. A row of the sample costs the read of its whole chunks."""
 
@@ -102,12 +106,6 @@ class _Sample(NamedTuple):
     a: _Operand
     rows: Indexes
     block: _Block
-
-
-def _count_sample_rows(a: MatrixRecord, column_count: int) -> int:
-    """`column_count` is that of the widest right factor."""
-    row_count = max(_MIN_SAMPLE_ROW_COUNT, _MAX_SAMPLE_MAC_COUNT // (a.shape[1] * column_count))
-    return max(1, min(a.shape[0], row_count, MAX_SAMPLE_ENTRY_COUNT // (a.shape[1] + column_count)))
 
 
 async def _read_operand(transfer: ChunkTransfer, matrix: MatrixRecord) -> _Operand:
@@ -233,8 +231,8 @@ def _group_left_factors(pairs: Iterable[MatrixPair]) -> Iterator[list[tuple[Matr
     group: list[tuple[MatrixRecord, int]] = []
     entry_count = 0
     for a, column_count in widths.values():
-        row_count = _count_sample_rows(a, column_count)
-        size = row_count * (a.shape[1] + column_count)
+        row_count = count_sample_rows(*a.shape, column_count)
+        size = row_count * (a.shape[1] + ENTRIES_PER_SAMPLED_SCORE * column_count)
         if group and entry_count + size > MAX_SAMPLE_ENTRY_COUNT:
             yield group
             group, entry_count = [], 0

@@ -127,7 +127,7 @@ class _Submission:
         return a, b
 
     def _get_verdict(self, a: MatrixRecord, b: MatrixRecord) -> Verdict:
-        if self._verdicts is None or not (a.max_rounding_error or b.max_rounding_error):
+        if self._verdicts is None or not (a.scaling or a.max_rounding_error or b.max_rounding_error):
             return Verdict()
         if (a.id, b.id) not in self._verdicts:
             raise ClusterUnavailableError("an input was replaced during the submission: submit again")
