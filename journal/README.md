@@ -27,6 +27,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [The task kernel at the night's real shape](kernel-night.md)
 - [Verification: how strong each check is, and what the privacy variants cost](verification.md)
 - [Rounding: a bound on the scores, and scales that nobody has to choose](rounding.md)
+- [The tolerance of a score, and scales that a bad cohort cannot set](tolerance.md)
 
 ## Storage and the network
 

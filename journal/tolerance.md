@@ -83,10 +83,10 @@ in three alternating runs of thread CPU time on a busy machine. Two bitmaps, 1/3
 Deviations from delivered scores have a trap. If an outlier makes a row so coarse that a model's features round to 0, all scores are equal and seem exact.
 So no value is rounded to 0: it becomes 1 or -1, the noise shows as a tiny spread, and the product is refused. A lasso model on rare codes really has no spread,
 and its scores may really be 0. There, and only if all its features are sparse, an integer product of 0 counts as exact. Without that condition,
-`end - start` of two large timestamps passed as 0.
+`end - start` of two large timestamps could pass as 0.
 
-**Fixed-point inputs** are still checked at submission, because `submit` and HTTP callers are promised that. The worst-case bound refused the example of
-docs/api.md at 12 bits: about 8e-3 against a tolerance of 3.9e-3. A matrix of up to 2^22 entries now stores what rounding removed, as an int8 per entry, so the
+**Fixed-point inputs** are still checked at submission, because `submit` and HTTP callers are promised that. The worst-case bound would refuse the example of
+docs/api.md at 12 bits: an estimated 8e-3 against a tolerance of 3.9e-3. A matrix of up to 2^22 entries now stores what rounding removed, as an int8 per entry, so the
 coordinator computes the sampled rows' errors and bounds only the last 1/256. The example passes. Weights near 0.02 on 1,500 features at 14 bits, which the old
 default accepted, are refused: their errors really are above 0.1% of the spread. In a batch, the coordinator marks such a job in place of refusing it.
 
@@ -95,7 +95,7 @@ default accepted, are refused: their errors really are above 0.1% of the spread.
 The recipe `coef_[0]` was right for one of the four shapes of `coef_`. Reading attributes needs a rule for each estimator and step. Measuring needs none: the
 score of 0 is the intercept, and the score of 2^100 in one feature gives its weight, exactly for a plain linear model. Random rows at 31 magnitudes then check the result.
 
-Two things passed that check at first, or would have. A threshold on one feature was hidden by the other features' terms, so each feature is also checked alone. An encoder that
+A threshold on one feature passed that check at first. It was hidden by the other features' terms, so each feature is also checked alone. An encoder that
 ignores unknown categories, or an imputer of -9999, is affine on every random row, so those are refused by their parameters.
 
 ## The whole path
