@@ -82,8 +82,8 @@ in three alternating runs of thread CPU time on a busy machine. Two bitmaps, 1/3
 
 Deviations from delivered scores have a trap. If an outlier makes a row so coarse that a model's features round to 0, all scores are equal and seem exact.
 So no value is rounded to 0: it becomes 1 or -1, the noise shows as a tiny spread, and the product is refused. A lasso model on rare codes really has no spread,
-and its scores may really be 0. There, and only if all its features are sparse, an integer product of 0 counts as exact. Without that condition,
-`end - start` of two large timestamps could pass as 0.
+and its scores may really be 0. The first rule took an integer product of 0 as exact if all the model's features were sparse. But `end - start` of two rare, large timestamps
+also gives 0. So such a row's bound must be within 0.1% of the sum of the weights' magnitudes, which is what its codes could add.
 
 **Fixed-point inputs** are still checked at submission, because `submit` and HTTP callers are promised that. The worst-case bound would refuse the example of
 docs/api.md at 12 bits: an estimated 8e-3 against a tolerance of 3.9e-3. A matrix of up to 2^22 entries now stores what rounding removed, as an int8 per entry, so the

@@ -113,9 +113,11 @@ def test_refusal_names_every_bad_row(client, monkeypatch, row_count):
     assert scores == {}
 
 
-def test_cancellation_of_large_features_is_refused(client):
-    starts = np.random.default_rng(0).uniform(0, 1e15, 50)
-    cohort = pd.DataFrame({"start": starts, "end": starts + np.arange(50) / 2})
+@pytest.mark.parametrize("rows", [slice(None), slice(1, 3)], ids=["all_rows", "rare"])
+@pytest.mark.parametrize("row_count", [50, 5000])
+def test_cancellation_of_large_features_is_refused(client, rows, row_count):
+    cohort = pd.DataFrame(0.0, range(row_count), ["start", "end"])
+    cohort.iloc[rows] = np.random.default_rng(0).uniform(0, 1e15, (row_count, 1))[rows] + [0, 0.5]
     with pytest.raises(InvalidInputError, match="above the tolerance"):
         client.multiply(cohort, pd.Series({"start": -1.0, "end": 1.0}), as_float=True)
 

@@ -94,11 +94,9 @@ class ScoreConverter:
             row_limits = np.tile(limits, (rows.stop - rows.start, 1))
             if tolerance is None and self._offsets is not None:
                 is_small, is_zero = np.unpackbits(bitmaps, axis=2, count=len(self._max_bounds))[..., columns]
-                # Rare codes may give no spread. A row that has none of them scores exactly the offset.
-                is_exact = self._offsets.is_sparse & (
-                    self._constant_bounds <= RELATIVE_LIMIT * np.abs(self._offsets.values)
-                )
-                row_limits[(is_small == 0) | ((is_zero == 1) & is_exact[columns] & (limits == 0))] = np.inf
+                # Rare codes may give no spread, and the rows that have none of them may score exactly 0.
+                code_limits = RELATIVE_LIMIT * self._offsets.code_effects[columns]
+                row_limits = np.where(is_small, np.where(limits > 0, limits, is_zero * code_limits), np.inf)
             check.add_rows(
                 np.arange(rows.start, rows.stop), self._compute_bounds(rows)[:, columns], row_limits
             )

@@ -37,8 +37,8 @@ class Offsets(NamedTuple):
 
     values: Floats
     error_bounds: Floats
-    is_sparse: NDArray[np.bool_]
-    """Whether the column uses sparse features only."""
+    code_effects: Floats
+    """If the column uses sparse features only, the sum of its weights' magnitudes, and otherwise 0."""
 
 
 class CohortProfile(NamedTuple):
@@ -65,7 +65,7 @@ def compute_offsets(profiles: Sequence[CohortProfile], weights: Floats, is_exact
         errors[row, column] = EPSILON * abs(values[row, column])
     errors += 2 * EPSILON * term_sums * [[not (is_exact and profile.is_exact)] for profile in profiles]
     is_sparse = np.array([~profile.is_sparse for profile in profiles], np.float64) @ magnitudes == 0
-    return list(map(Offsets, values, errors, is_sparse))
+    return list(map(Offsets, values, errors, is_sparse * magnitudes.sum(axis=0)))
 
 
 def create_profile(rows: Floats, is_exact: bool) -> CohortProfile:
