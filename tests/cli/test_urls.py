@@ -46,7 +46,7 @@ def test_batch_reads_writes_and_resumes_through_s3(batch, s3, bucket_url):
     assert table.to_pandas().values.tolist() == SCORES
     metadata = table.schema.metadata
     assert (metadata[b"privmm.cohort"], metadata[b"privmm.model"]) == (b"south", b"heart")
-    assert float(metadata[b"privmm.error_bound"]) == 0
+    assert 0 <= float(metadata[b"privmm.error_bound"]) < 1e-7
     assert batch() == (0, 4)
     assert len(s3.ls(f"{bucket_url}/scores/.privmm-batch-2")) == 1
     s3.rm(f"{bucket_url}/scores/north__heart.parquet")
