@@ -180,8 +180,13 @@ class Cell:
 
     @property
     def spare_count(self) -> int:
-        """The tasks that it lacks, with those that would race its late ones."""
-        return self.missing_count + tuning.RACING_TASK_COUNT * self.late_count
+        """The tasks that it lacks if its late ones are raced.
+
+        Each late task gets a replacement, and a spare one since the replacement could be slow or silent too.
+        """
+        lacking_count = self.recovery_threshold - len(self.latencies_s)
+        extra_count = min(self.late_count, tuning.MAX_SPARE_TASKS_PER_PIECE * lacking_count)
+        return self.missing_count + self.late_count + extra_count
 
     @property
     def has_shares_in_transit(self) -> bool:

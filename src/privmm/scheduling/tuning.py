@@ -62,8 +62,8 @@ IDLE_FLEET_FRACTION = 2 / 3
 IDLE_LATE_FACTOR = 2
 """Once that fraction of the fleet is idle, a race costs nothing. A task is then late this many task times
 after its cell's last piece."""
-RACING_TASK_COUNT = 2
-"""The extra tasks for each late one. A single one could go to another slow or silent worker."""
+MAX_SPARE_TASKS_PER_PIECE = 3
+"""For each piece that a cell lacks. Otherwise a cell with many late tasks would take all the idle workers."""
 OVERDUE_FACTOR = 4.0
 """A task is overdue at this multiple of its expected time and of the cell's median. A slowed worker needs
 3."""
