@@ -2,7 +2,10 @@
 
 from msgspec.structs import replace
 
+from benchmarks.hostile_fleet.scenarios import Swings, build_coordinator_rates, force_splits
 from privmm.protocol.commands import Cancel, Task
+from privmm.testing.simulator.cluster import Settings, SimulatedCluster, SimulatedJob
+from privmm.testing.simulator.worker import SimulatedProfile
 from tests.scheduling.harness import RECOVERY_THRESHOLD as R
 from tests.scheduling.harness import Harness, list_sharing_ids
 
@@ -99,3 +102,32 @@ def test_unfinished_early_tasks_keep_no_worker_from_an_open_cell():
     harness.scheduler.release_block(*harness.scheduler.window.blocks)
     harness.advance()
     assert sorted(set(harness.list_assignees(-1))) == harness.keys
+
+
+def simulate_night(is_swinging, lost_count=0):
+    """R is 44 of 54 honest workers, and the coordinators carry less than a swinging fleet computes."""
+    settings = Settings(6, 6, 100 << 20, build_coordinator_rates(9e7))
+    profile, swings = SimulatedProfile(1.6e8, 4e8, memory_bytes=300 << 20), Swings(54, 0, period_s=15.0)
+    cluster = SimulatedCluster(settings, [profile] * 54)
+    clock, workers = cluster.clock, list(cluster.workers.values())
+
+    def redraw_speeds():
+        for worker, slowdown in zip(workers, swings.get_slowdowns(clock.now).tolist(), strict=True):
+            worker.set_profile(profile._replace(macs_per_second=profile.macs_per_second / slowdown))
+        clock.call_at(clock.now + 1, redraw_speeds)
+
+    if is_swinging:
+        redraw_speeds()
+    for worker in workers[:lost_count]:
+        clock.call_at(30.0, cluster.remove_worker, worker.key)
+    jobs = [SimulatedJob(f"a{a}", f"b{b}", (21_600, 200, 500)) for a in range(2) for b in range(12)]
+    with force_splits((9, 1, 2)):
+        return cluster.run_jobs(jobs), cluster
+
+
+def test_a_swinging_fleet_is_nearly_as_fast_as_one_at_full_speed_where_coordinators_are_the_limit():
+    assert simulate_night(is_swinging=True)[0] <= 1.1 * simulate_night(is_swinging=False)[0]
+
+
+def test_losing_a_further_tenth_at_once_causes_no_new_plan():
+    assert simulate_night(is_swinging=True, lost_count=6)[1].new_plan_count == 0

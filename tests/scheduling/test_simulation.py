@@ -13,6 +13,7 @@ from benchmarks.hostile_fleet.scenarios import (
     Swings,
     build_jobs,
     build_profile,
+    limit_coordinators,
     simulate_case,
     simulate_swings,
 )
@@ -116,6 +117,22 @@ def test_workers_that_withhold_granted_pieces_cost_at_most_2x():
     assert simulate_case(Settings(), 300, CASES[name], "withhold", 0)[0] <= (
         2 * simulate_case(Settings(), 300, CASES[name], "honest", 0)[0]
     )
+
+
+def test_workers_that_take_no_share_cost_at_most_2x_in_a_job_of_many_short_cells():
+    settings, case = Settings(shard_count=48), CASES["trusted/job/cold"]
+    assert simulate_case(settings, 300, case, "hoard", 0)[0] <= (
+        2 * simulate_case(settings, 300, case, "honest", 0)[0]
+    )
+
+
+@pytest.mark.parametrize("headroom", [0.25, 2.0])
+def test_slow_coordinators_are_kept_busy_and_keep_the_promise(headroom):
+    case = get_small_case("cpu/batch/cold")
+    settings = limit_coordinators(SMALL, WORKER_COUNT, case, headroom)
+    healthy_s, cluster = simulate_case(settings, WORKER_COUNT, case, "honest", 0)
+    assert sum(link.total.busy_s for link in cluster.links) >= 0.35 * len(cluster.links) * healthy_s
+    assert simulate_case(settings, WORKER_COUNT, case, "mix", 0)[0] <= 2 * healthy_s
 
 
 def test_each_share_of_a_full_size_batch_goes_out_in_one_wave_on_fast_links():
