@@ -36,7 +36,7 @@ class Deadlines:
         if len(latencies_s) >= quorum:
             late_s = min(late_s, tuning.LATE_FACTOR * max(assignment.expected_s, latencies_s[quorum - 1]))
             # The cell's earlier pieces may have waited in queues that have since emptied.
-            if self._is_fleet_idle and not cell.has_shares_in_transit:
+            if self._is_fleet_idle and not (assignment.needs_shares and cell.has_shares_in_transit):
                 late_at = cell.progressed_at + tuning.IDLE_LATE_FACTOR * assignment.unqueued_s
                 late_s = min(late_s, late_at - assignment.assigned_at)
         return assignment.assigned_at + late_s, assignment.assigned_at + overdue_s

@@ -72,6 +72,7 @@ class TaskQueues:
             assignment.expected_s = max(assignment.expected_s, queue.service_s)
             self._update_sets(worker)
         if worker not in cell.a.holders.held or worker not in cell.b.holders.held:
+            assignment.needs_shares = True
             shares.order_share(cell.a, worker.as_set, cell.job)
             shares.order_share(cell.b, worker.as_set, cell.job)
             if not cell.job.is_express:  # Express shares overtake the others.

@@ -126,6 +126,8 @@ class Assignment:
     service_s: float
     """The longest of its download, its arithmetic and its upload, which overlap with those of other tasks."""
     timing: Timing
+    needs_shares: bool = False
+    """Whether the worker lacked one of the cell's shares when it got the task."""
     is_held: bool = False
     """Whether the worker claims to have finished the piece."""
 
