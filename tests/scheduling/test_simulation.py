@@ -1,6 +1,7 @@
 """The promises in simulated time. Most cases use 60 workers; `benchmarks.simulation` uses 300."""
 
 import functools
+import math
 
 import pytest
 
@@ -54,6 +55,38 @@ def test_each_behavior_costs_at_most_2x(behavior):
 @pytest.mark.parametrize("name", [name for name in CASES if not name.startswith(("full", "mixed"))])
 def test_a_mix_costs_at_most_2x_in_each_case(name):
     assert simulate_small_case(name, "mix")[0] <= 2 * get_healthy_time(name)
+
+
+@pytest.mark.parametrize(
+    ("name", "headroom", "behavior", "seed"),
+    [
+        ("link/job/cold", math.inf, "stall_until_overdue", 0),
+        ("link/batch/cold", math.inf, "silent", 1),
+        ("link/batch/cold", math.inf, "withhold", 0),
+        ("link/batch/cached", math.inf, "stall_until_overdue", 0),
+        ("link/batch/cached", 2.0, "silent", 0),
+        ("link/grid/cold", math.inf, "silent", 0),
+        ("link/grid/cached", math.inf, "stall_until_overdue", 1),
+        ("cpu/job/cached", 4.0, "withhold", 0),
+        ("cpu/batch/cold", 1.0, "hoard", 0),
+        ("trusted/job/cached", 0.25, "stall_until_overdue", 0),
+    ],
+)
+def test_the_hardest_cases_cost_at_most_2x_with_slow_and_fast_coordinators(name, headroom, behavior, seed):
+    case = get_small_case(name)
+    settings = limit_coordinators(SMALL, WORKER_COUNT, case, headroom)
+    healthy_s = simulate_case(settings, WORKER_COUNT, case, "honest", seed)[0]
+    assert simulate_case(settings, WORKER_COUNT, case, behavior, seed)[0] <= 2 * healthy_s
+
+
+@pytest.mark.parametrize("name", ["full/100/cold", "full/10/cold"])
+def test_shares_of_full_size_cost_at_most_2x_on_fast_and_slow_links(name):
+    case = get_small_case(name)._replace(shape=(40_000, 20_000, 4000), b_count=4)
+    healthy_s, hostile_s = (
+        simulate_case(SMALL._replace(shard_count=24), WORKER_COUNT, case, behavior, 0)[0]
+        for behavior in ("honest", "silent")
+    )
+    assert hostile_s <= 2 * healthy_s
 
 
 def test_the_whole_fleet_is_efficient_and_within_2x():
