@@ -69,3 +69,13 @@ def test_a_cohort_that_exceeds_the_caches_is_sent_about_once():
     large = create_cluster(10, WORKER._replace(memory_bytes=48 << 20))
     assert small.run_jobs(jobs) <= 1.1 * large.run_jobs(jobs)
     assert small.totals.sent_bytes <= 1.5 * large.totals.sent_bytes
+
+
+def test_a_batch_returns_to_a_large_code_once_hung_workers_answer_again():
+    cluster = create_cluster(20)
+    for worker in list_connected_workers(cluster)[::2]:
+        cluster.clock.call_at(cluster.clock.now + 2, worker.set_profile, WORKER._replace(behavior="silent"))
+        cluster.clock.call_at(cluster.clock.now + 20, worker.set_profile, WORKER)
+    cluster.run_jobs(build_grid(10, 10, (4000, 1000, 100)))
+    first, *_, last = (choice.layout.code for choice in cluster.choices.values())
+    assert cluster.new_plan_count > 0 and last == first

@@ -90,7 +90,7 @@ class JobPlanner:
         choice = planner.plan_product(problem, self._summarize_fleet_for_job(job))
         is_for_whole_fleet = (job.worker_limit or self.usable_count) >= self._responsive_count
         if is_for_whole_fleet and choice.layout.code != problem.batch_code:
-            self._batch_codes[batch] = planner.BatchCode(choice.layout.code, self.usable_count)
+            self._batch_codes[batch] = planner.BatchCode(choice.layout.code, self._responsive_count)
         if len(self._batch_codes) > _MAX_BATCH_COUNT:
             self._batch_codes.popitem(last=False)
         new_sets: list[SharingSetRecord] = []
@@ -174,7 +174,7 @@ class JobPlanner:
             inner=job.shape[1],
             prime_count=self._count_primes(job),
             stores_masks=policy.entropy_device is not None,
-            batch_code=batch_code.get_code(self.usable_count) if batch_code else None,
+            batch_code=batch_code.get_code(self._responsive_count) if batch_code else None,
             previous=job.plan.layout if job.plan and has_results else None,
             min_stripe_count=1 if has_results else self._count_stripes_after_expiry(job.plan, now),
             has_consumer=job.consumer_id is not None,

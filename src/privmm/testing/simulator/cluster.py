@@ -346,7 +346,7 @@ class SimulatedCluster:
         )
         responsive_count = len(fleet.usable - fleet.unresponsive)
         usable_count = min(len(keys), active.worker_limit or responsive_count)
-        batch_code = batch.code.get_code(len(keys)) if batch.code else None
+        batch_code = batch.code.get_code(responsive_count) if batch.code else None
         summary = summarize_fleet(
             fleet.pace,
             usable_count,
@@ -368,7 +368,7 @@ class SimulatedCluster:
         )
         layout, position = choice.layout, self._queue.get_position(run_id)
         if usable_count >= responsive_count and layout.code != batch_code:
-            batch.code = BatchCode(layout.code, len(keys))
+            batch.code = BatchCode(layout.code, responsive_count)
         active.layout, active.worker_limit = layout, None
         a, b = (right, left) if layout.a.transposed else (left, right)
 
