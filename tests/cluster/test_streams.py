@@ -1,5 +1,6 @@
 """Batches whose products go from the shards' memory to their consumer, under faults in mid-stream."""
 
+import asyncio
 import contextlib
 import signal
 import subprocess
@@ -11,7 +12,9 @@ import numpy as np
 import pandas as pd
 import pytest
 
+import privmm
 from privmm.client.batch import plan as batch_plan
+from privmm.client.batch.block_reader import BlockReader
 from privmm.testing import WorkerProfile
 from tests.cluster.support import (
     SMALL_SHARD_MEMORY_BYTES,
@@ -332,3 +335,28 @@ def test_jobs_finish_while_any_etcd_member_is_frozen(replicated_cluster):
             with freeze_processes(list_children(node, "etcd")):
                 run_job(client, seed, (600, 300, 100))
             replicated_cluster.wait_until_ready()
+
+
+@pytest.mark.parametrize("reachable_count", [2, 0])
+def test_stream_needs_only_some_of_the_coordinators(replicated_cluster, monkeypatch, reachable_count):
+    """Each failed read takes as long as the retry timeout."""
+    cluster, read_frame, failed_ids = replicated_cluster, BlockReader.read_frame, []
+    ports = {node.config.endpoint.get_data_port(0) for node in cluster.coordinators[reachable_count:]}
+
+    async def read_unless_cut_off(reader, chunk):
+        if int(chunk.holders[0].rpartition(":")[2]) in ports:
+            failed_ids.append(chunk.id)
+            await asyncio.sleep(1)
+            raise ConnectionError("the link is down")
+        return await read_frame(reader, chunk)
+
+    monkeypatch.setattr(BlockReader, "read_frame", read_unless_cut_off)
+    with privmm.Client(cluster.connect().config, retry_timeout_s=1) as client:
+        if reachable_count:
+            stream_product(cluster, client)
+        else:
+            with pytest.raises(privmm.ClusterUnavailableError, match="cannot read a block"):
+                stream_product(cluster, client)
+            for job in client.list_jobs():
+                client.delete(job)
+    assert failed_ids

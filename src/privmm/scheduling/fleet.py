@@ -29,6 +29,10 @@ class FleetShard:
     """The shares that it has yet to send: its last report, and the orders since."""
 
     @property
+    def coordinator(self) -> str:
+        return self.name.rpartition("/")[0]
+
+    @property
     def capacity_bytes(self) -> float:
         return CELL_MEMORY_FRACTION * self.memory_bytes
 

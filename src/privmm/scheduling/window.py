@@ -139,6 +139,7 @@ class Window:
         self._outbox.send_to_shard(block.shard.name, CloseBlock(block.id))
         if is_lost:
             bisect.insort(block.job.pending, block.index, key=operator.neg)
+            block.job.avoided_coordinator = block.shard.coordinator
         self.may_open = True
 
     def _awaits_consumer(self, job: Job, consumer_count: int) -> bool:
@@ -177,6 +178,8 @@ class Window:
             return shard.cell_count - lead, shard.reserved_bytes
 
         shards = self._iterate_shards(size_bytes + _get_cell_size(a, b), job.spec.size_class)
+        if any(shard.coordinator != job.avoided_coordinator for shard in self._fleet.live_shards):
+            shards = (shard for shard in shards if shard.coordinator != job.avoided_coordinator)
         if (shard := min(shards, key=get_load, default=None)) is None:
             return None
         block = Block(next(self._ids), job, job.pending.pop(), shard, size_bytes)

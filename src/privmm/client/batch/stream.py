@@ -21,6 +21,8 @@ from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.protocol.api import JobInfo
 
 _POLL_WAIT_S = 0.5
+_MIN_READ_ATTEMPT_COUNT = 5
+"""A block that cannot be read is computed again elsewhere, which can outlast the retry timeout."""
 
 
 class BlockStream:
@@ -72,7 +74,7 @@ class BlockStream:
 
     async def iterate_rows(self, run_id: str, shape: tuple[int, int]) -> AsyncIterator[Rows]:
         """Yield consecutive rows of a product, to its end or until the job ends in another way."""
-        row, deadline = 0, None
+        row, deadline, failure_count = 0, None, 0
         self._reading_run_ids.add(run_id)
         while row < shape[0]:
             await self._wait_until(lambda: run_id in self.outcomes or self._find_band(run_id, row, shape[1]))  # noqa: B023
@@ -80,7 +82,7 @@ class BlockStream:
                 return
             try:
                 async for rows in self._read_rows(run_id, row, shape[1]):
-                    row, deadline = row + len(rows), None
+                    row, deadline, failure_count = row + len(rows), None, 0
                     self._delivered_rows[run_id] = row
                     self._reading_run_ids.discard(run_id)
                     yield rows
@@ -89,7 +91,11 @@ class BlockStream:
             except (PrivmmError, aiohttp.ClientError, OSError) as error:
                 transport = self._connection.transport
                 deadline = deadline or transport.clock.get_time() + transport.retry_timeout_s
-                if self._error or transport.clock.get_time() > deadline:
+                failure_count += 1
+                is_exhausted = (
+                    failure_count >= _MIN_READ_ATTEMPT_COUNT and transport.clock.get_time() > deadline
+                )
+                if self._error or is_exhausted:
                     raise self._error or ClusterUnavailableError(
                         f"cannot read a block from a shard: {error!r}"
                     ) from error
