@@ -16,6 +16,7 @@ from privmm.coordinator.telemetry import WorkerReport
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.records import ExclusionRecord, SeenCoordinatorRecord, SharingSetRecord, WorkerRecord
 from privmm.protocol.batch_api import FailureCause, PartProgress
+from privmm.protocol.operations_api import Revocation
 from tests.api.harness import wait_until
 from tests.deploy.helpers import send_request
 
@@ -73,6 +74,15 @@ def test_revocation_by_serial_names_its_worker_and_keeps_its_exclusion(harness, 
     connect_workers(harness.nodes[0], 0)
     assert client.list_workers()[0].is_revoked and client.list_audit_events()[-1].subject == "w0"
     assert client.forget_workers() == []  # It may have another certificate.
+
+
+def test_revoked_worker_is_not_reinstated(harness, client):
+    connect_workers(harness.nodes[0], 1)
+    client.exclude_worker("w0")
+    client.revoke_certificates([Revocation("abc", "worker", "w0")])
+    with pytest.raises(InvalidInputError, match="'w0' is revoked"):
+        client.reinstate_worker("w0")
+    assert [event.action for event in client.list_audit_events()] == ["exclude", "revoke"]
 
 
 def test_retirement_leaves_two_coordinators(replicated_harness):

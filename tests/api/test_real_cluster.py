@@ -29,7 +29,7 @@ def test_logs_and_overview_name_the_liar_and_hold_no_secret(cluster):
     def run_job_and_find_exclusion():
         a, b = client.upload(features), client.upload([[7]])  # New matrices, so that no share is cached.
         assert client.submit(a, b).result(120).item() == 7 * 918273645546
-        return client.list_audit_events()
+        return client.get_overview().audit_events
 
     wait_until(run_job_and_find_exclusion, 120)
     overview = client.get_overview()

@@ -1,6 +1,9 @@
 """The procedures of docs/replication.md, through the command line."""
 
 import contextlib
+import http.client
+import json
+import ssl
 import subprocess
 from pathlib import Path
 
@@ -12,8 +15,9 @@ from privmm import Client, ClusterUnavailableError, LocalCluster
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.deploy.etcd.versions import find_etcd
 from privmm.deploy.ports import PortReserver
+from privmm.protocol.identity import create_client_context
 from privmm.runtime import die_with_parent
-from tests.deploy.helpers import check_product, create_factors
+from tests.deploy.helpers import check_product, create_factors, send_request
 from tests.waiting import wait_until
 
 
@@ -22,6 +26,31 @@ def replicated_cluster(monkeypatch):
     with LocalCluster(3, 1, 3, shards_per_coordinator=1) as cluster:
         monkeypatch.setenv("PRIVMM_DIRECTORY", str(cluster.data_directory))
         yield cluster
+
+
+def test_status_fails_while_etcd_has_no_space(run_cli, replicated_cluster):
+    config = replicated_cluster.coordinators[0].config
+    context = create_client_context(config.etcd.credential_directory)
+    context.minimum_version = ssl.TLSVersion.TLSv1_2
+
+    def set_alarm(action):
+        port = config.etcd.members[config.name].etcd_client_port
+        with contextlib.closing(
+            http.client.HTTPSConnection("127.0.0.1", port, context=context)
+        ) as connection:
+            body = {"action": action, "memberID": 1, "alarm": "NOSPACE"}
+            connection.request("POST", "/v3/maintenance/alarm", json.dumps(body))
+            assert connection.getresponse().status == 200
+
+    client = replicated_cluster.connect()
+    set_alarm("ACTIVATE")
+    wait_until(lambda: not client.get_cluster_status().can_run_jobs)
+    assert "No job can run\n  etcd has raised NOSPACE" in run_cli("cluster", "status", exit_code=1).stdout
+    _, metrics = send_request(client.config.credential_directory, config.endpoint.port, "GET", "/metrics")
+    assert b"privmm_can_run_jobs 0" in metrics
+    set_alarm("DEACTIVATE")
+    wait_until(lambda: client.get_cluster_status().can_run_jobs)
+    assert client.multiply([[3]], [[4]]).item() == 12
 
 
 def test_recover_restores_service_without_a_lost_member(run_cli, replicated_cluster):

@@ -30,7 +30,7 @@ def test_logs_have_one_line_for_each_event_and_no_user_data(run_cli):
 
     def run_batch_and_find_exclusion():
         summaries.append(client.run_batch("secret_cohorts", "secret_models", f"secret_{len(summaries)}"))
-        return client.list_audit_events()
+        return client.get_overview().audit_events
 
     for path, text in {
         "secret_cohorts/secret_north.csv": f"secret_id,secret_age\nsecret_patient,{VALUE}\n",
@@ -70,6 +70,7 @@ def test_logs_have_one_line_for_each_event_and_no_user_data(run_cli):
     assert "too few honest workers" in find_events("job_ended", run_id=job.info.run_id)[0]["error"]
     assert len(find_events("worker_excluded", worker=liar.name, actor="verification")) == 1
     assert len(find_events("credential_revoked", subject=revoked.name, actor="operator")) == 1
+    assert find_events("data_accessed", action="delete", actor="operator", object_id=summaries[0].batch_id)
     assert {line["worker"] for line in find_events("worker_connected")} == {w.name for w in cluster.workers}
     for node in (*cluster.coordinators, *cluster.workers):
         for line in read_events(node):

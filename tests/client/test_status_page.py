@@ -87,6 +87,13 @@ def test_page_names_inactive_workers_and_warns_of_a_small_fleet(harness, client,
     expect(page.locator("#workers")).to_contain_text("w5: active, 5 GMAC/s")
 
 
+def test_page_tells_an_analyst_that_the_audit_trail_needs_an_operator(harness, page):
+    credential_directory = harness.issue_credential("client", "alice", client_role="analyst")
+    with serve_status_page(harness.connect(credential_directory=credential_directory)) as analyst_url:
+        page.goto(analyst_url)
+        expect(page.locator(".audit")).to_contain_text(["needs the operator role"] * 2)
+
+
 def test_planned_job_is_waiting_until_its_first_piece(harness, client, page, url):
     telemetry, matrix = harness.nodes[0].telemetry, client.upload([[1]])
     jobs = client.submit_grid([matrix] * 3, [matrix])

@@ -88,6 +88,13 @@ def test_batch_shows_its_failures_while_it_runs_and_afterwards(cluster, client, 
     assert "batch bad night: 4 failed" in text and failure.cause in text
 
 
+def test_blocked_consumer_is_the_cause_of_the_delay(cluster, client, page):
+    with hold_batch(client, "blocked night", WEIGHTS):
+        expect(page.locator("#health")).to_contain_text("its consumer has not returned")
+        assert "delayed: its batch has not read the finished rows" in read_status(cluster)[1]
+    expect(page.locator("#health")).not_to_contain_text("delayed")
+
+
 def test_frozen_worker_is_named_as_offline(cluster, client, page):
     worker = cluster.workers[2]
     worker.pause()

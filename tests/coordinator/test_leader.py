@@ -231,6 +231,19 @@ async def test_timeout_of_a_job_that_makes_progress_blames_no_worker(leader, con
     assert cause in error and "too few" not in error
 
 
+@pytest.mark.parametrize("remaining_count", [14, 2])
+async def test_loss_of_workers_is_the_cause_of_a_delay_and_of_a_timeout(leader, remaining_count):
+    leader.set_fleet(range(1, 31))
+    spec = await leader.start_job(await leader.create_inputs(SHAPE), deadline_s=3)
+    leader.set_fleet(range(1, 30))
+    assert leader.dispatcher.get_telemetry().delay_causes == {}
+    leader.set_fleet(range(1, remaining_count + 1))
+    cause = f"{30 - remaining_count} of 30 workers have disconnected"
+    assert leader.dispatcher.get_telemetry().delay_causes[spec.run.run_id].startswith(cause)
+    error = await leader.wait_until(lambda: leader.get_job(spec.run.job_id).error)
+    assert cause in error and "honest" not in error
+
+
 async def test_plan_for_a_consumer_is_not_transposed_for_a_small_gain(leader, monkeypatch):
     """A transposed product must be stored. The patch makes each transposed plan a third cheaper."""
     get_penalty = planner._get_penalty

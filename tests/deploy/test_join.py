@@ -8,6 +8,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
@@ -16,6 +17,8 @@ import privmm
 from privmm.deploy import enrollment
 from privmm.deploy.credentials.tokens import decode_token
 from privmm.deploy.enrollment import join_cluster
+from privmm.errors import InvalidInputError
+from privmm.protocol.certificates import format_expiry
 from privmm.protocol.identity import load_identity
 from privmm.runtime import die_with_parent
 from tests.deploy.helpers import check_product, get_worker_states, send_request
@@ -88,6 +91,15 @@ def test_a_joined_worker_restarts_is_renewed_and_is_revoked(cluster, run_cli, st
     last_line = process.communicate(timeout=120)[1].splitlines()[-1]
     assert process.returncode == 1 and last_line.startswith("Error:") and "is revoked" in last_line
     wait_until(lambda: get_worker_states(client)["spot-1"] == "offline")
+
+
+def test_token_on_a_machine_whose_clock_is_ahead_names_the_clock(cluster, run_cli, monkeypatch):
+    [token], wrong_time = create_tokens(run_cli, "early"), time.time() + 2 * 3600
+    with monkeypatch.context() as patch, pytest.raises(InvalidInputError) as error:
+        patch.setattr("privmm.deploy.credentials.tokens.time", SimpleNamespace(time=lambda: wrong_time))
+        join_cluster(decode_token(token), Path("early"))
+    assert f"clock, which reads {format_expiry(wrong_time)}: correct the clock" in str(error.value)
+    join_cluster(decode_token(token), Path("early"))
 
 
 def test_unusable_tokens_get_clear_refusals(cluster, run_cli, start_cli):

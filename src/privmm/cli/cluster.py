@@ -163,7 +163,7 @@ def show_status(client: "Client", as_json: bool) -> None:
     """Show the problems, batches, coordinators, workers and jobs. Exit with 1 if no job could run."""
     from privmm.cli.cluster_status import print_overview
 
-    overview = client.get_overview(phase="waiting")
+    overview = client.get_overview(limit=0)
     if as_json:
         print_json(overview.cluster)
     else:
@@ -258,7 +258,7 @@ def abort_uploads(client: "Client", matrix_ids: tuple[str, ...]) -> None:
 @json_option
 @pass_client
 def list_audit_events(client: "Client", as_json: bool) -> None:
-    """List the changes of exclusions, credentials, coordinators and the policy."""
+    """List the changes of workers, credentials, coordinators and the policy, and the accesses to data."""
     columns = {
         "TIME": lambda event: format_time(event.recorded_at),
         "ACTION": lambda event: event.action,

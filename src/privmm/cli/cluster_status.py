@@ -34,8 +34,8 @@ def print_overview(overview: Overview) -> None:
     print_line(f"Workers: {_join_counts(status.worker_counts)}")
     _print_inactive_workers(overview.workers)
     print_line(f"Jobs: {_join_counts(status.phase_counts)}")
-    for cause in dict.fromkeys(job.delay_cause for job in overview.jobs if job.delay_cause):
-        print_line(f"  waiting: {cause}")
+    for cause in status.delay_causes:
+        print_line(f"  delayed: {cause}")
     if (speed := status.workload.macs_per_second) and status.workload.backlog_macs:
         backlog = format_duration(status.workload.backlog_s)
         print_line(f"Backlog: {backlog} at {format_quantity(speed, 'MAC/s')}")

@@ -236,8 +236,9 @@ class Transport:
             )
 
     def _check_expiry(self) -> None:
-        if self._expires_at < datetime.datetime.now(datetime.UTC):
+        if self._expires_at < (now := datetime.datetime.now(datetime.UTC)):
             raise ClusterUnavailableError(
                 f"the credential in {self._config.credential_directory} expired on "
-                f"{self._expires_at:%Y-%m-%d %H:%M} UTC: ask an operator to renew it"
+                f"{self._expires_at:%Y-%m-%d %H:%M} UTC by this machine's clock, which reads "
+                f"{now:%Y-%m-%d %H:%M}: ask an operator to renew it"
             )

@@ -16,6 +16,7 @@ from yarl import URL
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.membership import find_leader
 from privmm.coordinator.telemetry import Telemetry
+from privmm.errors import ClusterUnavailableError
 from privmm.machine import count_cores
 from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
@@ -99,6 +100,17 @@ async def find_unavailable_members(context: Context) -> list[str]:
     is_available = dict.fromkeys(etcd.members, False) | answers
     names = is_available.keys() - context.catalog.get_all(RetirementRecord).keys()
     return sorted(name for name in names if not is_available[name])
+
+
+async def find_metadata_error(context: Context) -> str | None:
+    if isinstance(store := context.catalog.store, EtcdStore):
+        with contextlib.suppress(ClusterUnavailableError, TimeoutError):  # A scrape needs no quorum.
+            if alarms := await asyncio.wait_for(store.list_alarms(), PEER_TIMEOUT_S):
+                return (
+                    f"etcd has raised {' and '.join(alarms)}, and refuses writes: "
+                    "remove the cause, and run `etcdctl alarm disarm`"
+                )
+    return None
 
 
 async def fetch_leader_report(context: Context) -> NodeReport | None:

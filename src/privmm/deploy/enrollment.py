@@ -99,7 +99,8 @@ def fetch_renewals(config: WorkerConfig) -> InvalidInputError:
         with contextlib.suppress(InvalidInputError):  # An operator may be copying the file.
             expires_at = load_identity(directory).expires_at
     return InvalidInputError(
-        f"this worker's certificate expired on {format_expiry(expires_at)}: start it with the token from "
+        f"this worker's certificate expired on {format_expiry(expires_at)} by this machine's clock, which "
+        f"reads {format_expiry(time.time())}: correct the clock, or start the worker with the token from "
         f"`privmm worker token {identity.name}`, and renew workers that outlive their certificates with "
         "`privmm worker renew` or `reconcile`"
     )
@@ -123,7 +124,8 @@ def _request_certificate(
     if all(isinstance(error, ssl.SSLCertVerificationError) for error in causes.values()):
         raise InvalidInputError(
             f"the token or credential belongs to another cluster, or the coordinators' certificates have "
-            f"expired ({listing})"
+            f"expired, or this machine's clock, which reads {format_expiry(time.time())}, is wrong "
+            f"({listing})"
         )
     raise ClusterUnavailableError(f"no coordinator answered ({listing})")
 

@@ -109,7 +109,7 @@ class AuditEvent(Reply, frozen=True, kw_only=True):
     subject: str
     actor: str
     detail: str
-    job_id: str | None
+    job_id: str | None = None
 
 
 class CoordinatorInfo(Reply, frozen=True, kw_only=True):
@@ -171,7 +171,11 @@ class ClusterStatus(Reply, frozen=True, kw_only=True):
     is_restoring: bool = False
     """Whether a restore is unfinished. No coordinator leads then, so no worker is active."""
     can_run_jobs: bool = False
-    """Whether a leader answers, and has the workers that a private job needs."""
+    """Whether the metadata store takes writes, and a leader has the workers that a private job needs."""
+    metadata_error: str | None = None
+    """The alarms of etcd, which then refuses writes."""
+    delay_causes: list[str] = msgspec.field(default_factory=list)
+    """Each known cause of a job's delay, once."""
     problems: list[str] = msgspec.field(default_factory=list)
     """Of the cluster itself. One that stops all jobs is first."""
     batch_problems: list[str] = msgspec.field(default_factory=list)
@@ -196,7 +200,11 @@ class Overview(Reply, frozen=True, kw_only=True):
     jobs: list[JobRow]
     matching_job_count: int
     """The jobs that the query selects, of which `jobs` is one page."""
+    may_read_audit_trail: bool
+    """Whether the caller is an operator. Otherwise the lists of events are empty."""
     audit_events: list[AuditEvent]
+    data_audit_events: list[AuditEvent]
+    """The reads and deletions, which `audit_events` leaves out."""
 
 
 class Health(Reply, frozen=True, kw_only=True):

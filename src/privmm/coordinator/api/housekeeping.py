@@ -1,6 +1,7 @@
 """Background tasks of the API: expiry, deferred deletion, and the list of seen workers and coordinators."""
 
 import asyncio
+import itertools
 import logging
 import math
 import time
@@ -13,6 +14,7 @@ from privmm.coordinator.api.routing import ApiState
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.attempts import HORIZON_NAME, HorizonRecord, parse_deadline
+from privmm.metadata.audit_records import DataAuditRecord
 from privmm.metadata.batch_records import BatchPartRecord
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.records import (
@@ -165,7 +167,9 @@ def _find_expired_records(api: ApiState, now: float) -> Iterator[RecordKey]:
     for name, worker in catalog.get_all(WorkerRecord).items():
         if worker.seen_at + WORKER_RETENTION_S < now and catalog.get(ExclusionRecord, name) is None:
             yield WorkerRecord, name
-    if len(catalog.get_all(AuditRecord)) > MAX_AUDIT_RECORD_COUNT:
+    for record_type in (AuditRecord, DataAuditRecord):
+        names = catalog.get_all(record_type).keys()  # In the order in which they were stored.
         yield from (
-            (AuditRecord, name) for name in sorted(catalog.get_all(AuditRecord))[:-MAX_AUDIT_RECORD_COUNT]
+            (record_type, name)
+            for name in itertools.islice(names, max(0, len(names) - MAX_AUDIT_RECORD_COUNT))
         )

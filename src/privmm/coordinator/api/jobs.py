@@ -7,6 +7,7 @@ import msgspec
 from privmm.chunks.manifests import Manifest, ManifestWaitReply
 from privmm.coordinator.api import streams
 from privmm.coordinator.api.matrices import get_coordinators
+from privmm.coordinator.api.monitoring.data_audit import add_data_audit_record, record_read
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
 from privmm.coordinator.control import job_records
 from privmm.coordinator.control.holders import count_holders
@@ -85,21 +86,23 @@ def describe_job(catalog: Catalog, job: JobRecord, reports: Sequence[NodeReport]
     )
 
 
-def create_result_manifest(catalog: Catalog, job: JobRecord) -> Manifest:
+async def create_result_manifest(call: Call, job: JobRecord) -> Manifest:
     if job.state != "succeeded":
         cause = f": {job.error}" if job.error else ""
         raise ConflictError(f"job {job.id!r} has no product, because its state is {job.state}{cause}")
     if job.is_delivered:
         raise ConflictError(f"the product of job {job.id!r} went to its batch's output, and is not stored")
-    return _create_manifest(catalog, job, job_records.list_results(catalog, job))
+    return await _create_manifest(call, job, job_records.list_results(call.api.catalog, job))
 
 
-def _create_manifest(catalog: Catalog, job: JobRecord, results: Iterable[ResultRecord]) -> Manifest:
+async def _create_manifest(call: Call, job: JobRecord, results: Iterable[ResultRecord]) -> Manifest:
+    catalog = call.api.catalog
+
     def get_label_chunks(matrix_id: str, axis: str) -> tuple[Chunk, ...]:
         matrix = catalog.get(MatrixRecord, matrix_id)
         return matrix.label_chunks if matrix and (matrix.scaling or getattr(matrix, axis)) else ()
 
-    return Manifest(
+    manifest = Manifest(
         shape=(job.shape[0], job.shape[2]),
         chunks=tuple(chunk for result in results for chunk in result.chunks),
         row_label_chunks=get_label_chunks(job.a_id, "row_labels"),
@@ -107,6 +110,8 @@ def _create_manifest(catalog: Catalog, job: JobRecord, results: Iterable[ResultR
         coordinators=get_coordinators(catalog),
         is_empty_sum=job.shape[1] == 0,
     )
+    await record_read(call, job)
+    return manifest
 
 
 @routes.add("GET", "/v1/jobs")
@@ -150,7 +155,7 @@ async def wait_for_jobs(call: Call, body: WaitRequest) -> ManifestWaitReply:
         and job_records.get_product_size(job) <= _MAX_SMALL_PRODUCT_BYTES
         for job in finished
     )
-    manifest = create_result_manifest(call.api.catalog, finished[0]) if has_manifest else None
+    manifest = await create_result_manifest(call, finished[0]) if has_manifest else None
     return ManifestWaitReply(project_record(finished, list[JobInfo]), deleted_run_ids, manifest)
 
 
@@ -159,7 +164,7 @@ async def get_result_manifest(call: Call, job_id: str, query: RunQuery) -> Manif
     """List the chunks of a succeeded job's product."""
     catalog = call.api.catalog
     await catalog.synchronize()
-    return create_result_manifest(catalog, require_job(Transaction(catalog), job_id, query))
+    return await create_result_manifest(call, require_job(Transaction(catalog), job_id, query))
 
 
 @routes.add("POST", "/v1/jobs/{job_id}/cancel")
@@ -183,7 +188,7 @@ async def get_label_manifest(call: Call, job_id: str, query: RunQuery) -> Manife
     catalog = call.api.catalog
     if not _find_job(Transaction(catalog), job_id, query):
         await catalog.synchronize()
-    return _create_manifest(catalog, require_job(Transaction(catalog), job_id, query), ())
+    return await _create_manifest(call, require_job(Transaction(catalog), job_id, query), ())
 
 
 @routes.add("POST", "/v1/jobs/{job_id}/acknowledge")
@@ -207,7 +212,8 @@ async def delete_job(call: Call, job_id: str, query: RunQuery) -> None:
     """Delete a job and its product, if it exists. An unfinished job stops."""
 
     def build(transaction: Transaction) -> None:
-        if _find_job(transaction, job_id, query):
+        if job := _find_job(transaction, job_id, query):
             transaction.delete(JobRecord, job_id)
+            add_data_audit_record(call, transaction, "delete", job)
 
     await call.commit(build)

@@ -11,6 +11,7 @@ from aiohttp import web
 
 from privmm.chunks.copies import COPIES_PATH, ChunkLostError, CopyQuery, confirm_copies, list_local_copies
 from privmm.chunks.manifests import CommitRequest, Manifest, Matrix, UploadReply
+from privmm.coordinator.api.monitoring.data_audit import add_data_audit_record, record_read
 from privmm.coordinator.api.routing import Call, LimitError, NotFoundError, RouteTable, project_record
 from privmm.coordinator.api.upload_checks import check_manifest, compute_statistics
 from privmm.errors import InvalidInputError
@@ -155,7 +156,7 @@ async def commit_upload(call: Call, matrix_id: str, body: CommitRequest) -> Matr
         try:
             verified = await _verify_commit(call, body)
             return project_record(
-                await call.commit(partial(_store_matrix, matrix_id, verified, revisions)), Matrix
+                await call.commit(partial(_store_matrix, call, matrix_id, verified, revisions)), Matrix
             )
         except _HolderChangedError:
             continue
@@ -178,7 +179,7 @@ async def _verify_commit(call: Call, body: CommitRequest) -> CommitRequest:
 
 
 def _store_matrix(
-    matrix_id: str, body: CommitRequest, revisions: Mapping[str, int], transaction: Transaction
+    call: Call, matrix_id: str, body: CommitRequest, revisions: Mapping[str, int], transaction: Transaction
 ) -> MatrixRecord:
     """`revisions` are those of the coordinators' registrations from before `body` was verified."""
     if record := transaction.get(MatrixRecord, matrix_id):
@@ -190,6 +191,7 @@ def _store_matrix(
             raise _HolderChangedError
     if replaced := _find_replaced_matrix(transaction, body.name, body.overwrite):
         mark_deleted(transaction, replaced)
+        add_data_audit_record(call, transaction, "delete", replaced)
     fields = msgspec.structs.asdict(body)
     fields["name"] = body.name or matrix_id
     del fields["overwrite"], fields["receipts"], fields["ttl_s"]
@@ -238,6 +240,7 @@ async def get_matrix_manifest(call: Call, name: str) -> Manifest:
     """List a matrix's chunks."""
     await call.api.catalog.synchronize()
     record = require_matrix(Transaction(call.api.catalog), name)
+    await record_read(call, record)
     return Manifest(
         shape=record.shape,
         chunks=record.chunks,
@@ -254,5 +257,6 @@ async def delete_matrix(call: Call, name: str) -> None:
     def build(transaction: Transaction) -> None:
         if record := find_matrix(transaction, name):
             mark_deleted(transaction, record)
+            add_data_audit_record(call, transaction, "delete", record)
 
     await call.commit(build)

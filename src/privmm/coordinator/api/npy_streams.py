@@ -176,7 +176,7 @@ async def download_npy(call: Call, job_id: str, query: ResultQuery) -> web.Strea
     job = require_job(Transaction(catalog), job_id, RunQuery(run_id))
     if job.refusal:
         raise InvalidInputError(job.refusal.describe())
-    manifest = create_result_manifest(catalog, job)
+    manifest = await create_result_manifest(call, job)
     header = io.BytesIO()
     np.lib.format.write_array_header_1_0(
         header, {"descr": "<i8", "fortran_order": False, "shape": manifest.shape}

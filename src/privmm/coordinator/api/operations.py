@@ -2,6 +2,7 @@
 
 import time
 from functools import partial
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -13,11 +14,13 @@ from privmm.coordinator.api.monitoring.cluster_status import (
 )
 from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteTable, project_record
 from privmm.coordinator.control import exclusions
+from privmm.metadata.audit_records import DataAuditRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
     AuditRecord,
     CoordinatorRecord,
     ExclusionRecord,
+    Record,
     UploadRecord,
     WorkerRecord,
 )
@@ -36,21 +39,22 @@ _FORGET_BATCH_SIZE = 60
 routes = RouteTable()
 
 
-async def _require_worker(api: ApiState, name: str) -> None:
-    if all(worker.name != name for worker in describe_workers(api.catalog, await read_reports(api))):
-        raise NotFoundError(f"no worker named {name!r} has connected: use a name from the worker list")
+async def _require_worker(api: ApiState, name: str) -> WorkerInfo:
+    for worker in describe_workers(api.catalog, await read_reports(api)):
+        if worker.name == name:
+            return worker
+    raise NotFoundError(f"no worker named {name!r} has connected: use a name from the worker list")
 
 
-def get_audit_events(catalog: Catalog, max_count: int = 0) -> list[AuditEvent]:
+def get_audit_events(catalog: Catalog, record_type: type[Record], max_count: int = 0) -> list[AuditEvent]:
     """Return the newest `max_count` events, or all for 0, oldest first."""
-    records = catalog.get_all(AuditRecord)
+    records = sorted(catalog.get_all(record_type).values(), key=attrgetter("recorded_at"))
     names_by_serial = {worker.serial: name for name, worker in catalog.get_all(WorkerRecord).items()}
-    events = (project_record(records[name], AuditEvent) for name in sorted(records)[-max_count:])
     return [
         replace(event, subject=names_by_serial[event.subject], detail=f"worker certificate {event.subject}")
         if event.action == "revoke" and event.subject in names_by_serial
         else event
-        for event in events
+        for event in project_record(records[-max_count:], list[AuditEvent])
     ]
 
 
@@ -71,9 +75,11 @@ async def list_workers(call: Call) -> list[WorkerInfo]:
 
 @routes.add("GET", "/v1/audit")
 async def list_audit_events(call: Call) -> list[AuditEvent]:
-    """List the changes of exclusions, credentials, coordinators and the policy, oldest first."""
-    await call.api.catalog.synchronize()
-    return get_audit_events(call.api.catalog)
+    """List the changes of workers, credentials, coordinators and the policy, and the accesses to data."""
+    catalog = call.api.catalog
+    await catalog.synchronize()
+    events = get_audit_events(catalog, AuditRecord) + get_audit_events(catalog, DataAuditRecord)
+    return sorted(events, key=attrgetter("recorded_at"))
 
 
 @routes.add("POST", "/v1/workers/{name}/exclude")
@@ -88,7 +94,11 @@ async def exclude_worker(call: Call, name: str, body: ExcludeRequest) -> None:
 @routes.add("POST", "/v1/workers/{name}/reinstate")
 async def reinstate_worker(call: Call, name: str, body: ReinstateRequest) -> None:
     """End a worker's exclusion, if it has one."""
-    await _require_worker(call.api, name)
+    if (await _require_worker(call.api, name)).is_revoked:
+        raise ConflictError(
+            f"the certificate of worker {name!r} is revoked, which a reinstatement does not undo: "
+            "enroll its machine under a new name with `privmm worker token`"
+        )
     await exclusions.reinstate_worker(call.api.catalog, name, call.actor, call.get_attempt(), body.reason)
     await call.api.access_state.save_state()
 

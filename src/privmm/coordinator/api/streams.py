@@ -10,6 +10,7 @@ import msgspec
 from yarl import URL
 
 from privmm.chunks.streams import MAX_POLL_WAIT_S, StreamDirectory, StreamPoll, StreamReply
+from privmm.coordinator.api.monitoring.data_audit import BatchStream, record_read
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.membership import find_leader
 from privmm.errors import ClusterUnavailableError
@@ -82,7 +83,10 @@ async def poll_blocks(call: Call, consumer_id: str, body: StreamPoll) -> StreamR
             await call.api.catalog.synchronize()
         return reply
 
-    return await _ask_leader(call, answer, StreamReply, "POST", call.request.rel_url.raw_path)
+    reply = await _ask_leader(call, answer, StreamReply, "POST", call.request.rel_url.raw_path)
+    if any(reply.blocks.values()) and not call.is_from_coordinator:
+        await record_read(call, BatchStream(consumer_id.rpartition("-")[0] or consumer_id))
+    return reply
 
 
 @routes.add("GET", "/v1/runs/{run_id}/counters", role="analyst")

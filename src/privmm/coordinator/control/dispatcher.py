@@ -39,6 +39,8 @@ from privmm.runtime import run_until_stopped, wait_for_event
 _WRITE_RETRY_DELAY_S = 0.1
 _REPLAN_GROWTH_FACTOR = 1.5
 """A job that has yet to make progress is planned again if the fleet has grown by this factor."""
+_LOST_WORKER_FRACTION = 0.25
+"""The loss of this fraction of the workers is reported as the cause of a delay."""
 _logger = logging.getLogger(__name__)
 
 
@@ -85,10 +87,15 @@ class Dispatcher:
             repeat_step(self._has_timers, self._run_timers),
         )
 
+    def _list_reported_jobs(self) -> dict[str, ActiveJob]:
+        oldest_jobs = itertools.islice(self._table.jobs.values(), 512)
+        return self._table.started | {job.record.run_id: job for job in oldest_jobs}
+
+    def _get_fleet_size(self) -> int:
+        return self._planner.usable_count + len(self._catalog.get_all(ExclusionRecord))
+
     def get_telemetry(self) -> Telemetry:
-        jobs = self._table.started | {
-            job.record.run_id: job for job in itertools.islice(self._table.jobs.values(), 512)
-        }
+        jobs = self._list_reported_jobs()
         uncommitted = {run_id: job.uncommitted for run_id, job in jobs.items() if job.record.plan}
         for result in self._committer.list_pending_results():
             uncommitted[result.run_id] = sum_counters([uncommitted.get(result.run_id), result.counters])
@@ -132,7 +139,11 @@ class Dispatcher:
                     self._handle_stall(job, responsive_count)
             case messages.FleetReport():
                 self._workers = {worker.name: worker for worker in report.workers}
+                previous_size = self._get_fleet_size()
                 self._planner.set_fleet(report)
+                if self._get_fleet_size() < previous_size:
+                    for job in self._list_reported_jobs().values():
+                        job.max_fleet_size = max(job.max_fleet_size, previous_size)
                 self._table.resume_jobs_for_fleet(self._planner.usable_count)
                 for job in list(self._table.started.values()):
                     plan = job.record.plan
@@ -249,11 +260,17 @@ class Dispatcher:
 
     def _find_delay_cause(self, job: ActiveJob) -> str | None:
         stalled_at = self._stalls.get(job.record.run_id, 0.0)
-        if self._planner.usable_count < self._planner.get_min_worker_count(job.record):
+        is_too_small = self._planner.usable_count < self._planner.get_min_worker_count(job.record)
+        cause = self.streams.find_delay_cause(job) or job.delay_cause
+        lost_count = job.max_fleet_size - self._get_fleet_size()
+        if lost_count > _LOST_WORKER_FRACTION * job.max_fleet_size and (is_too_small or not cause):
+            loss = f"{lost_count} of {job.max_fleet_size} workers have disconnected"
+            return f"{loss}: {self._describe_fleet(job)}; add workers"
+        if is_too_small:
             return f"too few honest workers: {self._describe_fleet(job)}; add workers"
         if time.monotonic() < stalled_at + 2 * RETRY_DELAY_S:
             return f"too few honest answers: {self._describe_fleet(job)}; add workers"
-        return job.delay_cause
+        return cause
 
     def _explain_timeout(self, job: ActiveJob) -> str:
         record = job.record

@@ -26,6 +26,8 @@ class ActiveJob:
     """Whether a stored block has been reported. Its commit may still be in flight."""
     uncommitted: Counters = field(default_factory=Counters)
     delay_cause: str | None = None
+    max_fleet_size: int = 0
+    """The most workers, usable or excluded, before any loss during the job."""
     hold_key: str | int = 0
     worker_limit: int | None = None
     """The workers that answered when its plan stalled. The next plan is for no more."""

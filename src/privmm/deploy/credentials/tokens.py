@@ -67,8 +67,9 @@ class JoinToken(msgspec.Struct, frozen=True):
         if self.identity.expires_at <= time.time():
             raise InvalidInputError(
                 f"the join token of {self.identity.name} expired on "
-                f"{format_expiry(self.identity.expires_at)}: create another with "
-                f"`privmm worker token {self.identity.name}`"
+                f"{format_expiry(self.identity.expires_at)} by this machine's clock, which reads "
+                f"{format_expiry(time.time())}: correct the clock if it is wrong, or else create another "
+                f"token with `privmm worker token {self.identity.name}`"
             )
 
     def write_credential(self, directory: Path) -> None:

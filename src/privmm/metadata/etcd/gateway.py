@@ -93,6 +93,8 @@ class MembersReply(Reply, frozen=True):
 class StatusReply(Reply, frozen=True):
     leader: str = ""
     version: str = ""
+    errors: list[str] = []
+    """They include the alarms of all members."""
 
 
 class _ErrorReply(msgspec.Struct):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Mapping, Sequence
 from typing import Any
 
@@ -19,6 +20,7 @@ from privmm.metadata.etcd.gateway import (
     MembersReply,
     RangeReply,
     Reply,
+    StatusReply,
     TransactionReply,
     decode_reply,
 )
@@ -78,6 +80,12 @@ class EtcdStore:
     async def list_members(self) -> list[Member]:
         await self.get_revision()  # A member list is current only after a linearizable read.
         return (await self._router.post_with_retries("cluster/member/list", {}, MembersReply)).members
+
+    async def list_alarms(self) -> list[str]:
+        """Return the names of etcd's alarms, such as NOSPACE. It refuses writes while it has one."""
+        route = await self._router.get_route()  # A refusal of this request must not end the route.
+        reply = await self._router.gateway.post(route.url, "maintenance/status", {}, StatusReply)
+        return sorted(set(re.findall(r"alarm:\s*(\w+)", " ".join(reply.errors))))
 
     async def probe_members(self, get_timeout: Callable[[str], float]) -> dict[str, bool]:
         """Return, by name, whether each member votes and answers a linearizable read within its timeout."""

@@ -18,6 +18,7 @@ export function createHealth(cluster) {
     problems.length
       ? createElement("ul", {}, problems.map((text) => createElement("li", { "data-key": text }, capitalize(text))))
       : createElement("p", {}, `Every coordinator answers, and ${formatCount(cluster.usable_worker_count)} workers take tasks.`),
+    ...cluster.delay_causes.map((cause) => createElement("p", { "data-key": cause }, `A job is delayed: ${cause}.`)),
   ];
 }
 
@@ -86,13 +87,13 @@ export function createWorkers({ workers, cluster }, selectedName) {
   ].filter(Boolean);
 }
 
-export function createAuditTrail(events) {
-  return [createTable(["Time", "Action", "Subject", "By", "Reason"], events.toReversed().map((event) => [
+export function createAuditTrail(events, mayRead) {
+  return [createTable(["Time", "Action", "Subject", "By", "Details"], events.toReversed().map((event) => [
     `${event.recorded_at}/${event.subject}`,
     formatTime(event.recorded_at),
     event.action,
     event.subject,
     event.actor,
     event.detail + (event.job_id ? ` (job ${event.job_id})` : ""),
-  ]), "No event.")];
+  ]), mayRead ? "No event." : "The audit trail needs the operator role, which this profile does not have.")];
 }

@@ -31,7 +31,8 @@ function showOverview() {
     workers: createWorkers(overview, selectedWorker),
     products: createProducts(products, queries.products),
     jobs: createJobs(overview, queries.jobs),
-    audit: createAuditTrail(overview.audit_events),
+    audit: createAuditTrail(overview.audit_events, overview.may_read_audit_trail),
+    accesses: createAuditTrail(overview.data_audit_events, overview.may_read_audit_trail),
     updated: [new Text(`Updated ${formatTime(overview.generated_at)}`)],
   };
   for (const [id, nodes] of Object.entries(sections)) updateChildren(getElement(id), nodes);

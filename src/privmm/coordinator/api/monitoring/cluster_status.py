@@ -1,6 +1,7 @@
 """The state and the problems of the cluster. `/health`, the metrics, the page and the CLI share them."""
 
 import asyncio
+import contextlib
 from collections import Counter
 from collections.abc import Container, Iterator, Sequence
 from typing import get_args
@@ -15,9 +16,11 @@ from privmm.coordinator.control.maintenance import get_replication_status
 from privmm.coordinator.reports import (
     NodeReport,
     fetch_leader_workload,
+    find_metadata_error,
     find_unavailable_members,
     gather_reports,
 )
+from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import RenewalRecord, RevokedIdentityRecord, get_policy
 from privmm.metadata.backup_records import is_restoring
 from privmm.metadata.catalog import Catalog
@@ -107,7 +110,9 @@ def _list_coordinators(api: ApiState, reports: Sequence[NodeReport]) -> list[Coo
     return [coordinators[name] for name in sorted(coordinators)]
 
 
-def describe_cluster(api: ApiState, reports: Sequence[NodeReport]) -> ClusterStatus:
+def describe_cluster(
+    api: ApiState, reports: Sequence[NodeReport], metadata_error: str | None
+) -> ClusterStatus:
     """Return the counts, without the problems and the workload. Only the leader's report has the workers."""
     workers, job_counts = describe_workers(api.catalog, reports), api.jobs.state_counts
     worker_counts = Counter(worker.state for worker in workers)
@@ -127,12 +132,16 @@ def describe_cluster(api: ApiState, reports: Sequence[NodeReport]) -> ClusterSta
             "cancelled": job_counts["cancelled"],
         },
         is_restoring=is_restoring(api.catalog),
+        metadata_error=metadata_error,
+        delay_causes=sorted({cause for item in reports for cause in item.telemetry.delay_causes.values()}),
         matrix_count=len(list_visible_matrices(api.catalog)),
     )
 
 
 def find_outage(status: ClusterStatus) -> str | None:
     """Return why no private job could run now, if none could."""
+    if status.metadata_error:
+        return status.metadata_error
     if status.is_restoring:
         return "a restore is unfinished, so no job runs: if `privmm cluster restore` has ended, repeat it"
     if not any(node.is_leader for node in status.coordinators):
@@ -203,17 +212,21 @@ async def read_reports(api: ApiState) -> list[NodeReport]:
     await api.catalog.synchronize()
     reports = await gather_reports(api.context)
     for report in reports:
-        await record_seen_nodes(api.catalog, report.telemetry)
+        with contextlib.suppress(ClusterUnavailableError):  # A full store can still be described.
+            await record_seen_nodes(api.catalog, report.telemetry)
     return reports
 
 
 async def read_cluster_status(
     api: ApiState, history_s: float = 0.0
 ) -> tuple[ClusterStatus, list[NodeReport]]:
-    reports, member_names, workload = await asyncio.gather(
-        read_reports(api), find_unavailable_members(api.context), fetch_workload(api, history_s)
+    reports, member_names, metadata_error, workload = await asyncio.gather(
+        read_reports(api),
+        find_unavailable_members(api.context),
+        find_metadata_error(api.context),
+        fetch_workload(api, history_s),
     )
-    status = describe_cluster(api, reports)
+    status = describe_cluster(api, reports, metadata_error)
     is_healthy = status.replication.is_healthy and not member_names
     replication = replace(status.replication, is_healthy=is_healthy, unavailable_etcd_members=member_names)
     status, outage = replace(status, replication=replication), find_outage(status)

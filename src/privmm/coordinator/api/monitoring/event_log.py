@@ -10,6 +10,7 @@ import logging
 
 from privmm.coordinator.api.monitoring.batch_status import describe_batch, describe_running_batches
 from privmm.coordinator.control.membership import find_leader
+from privmm.metadata.audit_records import DataAuditRecord
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import AuditRecord, CoordinatorRecord, JobRecord, Record
@@ -65,6 +66,10 @@ class EventLog:
             event, field_name = _EVENTS_BY_ACTION.get(record.action, (record.action, "subject"))
             self._log_event(
                 event, record.action == "exclude", actor=record.actor, **{field_name: record.subject}
+            )
+        elif isinstance(record, DataAuditRecord):
+            self._log_event(
+                "data_accessed", action=record.action, actor=record.actor, object_id=record.object_id
             )
         elif record_type is CoordinatorRecord and (record is None) == (name in self._coordinator_names):
             self._coordinator_names ^= {name}

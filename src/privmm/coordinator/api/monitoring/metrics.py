@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
 from typing import Any, get_args
 
 from aiohttp import web
@@ -27,6 +28,7 @@ from privmm.coordinator.reports import (
     NodeReport,
     create_local_report,
     fetch_leader_report,
+    find_metadata_error,
 )
 from privmm.metadata.records import CoordinatorRecord, SharingSetRecord
 from privmm.protocol.authorization import IDENTITY_KEY
@@ -46,16 +48,16 @@ def _create_state_gauge(name: str, counts: Mapping[Any, int]) -> Metric:
     return gauge
 
 
+@dataclass
 class _ApiCollector(Collector):
     """Reads no metadata but the mirror, so that a scrape works without a quorum."""
 
-    def __init__(
-        self, api: ApiState, scraper: Identity, leader: NodeReport | None, workload: Workload
-    ) -> None:
-        self._leader_reports = [leader] if leader else []
-        self._workload = workload
-        self._api = api
-        self._scraper = scraper
+    _api: ApiState
+    _scraper: Identity
+    _leader_reports: list[NodeReport]
+    """Empty while no leader answers."""
+    _workload: Workload
+    _metadata_error: str | None
 
     def collect(self) -> Iterator[Metric]:
         context = self._api.context
@@ -63,7 +65,8 @@ class _ApiCollector(Collector):
             item for item in self._leader_reports if item.coordinator.name == context.config.name
         )
         report = next(local_reports, None) or create_local_report(context)
-        cluster, node = describe_cluster(self._api, self._leader_reports), report.coordinator
+        cluster = describe_cluster(self._api, self._leader_reports, self._metadata_error)
+        node = report.coordinator
         coordinator_count = len(self._api.catalog.get_all(CoordinatorRecord))
         sets = self._api.catalog.get_all(SharingSetRecord).values()
         full_set_count = sum(0 < item.holder_limit <= count_holders(item) for item in sets)
@@ -158,8 +161,12 @@ class _ApiCollector(Collector):
 @routes.add("GET", "/metrics", role="monitor", reply_media_type="text/plain")
 async def get_metrics(call: Call) -> web.Response:
     """Return this coordinator's metrics in the Prometheus text format."""
-    leader, workload = await asyncio.gather(fetch_leader_report(call.api.context), fetch_workload(call.api))
-    body = generate_latest(_ApiCollector(call.api, call.request[IDENTITY_KEY], leader, workload))
+    api = call.api
+    leader, workload, error = await asyncio.gather(
+        fetch_leader_report(api.context), fetch_workload(api), find_metadata_error(api.context)
+    )
+    reports = [leader] if leader else []
+    body = generate_latest(_ApiCollector(api, call.request[IDENTITY_KEY], reports, workload, error))
     return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
 

@@ -18,7 +18,8 @@ from privmm.coordinator.api.monitoring.products import normalize_text
 from privmm.coordinator.api.operations import get_audit_events
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.reports import REPORT_PATH, WORKLOAD_PATH, NodeReport, create_local_report
-from privmm.metadata.records import JobRecord
+from privmm.metadata.audit_records import DataAuditRecord
+from privmm.metadata.records import AuditRecord, JobRecord
 from privmm.protocol.authorization import IDENTITY_KEY, has_role
 from privmm.protocol.operations_api import ClusterStatus, Overview
 from privmm.protocol.status_api import MAX_PAGE_SIZE, JobPhase, JobRow, OverviewQuery, Workload, WorkloadQuery
@@ -100,5 +101,7 @@ async def get_overview(call: Call, query: OverviewQuery) -> Overview:
         workers=describe_workers(catalog, reports),
         jobs=rows,
         matching_job_count=match_count,
-        audit_events=get_audit_events(catalog, MAX_PAGE_SIZE) if is_operator else [],
+        may_read_audit_trail=is_operator,
+        audit_events=get_audit_events(catalog, AuditRecord, MAX_PAGE_SIZE) if is_operator else [],
+        data_audit_events=get_audit_events(catalog, DataAuditRecord, MAX_PAGE_SIZE) if is_operator else [],
     )
