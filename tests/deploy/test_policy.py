@@ -101,7 +101,7 @@ def test_set_policy_raises_the_threshold_and_deletes_weaker_sharings(tmp_path):
         assert CliRunner().invoke(root_group, [*arguments, "3"]).exit_code == 0
         assert coordinator.config.collusion_threshold == 3
         assert json.loads((tmp_path / "cluster.json").read_text())["collusion_threshold"] == 3
-        [event] = client.list_audit_events()
+        [event] = client.get_overview().audit_events
         assert (event.action, event.actor) == ("set_policy", "operator")
         assert event.detail == "collusion_threshold from 1 to 3"
         result = CliRunner().invoke(root_group, [*arguments, "2"])

@@ -104,7 +104,7 @@ def test_revocation_ends_requests_in_flight(run_cli):
         with pytest.raises((http.client.IncompleteRead, OSError)) as raised:
             download.read()
         assert not isinstance(raised.value, socket.timeout)
-        [event] = client.list_audit_events()
+        [event] = client.get_overview().audit_events
         assert (event.action, event.subject) == ("revoke", "alice")
 
 
