@@ -18,9 +18,9 @@ groups:
         annotations:
           summary: "At the present speed, the backlog outlasts the default deadline of 12 hours. Add workers."
       - alert: PrivmmBatchFailed
-        expr: time() - max(privmm_last_batch_failure_timestamp_seconds) < 3600
+        expr: max(privmm_unresolved_batches) > 0
         annotations:
-          summary: "Products of a batch failed in the last hour. privmm batch status gives the causes."
+          summary: "A batch has failed or stopped, and has no rerun. privmm cluster status gives the causes."
       - alert: PrivmmShardCutOff
         expr: 2 * privmm_shard_workers < privmm_usable_workers
         for: 5m
