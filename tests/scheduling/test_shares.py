@@ -2,7 +2,8 @@
 
 import collections
 
-from privmm.protocol.commands import CancelSegment, Forget, OpenCell, PlaceSegments, SendSegment
+from privmm.protocol.commands import CancelSegment, Forget, OpenCell, PlaceSegments, SendSegment, Task
+from privmm.protocol.specs import SegmentSpec
 from tests.scheduling.harness import RECOVERY_THRESHOLD as R
 from tests.scheduling.harness import SHARE_BYTES, Harness, build_spec, list_sharing_ids
 
@@ -347,6 +348,17 @@ def test_open_cells_learn_where_a_lost_shards_segments_have_moved():
     placements = [command.segments for _, command in harness.list_commands(PlaceSegments)]
     owners = {segment.shard for item in placements for segment in item if segment.sharing_id == "jb-0"}
     assert owners == {"c/1", "c/2", "c/3"}
+
+
+def test_a_new_scheduler_leaves_projections_where_they_are_and_fills_the_gaps():
+    harness = Harness(shard_count=4, held=["jb-0"])
+    kept = [SegmentSpec("c/3", "jb-0", 0, 1), SegmentSpec("c/1", "jb-0", 2, 3)]
+    harness.scheduler.add_projections([*kept, SegmentSpec("lost/0", "jb-0", 1, 2)])
+    harness.add_job("j", reused="b")
+    ((_, cell),) = harness.list_commands(OpenCell)
+    tiles = [tile for segment in cell.b_segments for tile in range(segment.first_tile, segment.stop_tile)]
+    assert tiles == list(range(harness.list_commands(Task)[0][1].b.tile_count))
+    assert set(kept) < set(cell.b_segments) and all(item.shard != "lost/0" for item in cell.b_segments)
 
 
 def test_a_wave_waits_for_a_third_of_the_workers_and_then_includes_those_slightly_behind():

@@ -89,7 +89,7 @@ class Projector:
     """Builds the projection of a range of tiles, mostly from tiles that were built for encoding."""
 
     def __init__(self, sharing: Sharing, tiles: range, secret: CheckSecret) -> None:
-        self._sharing, self._tiles, self._secret = sharing, tiles, secret
+        self.sharing, self.tiles, self._secret = sharing, tiles, secret
         self._vectors = secret.build_piece_vectors(sharing)
         self._start, stop = sharing.get_block_range(tiles)
         shape = (len(self._vectors), sharing.coefficient_count, secret.repetition_count, stop - self._start)
@@ -104,17 +104,17 @@ class Projector:
     def add_tile(self, tile_index: int, coefficients: Residues) -> None:
         """Project one tile. Threads that race on a tile write equal values."""
         if tile_index in self._missing_tiles:
-            start = tile_index * self._sharing.tile_inner - self._start
+            start = tile_index * self.sharing.tile_inner - self._start
             stop = start + coefficients.shape[-1]
             self._coefficients[..., start:stop] = multiply(self._vectors, coefficients)
             self._missing_tiles.discard(tile_index)
 
     def finish(self, source: Source) -> Projection:
         if self.projection is None:
-            for tile_index in self._tiles:
+            for tile_index in self.tiles:
                 if tile_index in self._missing_tiles:
-                    self.add_tile(tile_index, self._sharing.build_coefficients(source, tile_index))
-            vector = self._secret.build_integer_vector(self._sharing)
+                    self.add_tile(tile_index, self.sharing.build_coefficients(source, tile_index))
+            vector = self._secret.build_integer_vector(self.sharing)
             self.projection = Projection(
                 self._coefficients, integer_check.project_rows(vector, source.values)
             )

@@ -18,7 +18,7 @@ from privmm.protocol.commands import Message, ShardCommand
 from privmm.protocol.connection import Connection
 from privmm.protocol.counters import Counters
 from privmm.protocol.messages import Heartbeat, Probe
-from privmm.protocol.specs import JobSpec, Run
+from privmm.protocol.specs import JobSpec, Run, SegmentSpec
 from privmm.scheduling.fleet import Pace
 
 HOLDER_ID_BYTES = 8
@@ -127,6 +127,10 @@ class ShardHeartbeat(Message, frozen=True):
 class LinkChanged(Message, frozen=True):
     worker_key: str
     is_connected: bool
+
+
+class ProjectionsKept(Message, frozen=True):
+    segments: list[SegmentSpec]
 
 
 class CellOpened(Message, frozen=True):
@@ -248,6 +252,7 @@ ShardEvent = (
     ShardHello
     | ShardHeartbeat
     | LinkChanged
+    | ProjectionsKept
     | CellOpened
     | PiecesChecked
     | PieceRejected

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from privmm.protocol.commands import Outbox
 from privmm.protocol.counters import Counters
-from privmm.protocol.specs import JobSpec, WorkerStatus, get_piece_size
+from privmm.protocol.specs import JobSpec, SegmentSpec, WorkerStatus, get_piece_size
 from privmm.scheduling import tuning
 from privmm.scheduling.deadlines import Deadlines
 from privmm.scheduling.fleet import Fleet, FleetShard
@@ -179,6 +179,11 @@ class Scheduler:
         self.remove_shard(name)
         self.fleet.shards[name] = FleetShard(name, memory_bytes)
         self._update_at = 0.0
+
+    def add_projections(self, segments: Iterable[SegmentSpec]) -> None:
+        """A shard has kept the projections of `segments` from an earlier scheduler."""
+        for segment in segments:
+            self._shares.dispatcher.projected.setdefault(segment.sharing_id, []).append(segment)
 
     def remove_shard(self, name: str) -> None:
         if self.fleet.shards.pop(name, None):

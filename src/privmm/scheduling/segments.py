@@ -24,10 +24,14 @@ class SegmentDispatcher:
         """The new recipients of each share."""
         self.waiting: dict[Share, int] = {}
         """The shares whose last segments await a free shard, and the index of the first of those."""
+        self.projected: dict[str, list[SegmentSpec]] = {}
+        """By sharing ID: the segments whose projections the shards have kept from earlier schedulers."""
 
     def place_share(self, share: Share, shard: FleetShard | None = None) -> list[SegmentSpec]:
         """Return the share's segments. They are on consecutive shards, from `shard` on if that is given."""
-        if not share.segments:
+        if not share.segments and self._is_projected(share):
+            share.segments = self._restore_segments(share)
+        elif not share.segments:
             shards, spec, count = self._fleet.live_shards, share.spec, self._count_segments(share)
             first = zlib.crc32(share.geometry.set_id.encode()) + share.geometry.index * count
             first = shards.index(shard) if shard else first
@@ -42,7 +46,8 @@ class SegmentDispatcher:
         """Shards differ in speed, so a long segment goes to whichever is free first, and then stays there."""
         segment_count = len(self.place_share(share))
         size_bytes = share.spec.packed_bytes * len(self._fleet.usable)
-        if is_first and segment_count > 1 and size_bytes > segment_count * self._get_backlog_bytes():
+        is_long = segment_count > 1 and size_bytes > segment_count * self._get_backlog_bytes()
+        if is_first and is_long and not self._is_projected(share):
             self.waiting[share] = 0
         self._orders[share] = workers | self._orders.get(share, NO_WORKERS)
 
@@ -80,20 +85,39 @@ class SegmentDispatcher:
         if indexes:
             self._announce_segments(share)
 
+    def _is_projected(self, share: Share) -> bool:
+        """A share that nobody holds is encoded again, which projects it at no further cost."""
+        return share.spec.sharing_id in self.projected and bool(share.holders.held)
+
+    def _restore_segments(self, share: Share) -> list[SegmentSpec]:
+        """Keep each projection where it is, since computing it again would read the plaintext."""
+        shards, spec = self._fleet.live_shards, share.spec
+        names = {shard.name for shard in shards}
+        kept = {item.first_tile: item for item in self.projected[spec.sharing_id] if item.shard in names}
+        max_length = divide_up(spec.tile_count, self._count_segments(share))
+        segments, tile = list[SegmentSpec](), 0
+        while tile < spec.tile_count:
+            stop_tile = min(spec.tile_count, tile + max_length, *(first for first in kept if first > tile))
+            shard = shards[(share.geometry.index + len(segments)) % len(shards)]
+            segments.append(kept.get(tile) or SegmentSpec(shard.name, spec.sharing_id, tile, stop_tile))
+            tile = segments[-1].stop_tile
+        return segments
+
     def _get_backlog_bytes(self) -> float:
         return tuning.SEGMENT_BACKLOG_S * self._fleet.shard_bytes_per_second
 
     def _count_segments(self, share: Share) -> int:
         shards, geometry = self._fleet.live_shards, share.geometry
         send_s = share.spec.packed_bytes * len(self._fleet.usable) / self._fleet.shard_bytes_per_second
+        short_count = int(send_s / tuning.MAX_SEGMENT_S) + 1
         if share.spec.side == "a":  # Other stripes keep the other shards busy.
-            return min(int(send_s / tuning.MAX_SEGMENT_S) + 1, len(shards), share.spec.tile_count)
+            return min(short_count, len(shards), share.spec.tile_count)
         # Every cell waits for side b, so all shards send it. Each segment's plaintext must also fit.
         spread_count = divide_up(len(shards), geometry.partition.sharing_count)
         spread_count = min(spread_count, int(send_s / tuning.ORDER_LATENCY_S))
         source_bytes = _MAX_ITEM_BYTES * geometry.width * (geometry.inner_range[1] - geometry.inner_range[0])
         fitting_count = divide_up(source_bytes, int(SOURCE_MEMORY_FRACTION * shards[0].memory_bytes))
-        return min(max(spread_count, fitting_count), share.spec.tile_count)
+        return min(max(short_count, spread_count, fitting_count), share.spec.tile_count)
 
     def _send_segment(self, share: Share, segment: SegmentSpec, workers: WorkerSet) -> None:
         if share.run and (keys := self._fleet.list_keys(workers)):

@@ -107,6 +107,7 @@ class ShareTracker:
         for set_id in set_ids:
             for sharing_id, holders in self._sets.pop(set_id, SharingSet()).holders.items():
                 workers |= holders.held | holders.recipients
+                self.dispatcher.projected.pop(sharing_id, None)
                 if share := self._shares.pop(sharing_id, None):
                     self.cancel_share(share, holders.pending)
         self._outbox.send_to_workers(self._fleet.list_keys(workers), Forget(set_ids))

@@ -128,6 +128,8 @@ class Term:
                 )
                 for session in filter(None, map(self._workers.table.active.get, accepted_keys)):
                     session.record_accepted_piece()
+            case messages.ProjectionsKept(segments):
+                scheduler.add_projections(segments)
             case messages.CellOpened(cell_id):
                 scheduler.confirm_cell(cell_id, time.monotonic())
             case messages.CellClosed(cell_id):

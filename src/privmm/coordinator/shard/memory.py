@@ -69,6 +69,9 @@ class LruCache(Generic[ValueT]):
             self.discard(next(iter(self._entries)))
         return self._entries[key][0]
 
+    def list_values(self) -> list[ValueT]:
+        return [value for value, _ in self._entries.values()]
+
     def discard(self, key: tuple[str, Hashable]) -> None:
         if key in self._entries:
             self._size_bytes -= self._entries.pop(key)[1]

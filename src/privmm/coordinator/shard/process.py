@@ -118,6 +118,7 @@ class Shard:
     # Events from the scheduler.
 
     def start_epoch(self) -> None:
+        self._link.send_event(messages.ProjectionsKept(self._segments.list_projected_segments(self._name)))
         for key in self._sessions.active:
             self._link.send_event(messages.LinkChanged(key, True))
         self._is_report_due.set()

@@ -78,6 +78,13 @@ class SegmentStore:
         operand = await self._operands.get_operand(get_set_id(spec.sharing_id))
         return Segment(spec, operand, operand.get_sharing(spec.sharing_id))
 
+    def list_projected_segments(self, shard_name: str) -> list[SegmentSpec]:
+        return [
+            SegmentSpec(shard_name, item.sharing.id, item.tiles.start, item.tiles.stop)
+            for item in self._projectors.list_values()
+            if item.projection is not None
+        ]
+
     def get_projector(self, segment: Segment) -> Projector:
         sharing, tiles = segment.sharing, segment.tiles
         vector_bytes = 2 * sharing.code.prime_count * REPETITION_COUNT * sharing.block_width
