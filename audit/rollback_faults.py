@@ -80,9 +80,10 @@ class RollbackFault(CompoundFault):
         with self._load.gate.suspend_cycles(), tempfile.TemporaryDirectory() as backup_directory:
 
             def restore_cluster(output_directory: Path) -> set[str]:
-                self._replace_disks(self._cluster.coordinators, is_empty=True)
-                self._monitor.wait_for_recovery()
-                self._monitor.client.restore_backup(backup_directory)
+                with self._workers.reinstatement_lock:  # An empty cluster rightly refuses a worker's name.
+                    self._replace_disks(self._cluster.coordinators, is_empty=True)
+                    self._monitor.wait_for_recovery()
+                    self._monitor.client.restore_backup(backup_directory)
                 paths = sorted(output_directory.glob("*.npy"))
                 for path in self._random.sample(paths, self._random.randint(1, len(paths))):
                     path.unlink()

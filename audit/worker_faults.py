@@ -36,6 +36,7 @@ class WorkerFaults:
         workers, self._spares, self._share_directory = cluster.workers, cluster.spare_workers, share_directory
         self._lock = threading.Lock()
         """Held for each fault."""
+        self.reinstatement_lock = threading.Lock()
         history.record_fact("fleet", max_holder_count=int(_MAX_HOLDER_RATIO * len(workers)))
         shuffled = self._random.sample(workers, len(workers))
         liar_count = max(1, len(workers) // 10)
@@ -54,7 +55,10 @@ class WorkerFaults:
         """Give a liar a new behavior and reinstate it, so that it must be caught again."""
         node = generator.choice(self.liars)
         self._set_profile(node, behavior := generator.choice(_LIES))
-        with self._history.record_call("reinstate", name=node.name, behavior=behavior):
+        with (
+            self.reinstatement_lock,
+            self._history.record_call("reinstate", name=node.name, behavior=behavior),
+        ):
             client.reinstate_worker(node.name)
         return node.name
 

@@ -7,6 +7,9 @@ held every promise for 52 faults, and only the two coordinators that ran through
 client's three coordinators had been replaced, and the third was cut off. That client only listed jobs and batches, and a client learned
 new addresses only when it transferred chunks, although the docs promised it in general. Any client in use now asks every 10 s.
 
+The same run on `fe79a4e` passed that fault and finished all 66, with one violation, which was the audit's own. It reinstated a worker between the
+wipe and the restore of `restore_backup`, and the empty cluster answered that it knew no such worker. Reinstatements now wait for that interval.
+
 ## The second design: one scheduler, and streamed batches
 
 The first audit passed unchanged on the new scheduler (18 faults, 2,019 jobs), but it had no batch, never stopped the
