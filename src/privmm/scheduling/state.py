@@ -82,6 +82,11 @@ class Job:
         """Whether its tasks are so short that a worker runs them beside its others."""
         return self.spec.size_class == 0
 
+    @property
+    def may_run_ahead(self) -> bool:
+        """On slow links a worker would finish pieces faster than it can send them, and all would be late."""
+        return self.spec.limit != "link"
+
     def get_priority(self, block_index: int) -> Priority:
         return self.spec.size_class, self.spec.group, block_index, self.sequence
 
@@ -180,7 +185,7 @@ class Cell:
     @property
     def may_hold_pieces(self) -> bool:
         """Whether a worker takes another task while a piece waits. Each must not bring a share of its own."""
-        return len(self.reused) == 2
+        return len(self.reused) == 2 and self.job.may_run_ahead
 
     @property
     def spare_count(self) -> int:

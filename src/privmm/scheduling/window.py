@@ -113,7 +113,7 @@ class Window:
             is_eligible = (
                 job.spec.layout.a.part_count == 1 and len(self.list_reused_shares(job, index, 0)) == 2
             )
-            if is_eligible and index not in job.early_cells:
+            if is_eligible and job.may_run_ahead and index not in job.early_cells:
                 cell = job.early_cells[index] = self._create_cell(job, index, 0)
                 self.early_cells[cell.task.cell_id] = cell
                 room_bytes -= cell.piece_bytes
