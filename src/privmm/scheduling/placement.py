@@ -48,11 +48,8 @@ class Placement:
         is_held = np.array([worker in share.holders.held_or_pending for share in self._shares])
         is_ineligible = [worker in share.holders.ineligible for share in self._shares]
         has_first, has_last = is_held[first], is_held[last] | (first == last)
-        if worker in self._slow:
-            scarcity = self._thresholds / (self._final_counts + 1)
-        else:  # Cells with fewer than R holders are equal, so that fast workers complete the same ones first.
-            scarcity = np.minimum(self._thresholds / (self._holder_counts + 1), 1)
-        weights = scarcity**tuning.SCARCITY_EXPONENT
+        holder_counts = self._final_counts if worker in self._slow else self._holder_counts
+        weights = np.minimum(self._thresholds / (holder_counts + 1), 1) ** tuning.SCARCITY_EXPONENT
         weights /= 1 + np.arange(len(weights)) / tuning.HALF_WEIGHT_CELL_INDEX
         gains = np.bincount(first, weights * (has_last + tuning.FIRST_SHARE_WEIGHT), len(is_held))
         gains += np.bincount(last, weights * (has_first + tuning.FIRST_SHARE_WEIGHT), len(is_held))

@@ -129,8 +129,8 @@ shares just before their tasks reach it."""
 
 HALF_WEIGHT_CELL_INDEX = 256
 """The cell this far ahead weighs half as much as the most urgent one."""
-SCARCITY_EXPONENT = 16
-"""A cell with h holders weighs (R / h) to this power."""
+SCARCITY_EXPONENT = 8
+"""A cell with h > R holders weighs (R / h) to this power, and any other cell 1."""
 SLOW_LINK_FRACTION = 0.5
 """A worker counts as slow if its link has less than this fraction of full speed."""
 FIRST_SHARE_WEIGHT = 0.1
