@@ -4,7 +4,7 @@ The coordinator applies it to fixed-point inputs at submission, and the client t
 Everything here depends on values, so it stays on the trusted side.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
@@ -19,7 +19,6 @@ RELATIVE_LIMIT = 0.99e-3
 """The default tolerance is 0.1% of a true score or spread. Computed ones are within 1% of those."""
 SPREAD_ROW_COUNT = 1024
 _MAX_LISTED_ROW_COUNT = 10
-_MAX_BITMAP_COLUMN_COUNT = 8192
 
 
 def select_evenly(count: int, max_selected_count: int) -> Indexes:
@@ -48,12 +47,6 @@ class Refusal(msgspec.Struct, frozen=True):
     limit: float
     """With `column` and `bound`, of the worst score."""
     advice: str
-    column_bitmap: bytes = b""
-    """Marks the refused columns among those that were checked. Empty for a very wide product."""
-
-    def includes_columns(self, columns: slice) -> bool:
-        bits = np.unpackbits(np.frombuffer(self.column_bitmap, np.uint8))
-        return not self.column_bitmap or bool(bits[columns].any())
 
     def describe(
         self, row_ids: Sequence[str] | None = None, column_names: Sequence[str] | None = None
@@ -76,20 +69,16 @@ class Refusal(msgspec.Struct, frozen=True):
 
 
 class ToleranceError(InvalidInputError):
-    """A product was computed, and is withheld. `select_columns(start, stop)` gives those columns' error."""
-
-    select_columns: Callable[[int, int], "ToleranceError | None"]
+    """A product was computed, and is withheld."""
 
 
 class LimitCheck:
     """Compares the error bounds of a product with their limits, block by block."""
 
-    def __init__(self, column_count: int, first_column: int = 0) -> None:
-        self._first_column = first_column
+    def __init__(self) -> None:
         self.max_ratio = 0.0
         """The largest ratio of a bound to its limit, among those above 1."""
         self._worst = (0, 0.0, 0.0)
-        self._is_refused = np.zeros(column_count, bool)
         self._rows: list[Indexes] = []
         self._row_ratios: list[Floats] = []
 
@@ -98,18 +87,16 @@ class LimitCheck:
             return
         # A limit of 0 shows no size, so a bound is taken to be a million times too large for it.
         ratios = np.divide(bounds, limits, out=is_excess * 1e6, where=is_excess & (limits > 0))
-        self._is_refused |= is_excess.any(axis=0)
         self._rows.append(rows[is_excess.any(axis=1)])
         self._row_ratios.append(ratios.max(axis=1)[is_excess.any(axis=1)])
         if ratios.max() > self.max_ratio:
             index = np.unravel_index(ratios.argmax(), ratios.shape)
             self.max_ratio = float(ratios[index])
-            self._worst = (self._first_column + int(index[1]), float(bounds[index]), float(limits[index]))
+            self._worst = (int(index[1]), float(bounds[index]), float(limits[index]))
 
     def create_refusal(self, error_bound: float, more_bits: str | None) -> Refusal:
         """`more_bits` names the options that would meet the limits, if any do."""
         rows = np.concatenate(self._rows)[np.argsort(-np.concatenate(self._row_ratios), kind="stable")]
         advice = f"any bad value in those rows, or accept the error with tolerance={1.01 * error_bound:.3g}"
         advice = f"{more_bits}: use that, or correct {advice}" if more_bits else f"Correct {advice}"
-        bitmap = np.packbits(self._is_refused).tobytes() * (len(self._is_refused) <= _MAX_BITMAP_COLUMN_COUNT)
-        return Refusal(rows[:_MAX_LISTED_ROW_COUNT].tolist(), len(rows), *self._worst, advice, bitmap)
+        return Refusal(rows[:_MAX_LISTED_ROW_COUNT].tolist(), len(rows), *self._worst, advice)

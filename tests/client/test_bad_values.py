@@ -182,9 +182,8 @@ def test_genotypes_pass_the_default(client):
 def test_withheld_product_is_refused_to_every_reader(harness, client):
     a, b = client.upload([[250000, 1]]), client.upload([[2.5e-5, 1], [0.5, 1]], fractional_bits=14)
     [job] = client.submit_pairs([(a, b)], job_ids=["j"], batch_id="night")
-    with pytest.raises(InvalidInputError, match="above the tolerance") as refusal:
+    with pytest.raises(InvalidInputError, match=r"column 0 .* above the tolerance"):
         client.get_job(job.id).result()
-    assert refusal.value.select_columns(0, 1) and not refusal.value.select_columns(1, 2)
     status, body = harness.send_request("GET", "/v1/jobs/j/result.npy")
     assert status == 400 and b"above the tolerance" in body
 

@@ -4,6 +4,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from privmm.client.batch import packs
 from tests.client.exact_scores import assert_within_default_tolerance, compute_exact_scores, score_batch
 
 
@@ -79,3 +80,9 @@ def test_clean_cohorts_are_delivered_and_all_scores_meet_the_tolerance(harness, 
         assert assert_within_default_tolerance(values, exact_scores) <= summary.error_bound
     # Shares belong to a matrix ID, so they are reused if all cohorts meet the same matrices.
     assert 0 < len(weights_ids) <= len(models)
+    weights_ids.clear()
+    monkeypatch.setattr(packs, "MIN_MODEL_COUNT", 2)
+    packed_scores, packed_summary = score_batch(client, cohorts, models, intercept="intercept")
+    assert len(weights_ids) == 1
+    np.testing.assert_equal(packed_scores, scores)
+    assert (packed_summary.failures, packed_summary.error_bound) == (summary.failures, summary.error_bound)

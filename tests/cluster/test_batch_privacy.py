@@ -7,7 +7,7 @@ import pandas as pd
 import pytest
 
 from privmm import Client
-from privmm.client.batch import plan
+from privmm.client.batch import packs, plan
 from privmm.planning.factors import create_factor
 from privmm.testing.profile import WorkerProfile, load_trace
 from tests.cluster.support import start_cluster
@@ -95,7 +95,7 @@ def list_sharings(directory):
     return Counter(map(frozenset, tiles_by_sharing.values()))
 
 
-def observe_batch(cluster, monkeypatch, directory, case_index, values_index):
+def observe_batch(cluster, monkeypatch, directory, case_index, values_index, job_count):
     """Return what workers could learn, and the names of the outputs that the tolerance withheld."""
     log_directory = cluster.workers[0].profile.share_log_directory
     for path in log_directory.iterdir():
@@ -122,18 +122,25 @@ def observe_batch(cluster, monkeypatch, directory, case_index, values_index):
     task_counts = [
         [event.kind for event in events].count("task") for events in load_trace(log_directory).values()
     ]
-    assert task_counts == [6, 6, 6]
+    assert task_counts == [job_count] * 3
     return (submissions, list_sharings(log_directory)), set(summary.failures)
 
 
-def test_workers_see_the_same_of_batches_that_differ_only_in_values(cluster, monkeypatch, tmp_path):
+@pytest.mark.parametrize("weights_count", [2, 1], ids=["separate", "packed"])
+def test_workers_see_the_same_of_batches_that_differ_only_in_values(
+    cluster, monkeypatch, tmp_path, weights_count
+):
+    if weights_count == 1:
+        monkeypatch.setattr(packs, "MIN_MODEL_COUNT", 2)
     differing_refusal_count = 0
     for case_index in range(CASE_COUNT):
         (first, first_refusals), (second, second_refusals) = (
-            observe_batch(cluster, monkeypatch, tmp_path / f"{case_index}-{index}", case_index, index)
+            observe_batch(
+                cluster, monkeypatch, tmp_path / f"{case_index}-{index}", case_index, index, 3 * weights_count
+            )
             for index in range(2)
         )
         assert first == second, f"case {case_index}"
-        assert first[1].total() == 3 + 2
+        assert first[1].total() == 3 + weights_count
         differing_refusal_count += first_refusals != second_refusals
     assert differing_refusal_count >= 3

@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Generator, Iterable, Iterator
 from concurrent.futures import CancelledError, Future
 from contextlib import closing, suppress
-from functools import cache, partial
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -27,7 +27,7 @@ from privmm.client.scoring.conversion import ScoreConverter, ScoreSettings
 from privmm.client.transport import NotFoundError, create_path
 from privmm.errors import InvalidInputError, JobFailedError, PrivmmError
 from privmm.protocol.api import JobInfo, JobState, JobStatus, WaitReply, WaitRequest
-from privmm.tolerance import Refusal, ToleranceError
+from privmm.tolerance import ToleranceError
 
 MAX_BLOCK_BYTES = 256 << 20
 PREFETCH_BLOCK_COUNT = 3
@@ -102,12 +102,6 @@ class Job:
         blocks = self._convert_blocks(manifest, self._iterate_blocks(manifest), converter)
         return _hold_blocks(blocks) if self.info.refusal or (converter and converter.may_refuse) else blocks
 
-    def iterate_provisional_blocks(self, as_float: bool) -> Generator[NDArray[Any], None, None]:
-        """Like `iterate_blocks`, but a ToleranceError comes only after the last block."""
-        manifest = self._wait_for_manifest(None)
-        converter = self._create_converter(manifest, self._check_as_float(as_float))
-        return self._convert_blocks(manifest, self._iterate_blocks(manifest), converter)
-
     def get_labels(self, timeout: float | None = None) -> Labels:
         """Wait for the job, and return the row IDs of a and the column names of b."""
         return self._read_labels(self._wait_for_manifest(timeout))
@@ -152,17 +146,20 @@ class Job:
 
     def _create_converter(self, manifest: Manifest, as_float: bool) -> ScoreConverter | None:
         """Also set `info.error_bound` to that of the values that will be returned."""
-        transport, info, converter = self._connection.transport, self._submitted_info, None
+        info, converter = self._submitted_info, None
         if as_float:
-            row_scales, column_scales = (
-                self._connection.run(transport.retry_transfer(partial(read_scales, transport.chunks, chunks)))
-                if info.is_scaled
-                else Scales()
-                for chunks in (manifest.row_label_chunks, manifest.column_label_chunks)
-            )
-            converter = ScoreConverter(info, row_scales, column_scales, self.score_settings)
+            scales = self._read_scales(manifest) if info.is_scaled else (Scales(), Scales())
+            converter = ScoreConverter(info, *scales, self.score_settings)
         self.info = msgspec.structs.replace(self.info, error_bound=(converter or info).error_bound)
         return converter
+
+    def _read_scales(self, manifest: Manifest) -> tuple[Scales, Scales]:
+        transport = self._connection.transport
+        row_scales, column_scales = (
+            self._connection.run(transport.retry_transfer(partial(read_scales, transport.chunks, chunks)))
+            for chunks in (manifest.row_label_chunks, manifest.column_label_chunks)
+        )
+        return row_scales, column_scales
 
     def _convert_blocks(
         self, manifest: Manifest, blocks: Iterable[NDArray[np.int64]], converter: ScoreConverter | None
@@ -170,21 +167,9 @@ class Job:
         """A refused product is read like any other, so that workers cannot tell it apart."""
         for block in blocks:
             yield converter.convert_block(block) if converter else block
-
-        read_labels = cache(partial(self._read_labels, manifest))
-
-        def find_error(start: int, stop: int) -> ToleranceError | None:
-            refusal: Refusal | None = self.info.refusal
-            if refusal is None or not refusal.includes_columns(slice(start, stop)):
-                refusal = converter.find_refusal(slice(start, stop)) if converter else None
-            if refusal is None:
-                return None
-            error = ToleranceError(refusal.describe(read_labels().row_ids, read_labels().column_names))
-            error.select_columns = find_error
-            return error
-
-        if error := find_error(0, self.shape[1]):
-            raise error
+        if refusal := self.info.refusal or (converter and converter.find_refusal()):
+            labels = self._read_labels(manifest)
+            raise ToleranceError(refusal.describe(labels.row_ids, labels.column_names))
 
     def _has_ended(self) -> bool:
         return self._is_deleted or self.info.state not in _UNFINISHED_STATES

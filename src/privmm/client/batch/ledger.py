@@ -27,13 +27,14 @@ class OutputRecord(NamedTuple):
 
 
 class Ledger:
-    """Thread-safe. Every write is durable on return. Without a `store`, nothing is written."""
+    """Thread-safe. Writes are durable on return, except `record_output`. Without a `store`, none is."""
 
     def __init__(self, plan: BatchPlan, store: LedgerStore | None = None) -> None:
         self._directory, self._store = plan.output_directory, store
         self._entries = store.entries if store else {}
         others = read_stores(self._directory, plan.options.part if store else None) if self._directory else []
         self._all_entries = [self._entries, *others]
+        self._unwritten_entries: dict[str, object] = {}
         self._lock = threading.Lock()
         self.records: dict[Product, OutputRecord] = {}
         """Of the products that are known to be complete."""
@@ -82,7 +83,12 @@ class Ledger:
     def record_output(self, product: Product, error_bound: float, fractional_bits: int) -> None:
         version = self._compute_output_version(product, product.output_key)
         self.records[product] = OutputRecord(version, error_bound, fractional_bits)
-        self._write_entries({f"output/{product.output_name}": self.records[product]})
+        with self._lock:
+            self._unwritten_entries[f"output/{product.output_name}"] = self.records[product]
+
+    def write_records(self) -> None:
+        """Make all calls of `record_output` durable, with one write."""
+        self._write_entries({})
 
     def get_rounding_error(self, item: Input) -> float:
         return float(max(self._find_values(item.key), default=0.0))
@@ -103,7 +109,9 @@ class Ledger:
 
     def _write_entries(self, entries: Mapping[str, object]) -> None:
         with self._lock:
-            self._store.write_entries(entries) if self._store else self._entries.update(entries)
+            if entries := {**self._unwritten_entries, **entries}:
+                self._store.write_entries(entries) if self._store else self._entries.update(entries)
+                self._unwritten_entries.clear()
 
     def _compute_output_version(self, product: Product, output_key: str) -> str | None:
         if self._directory is None or not (status := (self._directory / product.output_name).get_status()):
@@ -130,5 +138,6 @@ def open_ledger(plan: BatchPlan) -> Iterator[Ledger]:
                 if plan.part_count == 1 or partial_path.name.startswith(prefixes):
                     partial_path.unlink()
         store = LedgerStore(directory, plan.options.part)
-        yield Ledger(plan, store)
+        yield (ledger := Ledger(plan, store))
+        ledger.write_records()
         store.merge_files()

@@ -12,6 +12,7 @@ from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
 from privmm.client.batch.inputs import Input
 from privmm.client.batch.ledger import Ledger
+from privmm.client.batch.packs import open_input
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.formats.names import format_names
 from privmm.client.labels import describe_lost_ids
@@ -45,10 +46,10 @@ class Slot(NamedTuple):
 class BatchMatrices:
     """Serves a batch without parts. Threads may call it for different slots."""
 
-    def __init__(self, client: "Client", plan: BatchPlan, ledger: Ledger) -> None:
+    def __init__(self, client: "Client", plan: BatchPlan, ledger: Ledger, preparer: Preparer) -> None:
         self.uploaded_sizes: list[int] = []
         self._names_by_notice: dict[str, list[str]] = {}
-        self.preparer = Preparer(client._connection, plan.scoring, plan.features, plan.weights)
+        self.preparer = preparer
         self._client = client
         self._plan = plan
         self._ledger = ledger
@@ -148,7 +149,7 @@ class BatchMatrices:
 
     def _upload_input(self, slot: Slot, name: str, overwrite: bool) -> Matrix:
         item = slot.item
-        with self.preparer.open_input(item, self._features_by_variant[slot.variant]) as source:
+        with open_input(self.preparer, item, self._features_by_variant[slot.variant]) as source:
             matrix = upload_source(
                 self._client._connection,
                 source,

@@ -1,9 +1,10 @@
 """The products of a batch, their order, and their division into parts and groups."""
 
 import dataclasses
+import math
 import os
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Sequence
 from functools import cached_property
 from typing import Any
 
@@ -34,6 +35,10 @@ class Product:
     def inputs(self) -> tuple[Input, Input]:
         return self.features, self.weights
 
+    def unpack(self) -> "tuple[Product, ...]":
+        """Return the products that this one's job delivers."""
+        return (self,)
+
     @property
     def job_key(self) -> str:
         return compute_key(self.features.key, self.weights.key, *self.scoring.list_job_settings())
@@ -42,6 +47,10 @@ class Product:
     def output_key(self) -> str:
         settings = self.scoring.list_job_settings()
         return compute_key(self.features.key, self.weights.key, self.scoring.as_float, *settings)
+
+
+def count_products_per_job(products: Sequence[Product]) -> float:
+    return sum(len(product.unpack()) for product in products) / len(products) if products else 1.0
 
 
 @dataclasses.dataclass
@@ -108,11 +117,23 @@ class BatchPlan:
         default = f"{self.features[0].name} and others" if self.part_count > 1 or not directory else directory
         return (self.options.name or str(default).encode(errors="replace").decode())[-MAX_NAME_LENGTH:]
 
-    def estimate_input_bytes(self, products: Iterable[Product]) -> int:
+    def estimate_input_bytes(self, products: Sequence[Product]) -> int:
         """Return the size of the inputs that are on the cluster at once: weights, and the largest groups."""
         missing = {product.features for product in products}
         sizes = sorted(group.size_bytes for group in self.groups if not missing.isdisjoint(group.features))
-        return sum(sizes[-self.options.window :]) + sum(item.size_bytes or 0 for item in self.weights)
+        weight_bytes = sum(item.size_bytes or 0 for item in {product.weights for product in products})
+        return sum(sizes[-self.options.window :]) + weight_bytes * self.part_count
+
+    def count_uses(self, products: Sequence[Product]) -> Counter[Input]:
+        """Return the jobs that use each input: those of `products`, and those of the other parts.
+
+        The other parts are assumed to pack as many products into a job as this one.
+        """
+        other_counts = self.product_counts - Counter(product.features for product in self.products)
+        job_fraction = 1 / count_products_per_job(products)
+        counts = Counter({item: math.ceil(count * job_fraction) for item, count in other_counts.items()})
+        counts.update(item for product in products for item in product.inputs)
+        return counts
 
     def _list_products(self, features: InputListing, weights: InputListing) -> list[Product]:
         pairs = None if self.options.pairs is None else {tuple(pair) for pair in self.options.pairs}

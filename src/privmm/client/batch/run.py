@@ -10,17 +10,20 @@ from contextlib import AbstractContextManager
 from typing import TYPE_CHECKING
 
 from privmm.client.batch.budget import choose_result_limit, get_result_size
+from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.delivery import Delivery
 from privmm.client.batch.ledger import Ledger, open_ledger
 from privmm.client.batch.matrices import BatchMatrices
 from privmm.client.batch.options import BatchProgress
-from privmm.client.batch.plan import BatchPlan, Product
+from privmm.client.batch.packs import pack_products
+from privmm.client.batch.plan import BatchPlan, Product, count_products_per_job
 from privmm.client.batch.reporting import PartReporter, compute_report_key
 from privmm.client.batch.runner import BatchRunner
 from privmm.client.batch.shared_matrices import SharedMatrices
 from privmm.client.batch.spool import TextFormatter, recover_spooled_products
 from privmm.client.batch.summary import BatchSummary, CpuMeter, measure_blas_speed
 from privmm.client.formats import OUTPUT_SUFFIXES
+from privmm.client.scoring.preparation import Preparer
 from privmm.client.transport import create_path
 from privmm.errors import ClusterUnavailableError, PrivmmError
 
@@ -78,12 +81,6 @@ class _Run:
     def compute_missing(self, client: "Client") -> None:
         plan, ledger, summary = self._plan, self._ledger, self._summary
         status = client.get_cluster_status()
-        default_limit = choose_result_limit(status, plan.estimate_input_bytes(self.missing))
-        limit = (
-            default_limit // plan.part_count
-            if plan.options.result_space is None
-            else plan.options.result_space
-        )
         reporter, meter = PartReporter(client._connection, plan, ledger), CpuMeter(client)
         formatter = TextFormatter(plan, ledger)
 
@@ -109,15 +106,24 @@ class _Run:
         ):
             own_client._connection.transport.copy_preferences(client._connection.transport)
             blas_speed = executor.submit(measure_blas_speed)
-            matrices = (
-                SharedMatrices(own_client, plan, ledger, reporter, default_limit // 2)
-                if plan.part_count > 1
-                else BatchMatrices(own_client, plan, ledger)
-            )
             for product in self._spooled:
                 report_delivery(product, Delivery(None, None, is_spooled=True))
             uncomputed = [product for product in self.missing if product not in self._spooled]
-            BatchRunner(own_client, plan, ledger, matrices, limit, report_delivery).run(uncomputed)
+            preparer = Preparer(own_client._connection, plan.scoring, plan.features, plan.weights)
+            order_checker = OrderChecker(own_client._connection, plan)
+            products = pack_products(uncomputed, preparer, order_checker)
+            reporter.update_progress(products_per_job=count_products_per_job(products))
+            default_limit = choose_result_limit(status, plan.estimate_input_bytes(products))
+            limit = plan.options.result_space
+            limit = default_limit // plan.part_count if limit is None else limit
+            matrices = (
+                SharedMatrices(own_client, plan, ledger, preparer, reporter, default_limit // 2)
+                if plan.part_count > 1
+                else BatchMatrices(own_client, plan, ledger, preparer)
+            )
+            BatchRunner(own_client, plan, ledger, matrices, order_checker, limit, report_delivery).run(
+                products
+            )
         summary.uploaded_bytes, summary.trusted_cpu_s = sum(matrices.uploaded_sizes), meter.cpu_s
         summary.notices = matrices.list_notices()
         summary.local_cpu_s = self._mac_count / blas_speed.result()

@@ -11,10 +11,11 @@ from typing import TYPE_CHECKING
 from privmm.chunks.manifests import Matrix
 from privmm.client.batch.budget import MAX_HELD_JOB_COUNT, JobBudget
 from privmm.client.batch.column_orders import OrderChecker
-from privmm.client.batch.delivery import Delivery, deliver_product
+from privmm.client.batch.delivery import Deliverer, Delivery
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.matrices import LIFETIME_S, BatchMatrices, Slot, create_name
+from privmm.client.batch.packs import PackedProduct
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.stream import BlockStream
 from privmm.client.batch.streamed_job import StreamedJob
@@ -58,6 +59,7 @@ class BatchRunner:
         plan: BatchPlan,
         ledger: Ledger,
         matrices: BatchMatrices,
+        order_checker: OrderChecker,
         result_limit_bytes: int,
         report_delivery: Callable[[Product, Delivery], None],
     ) -> None:
@@ -65,7 +67,8 @@ class BatchRunner:
         self._plan = plan
         self._ledger = ledger
         self._matrices = matrices
-        self._order_checker = OrderChecker(client._connection, plan)
+        self._order_checker = order_checker
+        self._deliverer = Deliverer(client, plan, ledger, matrices.preparer)
         self._budget = JobBudget()
         self._consumer = Consumer(f"{ledger.batch_id}-{plan.part_index}", result_limit_bytes)
         self._stream = BlockStream(client._connection, client.config, self._consumer.id)
@@ -83,10 +86,7 @@ class BatchRunner:
         adopted_jobs = self._recover_jobs(products)
         self._matrices.recover_matrices(products)
         self._ledger.record_cluster_data(True)
-        self._use_counts = self._plan.product_counts - Counter(item.features for item in self._plan.products)
-        self._use_counts.update(
-            item for product in products if product not in adopted_jobs for item in product.inputs
-        )
+        self._use_counts = self._plan.count_uses([item for item in products if item not in adopted_jobs])
         products_by_features: dict[Input, list[Product]] = {}
         for product in products:
             products_by_features.setdefault(product.features, []).append(product)
@@ -155,14 +155,15 @@ class BatchRunner:
                 # One group uploads at a time, so that its jobs start as early as the link allows.
                 previous.has_uploaded.wait()
                 self._budget.raise_if_aborted()
-                pending = self._store_inputs(unsubmitted, turn.has_uploaded.set)
+                unpacked: list[Product] = []
+                pending = self._store_inputs(unsubmitted, unpacked, turn.has_uploaded.set)
                 previous.has_submitted.wait()
-                while pending:
+                while pending := pending or self._store_unpacked(unpacked):
                     count = self._budget.reserve(len(pending))
                     for _, members in itertools.groupby(pending[:count], self._get_result_bits):
                         with self._submission_lock:
                             self._budget.raise_if_aborted()
-                            jobs = self._submit_products(list(members))
+                            jobs = self._submit_products(list(members), unpacked)
                         collections.append(self._start_collection(jobs))
                     pending = pending[count:]
             finally:
@@ -170,8 +171,17 @@ class BatchRunner:
             _wait_for_all(collections)
             self._matrices.release_group(index)
 
-    def _store_inputs(self, products: Sequence[Product], end_turn: Callable[[], None]) -> list[Product]:
-        """Return the products whose inputs are valid."""
+    def _store_unpacked(self, unpacked: list[Product]) -> list[Product]:
+        """One model can have its pack refused, as by a possible overflow. Each then gets a job of its own."""
+        products = unpacked.copy()
+        unpacked.clear()
+        self._use_counts.update(item for product in products for item in product.inputs)
+        return self._store_inputs(products, unpacked, lambda: None)
+
+    def _store_inputs(
+        self, products: Sequence[Product], unpacked: list[Product], end_turn: Callable[[], None]
+    ) -> list[Product]:
+        """Return the products whose inputs are valid, and add those of an invalid pack to `unpacked`."""
         matrices = self._matrices
         uploads = ThreadPoolExecutor(_UPLOAD_THREAD_COUNT)
 
@@ -186,6 +196,8 @@ class BatchRunner:
             for slot in self._slots[product]:
                 if error := matrices.get_error(slot):
                     raise InvalidInputError(error)
+            if isinstance(product, PackedProduct):
+                return
             features, weights = self._get_pair(product)
             # Two arrays have no names to compare, so their sources are not opened again.
             if features.column_labels or weights.row_labels or matrices.preparer.is_active:
@@ -202,7 +214,13 @@ class BatchRunner:
         finally:
             uploads.shutdown(wait=False, cancel_futures=True)
         end_turn()
-        return self._select_valid(products, check_inputs)
+        invalid_packs = [
+            item
+            for item in products
+            if isinstance(item, PackedProduct) and matrices.get_error(self._slots[item][1])
+        ]
+        unpacked += [product for item in invalid_packs for product in item.products]
+        return self._select_valid([item for item in products if item not in invalid_packs], check_inputs)
 
     def _select_valid(self, products: Iterable[Product], check: Callable[[Product], None]) -> list[Product]:
         valid_products = []
@@ -210,7 +228,8 @@ class BatchRunner:
             try:
                 check(product)
             except InvalidInputError as error:
-                self._report_delivery(product, Delivery(None, str(error)))
+                for member in product.unpack():
+                    self._report_delivery(member, Delivery(None, str(error)))
             else:
                 valid_products.append(product)
         return valid_products
@@ -224,7 +243,9 @@ class BatchRunner:
             *product.inputs, self._get_pair(product)[0].shape[1]
         )
 
-    def _submit_products(self, products: Sequence[Product], attempt_count: int = 1) -> dict[Job, Product]:
+    def _submit_products(
+        self, products: Sequence[Product], unpacked: list[Product], attempt_count: int = 1
+    ) -> dict[Job, Product]:
         """One invalid pair fails a whole submission, so a refused submission is bisected."""
         slots = list(dict.fromkeys(slot for product in products for slot in self._slots[product]))
         use_counts = {self._matrices.get_matrix(slot): self._use_counts[slot.item] for slot in slots}
@@ -247,13 +268,16 @@ class BatchRunner:
         except InvalidInputError as error:
             is_retriable = isinstance(error, NotFoundError) and attempt_count < _MAX_UPLOAD_ATTEMPT_COUNT
             if is_retriable and any([self._matrices.restore_if_deleted(slot) for slot in slots]):  # noqa: C419
-                return self._submit_products(products, attempt_count + 1)
+                return self._submit_products(products, unpacked, attempt_count + 1)
             if middle := len(products) // 2:
                 halves = (products[:middle], products[middle:])
-                return self._submit_products(halves[0], attempt_count) | self._submit_products(
-                    halves[1], attempt_count
+                return self._submit_products(halves[0], unpacked, attempt_count) | self._submit_products(
+                    halves[1], unpacked, attempt_count
                 )
-            self._report_delivery(products[0], Delivery(None, str(error)))
+            if isinstance(products[0], PackedProduct):
+                unpacked += products[0].products
+            else:
+                self._report_delivery(products[0], Delivery(None, str(error)))
             self._budget.release()
             return {}
         self._use_counts.subtract(item for product in products for item in product.inputs)
@@ -295,9 +319,7 @@ class BatchRunner:
     def _deliver_product(self, product: Product, job: Job) -> None:
         with self._budget.abort_on_error():
             self._budget.raise_if_aborted()
-            self._matrices.preparer.prepare_job(job, *product.inputs)
-            self._report_delivery(
-                product, deliver_product(self._client, self._plan, self._ledger, product, job)
-            )
+            for member, delivery in self._deliverer.deliver_job(product, job).items():
+                self._report_delivery(member, delivery)
         self._budget.release()
         self._client._connection.schedule(self._stream.forget_job, job.info.run_id)

@@ -17,6 +17,7 @@ from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.matrices import BatchMatrices, Slot, create_name, get_stored_size
 from privmm.client.batch.plan import BatchPlan
 from privmm.client.batch.reporting import PartReporter
+from privmm.client.scoring.preparation import Preparer
 from privmm.errors import InvalidInputError
 from privmm.protocol.batch_api import BatchStatus, PartStatus
 
@@ -33,9 +34,15 @@ class SharedMatrices(BatchMatrices):
     """Up to `spare_bytes` of left factors are kept for parts that are not running."""
 
     def __init__(
-        self, client: "Client", plan: BatchPlan, ledger: Ledger, reporter: PartReporter, spare_bytes: int
+        self,
+        client: "Client",
+        plan: BatchPlan,
+        ledger: Ledger,
+        preparer: Preparer,
+        reporter: PartReporter,
+        spare_bytes: int,
     ) -> None:
-        super().__init__(client, plan, ledger)
+        super().__init__(client, plan, ledger, preparer)
         self._reporter = reporter
         self._spare_bytes = spare_bytes
         self._prefix = f"batch-{plan.shared_id}-"

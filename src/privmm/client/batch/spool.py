@@ -112,6 +112,7 @@ class TextFormatter:
                 **keywords,
             )
             self._ledger.record_output(product, keywords["error_bound"], keywords["fractional_bits"])
+            self._ledger.write_records()
         except InvalidInputError as error:
             failure_cause = str(error)
         keywords_file.delete_file()

@@ -1,5 +1,6 @@
 """An ordered parallel map with a bounded queue."""
 
+import itertools
 import os
 from collections import deque
 from collections.abc import Callable, Generator, Iterable
@@ -13,9 +14,13 @@ _THREAD_COUNT = min(4, os.cpu_count() or 1)
 
 def map_in_threads(function: Callable[[_Input], _Output], items: Iterable[_Input]) -> Generator[_Output]:
     """Yield function(item) in order, with at most one item queued beyond those being processed."""
+    items = iter(items)
+    if len(first_items := list(itertools.islice(items, 2))) < 2:  # A thread costs more than a small file.
+        yield from map(function, first_items)
+        return
     futures: deque[Future[_Output]] = deque()
     with ThreadPoolExecutor(_THREAD_COUNT, "privmm-format") as executor:
-        for item in items:
+        for item in itertools.chain(first_items, items):
             futures.append(executor.submit(function, item))
             if len(futures) > _THREAD_COUNT:
                 yield futures.popleft().result()

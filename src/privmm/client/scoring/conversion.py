@@ -78,31 +78,31 @@ class ScoreConverter:
             self._convert_tile(block[start : start + height], scores[start : start + height])
         return scores
 
-    def find_refusal(self, columns: slice) -> Refusal | None:
+    def find_refusal(self) -> Refusal | None:
         """Call it after the last block."""
         if not self.may_refuse:
             return None
-        tolerance, max_bounds = self._settings.tolerance, self._max_bounds[columns]
+        tolerance, max_bounds = self._settings.tolerance, self._max_bounds
         if tolerance is None:
-            limits = RELATIVE_LIMIT * compute_spreads(np.concatenate(self._samples)[:, columns])
+            limits = RELATIVE_LIMIT * compute_spreads(np.concatenate(self._samples))
         else:
             limits = np.full(len(max_bounds), tolerance)
         if (max_bounds <= limits).all():
             return None
-        check = LimitCheck(len(limits), columns.start)
+        check = LimitCheck()
         for rows, bitmaps in self._bitmaps:
             row_limits = np.tile(limits, (rows.stop - rows.start, 1))
             if tolerance is None and self._offsets is not None:
-                is_small, is_zero = np.unpackbits(bitmaps, axis=2, count=len(self._max_bounds))[..., columns]
+                is_small, is_zero = np.unpackbits(bitmaps, count=2 * row_limits.size).reshape(
+                    2, *row_limits.shape
+                )
                 # Rare codes may give no spread, and the rows that have none of them may score exactly 0.
-                code_limits = RELATIVE_LIMIT * self._offsets.code_effects[columns]
+                code_limits = RELATIVE_LIMIT * self._offsets.code_effects
                 row_limits = np.where(is_small, np.where(limits > 0, limits, is_zero * code_limits), np.inf)
-            check.add_rows(
-                np.arange(rows.start, rows.stop), self._compute_bounds(rows)[:, columns], row_limits
-            )
+            check.add_rows(np.arange(rows.start, rows.stop), self._compute_bounds(rows), row_limits)
         if not check.max_ratio:
             return None
-        is_curable = (self._constant_bounds[columns] <= limits / 2).all() and (
+        is_curable = (self._constant_bounds <= limits / 2).all() and (
             tolerance is not None or check.max_ratio <= _MAX_RELIABLE_RATIO
         )
         more_bits = self._settings.suggest_precision(4 * check.max_ratio) if is_curable else None
@@ -120,7 +120,7 @@ class ScoreConverter:
             scores += self._offsets.values
         if self.may_refuse:
             is_small = self._compute_bounds(rows) >= RELATIVE_LIMIT * np.abs(scores)
-            self._bitmaps.append((rows, np.packbits([is_small, integers == 0], axis=2)))
+            self._bitmaps.append((rows, np.packbits([is_small, integers == 0])))
 
     def _compute_bounds(self, rows: slice) -> Floats:
         return np.asarray(np.outer(self._row_units[rows], self._column_bounds) + self._constant_bounds)

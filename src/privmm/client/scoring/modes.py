@@ -11,6 +11,7 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
+from privmm.chunks.manifests import Matrix
 from privmm.client.scoring.factors import Factor, iterate_blocks
 from privmm.client.scoring.options import ScoringOptions
 from privmm.client.scoring.scaling import IntegerRange
@@ -54,25 +55,35 @@ class Mode:
     ) -> None:
         self._scoring = scoring
         free_factors = [factor for factor in (*weights, *features) if factor.declared_bits is None]
-        self._has_decimals = scoring.allows_scaling and (
+        self.has_decimals = scoring.allows_scaling and (
             scoring.has_precision_bits or any(map(_has_decimal_type, free_factors))
         )
         # Workers can decode a public input, so its scaling must not depend on the private values.
         is_visible = scoring.result_bits is None and any(factor.options["public"] for factor in free_factors)
-        self.is_scaled = self._has_decimals and (
+        self.is_scaled = self.has_decimals and (
             scoring.has_precision_bits
             or is_visible
             or not self._are_products_exact(features, weights, free_factors)
         )
         self._are_all_free = len(free_factors) == len(features) + len(weights)
         self.scales_every_input = self.is_scaled and self._are_all_free
+        # The coordinator judges declared bits, and the rounding of an uploaded input, for a whole job.
+        self.checks_columns_separately = (
+            (self._are_all_free or not self.has_decimals)
+            and scoring.result_bits is None
+            and not any(
+                isinstance(factor.source, Matrix) or factor.options["fractional_bits"] is not None
+                for factor in (*features, *weights)
+            )
+        )
+        """Whether no column of weights can change the verdict on another. It depends on no values."""
         if self.is_scaled and scoring.result_bits is not None:
             raise InvalidInputError(
                 "result_bits needs fixed-point inputs: set fractional_bits, or lower precision_bits instead"
             )
 
     def get_result_bits(self, features: Factor, weights: Factor, inner_count: int) -> int | None:
-        if self._scoring.result_bits is not None or not self._has_decimals:
+        if self._scoring.result_bits is not None or not self.has_decimals:
             return self._scoring.result_bits
         if self.is_scaled and not self._fills_primes(self._scoring.precision_bits, inner_count):
             return None
@@ -99,7 +110,7 @@ class Mode:
 
     def get_min_value_bits(self, factor: Factor, column_count: int) -> int:
         """An input that other values would have had scaled keeps that width, and so the same primes."""
-        if self.is_scaled or not self._has_decimals or self._scoring.result_bits or factor.declared_bits:
+        if self.is_scaled or not self.has_decimals or self._scoring.result_bits or factor.declared_bits:
             return 1
         is_deep = factor.side == "features" and column_count > MAX_BLOCK_INNER
         return _MAX_SCALED_VALUE_BITS if is_deep and self._are_all_free else self._scoring.precision_bits

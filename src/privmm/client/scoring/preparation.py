@@ -94,7 +94,7 @@ class Preparer:
         """Return a key that is equal for features that can share their weights' matrices."""
         if not self.is_active:
             return ""
-        layout = self._get_layout(features)
+        layout = self.get_layout(features)
 
         def compute_variant() -> str:
             scale_id = compute_scale_id(self._get_factors(layout))
@@ -109,7 +109,7 @@ class Preparer:
         """Give `job` what the conversion of its product to scores needs."""
         offsets = None
         if self.mode.scales_every_input:
-            offsets = self._get_scales(self._get_layout(features)).offsets.get((features, weights))
+            offsets = self._get_scales(self.get_layout(features)).offsets.get((features, weights))
         suggest_precision = functools.partial(self.mode.suggest_precision, job.info.shape[1])
         job.score_settings = ScoreSettings(self._scoring.tolerance, offsets, suggest_precision)
 
@@ -125,17 +125,31 @@ class Preparer:
                 source.read_floats = functools.partial(self._read_floats, factor, features)
             yield source
 
+    def prepare_weights(self, weights: Factor, features: Factor) -> FixedWeights:
+        """Return `weights` in memory, with a row for each of the features in order."""
+        layout = self.get_layout(features)
+        factors = self._get_factors(layout)
+        source, values = self.read_weights(weights, layout)
+        if self._is_scaled(weights):
+            values = values if factors is None else clear_intercept(values, self._scoring)
+            return ScaledWeights(source, values, factors, self.mode.get_integer_range(len(values)))
+        prepared = FixedWeights(source, values)
+        prepared.value_bits = max(
+            source.value_bits, self.mode.get_min_value_bits(weights, source.column_count)
+        )
+        return prepared
+
     @contextlib.contextmanager
     def _open_features(self, features: Factor) -> Iterator[UploadSource]:
         is_scaled, intercept = self._is_scaled(features), self._scoring.intercept
-        factors = self._get_factors(self._get_layout(features)) if self.is_active else None
+        factors = self._get_factors(self.get_layout(features)) if self.is_active else None
         centres = None if factors is None else self._get_profile(features).centres
         with features.open_source(is_scaled) as source:
             if not self.is_active:
                 yield UploadSource(source)
             elif self._create_layout(
                 UploadSource(source).get_labels(), source.column_count
-            ) != self._get_layout(features):
+            ) != self.get_layout(features):
                 raise InvalidInputError("the features changed while they were read")
             elif is_scaled:
                 limits = self.mode.get_integer_range(source.column_count + (intercept is not None))
@@ -149,14 +163,7 @@ class Preparer:
             with weights.open_source() as source:
                 yield UploadSource(source)
             return
-        layout = self._get_layout(features)
-        factors = self._get_factors(layout)
-        source, values = self._read_weights(weights, layout)
-        if self._is_scaled(weights):
-            values = values if factors is None else clear_intercept(values, self._scoring)
-            yield ScaledWeights(source, values, factors, self.mode.get_integer_range(len(values)))
-        else:
-            yield FixedWeights(source, values)
+        yield self.prepare_weights(weights, features)
 
     def _memoize(self, key: object, compute: Callable[[], ResultT]) -> ResultT:
         with self._lock:
@@ -184,35 +191,40 @@ class Preparer:
         )
         return self._layouts.setdefault(layout, layout)
 
-    def _get_layout(self, features: Factor) -> Layout:
+    def get_layout(self, features: Factor) -> Layout:
         return self._memoize(
             ("layout", features), lambda: self._create_layout(*features.read_labels(self._connection))
         )
 
     def _read_floats(self, factor: Factor, features: Factor) -> Floats:
         if factor.side == "weights" and self.is_active:
-            return self._align_weights(factor, self._get_layout(features), as_float=True)[1]
+            return self._align_weights(factor, self.get_layout(features), as_float=True)[1]
         with factor.open_source(as_float=True) as source:
             return read_values(FixedFeatures(source, self._scoring.intercept))
 
     def _align_weights(
-        self, weights: Factor, layout: Layout, as_float: bool
+        self, weights: Factor, layout: Layout, as_float: bool, max_column_count: int | None = None
     ) -> tuple[MatrixSource, NDArray[Any]]:
         with weights.open_source(as_float) as source:
+            if max_column_count is not None and not 0 < source.column_count <= max_column_count:
+                raise InvalidInputError(f"the weights do not have 1 to {max_column_count} columns")
             values = read_values(source)
         labels = UploadSource(source).get_labels()
         return source, align_weights(
             layout.create_labels(), layout.column_count, labels, values, self._scoring
         )
 
-    def _read_weights(self, weights: Factor, layout: Layout) -> tuple[MatrixSource, NDArray[Any]]:
-        """The choice of scales reads every model before its upload does, so small ones are cached."""
+    def read_weights(
+        self, weights: Factor, layout: Layout, max_column_count: int | None = None
+    ) -> tuple[MatrixSource, NDArray[Any]]:
+        """Packing and the choice of scales read a model before its upload does, so small ones are cached."""
         if (cached := self._cached_weights.get((weights, layout))) is not None:
             return cached
-        source, values = self._align_weights(weights, layout, self._is_scaled(weights))
+        source, values = self._align_weights(weights, layout, self._is_scaled(weights), max_column_count)
         with self._lock:
             self._cached_bytes += values.nbytes
-            if self.mode.scales_every_input and self._cached_bytes <= _MAX_CACHED_WEIGHT_BYTES:
+            is_reused = self.mode.scales_every_input or max_column_count is not None
+            if is_reused and self._cached_bytes <= _MAX_CACHED_WEIGHT_BYTES:
                 self._cached_weights[weights, layout] = source, values
         return source, values
 
@@ -229,14 +241,14 @@ class Preparer:
         def read_models() -> Iterator[Model]:
             for weights in self._weights:
                 with contextlib.suppress(InvalidInputError):
-                    source, values = self._read_weights(weights, layout)
+                    source, values = self.read_weights(weights, layout)
                     yield Model(weights, values, not source.max_rounding_error)
 
         def read_scales() -> SharedScales:
             cohorts = {}
             for features in self._features:
                 with contextlib.suppress(InvalidInputError):
-                    if self._get_layout(features) is layout:
+                    if self.get_layout(features) is layout:
                         cohorts[features] = self._get_profile(features)
             inner_count = layout.column_count + (self._scoring.intercept is not None)
             return choose_scales(self._scoring, inner_count, cohorts, len(self._weights), read_models)

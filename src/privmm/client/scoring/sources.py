@@ -91,7 +91,7 @@ class ScaledFeatures(FixedFeatures):
         height = 1 + _TILE_ENTRY_COUNT // max(1, self.column_count)
         for block in super().iterate_blocks(row_count):
             tiles = [block[start : start + height] for start in range(0, len(block), height)]
-            results = list((map_in_threads if len(tiles) > 1 else map)(self._round_tile, tiles))
+            results = list(map_in_threads(self._round_tile, tiles))
             self._exponents += b"".join(exponents.tobytes() for _, exponents in results)
             yield np.concatenate([integers for integers, _ in results])
 
@@ -118,10 +118,10 @@ class FixedWeights(UploadSource):
     def __init__(self, source: MatrixSource, values: NDArray[Any]) -> None:
         super().__init__(source)
         self.row_count = len(values)
-        self._values = values
+        self.values = values
 
     def iterate_blocks(self, row_count: int) -> Iterator[NDArray[Any]]:
-        return (self._values[start : start + row_count] for start in range(0, len(self._values), row_count))
+        return (self.values[start : start + row_count] for start in range(0, len(self.values), row_count))
 
     def get_labels(self) -> Labels:
         return Labels(column_names=self.source.column_names)

@@ -181,7 +181,7 @@ class _Weights:
         if b.matrix.underflow and not b.matrix.underflow.has_zeroed_column:
             bounds[:, self._nonzero_counts == 0] = 0
         limits = limits if tolerance is None else np.full_like(bounds, tolerance)
-        check, error_bound = LimitCheck(len(column_units)), float(bounds.max())
+        check, error_bound = LimitCheck(), float(bounds.max())
         check.add_rows(rows, bounds, limits)
         if not check.max_ratio:
             return Verdict(error_bound)

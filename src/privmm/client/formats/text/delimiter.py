@@ -30,7 +30,9 @@ def detect_delimiter(lines: Sequence[str], options: ReadSettings) -> str:
         return cells if len(cells) > 1 else []
 
     def compute_score(delimiter: str) -> tuple[int, bool, bool]:
-        has_values = [not all(map(is_label, split_line(line, delimiter))) for line in lines]
+        has_values = [
+            delimiter in line and not all(map(is_label, split_line(line, delimiter))) for line in lines
+        ]
         header_index = has_values.index(True) - 1 if any(has_values) else len(lines) - 1
         splits_header = header_index >= 0 and bool(split_line(lines[header_index], delimiter))
         return (
