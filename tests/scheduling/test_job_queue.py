@@ -1,4 +1,10 @@
-from privmm.scheduling.job_queue import MAX_RUNNING_JOB_COUNT, JobQueue, get_size_class
+from types import SimpleNamespace
+
+import pytest
+
+from privmm.coding.parameters import Code
+from privmm.scheduling.job_queue import MAX_RUNNING_JOB_COUNT, JobQueue, get_size_class, should_group_by_b
+from tests.coding.pipeline import create_layout
 
 LARGE, SMALL, TINY = (10_000, 1000, 100), (1000, 100, 100), (10, 10, 10)
 
@@ -27,6 +33,19 @@ def test_jobs_with_the_same_larger_input_run_together():
         queue = JobQueue()
         add_jobs(queue, ["ax", "bx", "by", "ay"], shape)
         assert start_jobs(queue) == expected
+
+
+@pytest.mark.parametrize(
+    ("a_count", "b_count", "expected"),
+    [(2, 6, ["ax", "bx", "ay", "by"]), (2, 3, ["ax", "ay", "bx", "by"]), (16, 6, ["ax", "ay", "bx", "by"])],
+    ids=["only the As fit", "the Bs fit", "neither fit"],
+)
+def test_a_grid_passes_over_the_side_that_fits_the_caches(a_count, b_count, expected):
+    layout = create_layout(Code(27, 1, 2, 30, 30, 4), (0, 30_000), (0, 2000), (0, 4000))  # 18 and 32 MB.
+    fleet, queue = SimpleNamespace(worker_memory_bytes=180e6, worker_cache_bytes=180e6), JobQueue()
+    for name in ["ax", "ay", "bx", "by"]:
+        queue.add_job(name, LARGE, tuple(name), "r", None, should_group_by_b(layout, a_count, b_count, fleet))
+    assert start_jobs(queue) == expected
 
 
 def test_requests_with_the_same_input_take_turns():

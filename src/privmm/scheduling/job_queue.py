@@ -8,6 +8,9 @@ from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from privmm.coding.parameters import Layout
+from privmm.planning.cost_model import FleetSummary
+
 MAX_RUNNING_JOB_COUNT = 64
 """In each lane. Their shares are sent ahead, so this covers the jobs of a cohort and some of the next."""
 _MAX_EXPRESS_MACS = 1 << 22
@@ -23,8 +26,21 @@ def get_size_class(shape: tuple[int, int, int]) -> int:
     return 1 + int(math.log(max(1.0, mac_count / _MAX_EXPRESS_MACS), 8))
 
 
+def should_group_by_b(layout: Layout, a_count: int, b_count: int, fleet: FleetSummary) -> bool:
+    """Whether a grid of `a_count` by `b_count` matrices should pass over all As for each B.
+
+    Otherwise it passes over all Bs for each A, and sends again what the caches do not hold.
+    """
+    a_bytes, b_bytes = layout.a.resident_bytes, layout.b.resident_bytes
+    return (
+        not layout.a.transposed
+        and a_bytes + b_count * b_bytes > fleet.worker_cache_bytes
+        and a_count * a_bytes + 2 * b_bytes <= fleet.worker_memory_bytes
+    )
+
+
 class Position(NamedTuple):
-    """Jobs with the same larger input run together, and the requests that have it take turns."""
+    """Jobs with the same input, by default the larger, run together. The requests that have it take turns."""
 
     size_class: int
     matrix_sequence: int
@@ -84,8 +100,9 @@ class JobQueue:
         input_ids: tuple[str, str],
         request: Hashable,
         owner: Hashable,
+        groups_by_b: bool = False,
     ) -> None:
-        matrix_id, size_class = input_ids[shape[0] < shape[2]], get_size_class(shape)
+        matrix_id, size_class = input_ids[groups_by_b or shape[0] < shape[2]], get_size_class(shape)
         matrix = self._matrices.setdefault(matrix_id, _Matrix(next(self._sequence)))
         jobs = matrix.requests.setdefault(request, _Request(next(self._sequence)))
         jobs.job_count += 1

@@ -181,7 +181,7 @@ class Dispatcher:
             self._add_job(record)
 
     def _add_job(self, record: JobRecord) -> None:
-        job = self._table.add_job(record)
+        job = self._table.add_job(record, self._planner.should_group_by_b(record))
         for result in job_records.list_results(self._catalog, record):
             job.add_result(result)
         for matrix_id in (record.a_id, record.b_id):

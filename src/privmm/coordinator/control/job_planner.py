@@ -19,6 +19,7 @@ from privmm.metadata.records import ExclusionRecord, JobRecord, MatrixRecord, Pl
 from privmm.planning import planner
 from privmm.planning.cost_model import FleetSummary
 from privmm.planning.factors import create_factor
+from privmm.scheduling import job_queue
 from privmm.scheduling.fleet import summarize_fleet
 
 _MIN_REMAINING_LIFETIME = 0.25
@@ -31,6 +32,8 @@ class JobPlanner:
     def __init__(self, context: Context, sharings: SharingIndex) -> None:
         self._config, self._catalog, self._sharings = context.config, context.catalog, sharings
         self._batch_codes = OrderedDict[Hashable, planner.BatchCode]()
+        self._last_grouping = (0.0, False)
+        """The submission time of a request, and its result of `should_group_by_b`."""
         self._report: FleetReport | None = None
         self._holder_ids: set[bytes] = set()
         self.usable_count = 0
@@ -56,15 +59,37 @@ class JobPlanner:
 
     def estimate_new_batch_duration(self, job: JobRecord) -> float:
         """Return the seconds that the job's batch would take, or 0 if the batch has its code already."""
-        if job.plan or 0 in job.shape or self._get_batch_key(job) in self._batch_codes:
+        if job.plan or self._get_batch_key(job) in self._batch_codes or not (trial := self._try_plan(job)):
             return 0.0
-        problem = self._build_problem(job, self._list_usable_sets(job, ()), has_reported_block=False)
-        try:
-            return (
-                problem.job_count * planner.plan_product(problem, self.summarize_fleet()).estimate.healthy_s
+        problem, choice = trial
+        return problem.job_count * choice.estimate.healthy_s
+
+    def should_group_by_b(self, job: JobRecord) -> bool:
+        """Whether the job belongs to a grid whose Bs exceed the workers' caches, while its As fit."""
+        a_count, b_count = job.b_use_count, job.a_use_count
+        if min(a_count, b_count) < 2:
+            return False
+        # The first job of a request decides for all, so a request of many shapes costs one plan here.
+        if self._last_grouping[0] != job.submitted_at:
+            trial = self._try_plan(job)
+            # On slow links, the jobs of one A advance together instead.
+            groups_by_b = (
+                trial is not None
+                and trial[1].estimate.limit != "link"
+                and job_queue.should_group_by_b(trial[1].layout, a_count, b_count, self.summarize_fleet())
             )
+            self._last_grouping = job.submitted_at, groups_by_b
+        return self._last_grouping[1]
+
+    def _try_plan(self, job: JobRecord) -> tuple[planner.Problem, planner.Choice] | None:
+        """Return what the job's plan would be now, if it can have one."""
+        if 0 in job.shape or not self.usable_count:
+            return None
+        try:
+            problem = self._build_problem(job, self._list_usable_sets(job, ()), has_reported_block=False)
+            return problem, planner.plan_product(problem, self.summarize_fleet())
         except Exception:  # `plan_job` raises it again, and fails the job.
-            return 0.0
+            return None
 
     def get_min_worker_count(self, job: JobRecord) -> int:
         return planner.get_min_recovery_threshold(*map(self._get_mask_count, self._get_inputs(job)))

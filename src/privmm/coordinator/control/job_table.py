@@ -58,11 +58,16 @@ class JobTable:
         self.may_start = asyncio.Event()
         self.on_stop: Callable[[JobRecord], None] = lambda record: None
 
-    def add_job(self, record: JobRecord) -> ActiveJob:
+    def add_job(self, record: JobRecord, groups_by_b: bool = False) -> ActiveJob:
         job = self.jobs[record.run_id] = ActiveJob(record)
         self.consumer_job_counts[record.consumer_id] += 1
         self.queue.add_job(
-            record.run_id, record.shape, (record.a_id, record.b_id), record.submitted_at, record.consumer_id
+            record.run_id,
+            record.shape,
+            (record.a_id, record.b_id),
+            record.submitted_at,
+            record.consumer_id,
+            groups_by_b,
         )
         self.may_start.set()
         return job
