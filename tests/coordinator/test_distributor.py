@@ -40,6 +40,9 @@ class Session:
     def get_bytes_in_transit(self):
         return self.buffered_bytes
 
+    def get_min_round_trip_s(self):
+        return 0.0
+
     def send_payload(self, message, payload):
         coefficients = SHARING.build_coefficients(SOURCE, message.tile_index)
         assert bytes(payload) == SHARING.encode_tile(coefficients, [self.identity.point]).tobytes()
@@ -68,7 +71,7 @@ async def start_transfer(sessions, memory_bytes=1 << 30, refused_sessions=()):
     distributor = Distributor(
         table, Mock(add_holders=add_holders), segments, memory_bytes, Counters(), Mock(), Mock()
     )
-    distributor.send_segment(SendSegment(Mock(), spec, list(table.active), 1, LINK_BYTES_PER_SECOND))
+    distributor.send_segment(SendSegment(Mock(), spec, list(table.active), 1, LINK_BYTES_PER_SECOND, 5e8))
     await wait_until_async(lambda: all(item.tiles == TILES for item in sessions if item.is_writable))
     return distributor, builds
 
@@ -134,12 +137,17 @@ async def test_silent_workers_do_not_hold_the_window(clock):
     await asyncio.wait_for(waiter, 30)
 
 
-async def test_slower_links_get_more_tiles_in_transit(clock):
-    counts = []
-    for link_bytes_per_second in (1e9, 1e7):
-        window = SendWindow()
-        window.set_link_rate(link_bytes_per_second)
-        sessions, waiter = await fill_window(window)
-        waiter.cancel()
-        counts.append(len(sessions))
-    assert 1 < counts[0] < counts[1]
+async def count_tiles_in_transit(shard_bytes_per_second, link_bytes_per_second, round_trips_s):
+    window = SendWindow()
+    workers = [SimpleNamespace(get_min_round_trip_s=lambda value=value: value) for value in round_trips_s]
+    window.set_rates(shard_bytes_per_second, link_bytes_per_second, workers)
+    sessions, waiter = await fill_window(window)
+    waiter.cancel()
+    return len(sessions)
+
+
+async def test_the_window_fills_the_link_of_the_shard_and_no_more(clock):
+    assert await count_tiles_in_transit(1e8, 1e9, [0.001] * 10) <= 3
+    assert await count_tiles_in_transit(1e8, 1e9, [0.001] * 9 + [10.0]) <= 3, "one worker enlarges the window"
+    assert await count_tiles_in_transit(1e8, 1e7, [0.001] * 10) >= 1e8 / 1e7
+    assert await count_tiles_in_transit(1e8, 1e9, [0.08] * 10) >= 1e8 * 0.08 / TILE_BYTES

@@ -16,6 +16,7 @@ from cryptography.hazmat.bindings.openssl.binding import Binding
 
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.protocol import tls_sockets, tls_transport
+from privmm.protocol.connection import Connection
 from privmm.protocol.identity import (
     CA_FILE_NAME,
     create_client_context,
@@ -243,6 +244,16 @@ async def test_no_memoryview_stays_exported_to_openssl(credentials, recorder_typ
     export_type = type(Binding.ffi.from_buffer(b""))
     exporters = gc.get_referents(*(item for item in gc.get_objects() if type(item) is export_type))
     assert exporters and not any(isinstance(item, memoryview) for item in exporters)
+
+
+@run_on_both_loops
+async def test_a_connection_reports_its_round_trip(credentials):
+    client, _ = await connect_pair(credentials)
+    connection = Connection(None)
+    connection.connection_made(client.transport)
+    assert 0 < connection.get_min_round_trip_s() < 1
+    connection.abort()
+    assert connection.get_min_round_trip_s() == 0
 
 
 @run_on_both_loops

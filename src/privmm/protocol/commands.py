@@ -64,6 +64,7 @@ class SendSegment(Message, frozen=True):
     size_class: int
     link_bytes_per_second: float
     """Of a typical worker."""
+    shard_bytes_per_second: float
 
 
 class PlaceSegments(Message, frozen=True):

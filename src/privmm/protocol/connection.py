@@ -21,6 +21,7 @@ _PREFIX = struct.Struct("<II")
 _STAGING_BYTES = 1 << 14
 _WRITE_HIGH_WATER_BYTES = 1 << 18
 _SIOCOUTQNSD = 0x894B
+_TCP_INFO_MIN_RTT = struct.Struct("=148xI")  # tcpi_min_rtt of `struct tcp_info`, in microseconds.
 _TLS_RECORD_BYTES = 1 << 14
 _MAX_WAKEUP_BYTES = 1 << 19
 _DEFERRED_FLUSH_S = 0.1
@@ -97,6 +98,13 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
         queued_bytes = self._read_queue_size(termios.TIOCOUTQ)
         is_in_network = queued_bytes and queued_bytes > self._read_queue_size(_SIOCOUTQNSD)
         return self.transport.get_write_buffer_size() + queued_bytes if is_in_network else 0
+
+    def get_min_round_trip_s(self) -> float:
+        """Return the shortest recent round trip that the kernel has seen, or 0 for a closed connection."""
+        if self._tcp_socket is None or self.transport.is_closing():
+            return 0.0
+        info = self._tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_MIN_RTT.size)
+        return float(_TCP_INFO_MIN_RTT.unpack(info.ljust(_TCP_INFO_MIN_RTT.size, b"\0"))[0]) / 1e6
 
     def _read_queue_size(self, request: int) -> int:
         if self._tcp_socket is None or self.transport.is_closing():

@@ -123,8 +123,8 @@ class SegmentDispatcher:
         if share.run and (keys := self._fleet.list_keys(workers)):
             size_bytes = share.spec.packed_bytes * len(keys) // len(share.segments)
             self._fleet.shards[segment.shard].queued_bytes += size_bytes
-            rate = self._fleet.pace.link_bytes_per_second
-            command = SendSegment(share.run, segment, keys, share.size_class, rate)
+            rates = self._fleet.pace.link_bytes_per_second, self._fleet.shard_bytes_per_second
+            command = SendSegment(share.run, segment, keys, share.size_class, *rates)
             self._outbox.send_to_shard(segment.shard, command)
 
     def _announce_segments(self, share: Share) -> None:

@@ -96,7 +96,9 @@ class Distributor:
 
     def send_segment(self, command: SendSegment) -> None:
         spec = command.segment
-        self._window.set_link_rate(command.link_bytes_per_second)
+        self._window.set_rates(
+            command.shard_bytes_per_second, command.link_bytes_per_second, self._sessions.active.values()
+        )
         if spec not in self._transfers:
             transfer = self._transfers[spec] = _Transfer(command, next(self._sequence))
             transfer.task = asyncio.create_task(self._run_transfer(transfer))

@@ -1,16 +1,19 @@
 """Bounds the share bytes that a shard has in the network, across all its connections.
 
 TCP bounds each connection alone. Hundreds of them together queue seconds of data on a coordinator's link,
-ahead of etcd's heartbeats, and its lease expires. See journal/share-waves.md.
+ahead of etcd's heartbeats, and its lease expires. Even a short queue starves the streams of products, because
+a saturated link divides its rate among the busy connections. See journal/data-path.md.
 """
 
 import asyncio
+import random
+import statistics
 import time
+from collections.abc import Collection
 
 from privmm.coordinator.sessions import WorkerSession
-from privmm.scheduling.tuning import SHARD_BYTES_PER_SECOND
 
-_MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 4 << 20, 12 << 20
+_MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 1 << 20, 12 << 20
 _TYPICAL_TILE_BYTES = 1 << 19
 _MIN_TRANSFER_BYTES = 1 << 13
 _MIN_POLL_INTERVAL_S, _MAX_POLL_INTERVAL_S = 0.004, 0.025
@@ -18,7 +21,10 @@ _REFILL_FRACTION = 2 / 3
 """A full window takes tiles again once it has drained to this. Each poll costs system calls for every tile in
 transit, so the interval adapts until one poll finds the window between this and half of it."""
 _MAX_TRANSFER_S = 0.4
-"""A tile that takes longer is on a slow or silent worker's link, and no longer counts."""
+_MIN_BYTES_PER_SECOND = 1e7
+"""A tile no longer counts after _MAX_TRANSFER_S, or after the time that the whole window takes at this rate.
+So workers that are slow or silent, by accident or on purpose, cannot hold a shard below it."""
+_ROUND_TRIP_SAMPLE_COUNT = 15
 
 
 class SendWindow:
@@ -28,9 +34,14 @@ class SendWindow:
         self._poll_interval_s = _MIN_POLL_INTERVAL_S
         self._poll_lock = asyncio.Lock()
 
-    def set_link_rate(self, link_bytes_per_second: float) -> None:
-        """Use no more connections than fill the link, because etcd and the clients get one's share of it."""
-        size_bytes = int(_TYPICAL_TILE_BYTES * SHARD_BYTES_PER_SECOND / link_bytes_per_second)
+    def set_rates(
+        self, shard_bytes_per_second: float, link_bytes_per_second: float, sessions: Collection[WorkerSession]
+    ) -> None:
+        """Allow what the shard sends while one tile is in transit without queueing. More would only queue."""
+        sample = random.sample(list(sessions), min(len(sessions), _ROUND_TRIP_SAMPLE_COUNT))
+        round_trip_s = statistics.median([session.get_min_round_trip_s() for session in sample] or [0.0])
+        transit_s = _TYPICAL_TILE_BYTES / link_bytes_per_second + round_trip_s + _MIN_POLL_INTERVAL_S
+        size_bytes = int(shard_bytes_per_second * transit_s)
         self._limit_bytes = min(max(size_bytes, _MIN_WINDOW_BYTES), _MAX_WINDOW_BYTES)
 
     async def wait_for_room(self) -> None:
@@ -53,7 +64,7 @@ class SendWindow:
         self._size_bytes += size_bytes
 
     def _update_transfers(self) -> None:
-        since = time.monotonic() - _MAX_TRANSFER_S
+        since = time.monotonic() - min(_MAX_TRANSFER_S, self._limit_bytes / _MIN_BYTES_PER_SECOND)
         self._transfers = [
             (session, remaining_bytes, sent_at)
             for session, size_bytes, sent_at in self._transfers
