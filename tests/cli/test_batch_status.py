@@ -1,6 +1,7 @@
 """The commands tell what became of each product of a batch."""
 
 import json
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -74,6 +75,16 @@ def test_rerun_with_nothing_to_compute_resolves_a_batch_once_the_cluster_answers
     assert "repaired" not in str(client.get_cluster_status().batch_problems)
     client.run_batch("features", "weights", "scores", name="repaired")
     assert client.get_batch_status(batch_id) == status
+
+
+def test_exit_in_a_consumer_ends_the_batch_as_interrupted(client):
+    def exit_process(product, blocks):
+        sys.exit(3)
+
+    features = {f"c{index}": np.full((2, 2), index) for index in range(40)}
+    with pytest.raises(SystemExit, match="3"):
+        client.run_batch(features, {"w": [[1], [1]]}, consumer=exit_process)
+    assert client.list_batches()[-1].state == "incomplete"
 
 
 def test_interrupted_batch_counts_the_outputs_whose_jobs_it_did_not_delete(client, monkeypatch):

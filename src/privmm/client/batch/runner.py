@@ -107,7 +107,8 @@ class BatchRunner:
                     groups.submit(self._run_group, index, unsubmitted, adoption, previous_turn, turn)
                 )
                 previous_turn = turn
-            _wait_for_all(futures)
+            wait(futures, return_when=FIRST_EXCEPTION)
+            self._budget.raise_if_aborted()  # The first error, which the others only follow from.
         except BaseException:
             self._budget.abort(CancelledError())
             # A request that is cut off could create its jobs after the caller has cleaned up.

@@ -50,8 +50,8 @@ class BlockStream:
             self.abort(errors.exceptions[0])
 
     def abort(self, error: BaseException) -> None:
-        """Make every wait raise `error`."""
-        self._error = self._error or error
+        """Make every wait raise `error`. A SystemExit or KeyboardInterrupt would end the event loop."""
+        self._error = self._error or (error if isinstance(error, Exception) else PrivmmError(repr(error)))
         self._announce_change()
 
     def watch_jobs(self, run_ids: Collection[str]) -> None:
