@@ -51,7 +51,7 @@ def parse_arguments(**defaults):
     add("--downloads", type=int, default=3, help="products that are downloaded at a time")
     add("--clients", type=int, default=1, help="client machines; each runs this with the same options")
     add("--client-index", type=int, default=0, help="this machine's part of the batch")
-    add("--window", type=int, default=2, help="groups of cohorts on the cluster at once")
+    add("--window", type=int, help="groups of cohorts on the cluster at once")
     add("--result-space", type=SIZE, help="limit on this client's undelivered products, such as 50GB")
     add("--result-bits", type=int, help="the public bound on the products")
     add("--max-value", type=int, help="bound the int16 values, so that the products fit --result-bits")

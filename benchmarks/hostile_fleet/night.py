@@ -31,7 +31,7 @@ class Night(NamedTuple):
     splits: tuple[int, int, int] | None = None
     group_size: int = 1
     """Cohorts that are submitted together, each model against all of them."""
-    window: int = 2
+    window: int = 3
     """Groups on the cluster at once."""
     client_count: int = 8
     client_bytes_per_second: float = 150e6

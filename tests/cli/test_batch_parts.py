@@ -193,7 +193,9 @@ def test_concurrent_parts_upload_once_and_store_at_most_the_window(client, uploa
                 sum(matrix.shape == FEATURES["f0"].shape for matrix in client.list_matrices())
             )
 
-        return client.run_batch(*inputs[index], "scores", part=(index, 3), progress=observe_progress)
+        return client.run_batch(
+            *inputs[index], "scores", part=(index, 3), window=2, progress=observe_progress
+        )
 
     inputs = [save_inputs(f"machine{index}") for index in range(3)]
     with ThreadPoolExecutor(3) as executor:

@@ -48,3 +48,12 @@ def test_groups_follow_from_shapes(tmp_path, monkeypatch, suffix):
 def test_text_that_is_too_long_to_count_is_a_group_of_its_own(tmp_path, monkeypatch):
     monkeypatch.setattr(inputs, "_MAX_COUNTED_ENTRY_COUNT", 1000)
     assert list_group_lengths(tmp_path / "zero", ".csv.gz", np.zeros(SHAPE)) == [1] * 5
+
+
+@pytest.mark.parametrize(("window", "free_cohort_count", "expected"), [(None, 7, 3), (None, 5, 2), (4, 5, 4)])
+def test_the_default_window_follows_the_free_disk(window, free_cohort_count, expected):
+    cohort = np.broadcast_to(np.int8(0), (1 << 20, 1 << 10))
+    features, weights = {f"c{index}": cohort[:] for index in range(5)}, {"w": np.ones((1 << 10, 1), np.int8)}
+    batch_plan = plan.create_plan(features, weights, None, {"consumer": print, "window": window})
+    batch_plan.fit_window(batch_plan.products, free_cohort_count * cohort.size)
+    assert batch_plan.window == expected

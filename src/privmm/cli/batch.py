@@ -45,7 +45,9 @@ _INPUT_DIRECTORY = PathOrUrlType(exists=True, file_okay=False)
 )
 @click.option("--name", help="Shown by `batch list`. The parts of a batch must agree on it.")
 @add_option(
-    "--window", type=POSITIVE_INTEGER, default=2, help="Groups of feature files on the cluster at once."
+    "--window",
+    type=POSITIVE_INTEGER,
+    help="Groups of feature files on the cluster at once. Default: 3, or 2 on small disks.",
 )
 @add_option(
     "--result-space",

@@ -16,14 +16,19 @@ def get_result_size(shape: tuple[int, int]) -> int:
     return 8 * shape[0] * shape[1]
 
 
-def choose_result_limit(status: ClusterStatus, input_bytes: int) -> int:
-    """Return half of what the cluster can still store beside `input_bytes` of inputs."""
+def get_free_bytes(status: ClusterStatus) -> float:
+    """Return the size of the matrices that the cluster can still store, with all their copies."""
     coordinators = [info for info in status.coordinators if info.is_reachable and not info.is_retiring]
     # Coordinators on one host may share a disk. Chunks are spread evenly, so the fullest disk is the limit.
     host_count = len({info.endpoint.host for info in coordinators})
     free_bytes = host_count * min((info.disk_free_bytes for info in coordinators), default=0)
     copy_count = 2 if len(status.coordinators) > 1 else 1
-    return max(0, int(_FREE_DISK_FRACTION * (free_bytes / copy_count - input_bytes)))
+    return free_bytes / copy_count
+
+
+def choose_result_limit(status: ClusterStatus, input_bytes: int) -> int:
+    """Return half of what the cluster can still store beside `input_bytes` of inputs."""
+    return max(0, int(_FREE_DISK_FRACTION * (get_free_bytes(status) - input_bytes)))
 
 
 class JobBudget:

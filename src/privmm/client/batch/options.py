@@ -46,7 +46,7 @@ class BatchOptions:
         part: (index, count). This client computes the products of every count-th right factor.
         pairs: The (features, weights) names to multiply. The default is every pair.
         name: Shown in listings. The parts of a batch must agree on it.
-        window: The groups of left factors that are on the cluster at once.
+        window: The groups of left factors that are on the cluster at once. None follows the disks.
         result_space: The limit in bytes on products that the cluster stores and does not stream.
         download_count: The stored products that are delivered at once. Streamed ones are not limited.
         expected_use_counts: For inputs that are a Matrix: their uses by this batch and by later jobs.
@@ -59,7 +59,7 @@ class BatchOptions:
     pairs: Collection[tuple[str, str]] | None = None
     name: str | None = None
     deadline_s: float = DEFAULT_DEADLINE_S
-    window: int = 2
+    window: int | None = None
     result_space: int | None = None
     download_count: int = 2
     expected_use_counts: Mapping[Matrix, int] = dataclasses.field(default_factory=dict)

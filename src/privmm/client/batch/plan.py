@@ -20,6 +20,8 @@ from privmm.protocol.api import MAX_NAME_LENGTH, MAX_REQUEST_JOB_COUNT
 GROUP_BYTES = 1 << 30
 """Left factors are uploaded and submitted in groups of about this size. A later group's upload overlaps
 an earlier group's jobs."""
+_DEFAULT_WINDOW = 3
+"""One group is computed, the shares of the next are sent, and a third is uploaded over the busy links."""
 _MAX_FILE_NAME_BYTES = 255
 
 
@@ -78,6 +80,7 @@ class BatchPlan:
         self.scoring, self.options = scoring, options
         self.output_directory = None if output_directory is None else parse_location(output_directory)
         self.part_index, self.part_count = options.part
+        self.window = options.window or _DEFAULT_WINDOW
         is_transient = output_directory is None
         listings = (
             InputListing(
@@ -117,12 +120,17 @@ class BatchPlan:
         default = f"{self.features[0].name} and others" if self.part_count > 1 or not directory else directory
         return (self.options.name or str(default).encode(errors="replace").decode())[-MAX_NAME_LENGTH:]
 
+    def fit_window(self, products: Sequence[Product], free_bytes: float) -> None:
+        """Reduce the default window by one group, unless its inputs take at most half of `free_bytes`."""
+        if self.options.window is None and 2 * self.estimate_input_bytes(products) > free_bytes:
+            self.window = _DEFAULT_WINDOW - 1
+
     def estimate_input_bytes(self, products: Sequence[Product]) -> int:
         """Return the size of the inputs that are on the cluster at once: weights, and the largest groups."""
         missing = {product.features for product in products}
         sizes = sorted(group.size_bytes for group in self.groups if not missing.isdisjoint(group.features))
         weight_bytes = sum(item.size_bytes or 0 for item in {product.weights for product in products})
-        return sum(sizes[-self.options.window :]) + weight_bytes * self.part_count
+        return sum(sizes[-self.window :]) + weight_bytes * self.part_count
 
     def count_uses(self, products: Sequence[Product]) -> Counter[Input]:
         """Return the jobs that use each input: those of `products`, and those of the other parts.

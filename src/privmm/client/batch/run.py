@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from typing import TYPE_CHECKING
 
-from privmm.client.batch.budget import choose_result_limit, get_result_size
+from privmm.client.batch.budget import choose_result_limit, get_free_bytes, get_result_size
 from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.delivery import Delivery
 from privmm.client.batch.ledger import Ledger, open_ledger
@@ -113,6 +113,7 @@ class _Run:
             order_checker = OrderChecker(own_client._connection, plan)
             products = pack_products(uncomputed, preparer, order_checker)
             reporter.update_progress(products_per_job=count_products_per_job(products))
+            plan.fit_window(products, get_free_bytes(status))
             default_limit = choose_result_limit(status, plan.estimate_input_bytes(products))
             limit = plan.options.result_space
             limit = default_limit // plan.part_count if limit is None else limit

@@ -90,7 +90,7 @@ class BatchRunner:
         products_by_features: dict[Input, list[Product]] = {}
         for product in products:
             products_by_features.setdefault(product.features, []).append(product)
-        groups, previous_turn, futures = ThreadPoolExecutor(self._plan.options.window), _Turn(), []
+        groups, previous_turn, futures = ThreadPoolExecutor(self._plan.window), _Turn(), []
         previous_turn.end()
         lease = self._client._connection.start(self._stream.run())
         try:

@@ -58,7 +58,7 @@ class SharedMatrices(BatchMatrices):
         for item in self._plan.groups[group_index].features:
             with contextlib.suppress(InvalidInputError):
                 self._ledger.get_portable_key(item)  # Reads the input while the slowest part catches up.
-        window = self._plan.options.window
+        window = self._plan.window
         if group_index >= window:
             while any(
                 part.progress.group_index + window <= group_index for part in self._list_running_parts()
