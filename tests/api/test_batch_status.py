@@ -72,7 +72,7 @@ def test_causes_are_grouped_by_kind_and_their_counts_add_up():
     parts = [FailureGroups(failures[index::3]).list_groups() for index in range(3)]
     for groups in (FailureGroups(failures), FailureGroups(item for part in parts for item in part)):
         listed = groups.list_groups()
-        assert [(item.cause.partition(";")[0], item.count) for item in (*listed[:3], listed[-1])] == [
+        assert [(item.cause, item.count) for item in (*listed[:3], listed[-1])] == [
             ("the deadline of 60 s passed", 208),
             ("features: a missing value", 50),
             ("N chunks of an input are lost", 30),

@@ -67,7 +67,7 @@ def test_read_that_cannot_be_recorded_is_refused(harness, job, monkeypatch):
 
 def test_own_batch_is_one_subject_but_each_job_is_one_for_another_analyst(harness, client, credential):
     report_batch(harness, "abc", SUCCESS)
-    matrix = client.upload([[1]], name="batch-abc-cohort")
+    matrix = client.upload([[1]], name=f"batch-abc-cohort-{'0' * 24}")
     jobs = client.submit_pairs([(matrix, matrix)] * 4, job_ids=list("wxyz"), batch_id="abc")
     for record in jobs[:2]:
         harness.connect(credential_directory=credential).delete(record)

@@ -82,13 +82,13 @@ def test_batch_fails_is_interrupted_and_is_repaired(cluster, page, tmp_path):
         expect(page.locator("#batches")).to_contain_text("shows 1 more")
         check_counts("failed", 100, 1100, 1200)
         expect(batch.locator("li")).to_have_text(
-            [re.compile(r"^1,100 failed: features: a missing value; .* and 1,090 more$")]
+            [re.compile(r"^1,100 failed: features: a missing valueShow all.* and 1,090 more$")]
         )
         batch.get_by_role("button", name="Show all").click()
         expect(products.locator(".pages span")).to_have_text(re.compile(r"^1.10 of 1,100$"))
         for text, match_count in (
             ("東京", 220),
-            ("МОСКВА", 220),
+            ("Москва".upper(), 220),
             ("القاهرة 03", 20),
             ("zürich 1", 40),
             ("ΣΉΨΗ", 55),

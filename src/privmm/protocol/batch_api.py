@@ -1,5 +1,6 @@
 """JSON requests and replies about batches. The clients that run a batch report on it."""
 
+import re
 from typing import Annotated, Literal
 
 import msgspec
@@ -16,6 +17,8 @@ PAGE_PRODUCT_COUNT = 1000
 MAX_PAGE_COUNT = 10_000
 MAX_LISTED_PRODUCT_COUNT = 10_000
 PART_LEASE_S = 15.0
+BATCH_MATRIX_NAME_PATTERN = re.compile(r"batch-(?P<id>[0-9a-f]+)-(?P<name>.+)-[0-9a-f]{24}(?:[+-].*)?")
+"""The ID is that of the batch or of a part's ledger, and the name is that of the input."""
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 Key = Annotated[str, msgspec.Meta(max_length=32)]

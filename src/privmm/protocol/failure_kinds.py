@@ -41,7 +41,7 @@ def redact_cause(message: str) -> str:
         cause += f" in row {cell[1]}, column {cell[2]} (zero-based)"
     elif line := _LINE_PATTERN.search(message):
         cause += f" on line {line[1]}"
-    return f"{cause}; the batch's own summary has the details"
+    return cause
 
 
 @functools.lru_cache(1024)

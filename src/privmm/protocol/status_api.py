@@ -57,5 +57,5 @@ class BatchRow(BatchInfo, frozen=True, kw_only=True):
 
 class JobRow(JobStatus, frozen=True, kw_only=True):
     phase: JobPhase
-    label: str
-    """The names of both inputs, without what a batch adds to them."""
+    input_names: tuple[str, str]
+    """`a_name` and `b_name`, without what a batch adds to them."""

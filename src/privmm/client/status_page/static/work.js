@@ -3,6 +3,10 @@
 import { createElement, createTable } from "./dom.js";
 import { capitalize, formatCount, formatDuration, formatPercent, formatQuantity, formatTime } from "./format.js";
 
+/** A name in a right-to-left script must not swap places with its neighbours. */
+const isolateName = (name) => createElement("bdi", { dir: "ltr" }, name);
+const createLabel = (features, weights) => [isolateName(features), " × ", isolateName(weights)];
+
 function describePace(batch) {
   if (batch.state !== "running") return `took ${formatDuration(batch.updated_at - batch.started_at)}, until ${formatTime(batch.updated_at)}`;
   const { products_per_hour: rate, remaining_s: remainingS } = batch.estimate;
@@ -17,7 +21,7 @@ function createFailure(text, count, names, selection) {
   return createElement("li", { "data-key": text },
     createElement("span", { class: "failed" }, `${formatCount(count)} ${text}`),
     selection && createElement("button", { class: "link", "data-selection": JSON.stringify(selection) }, "Show all"),
-    createElement("small", {}, names.flatMap((name, index) => [index > 0 && ", ", createElement("bdi", {}, name)]), suffix));
+    createElement("small", {}, names.flatMap((name, index) => [index > 0 && ", ", isolateName(name)]), suffix));
 }
 
 function createFailures(batch) {
@@ -97,7 +101,7 @@ export function createProducts({ products, state_counts: counts, matching_count:
   const rows = products.map((product) => [
     `${product.batch_id}/${product.output_name}`,
     createElement("span", { class: `badge ${product.state}` }, product.state),
-    [createElement("bdi", {}, product.features), " × ", createElement("bdi", {}, product.weights)],
+    createLabel(product.features, product.weights),
     product.batch_id,
     product.cause && createElement("span", { class: "failed" }, product.cause),
   ]);
@@ -113,7 +117,7 @@ export function createJobs({ cluster, jobs, matching_job_count: matchCount }, qu
   const rows = jobs.map((job) => [
     job.run_id,
     createElement("span", { class: `badge ${job.phase}` }, job.phase),
-    [createElement("span", {}, job.label),
+    [createElement("span", {}, createLabel(...job.input_names)),
       createElement("small", { title: `Job ${job.id}, run ${job.run_id}` }, job.batch_id ? `batch ${job.batch_id}` : job.id)],
     job.shape.map(formatCount).join(" × "),
     job.phase === "computing" && [createElement("progress", { value: job.progress }), formatPercent(job.progress)],

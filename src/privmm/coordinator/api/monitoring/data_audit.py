@@ -5,7 +5,6 @@ before that list is sent, and a deletion in its own transaction.
 """
 
 import hashlib
-import re
 import time
 from typing import Literal, NamedTuple
 
@@ -14,9 +13,9 @@ from privmm.metadata.audit_records import DataAuditRecord
 from privmm.metadata.batch_records import BatchPartRecord
 from privmm.metadata.records import JobRecord, MatrixRecord
 from privmm.metadata.transactions import Transaction
+from privmm.protocol.batch_api import BATCH_MATRIX_NAME_PATTERN
 
 _PERIOD_S = 3600
-_BATCH_NAME_PATTERN = re.compile(r"batch-([0-9a-f]+)-")
 
 
 class BatchStream(NamedTuple):
@@ -47,7 +46,7 @@ def _describe_data(call: Call, data: Data) -> _Subject:
         batch_id = data.batch_id
         subject = _Subject(data.run_id, f"job {data.id}", f"the product of {data.a_name} and {data.b_name}")
     elif isinstance(data, MatrixRecord):
-        batch_id = match[1] if (match := _BATCH_NAME_PATTERN.match(data.name)) else None
+        batch_id = match["id"] if (match := BATCH_MATRIX_NAME_PATTERN.fullmatch(data.name)) else None
         subject = _Subject(data.id, f"matrix {data.name}", data.id)
     else:
         batch_id = data.batch_id

@@ -1,6 +1,5 @@
 """What `privmm cluster status` and the status page show."""
 
-import re
 import time
 from collections.abc import Collection, Container, Iterable
 from operator import attrgetter
@@ -14,18 +13,16 @@ from privmm.coordinator.api.monitoring.cluster_status import (
     find_computing_runs,
     read_cluster_status,
 )
-from privmm.coordinator.api.monitoring.products import normalize_text
+from privmm.coordinator.api.monitoring.products import LABEL_SEPARATOR, normalize_text
 from privmm.coordinator.api.operations import get_audit_events
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.reports import REPORT_PATH, WORKLOAD_PATH, NodeReport, create_local_report
 from privmm.metadata.audit_records import DataAuditRecord
 from privmm.metadata.records import AuditRecord, JobRecord
 from privmm.protocol.authorization import IDENTITY_KEY, has_role
+from privmm.protocol.batch_api import BATCH_MATRIX_NAME_PATTERN
 from privmm.protocol.operations_api import ClusterStatus, Overview
 from privmm.protocol.status_api import MAX_PAGE_SIZE, JobPhase, JobRow, OverviewQuery, Workload, WorkloadQuery
-
-_BATCH_NAME_PATTERN = re.compile(r"batch-[0-9a-f]+-(.+)-[0-9a-f]{24}(?:[+-].*)?")
-"""A batch names its matrices "batch-<ID>-<input's name>-<key>"."""
 
 routes = RouteTable()
 
@@ -42,18 +39,14 @@ def _list_jobs(
     return sorted(selected, key=attrgetter("submitted_at"))
 
 
-def _shorten_name(name: str) -> str:
-    match = _BATCH_NAME_PATTERN.fullmatch(name)
-    return match[1] if match else name
-
-
-def _create_label(job: JobRecord) -> str:
-    return f"{_shorten_name(job.a_name)} \N{MULTIPLICATION SIGN} {_shorten_name(job.b_name)}"
+def _get_input_names(job: JobRecord) -> tuple[str, str]:
+    a_match, b_match = map(BATCH_MATRIX_NAME_PATTERN.fullmatch, (job.a_name, job.b_name))
+    return a_match["name"] if a_match else job.a_name, b_match["name"] if b_match else job.b_name
 
 
 def _join_searchable_text(job: JobRecord) -> str:
     fields = (job.id, job.run_id, job.batch_id, job.a_name, job.b_name, job.error)
-    return normalize_text("\n".join(filter(None, (_create_label(job), *fields))))
+    return normalize_text("\n".join(filter(None, (LABEL_SEPARATOR.join(_get_input_names(job)), *fields))))
 
 
 @routes.add("GET", WORKLOAD_PATH)
@@ -89,7 +82,11 @@ async def get_overview(call: Call, query: OverviewQuery) -> Overview:
         if count and (search or start < min(end, count)):  # A scan of 100,000 jobs takes tens of ms.
             matches = _list_jobs(jobs, phase, run_ids)
             rows += [
-                JobRow(**asdict(describe_job(catalog, job, reports)), phase=phase, label=_create_label(job))
+                JobRow(
+                    **asdict(describe_job(catalog, job, reports)),
+                    phase=phase,
+                    input_names=_get_input_names(job),
+                )
                 for job in matches[start:end]
             ]
             count = len(matches)

@@ -12,6 +12,9 @@ from privmm.metadata.batch_records import ProductPageRecord
 from privmm.protocol.batch_api import BatchStatus, ProductInfo, ProductList, ProductQuery, ProductState
 from privmm.protocol.failure_kinds import get_failure_kind
 
+LABEL_SEPARATOR = " \N{MULTIPLICATION SIGN} "
+"""The status page puts it between two names, and a search for such a label finds its row."""
+
 routes = RouteTable()
 
 
@@ -25,8 +28,9 @@ def _find_products(batch: BatchStatus, page: ProductPageRecord, search: str) -> 
     for item in page.decode_products():
         output_name = f"{item.features}__{item.weights}.{page.format}"
         cause = f"{item.cause}\n{get_failure_kind(item.cause)}" if item.cause else ""
-        label = f"{item.features} \N{MULTIPLICATION SIGN} {item.weights}"
-        if search in normalize_text(f"{label}\n{output_name}\n{cause}"):
+        if search in normalize_text(
+            f"{item.features}{LABEL_SEPARATOR}{item.weights}\n{output_name}\n{cause}"
+        ):
             products.append(
                 ProductInfo(batch.id, item.features, item.weights, output_name, item.state, item.cause)
             )
