@@ -181,6 +181,7 @@ def test_policy_roles_and_batch_records_remain(client, connect_as):
             other.list_audit_events()
     [batch] = [batch for batch in client.list_batches() if batch.name == "exact"]
     assert (batch.state, batch.succeeded_count, batch.product_count) == ("succeeded", 4, 4)
+    assert client.list_products(batch_id=batch.id).unlisted_count == 4
 
 
 @only_version_2

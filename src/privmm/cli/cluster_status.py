@@ -1,7 +1,6 @@
 """The text of `privmm cluster status`, in the order of the status page."""
 
 from collections.abc import Callable, Iterator, Mapping
-from functools import partial
 from typing import Any
 
 from privmm.cli.output import (
@@ -84,22 +83,15 @@ def _describe_state(info: CoordinatorInfo) -> str:
 
 
 def _print_coordinators(status: ClusterStatus) -> None:
-    measurements: dict[str, Callable[[CoordinatorInfo], object]] = {
-        "LEADER": lambda info: "yes" if info.is_leader else "",
-        "SHARDS": lambda info: info.shard_count,
-        "WORKERS": lambda info: info.connected_worker_count,
-        "LOAD": lambda info: f"{info.load_average:.1f}/{info.cpu_count}",
-        "FREE DISK": lambda info: format_size(info.disk_free_bytes),
-    }
-
-    def format_measurement(heading: str, info: CoordinatorInfo) -> object:
-        return measurements[heading](info) if info.is_reachable else "-"
-
     columns: dict[str, Callable[[CoordinatorInfo], object]] = {
         "COORDINATOR": lambda info: info.name,
         "ADDRESS": lambda info: f"{info.endpoint.host}:{info.endpoint.port}",
         "STATE": _describe_state,
-        **{heading: partial(format_measurement, heading) for heading in measurements},
+        "LEADER": lambda info: "yes" if info.is_leader else "",
+        "SHARDS": lambda info: info.shard_count if info.is_reachable else "-",
+        "WORKERS": lambda info: info.connected_worker_count if info.is_reachable else "-",
+        "LOAD": lambda info: f"{info.load_average:.1f}/{info.cpu_count}" if info.is_reachable else "-",
+        "FREE DISK": lambda info: format_size(info.disk_free_bytes) if info.is_reachable else "-",
         "CHUNKS": lambda info: status.replication.chunks_by_holder.get(info.name, 0),
     }
     print_records(status.coordinators, columns, as_json=False)

@@ -1,14 +1,15 @@
 """Linearizable read-modify-write operations on the catalog."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.attempts import HORIZON_NAME, Attempt, HorizonRecord
 from privmm.metadata.catalog import Catalog, RecordKey, RecordT
 from privmm.metadata.records import Record, RequestRecord
+from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 
-__all__ = ["Attempt", "ConflictError", "ResultT", "Transaction", "run_transaction"]
+__all__ = ["Attempt", "ConflictError", "ResultT", "Transaction", "delete_records", "run_transaction"]
 
 ResultT = TypeVar("ResultT")
 
@@ -62,6 +63,15 @@ async def run_transaction(
                 raise refusal
             return result
         is_synchronized = True
+
+
+async def delete_records(catalog: Catalog, keys: Iterable[RecordKey]) -> bool:
+    """Delete records in as many transactions as needed. Return False if one has changed meanwhile."""
+    revisions, is_complete = [(key, catalog.get_revision(*key)) for key in keys], True
+    for start in range(0, len(revisions), MAX_TRANSACTION_OPERATIONS):
+        expected = dict(revisions[start : start + MAX_TRANSACTION_OPERATIONS])
+        is_complete &= await catalog.transact(expected, dict.fromkeys(expected))
+    return is_complete
 
 
 def _fence_other_attempts(transaction: Transaction, attempt: Attempt) -> ConflictError | None:

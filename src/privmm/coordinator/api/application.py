@@ -93,7 +93,6 @@ def create_api_application(context: Context) -> web.Application:
         coroutines = (
             run_housekeeping(api),
             api.access_state.run(),
-            credentials.run_credential_sweeps(api),
             api.workload.run(),
             event_log.run(),
         )

@@ -1,25 +1,21 @@
 """Revocation and renewal of certificates."""
 
-import asyncio
-import contextlib
 import time
 from collections.abc import Iterator
 from functools import partial
 
-from privmm.coordinator.api.routing import ApiState, Call, RouteTable
+from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.exclusions import append_audit_record
 from privmm.coordinator.control.revocations import store_revocations
-from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import JoinRecord, RenewalRecord, RevokedIdentityRecord
 from privmm.metadata.backup_records import HoldRecord
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.records import RevocationRecord
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
-from privmm.metadata.transactions import Transaction, run_transaction
+from privmm.metadata.transactions import Transaction, delete_records, run_transaction
 from privmm.protocol.certificates import DAY_S
 from privmm.protocol.operations_api import RenewalRequest, RevocationRequest
 
-SWEEP_INTERVAL_S = 3600.0
 _RENEWAL_BATCH_SIZE = MAX_TRANSACTION_OPERATIONS - 2
 
 routes = RouteTable()
@@ -53,20 +49,9 @@ async def renew_workers(call: Call, body: RenewalRequest) -> None:
         await run_transaction(call.api.catalog, partial(build, names[start : start + _RENEWAL_BATCH_SIZE]))
 
 
-async def run_credential_sweeps(api: ApiState) -> None:
-    while True:
-        await asyncio.sleep(SWEEP_INTERVAL_S)
-        if api.context.membership.is_leader:
-            with contextlib.suppress(ClusterUnavailableError):
-                await delete_lapsed_records(api.catalog, time.time())
-
-
 async def delete_lapsed_records(catalog: Catalog, now: float) -> None:
     """Delete the records of certificates and holds that expired over a day ago, as clocks may differ."""
-    revisions = [(key, catalog.get_revision(*key)) for key in _find_lapsed_records(catalog, now - DAY_S)]
-    for start in range(0, len(revisions), MAX_TRANSACTION_OPERATIONS):
-        expected = dict(revisions[start : start + MAX_TRANSACTION_OPERATIONS])
-        await catalog.transact(expected, dict.fromkeys(expected))
+    await delete_records(catalog, _find_lapsed_records(catalog, now - DAY_S))
 
 
 def _find_lapsed_records(catalog: Catalog, cutoff: float) -> Iterator[RecordKey]:

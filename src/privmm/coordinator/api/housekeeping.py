@@ -9,6 +9,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from privmm.coordinator.api.credentials import delete_lapsed_records
 from privmm.coordinator.api.matrices import mark_deleted
 from privmm.coordinator.api.routing import ApiState
 from privmm.coordinator.telemetry import Telemetry
@@ -29,7 +30,7 @@ from privmm.metadata.records import (
     WorkerRecord,
 )
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
-from privmm.metadata.transactions import Transaction
+from privmm.metadata.transactions import Transaction, delete_records
 from privmm.runtime import wait_for_event
 
 MIN_INTERVAL_S = 0.5
@@ -55,6 +56,7 @@ async def run_housekeeping(api: ApiState) -> None:
                 await remove_obsolete_records(api)
                 if time.monotonic() > swept_at + REQUEST_SWEEP_INTERVAL_S:
                     await remove_expired_requests(api.catalog, time.time())
+                    await delete_lapsed_records(api.catalog, time.time())
                     swept_at = time.monotonic()
         except ClusterUnavailableError as error:
             logger.warning("housekeeping_postponed", extra={"error": str(error)})
@@ -94,7 +96,8 @@ async def remove_obsolete_records(api: ApiState) -> None:
     while True:
         transaction = _build_batch(api)
         if not transaction.writes or not await api.catalog.transact(transaction.expected, transaction.writes):
-            return
+            break
+    await delete_records(api.catalog, _find_expired_records(api, time.time()))
 
 
 async def remove_expired_requests(catalog: Catalog, now: float) -> None:
@@ -109,11 +112,9 @@ async def remove_expired_requests(catalog: Catalog, now: float) -> None:
     if horizon := transaction.get(HorizonRecord, HORIZON_NAME):
         times.append(horizon.expired_at)
     transaction.put(HORIZON_NAME, HorizonRecord(expired_at=max(times, default=0.0)))
-    revisions = [((RequestRecord, name), catalog.get_revision(RequestRecord, name)) for name in expired]
     if await catalog.transact(transaction.expected, transaction.writes):
-        for start in range(0, len(revisions), MAX_TRANSACTION_OPERATIONS):
-            batch: dict[RecordKey, int] = dict(revisions[start : start + MAX_TRANSACTION_OPERATIONS])
-            await catalog.transact(batch, dict.fromkeys(batch))
+        names = [name for name, record in expired.items() if catalog.get(RequestRecord, name) is record]
+        await delete_records(catalog, [(RequestRecord, name) for name in names])
 
 
 def _build_batch(api: ApiState) -> Transaction:
@@ -131,11 +132,6 @@ def _build_batch(api: ApiState) -> Transaction:
             transaction.get(BatchPartRecord, name)
             transaction.put(name, part.redact_causes())
             return transaction
-    for record_type, name in _find_expired_records(api, now):
-        transaction.get(record_type, name)
-        transaction.delete(record_type, name)
-        if len(transaction.writes) >= MAX_TRANSACTION_OPERATIONS:
-            break
     return transaction
 
 

@@ -18,12 +18,7 @@ def is_running(part: BatchPartRecord) -> bool:
 
 
 def _describe_part(record: BatchPartRecord) -> PartStatus:
-    part = PartStatus(
-        index=record.index,
-        started_at=record.started_at,
-        updated_at=record.updated_at,
-        progress=record.progress,
-    )
+    part = msgspec.convert(record, PartStatus, from_attributes=True)
     if record.progress.state == "running" and not is_running(record):
         progress = msgspec.structs.replace(part.progress, state="interrupted", claimed_keys=[])
         return msgspec.structs.replace(part, progress=progress)

@@ -15,11 +15,10 @@ from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, proj
 from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord, ProductPageRecord
-from privmm.metadata.catalog import Catalog
+from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.link_records import get_shard_rates
 from privmm.metadata.records import ExclusionRecord
-from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
-from privmm.metadata.transactions import Transaction
+from privmm.metadata.transactions import Transaction, delete_records
 from privmm.planning.cost_model import FleetSummary
 from privmm.protocol.api import MAX_MANIFEST_BYTES
 from privmm.protocol.batch_api import (
@@ -82,28 +81,22 @@ def _store_report(transaction: Transaction, batch_id: str, report: PartReport, a
         transaction.put(f"{batch_id}/{report.part_index:02}/{report.page.index:04}", page)
 
 
-def _delete_old_records(transaction: Transaction) -> None:
-    """Delete obsolete pages, or else one batch if a limit is exceeded: the oldest that needs no attention."""
-    catalog = transaction.catalog
+def _find_obsolete_records(catalog: Catalog) -> list[RecordKey]:
+    """Return the pages of replaced runs, or else, past a limit, the oldest batch. Unresolved ones go last."""
     pages, parts = catalog.get_all(ProductPageRecord), catalog.get_all(BatchPartRecord)
     run_ids = {part.progress.run_id for part in parts.values()}
-    obsolete_names = [name for name, page in pages.items() if page.run_id not in run_ids]
-    for name in obsolete_names[:MAX_TRANSACTION_OPERATIONS]:
-        transaction.get(ProductPageRecord, name)
-        transaction.delete(ProductPageRecord, name)
+    if names := [name for name, page in pages.items() if page.run_id not in run_ids]:
+        return [(ProductPageRecord, name) for name in names]
     size_bytes = sum(len(page.products) for page in pages.values())
-    is_full = len(catalog.get_all(BatchRecord)) > MAX_BATCH_COUNT or size_bytes > MAX_PRODUCT_LIST_BYTES
-    if obsolete_names or not is_full:
-        return
+    if len(catalog.get_all(BatchRecord)) <= MAX_BATCH_COUNT and size_bytes <= MAX_PRODUCT_LIST_BYTES:
+        return []
     batches = describe_batches(catalog)
     unresolved = find_unresolved_batches(batches)
-    if ended := [batch for batch in batches[1:] if batch.state != "running"]:
-        oldest = min(ended, key=lambda batch: (batch.id in unresolved, batch.updated_at))
-        transaction.get(BatchRecord, oldest.id)
-        transaction.delete(BatchRecord, oldest.id)
-        for index in range(oldest.part_count):
-            transaction.get(BatchPartRecord, f"{oldest.id}/{index}")
-            transaction.delete(BatchPartRecord, f"{oldest.id}/{index}")
+    if not (ended := [batch for batch in batches[1:] if batch.state != "running"]):
+        return []
+    oldest = min(ended, key=lambda batch: (batch.id in unresolved, batch.updated_at))
+    part_keys = [(BatchPartRecord, f"{oldest.id}/{index}") for index in range(oldest.part_count)]
+    return [(BatchRecord, oldest.id), *part_keys]
 
 
 def require_batch(catalog: Catalog, batch_id: str) -> BatchStatus:
@@ -120,10 +113,9 @@ async def report_part(call: Call, batch_id: str, body: PartReport) -> BatchStatu
     catalog = call.api.catalog
     await call.commit(lambda transaction: _store_report(transaction, batch_id, body, call.actor))
     status = require_batch(catalog, batch_id)
-    while body.progress.sequence_number == 1 or body.progress.state != "running":
-        _delete_old_records(transaction := Transaction(catalog))
-        if not transaction.writes or not await catalog.transact(transaction.expected, transaction.writes):
-            break
+    if body.progress.sequence_number == 1 or body.progress.state != "running":
+        while (keys := _find_obsolete_records(catalog)) and await delete_records(catalog, keys):
+            pass
     return status
 
 
