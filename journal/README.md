@@ -49,6 +49,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Access: the policy, roles, short certificates, revocation and retirement](access.md)
 - [Enrollment at boot](enrollment.md)
 - [Status, metrics and logs](monitoring.md)
+- [The status of a batch's products, and the audit of data](batch-status.md)
 
 ## Audits and reviews
 
