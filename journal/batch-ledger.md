@@ -32,11 +32,8 @@ Its records have no path, and its readers guessed layouts that are now refused, 
 |---|---|
 | Keep all | Rounded outputs met only the old tolerance, or none. |
 | Keep the exact ones | The first choice. It kept scores of `k,risk / 2,5 / 1,25`, which 0.1.0 had matched by position. |
-| Recompute all | Simplest, but a stored ledger would then not open whole, and an interrupted night would start again. |
-| **Keep an exact one whose inputs are bare arrays, or files that today's readers match by name** | The first run converts the record, and binds it to that run's paths. |
-
-That first run cannot tell v1 from v2 if 0.1.0 could not. The changelog says to delete an output directory that has served two
-input directories.
+| Keep an exact one whose inputs are bare arrays, or files that today's readers match by name | The second choice, in 55 lines. The first run could not tell v1 from v2 if 0.1.0 could not, and then bound the wrong output to its paths for good. The changelog advised deleting such a directory, but a note is no fix. |
+| **Recompute all, once** | The old record still gives the batch's ID, so its jobs and matrices are removed. An interrupted night starts again. |
 
 ## One store
 

@@ -147,53 +147,33 @@ def test_outputs_of_other_parts_are_not_reported(client):
         assert client.run_batch("cohorts", "v1", "scores", part=(index, 2), name="both").stale_paths == []
 
 
-def write_v1_ledger(rounding_error, error_bound, paths=("cohorts/a.npy", "v1/m.npy")):
-    """Write the output and the entries of release 0.1.0. Its first build has no `error_bound`."""
+def write_v1_ledger():
+    """Write the output and the entries that release 0.1.0 leaves for the exact product with v1/m.npy."""
     Path("scores").mkdir()
     np.save("scores/a__m.npy", FEATURES @ OLD_WEIGHTS)
     options = [("fractional_bits", None), ("public", False), ("value_bits", None)]
     keys = [
         compute_key(side, [(path.name, path.stat().st_size, 1, 1)], options)
-        for side, path in zip(("features", "weights"), map(Path, paths), strict=True)
+        for side, path in (("features", Path("cohorts/a.npy")), ("weights", Path("v1/m.npy")))
     ]
     output_key, status = compute_key(*keys, False), os.stat("scores/a__m.npy")
     entries = {
         "batch_id": "0123456789ab",
-        keys[1]: rounding_error,
         compute_key("a__m.npy"): compute_key(output_key, status.st_size, status.st_mtime_ns),
-        compute_key("error_bound", output_key): error_bound,
     }
     with closing(sqlite3.connect("scores/.privmm-batch-1.sqlite")) as connection, connection:
         connection.execute("CREATE TABLE entries (key TEXT PRIMARY KEY, value)")
         connection.executemany("INSERT INTO entries VALUES (?, ?)", entries.items())
 
 
-@pytest.mark.parametrize(
-    ("rounding_error", "error_bound", "computed_count"),
-    [(0.0, None, 0), (0.0, 0.0, 0), (0.25, None, 1), (0.0, 0.5, 1)],
-)
-def test_only_exact_outputs_of_an_old_ledger_are_kept(client, rounding_error, error_bound, computed_count):
-    write_v1_ledger(rounding_error, error_bound)
-    summary = client.run_batch("cohorts", "v1", "scores")
-    check_scores(summary, OLD_WEIGHTS, computed_count)
-    assert (summary.batch_id, summary.error_bound) == ("0123456789ab", 0.0)
-    check_scores(client.run_batch("cohorts", "v1", "scores"), OLD_WEIGHTS, 0)
-    check_scores(client.run_batch("cohorts", "v2", "scores"), NEW_WEIGHTS)
-
-
-@pytest.mark.parametrize(
-    ("features", "weights", "skipped_count"),
-    [
-        ("x,y\n1,2\n3,4\n", "feature,risk\nx,1\ny,1\n", 1),
-        ("patient_id,age,visits\np1,1,2\np2,3,4\n", "k,risk\n2,5\n1,25\n", 0),
-        ("2020,2021\n1,2\n3,4\n", "1\n1\n", 0),
-    ],
-)
-def test_old_output_is_kept_only_if_no_layout_was_guessed(client, features, weights, skipped_count):
-    Path("a.csv").write_text(features)
-    Path("m.csv").write_text(weights)
-    write_v1_ledger(0.0, 0.0, ("a.csv", "m.csv"))
-    assert client.run_batch({"a": "a.csv"}, {"m": "m.csv"}, "scores").skipped_count == skipped_count
+@pytest.mark.parametrize(("directory", "weights"), [("v1", OLD_WEIGHTS), ("v2", NEW_WEIGHTS)])
+def test_output_of_an_old_ledger_is_computed_again_once(client, directory, weights):
+    """That ledger has the same entries for both models."""
+    write_v1_ledger()
+    summary = client.run_batch("cohorts", directory, "scores")
+    check_scores(summary, weights)
+    assert summary.batch_id == "0123456789ab"
+    check_scores(client.run_batch("cohorts", directory, "scores"), weights, 0)
 
 
 def test_ledger_of_a_killed_run_is_merged_by_the_next(client):

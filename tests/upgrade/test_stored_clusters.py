@@ -1,7 +1,7 @@
 """Clusters that commits 02ca25c and 21fe8c3 wrote open whole. The generators show what they hold."""
 
+import itertools
 import json
-import os
 import shutil
 from concurrent.futures import CancelledError
 from pathlib import Path
@@ -99,13 +99,18 @@ def test_stored_matrices_serve_new_jobs(client, tmp_path):
         client.submit("large", "ones")
 
 
-def test_exclusions_and_audit_trail_remain(client):
+def test_exclusions_and_audit_trail_remain(snapshot, client):
     workers = {worker.name: worker for worker in client.list_workers()}
     states = [workers[f"worker-{index}"].state for index in range(6)]
     assert states == ["active"] * 4 + ["excluded"] * 2
     assert workers["worker-4"].evidence == "returned to the provider"
-    events = {(event.action, event.subject) for event in client.list_audit_events()}
-    assert {("exclude", "worker-4"), ("exclude", "worker-5")} < events and "revoke" in dict(events)
+    events = [(event.action, event.subject) for event in client.list_audit_events()]
+    assert {("exclude", "worker-4"), ("exclude", "worker-5")} < set(events)
+    expected_actions = {
+        1: ["revoke", "exclude", "exclude"],
+        2: ["set_policy", "exclude", "backup", "revoke", "exclude", "join", "renew"],
+    }[snapshot.version]
+    assert [action for action, _ in events[: len(expected_actions)]] == expected_actions
     status = client.get_cluster_status()
     assert status.collusion_threshold == 1
     wait_until(lambda: client.get_cluster_status().replication.is_healthy)
@@ -138,31 +143,11 @@ def test_credentials_keep_their_validity_and_points(snapshot, cluster, client, c
     assert points == [*range(1, 7), 7 if snapshot.version == 1 else 8]
 
 
-@pytest.fixture
-def original_change_times(snapshot, client, monkeypatch):
-    """A batch identifies a file's version by its ctime, which no call can set."""
-    files = [file for file in snapshot.files if Path(file["path"]).parent.name in ("features", "weights")]
-    times = {os.stat(file["path"]).st_ino: file["ctime_ns"] for file in files}
-    read_status = os.stat
-
-    def read_original_status(*arguments, **options):
-        status = read_status(*arguments, **options)
-        fields = {name: getattr(status, name) for name in dir(status) if name.startswith("st_")}
-        if status.st_ino not in times:
-            return status
-        extra_fields = {name: value for name, value in fields.items() if name.endswith(("time", "_ns"))}
-        return os.stat_result(tuple(status), extra_fields | {"st_ctime_ns": times[status.st_ino]})
-
-    monkeypatch.setattr(os, "stat", read_original_status)
-
-
-@pytest.mark.usefixtures("original_change_times")
-def test_interrupted_batch_computes_only_what_is_missing(client):
+def test_interrupted_batch_is_finished_once_and_leaves_no_job(client):
     assert sum(job.id.startswith("batch-") for job in client.list_jobs()) == 2
-    modified_at = {path: path.stat().st_mtime_ns for path in Path("scores").glob("*.csv")}
-    summary = json.loads(run_command(*BATCH_ARGUMENTS, "--json"))
-    assert (summary["computed_count"], summary["skipped_count"], summary["failures"]) == (2, 2, {})
-    assert modified_at == {path: path.stat().st_mtime_ns for path in modified_at}
+    for counts in ((4, 0), (0, 4)):
+        summary = json.loads(run_command(*BATCH_ARGUMENTS, "--json"))
+        assert (summary["computed_count"], summary["skipped_count"], summary["failures"]) == (*counts, {})
     assert {path.stem: path.read_text() for path in Path("scores").glob("*.csv")} == {
         "north__cost": "patient_id,cost\n007,534\n7,610\n",
         "north__readmission": "patient_id,risk\n007,14.5\n7,15.25\n",
@@ -193,12 +178,17 @@ def test_queued_job_of_scaled_inputs_delivers_its_scores(client, tmp_path):
 
 
 @only_version_2
-@pytest.mark.usefixtures("original_change_times")
-def test_exact_outputs_of_a_batch_in_parts_stay_complete(client):
-    for part in ("0/2", "1/2"):
+def test_outputs_of_a_batch_in_parts_open_and_are_computed_again_once(client):
+    def read_outputs():
+        paths = Path("exact/scores").glob("*.parquet")
+        return {path.stem: client.multiply(path, np.eye(2, dtype=int)).tolist() for path in paths}
+
+    stored_outputs = read_outputs()
+    assert len(stored_outputs) == 4 and stored_outputs["f1__w0"] == [[12, 12]] * 3
+    for counts, part in itertools.product(((2, 0), (0, 2)), ("0/2", "1/2")):
         summary = json.loads(run_command(*EXACT_BATCH_ARGUMENTS, f"--part={part}", "--json"))
-        assert (summary["computed_count"], summary["skipped_count"], summary["failures"]) == (0, 2, {})
-    assert client.multiply("exact/scores/f1__w0.parquet", [[1], [0]]).tolist() == [[12]] * 3
+        assert (summary["computed_count"], summary["skipped_count"], summary["failures"]) == (*counts, {})
+    assert read_outputs() == stored_outputs
 
 
 @only_version_2

@@ -66,10 +66,6 @@ class Input(Factor):
             self._key = compute_key(self.side, self._get_version(), self._describe_options())
         return self._key
 
-    def get_v1_key(self) -> str:
-        """Return the key under which a ledger of format 1 knows the input."""
-        return self.key
-
     def compute_portable_key(self) -> str:
         """Return a key that is also the same for a copy of the input on another machine."""
         return self.key
@@ -140,9 +136,6 @@ class FileInput(Input):
                     return None
             return row_count * row_bytes
         return 0  # The upload reports the cause.
-
-    def get_v1_key(self) -> str:
-        return compute_key(self.side, self._list_versions(), self._describe_options())
 
     def compute_portable_key(self) -> str:
         if not isinstance(self._location, LocalLocation):

@@ -6,7 +6,6 @@ An output that misses the tolerance is never written, and so never recorded.
 """
 
 import contextlib
-import functools
 import secrets
 import threading
 from collections.abc import Iterator, Mapping
@@ -14,7 +13,6 @@ from typing import Any, NamedTuple
 
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger_store import LedgerStore, lock_part, read_stores
-from privmm.client.batch.ledger_v1 import find_v1_output
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.formats.locations import LocalLocation, Location, get_temporary_prefix
 
@@ -69,19 +67,19 @@ class Ledger:
             self._write_entries({"report_key": report_key})
 
     def is_complete(self, product: Product) -> bool:
-        """Return whether the output is the unchanged product of the current inputs and options."""
-        compute_version = functools.partial(self._compute_output_version, product)
+        """Return whether the output is the unchanged product of the current inputs and options.
+
+        No record of format 1 counts: it has no path, so it cannot tell models/v1 from models/v2.
+        """
         if records := [OutputRecord(*item) for item in self._find_values(f"output/{product.output_name}")]:
-            version = compute_version(product.output_key)
+            version = self._compute_output_version(product)
             for record in records:
                 if version and record.version == version:
                     self.records[product] = record
-        elif (fractional_bits := find_v1_output(product, self._find_values, compute_version)) is not None:
-            self.record_output(product, 0.0, fractional_bits)
         return product in self.records
 
     def record_output(self, product: Product, error_bound: float, fractional_bits: int) -> None:
-        version = self._compute_output_version(product, product.output_key)
+        version = self._compute_output_version(product)
         self.records[product] = OutputRecord(version, error_bound, fractional_bits)
         with self._lock:
             self._unwritten_entries[f"output/{product.output_name}"] = self.records[product]
@@ -113,10 +111,10 @@ class Ledger:
                 self._store.write_entries(entries) if self._store else self._entries.update(entries)
                 self._unwritten_entries.clear()
 
-    def _compute_output_version(self, product: Product, output_key: str) -> str | None:
+    def _compute_output_version(self, product: Product) -> str | None:
         if self._directory is None or not (status := (self._directory / product.output_name).get_status()):
             return None
-        return compute_key(output_key, status.size_bytes, status.version[0])
+        return compute_key(product.output_key, status.size_bytes, status.version[0])
 
 
 @contextlib.contextmanager
