@@ -116,6 +116,7 @@ def test_layouts(read_text, content, options, expected):
         ("Cohort report\n\n34 88 7\n", "skip_rows"),
         ("p1,1\np2,1,2\np3,4,5\n", "line 2 has 3 fields"),
         ("a,b\n1,2\nx,3\n", "line 3.*'x'.*id_column=0"),
+        ("a,b\n" + "1,2\n" * 300 + "007,3\n", "line 302.*'007'.*id_column=0"),
         ("a,b\n12%,2\n", "'12%' is not a number"),
         ("a,b\n1,0x10\n", "'0x10' is not a number"),
         ("a;b\n1;1.234\n", "line 2.*'1.234'.*decimal="),
@@ -157,6 +158,8 @@ def test_numeric_ids_without_a_known_name_need_id_column(read_text, header, ids)
         "2020,2021\n5000,300\n1200,800\n",
         "2019;2020;2021\n0,5;1,5;2,5\n",
         "2021,2019\n1,2\n",
+        "2021,2019\n100,250\n300,40\n",
+        "1990,2000,2010\n1500,2300,900\n300,40,1200\n",
         "250,401,428\n1,0,0\n0,1,0\n",
         "250,401,428\n51,85,4\n",
         "250.00,401.9\n1,0\n0,1\n",
@@ -176,6 +179,19 @@ def test_first_row_of_years_or_codes_needs_header(read_text, content):
     line_count = content.count("\n")
     assert len(read_text(content, header=True, **options)[0]) == line_count - 1
     assert len(read_text(content, header=False, **options)[0]) == line_count
+
+
+def test_years_below_a_header_need_header(read_text):
+    with pytest.raises(InvalidInputError, match=r"line 2.*header=True and skip_rows=1"):
+        read_text("cost,dose\n2019,2021\n540,200\n")
+
+
+def test_year_above_a_single_column_needs_header(read_text):
+    with pytest.raises(InvalidInputError, match=r"line 1.*header=True.*header=False"):
+        read_text("2019\n500\n600\n")
+    assert read_text("2019\n500\n600\n", header=True)[0] == [[500], [600]]
+    assert read_text("2019\n500\n600\n", header=False)[0] == [[2019], [500], [600]]
+    assert read_text("glucose\n2019\n500\n")[0] == [[2019], [500]]
 
 
 @pytest.mark.parametrize(
@@ -229,6 +245,8 @@ def test_column_of_decimal_commas_is_not_two_columns(read_text, content, options
         [[1, 2, 3], [0, 1, 0]],
         [[100, 200], [30, 40]],
         [[1000], [1]],
+        [[1980], [1975]],
+        [[1980, 2019], [1975, 2021]],
         [[1, 2, 3, 4, 5], [6, 7, 8, 9, 10]],
         [[100, 101], [102, 103]],
     ],

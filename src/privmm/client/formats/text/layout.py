@@ -32,6 +32,8 @@ class TextLayout:
     names: list[str] | None
     selection: ColumnSelection
     empty_columns: list[int]
+    possible_id_index: int | None
+    """The first column, if only the sample shows that it holds values. A later line may contradict that."""
     number_format: NumberFormat
     skips_empty_rows: bool
     """Without row IDs, a row of empty cells may be a row of missing values."""
@@ -67,12 +69,12 @@ def detect_layout(
         _check_single_header(description, selection.value_names, skip_count)
     if not names and not given_delimiter and delimiter == "," and len(indexes) == 2:
         check_decimal_commas(description, [row.first_line for row in filled_rows], options)
-    if len(values) > 1 and len(indexes) > 1:
-        if selection.may_hide_ids and selection.id_index is None:
-            check_first_column(description, indexes[0], values)
-        if options.get("header") is None:
-            location = description, filled_rows[0].line_number
-            check_first_row(*location, values, names is not None, selection.id_index is not None)
+    may_hide_ids = selection.may_hide_ids and selection.id_index is None and len(indexes) > 1
+    if len(values) > 1 and may_hide_ids:
+        check_first_column(description, indexes[0], values)
+    if len(values) > 1 and len(indexes) >= (2 if names else 1) and options.get("header") is None:
+        location = description, filled_rows[0].line_number
+        check_first_row(*location, values, names is not None, selection.id_index is not None)
     used_indexes = [i for i in selection.value_indexes if not names or names[i] not in selection.unused_names]
     cells = ((row.line_number, row.get_cell(i)) for row in rows for i in used_indexes[:_SAMPLE_COLUMN_COUNT])
     return TextLayout(
@@ -82,6 +84,7 @@ def detect_layout(
         names,
         selection,
         [index for index in empty_columns if index != selection.id_index],
+        indexes[0] if may_hide_ids and indexes[0] in used_indexes[:1] else None,
         detect_number_format(description, cells, delimiter, options),
         selection.id_index is not None or bool(options.get("skip_empty_rows")),
     )

@@ -16,6 +16,7 @@ _MIN_CODE = 100
 """Years and codes start here. Smaller numbers are often consecutive by chance."""
 _INTEGER_PATTERN = re.compile(r"[0-9]{1,40}")
 _CODE_PATTERN = re.compile(r"[0-9]{3,}([.,][0-9]+)?")
+_YEAR_PATTERN = re.compile(r"(19|20)[0-9]{2}")
 _LONG_ID_PATTERN = re.compile(r"[0-9]{5,}")
 
 
@@ -36,9 +37,12 @@ def check_first_row(
 ) -> None:
     other_cells = [cell for row in values[1:] for cell in row]
     margin = 1 if len(values[0]) > 2 and not has_header else 2
+    has_codes = len(values[0]) > 1 and _stands_out(values[0], _CODE_PATTERN, other_cells, margin)
+    has_years = all(map(_YEAR_PATTERN.fullmatch, values[0])) and not any(
+        map(_YEAR_PATTERN.fullmatch, other_cells)
+    )
     # Among labelled weights, one feature's are often far above the others'.
-    has_codes = not (has_header and has_ids) and _stands_out(values[0], _CODE_PATTERN, other_cells, margin)
-    if has_codes or _counts_up(values[0], values[1]):
+    if ((has_codes or has_years) and not (has_header and has_ids)) or _counts_up(values[0], values[1]):
         skip_advice = f" and skip_rows={line_number - 1}" if has_header else ""
         raise InvalidInputError(
             f"{description}: the numbers of line {line_number} look like a header of years or codes. Set "
@@ -49,7 +53,7 @@ def check_first_row(
 
 def _counts_up(cells: Sequence[str], next_cells: Sequence[str] = ()) -> bool:
     """Return whether a row or a column counts up, and the next one does not."""
-    if not cells or not all(map(_INTEGER_PATTERN.fullmatch, cells)) or _counts_up(next_cells):
+    if len(cells) < 2 or not all(map(_INTEGER_PATTERN.fullmatch, cells)) or _counts_up(next_cells):
         return False
     steps = {int(second) - int(first) for first, second in itertools.pairwise(cells)}
     if steps == {1}:

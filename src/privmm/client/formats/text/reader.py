@@ -22,7 +22,7 @@ from privmm.client.formats.provenance import read_fractional_bits
 from privmm.client.formats.source import MatrixReader, check_unscaled
 from privmm.client.formats.suffixes import get_codec, get_suffix
 from privmm.client.formats.text.layout import TextLayout, detect_layout
-from privmm.client.formats.text.numbers import CellReplacer, parse_cells
+from privmm.client.formats.text.numbers import ZERO_PADDED_PATTERN, CellReplacer, parse_cells
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
 
@@ -154,6 +154,14 @@ class _SegmentParser:
         for index in layout.empty_columns:
             if (row := pc.index(pc.equal(get_column(index), ""), False).as_py()) >= 0:
                 raise InvalidInputError(f"{locate(row, index)}: the column has no name. Name or clear it.")
+        if (id_index := layout.possible_id_index) is not None:
+            column = get_column(id_index)
+            is_padded = pc.match_substring_regex(column, ZERO_PADDED_PATTERN.pattern)
+            if (row := pc.index(is_padded, True).as_py()) >= 0:
+                raise InvalidInputError(
+                    f"{locate(row, id_index)}: {column[row].as_py()!r} is zero-padded, as row IDs are. Set "
+                    f"id_column={id_index} if its column holds them, or id_column=False if it holds values."
+                )
         if not self._is_value.all():
             cells = cells.filter(np.tile(self._is_value, len(line_numbers)))
         if self._replacer:
