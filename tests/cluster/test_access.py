@@ -39,7 +39,9 @@ DATA_REQUESTS = [
     ("PUT", f"/replicas/{MATRIX_ID}.00"),
     ("POST", "/repairs"),
     ("GET", f"/held/{MATRIX_ID}.00"),
-    ("GET", "/internal/projections/set-0/0/1"),
+    ("POST", "/link-probe"),
+    ("POST", "/internal/expected-values"),
+    ("POST", "/internal/projections"),
 ]
 
 

@@ -1,6 +1,11 @@
 """The leader measures the coordinators' links before it plans a long batch."""
 
+import asyncio
+from unittest.mock import Mock
+
+from privmm.coordinator.shard.link_probe import LinkProber
 from privmm.planning.cost_model import FleetSummary
+from privmm.protocol.counters import Counters
 from privmm.testing import WorkerProfile
 from tests.cluster.support import check_result, draw_inputs, list_events, run_job, start_cluster
 
@@ -24,3 +29,14 @@ def test_only_a_long_batch_is_preceded_by_a_probe_and_it_measures_no_more_than_t
         assert 0 < rates.inbound < 1.2 * WORKER_COUNT * LINK_BYTES_PER_SECOND
         assert 0 < rates.outbound < 1.2 * WORKER_COUNT * LINK_BYTES_PER_SECOND
         assert rates.total > 0
+
+
+async def test_worker_that_answers_without_reading_does_not_raise_the_outbound_rate():
+    session = Mock(is_writable=False, on_echo=None)
+    prober = LinkProber(Mock(active={"worker": session}), Counters())
+    phase = asyncio.create_task(prober._run_phase(is_inbound=False, is_outbound=True))
+    while not phase.done():
+        if session.on_echo:
+            session.on_echo(session, 0)
+        await asyncio.sleep(0.001)
+    assert session.send_payload.call_count == 1 and phase.result() == 0

@@ -59,8 +59,9 @@ class LinkProber:
             session.send_payload(Echo(is_inbound), ECHO_FILLER[: is_outbound * len(ECHO_FILLER)])
 
         def receive_echo(session: WorkerSession, size_bytes: int) -> None:
-            self._other_bytes += size_bytes, is_outbound * len(ECHO_FILLER)
+            self._other_bytes[0] += size_bytes
             if session.is_writable:  # A worker may answer without reading.
+                self._other_bytes[1] += is_outbound * len(ECHO_FILLER)
                 send_echo(session)
 
         sessions = list(self._sessions.active.values())
