@@ -137,6 +137,21 @@ def test_text_that_float64_puts_on_the_grid_is_not_exact(client, tmp_path):
     assert job.info.error_bound >= abs(Fraction(0.1) - Fraction(1, 10)) > 0
 
 
+def test_small_weights_at_14_bits_are_refused_only_if_their_errors_exceed_the_default(client):
+    generator = np.random.default_rng(0)
+    dense = generator.normal(scale=0.02, size=(1500, 12))
+    sparse = generator.normal(scale=0.2, size=(1500, 3)) * (generator.random((1500, 3)) < 0.004)
+    features = generator.normal(size=(500, 1500))
+    a = client.upload(features, fractional_bits=14)
+    assert 0 < client.submit(a, client.upload(sparse, fractional_bits=14)).info.error_bound < 0.05
+    with pytest.raises(InvalidInputError, match="above the tolerance"):
+        client.submit(a, client.upload(dense, fractional_bits=14))
+    scores = features @ dense
+    errors = np.rint(features * 2**14) @ np.rint(dense * 2**14) / 2**28 - scores
+    spreads = np.median(np.abs(scores - np.median(scores, axis=0)), axis=0)
+    assert (1000 * np.abs(errors) > np.maximum(np.abs(scores), spreads)).any()
+
+
 def test_documented_grid_passes_the_default(client):
     """Its worst-case bound is twice the tolerance, and its true errors are below it."""
     generator = np.random.default_rng(0)

@@ -260,6 +260,15 @@ def test_a_stall_is_reported_if_too_few_workers_on_slow_links_take_their_shares(
     assert harness.stalls[-1] == 5
 
 
+def test_no_early_stall_is_reported_while_slow_links_carry_the_shares_of_other_cells():
+    harness = Harness(R + 1)
+    harness.add_job("j", 2, reused="ab", limit="link")
+    harness.deliver_shares(harness.keys[:5])
+    harness.deliver_pieces(harness.keys[:5])
+    harness.advance(29.0)
+    assert not harness.stalls
+
+
 @pytest.mark.parametrize(("inner", "is_stalled"), [(1000, True), (400_000, False)])
 def test_only_large_shares_in_transit_delay_a_stall(inner, is_stalled):
     harness = Harness(R, shard_memory_bytes=1 << 33, memory_bytes=1 << 33)

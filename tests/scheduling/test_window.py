@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from privmm.protocol.commands import OpenCell, Preload
+from privmm.scheduling import tuning
 from privmm.scheduling.fleet import measure_pace, summarize_fleet
 from tests.scheduling.harness import STATUS, Harness
 
@@ -35,7 +36,8 @@ def test_each_size_class_has_a_bounded_window():
     harness.add_job("large", 1000, size_class=2)
     large_count = len(harness.cell_ids)
     harness.add_job("small", 1000)
-    assert len(harness.cell_ids) == 2 * large_count < 400
+    assert large_count == tuning.MIN_WINDOW_CELL_COUNT + 2 * tuning.WINDOW_CELLS_PER_SHARD
+    assert len(harness.cell_ids) == 2 * large_count
 
 
 def test_a_cell_that_fits_no_shard_opens_alone():
