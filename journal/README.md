@@ -33,6 +33,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 
 - [Chunks: the data path, hedging, repair and collection](chunks.md)
 - [Transport: the CPU time of moving bytes](transport.md)
+- [The data path: bytes between coordinators, CPU time per byte, and the send window](data-path.md)
 - [What a write may trust: retries and receipts](commit-and-retries.md)
 - [Failover between etcd members, and detecting a dead coordinator](etcd-failover.md)
 - [Starting an etcd member from a disk that may be old](etcd-rejoin.md)
