@@ -58,6 +58,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [The audits](audit.md)
 - [Code review and fuzzing](review.md)
 - [Review of durability](review-durability.md)
+- [Review of the fixes for wrong scores](review-scores.md)
 
 ## The first release's design and figures
 
