@@ -1,7 +1,6 @@
 """Compare the estimate of `privmm batch --dry-run` with the real run, from files to files.
 
-No constant of the estimate was fitted to these shapes. Throttled workers stand for workers with their own
-cores. Every product is checked.
+Throttled workers stand for workers with their own cores. Every product is checked.
 Usage: python -m benchmarks.dry_run --help
 """
 
@@ -25,6 +24,7 @@ CASES = [
     (2, 3, 15_000, 1200, 150, "decimal"),
     (5, 6, 800, 400, 60, "int16"),
     (3, 6, 300, 150, 40, "int16"),
+    (2, 100, 10_000, 500, 1, "decimal"),
 ]
 """Cohorts, models, rows, inner dimension, columns and values. Decimals are read and written as Parquet."""
 
@@ -33,7 +33,9 @@ def save_matrix(path, matrix, kind):
     if kind == "int16":
         np.save(path, matrix[:])
     else:
-        pd.DataFrame(matrix[:] / 1000).add_prefix("f").to_parquet(path.with_suffix(".parquet"))
+        frame = pd.DataFrame(matrix[:] / 1000).add_prefix("f")
+        frame = frame.add_prefix("f", axis=0) if path.parent.name == "weights" else frame
+        frame.to_parquet(path.with_suffix(".parquet"))
 
 
 def is_product_right(path, a, b, kind, error_bound):
@@ -59,13 +61,13 @@ def compare_estimate(client, case, directory):
     for (i, a), (j, b) in itertools.product(enumerate(cohorts), enumerate(models)):
         if not is_product_right(paths[2] / f"{i}__{j}", a, b, kind, summary.error_bound):
             raise SystemExit(f"the product of cohort {i} and model {j} is wrong")
-    figures = [
-        (item.elapsed_s, (item.sent_bytes + item.received_bytes) / 1e6, item.trusted_cpu_s)
-        for item in (estimate, summary)
-    ]
-    columns = zip(("s", "MB", "CPU-s"), *figures, strict=True)
-    errors = (f"{estimated / real - 1:+.0%} of {real:.1f} {unit}" for unit, estimated, real in columns)
-    print(" ".join(map(str, case)), *errors, sep="; ", flush=True)
+    estimated_bytes, real_bytes = (item.sent_bytes + item.received_bytes for item in (estimate, summary))
+    print(
+        f"{summary.elapsed_s:.1f} s for {estimate.min_elapsed_s:.2f} to {estimate.max_elapsed_s:.1f}; "
+        f"bytes {estimated_bytes / real_bytes - 1:+.0%}; "
+        f"CPU {estimate.trusted_cpu_s / summary.trusted_cpu_s - 1:+.0%}",
+        flush=True,
+    )
 
 
 def main():

@@ -21,13 +21,14 @@ def print_estimate(estimate: BatchEstimate) -> None:
     for description, count in estimate.plans.items():
         print_line(f"{count} of {description}.")
     print_line(
-        f"Estimated time: {format_duration(estimate.elapsed_s)}. "
+        f"Estimated time: {format_duration(estimate.min_elapsed_s)} to "
+        f"{format_duration(estimate.max_elapsed_s)}. "
         f"Upload {format_size(estimate.uploaded_bytes)}, "
         f"download {format_size(estimate.downloaded_bytes)}, and exchange "
         f"{format_size(estimate.sent_bytes + estimate.received_bytes)} with workers."
     )
     print_line(
-        f"Trusted CPU: about {estimate.trusted_cpu_s:.3g} s. Multiplying locally takes about "
+        f"Trusted CPU: at least {estimate.trusted_cpu_s:.3g} s. Multiplying locally takes about "
         f"{estimate.local_cpu_s:.3g} CPU-seconds, or {format_duration(estimate.local_elapsed_s)} on the "
         f"coordinators' {estimate.coordinator_core_count} cores."
     )

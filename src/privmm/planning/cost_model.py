@@ -26,7 +26,7 @@ _MAX_DEGRADED_RATIO = 1.9
 _LINK_EFFICIENCY = 0.8
 """Of the probed rates, which leave out encoding, decoding and waits."""
 _TAIL_TASK_COUNT = 7.0  # At the end, the wait for a silent worker and then a slow worker's task.
-_JOB_LATENCY_S = 0.1  # Outside the cells, and the same on any fleet.
+JOB_LATENCY_S = 0.1  # Outside the cells, and the same on any fleet.
 
 # Trusted CPU-seconds. journal/batch-scheduler.md has their measurements.
 S_PER_SHARE_BYTE = 1e-9
@@ -162,7 +162,7 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
 
 def compute_cost(estimate: Estimate, fleet: FleetSummary, job_count: int) -> float:
     """Return the figure to minimize: time, with prices on trusted CPU, bytes and a broken promise."""
-    allowed_s = _MAX_DEGRADED_RATIO * estimate.healthy_s + _JOB_LATENCY_S / job_count
+    allowed_s = _MAX_DEGRADED_RATIO * estimate.healthy_s + JOB_LATENCY_S / job_count
     price_s = estimate.trusted_cpu_s * _TRUSTED_CORE_PRICE / fleet.usable_count
     excess_s = max(0.0, estimate.degraded_s - allowed_s)
     cost_s = estimate.swinging_s + price_s + 8 * excess_s

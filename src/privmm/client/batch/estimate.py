@@ -1,10 +1,9 @@
 """The cost of a batch, estimated by the cluster's own planner from shapes alone. Nothing is written."""
 
-import contextlib
-import ipaddress
 import math
 import time
 from collections import Counter
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
@@ -12,9 +11,10 @@ import msgspec
 from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
 from privmm.client.batch.budget import get_result_size
-from privmm.client.batch.costs import BatchWork, Hardware, Uploads
+from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.inputs import Input
 from privmm.client.batch.ledger import Ledger
+from privmm.client.batch.packs import open_input, pack_products
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.summary import measure_blas_speed
 from privmm.client.scoring.factors import iterate_blocks
@@ -25,15 +25,17 @@ from privmm.coding.parameters import Layout, divide_up
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.field.primes import get_packed_size
 from privmm.planning import planner
-from privmm.planning.cost_model import FleetSummary
+from privmm.planning.cost_model import JOB_LATENCY_S, Estimate, FleetSummary
 from privmm.planning.factors import create_factor
-from privmm.protocol.api import MAX_SAMPLE_ENTRY_COUNT, check_inner_dimension
+from privmm.protocol.api import check_inner_dimension
 from privmm.scheduling.job_queue import get_size_class
 
 if TYPE_CHECKING:
     from privmm.client.client import Client
 
 _MIN_TIMED_READ_S = 0.25
+_TIME_MARGIN = 2.0
+"""Workers report the speeds of their latest tasks, which differ this much between shapes."""
 
 
 class BatchEstimate(msgspec.Struct, kw_only=True):
@@ -45,7 +47,12 @@ class BatchEstimate(msgspec.Struct, kw_only=True):
     """Only those that the shapes and the first rows show."""
     plans: dict[str, int] = {}
     """The planner's description of each plan, with its count of jobs."""
+    min_elapsed_s: float = 0.0
+    """The planner's time on a healthy fleet, if all other work overlaps it."""
+    max_elapsed_s: float = 0.0
+    """Its time on a degraded fleet, if reading, transfers and the jobs' latencies overlap nothing."""
     elapsed_s: float = 0.0
+    """The geometric mean of the two."""
     uploaded_bytes: int = 0
     downloaded_bytes: int = 0
     sent_bytes: int = 0
@@ -61,12 +68,6 @@ class _Description(NamedTuple):
     shape: tuple[int, int]
     value_bits: int
     is_public: bool
-    is_rounded: bool
-    read_s: float
-
-    @property
-    def size_bytes(self) -> int:
-        return math.prod(self.shape) * get_item_size(self.value_bits)
 
 
 def _time_reading(source: UploadSource) -> tuple[int, float]:
@@ -85,77 +86,85 @@ def _time_reading(source: UploadSource) -> tuple[int, float]:
     return row_count, first_s + later_s
 
 
-def _describe_input(item: Input, preparer: Preparer, features: Input) -> _Description:
-    if isinstance(matrix := item.source, Matrix):
-        return _Description(
-            matrix.shape, matrix.value_bits, matrix.public, matrix.max_rounding_error > 0, 0.0
-        )
-    started_at = time.monotonic()
-    with preparer.open_input(item, features) as source:
-        open_s = time.monotonic() - started_at
-        row_count, read_s = _time_reading(source)
-        shape, is_rounded = (row_count, source.column_count), source.get_fields()["max_rounding_error"] > 0
-    return _Description(shape, source.value_bits, item.options["public"], is_rounded, open_s + read_s)
-
-
-def _is_loopback(host: str) -> bool:
-    with contextlib.suppress(ValueError):
-        return ipaddress.ip_address(host).is_loopback
-    return host == "localhost"
+def _count_express_bytes(problem: planner.Problem, layout: Layout, worker_count: int) -> float:
+    """Return one job's share bytes. Its tasks go to any idle workers, whatever shares they hold."""
+    code, size_bytes = layout.code, 0.0
+    factors = problem.get_factors(layout.a.transposed)
+    for factor, split_count in zip(factors, (code.row_splits, code.column_splits), strict=True):
+        residue_count = divide_up(factor.width, split_count) * divide_up(problem.inner, code.inner_splits)
+        holder_count = min(worker_count, code.recovery_threshold * factor.reuse_count)
+        size_bytes += code.prime_count * get_packed_size(residue_count) * holder_count / factor.reuse_count
+    return size_bytes
 
 
 class _Estimator:
-    def __init__(self, client: "Client", plan: BatchPlan, products: list[Product]) -> None:
-        self.work = BatchWork(plan.part_count, plan.options.format if plan.output_directory else None)
+    """Adds up the planner's estimates. All parts are assumed to be of this size, and to run together."""
+
+    def __init__(self, client: "Client", plan: BatchPlan, estimate: BatchEstimate) -> None:
+        self._connection, self._plan, self._estimate = client._connection, plan, estimate
         self._status = client.get_cluster_status()
         self._fleet = client._connection.request("GET", create_path("fleet"), FleetSummary)
-        self._inputs: dict[tuple[Input, str], _Description] = {}
-        self._counted_inputs: set[tuple[Input, str]] = set()
         self._preparer = Preparer(client._connection, plan.scoring, plan.features, plan.weights)
-        self._use_counts = plan.product_counts - Counter(product.features for product in plan.products)
-        self._use_counts.update(item for product in products for item in product.inputs)
-        missing = {product.features for product in products}
-        self._feature_count = len(missing)
-        self._first_features = next(
-            (set(group.features) for group in plan.groups if not missing.isdisjoint(group.features)), set()
-        )
+        self._inputs: dict[tuple[Input, str], _Description] = {}
+        self._jobs: list[Estimate] = []
+        self._read_s = 0.0
+        self._mac_count = 0
 
-    def get_hardware(self) -> Hardware:
-        core_counts = {
-            info.endpoint.host: info.cpu_count for info in self._status.coordinators if info.is_reachable
-        }
-        # Only this machine's processes can reach a coordinator on loopback.
-        is_one_machine = all(map(_is_loopback, core_counts))
-        return Hardware(max(1, self._fleet.shard_count), max(1, sum(core_counts.values())), is_one_machine)
-
-    def add_product(self, product: Product) -> tuple[tuple[int, int, int], str] | None:
-        """Add the product to `work`. Return its shape and its plan's description, or None if it is empty."""
+    def add_products(self, missing: Sequence[Product]) -> None:
         started_at = time.monotonic()
-        variant = self._preparer.get_variant(product.features)
-        self._get_uploads(product.features).read_s += time.monotonic() - started_at
-        for item in product.inputs:
-            if (item, variant) not in self._inputs:
-                self._inputs[item, variant] = _describe_input(item, self._preparer, product.features)
-        a, b = (self._inputs[item, variant] for item in product.inputs)
-        problem = self._create_problem(product, a, b)
-        shape = (problem.left.width, problem.inner, problem.right.width)
-        if 0 in shape:
-            return None
-        choice = planner.plan_product(problem, self._fleet)
-        self._add_job(shape, problem, choice, (product.features, variant) not in self._counted_inputs)
-        for item in product.inputs:
-            if (item, variant) not in self._counted_inputs:
-                self._counted_inputs.add((item, variant))
-                self._add_input(item, self._inputs[item, variant], a.is_rounded or b.is_rounded)
-        return shape, f"{' x '.join(map(str, shape))} with {problem.prime_count} primes: {choice.reason}"
+        products = pack_products(missing, self._preparer, OrderChecker(self._connection, self._plan))
+        self._read_s += time.monotonic() - started_at
+        use_counts = self._plan.count_uses(products)
+        for product in products:
+            try:
+                self._add_job(self._create_problem(product, use_counts))
+            except ClusterUnavailableError:
+                raise
+            except PrivmmError as error:
+                self._estimate.failures |= {item.output_name: str(error) for item in product.unpack()}
 
-    def _create_problem(self, product: Product, a: _Description, b: _Description) -> planner.Problem:
+    def add_times(self) -> None:
+        estimate, part_count = self._estimate, self._plan.part_count
+        healthy_s = part_count * sum(job.healthy_s for job in self._jobs)
+        degraded_s = part_count * sum(job.degraded_s for job in self._jobs)
+        # The client's link cannot be measured without sending data. It is taken to be like a worker's.
+        rate = min([self._fleet.link_bytes_per_second, *(self._fleet.shard_rates or ())])
+        transfer_s = (estimate.uploaded_bytes + estimate.downloaded_bytes) / rate
+        latency_s = JOB_LATENCY_S * (len(self._jobs) + len(self._inputs))
+        estimate.min_elapsed_s = healthy_s / _TIME_MARGIN
+        estimate.max_elapsed_s = _TIME_MARGIN * (self._read_s + transfer_s + degraded_s + latency_s)
+        estimate.elapsed_s = math.sqrt(estimate.min_elapsed_s * estimate.max_elapsed_s)
+        estimate.trusted_cpu_s = sum(job.trusted_cpu_s for job in self._jobs)
+        coordinators = [info for info in self._status.coordinators if info.is_reachable]
+        core_counts = {info.endpoint.host: info.cpu_count for info in coordinators}
+        estimate.coordinator_core_count = max(1, sum(core_counts.values()))
+        estimate.local_cpu_s = self._mac_count / measure_blas_speed()
+        estimate.local_elapsed_s = estimate.local_cpu_s / estimate.coordinator_core_count
+
+    def _describe_input(self, item: Input, features: Input) -> _Description:
+        if isinstance(matrix := item.source, Matrix):
+            return _Description(matrix.shape, matrix.value_bits, matrix.public)
+        started_at = time.monotonic()
+        if (key := (item, self._preparer.get_variant(features))) not in self._inputs:
+            with open_input(self._preparer, item, features) as source:
+                self._read_s += time.monotonic() - started_at
+                row_count, read_s = _time_reading(source)
+            self._read_s += read_s
+            self._estimate.uploaded_bytes += (
+                row_count * source.column_count * get_item_size(source.value_bits)
+            )
+            shape = (row_count, source.column_count)
+            self._inputs[key] = _Description(shape, source.value_bits, item.options["public"])
+        return self._inputs[key]
+
+    def _create_problem(self, product: Product, use_counts: Counter[Input]) -> planner.Problem:
+        a, b = (self._describe_input(item, product.features) for item in product.inputs)
         left, right = (
             create_factor(
                 matrix.shape[axis],
                 matrix.value_bits,
                 0 if matrix.is_public else self._status.collusion_threshold,
-                self._use_counts[product.inputs[axis]],
+                use_counts[product.inputs[axis]],
             )
             for axis, matrix in enumerate((a, b))
         )
@@ -171,53 +180,22 @@ class _Estimator:
             )
         return planner.Problem(left, right, inner_count, prime_count, has_consumer=True)
 
-    def _get_uploads(self, item: Input) -> Uploads:
-        is_first = item.side == "weights" or item in self._first_features
-        return self.work.first_uploads if is_first else self.work.later_uploads
-
-    def _add_input(self, item: Input, matrix: _Description, is_checked: bool) -> None:
-        uploads = self._get_uploads(item)
-        if not isinstance(item.source, Matrix):
-            uploads.count += 1
-            uploads.size_bytes += matrix.size_bytes
-            uploads.read_s += matrix.read_s
-        if is_checked:
-            limit = MAX_SAMPLE_ENTRY_COUNT if item.side == "features" else math.prod(matrix.shape)
-            uploads.checked_entry_count += min(limit, math.prod(matrix.shape))
-        self.work.input_bytes += matrix.size_bytes
-        self.work.first_input_bytes += matrix.size_bytes // self._feature_count
-
-    def _add_job(
-        self, shape: tuple[int, int, int], problem: planner.Problem, choice: planner.Choice, is_first: bool
-    ) -> None:
-        """`is_first` is whether no earlier job has the same left factor."""
-        work, layout, code = self.work, choice.layout, choice.layout.code
-        cell_count = layout.a.range_count * layout.b.range_count * layout.a.part_count
-        block_count = code.row_splits * code.inner_splits * code.column_splits
-        work.job_count += 1
-        work.cell_count += cell_count * is_first
-        work.task_count += cell_count * code.recovery_threshold
-        work.task_mac_count += math.prod(shape) * code.prime_count * code.recovery_threshold / block_count
-        is_express = get_size_class(shape) == 0
-        work.share_bytes += (
-            self._count_express_bytes(problem, layout) if is_express else choice.estimate.share_bytes
+    def _add_job(self, problem: planner.Problem) -> None:
+        estimate, shape = self._estimate, (problem.left.width, problem.inner, problem.right.width)
+        if 0 in shape:
+            return
+        choice = planner.plan_product(problem, self._fleet)
+        description = f"{' x '.join(map(str, shape))} with {problem.prime_count} primes: {choice.reason}"
+        estimate.plans[description] = estimate.plans.get(description, 0) + 1
+        estimate.sent_bytes += round(
+            _count_express_bytes(problem, choice.layout, self._fleet.usable_count)
+            if get_size_class(shape) == 0
+            else choice.estimate.share_bytes
         )
-        work.piece_bytes += choice.estimate.piece_bytes
-        work.result_bytes += get_result_size((shape[0], shape[2]))
-        work.planned_fleet_s += choice.estimate.healthy_s
-        work.planned_cpu_s += choice.estimate.trusted_cpu_s
-
-    def _count_express_bytes(self, problem: planner.Problem, layout: Layout) -> float:
-        """Return one job's share bytes. Its tasks go to any idle workers, whatever shares they hold."""
-        code, size_bytes = layout.code, 0.0
-        factors = problem.get_factors(layout.a.transposed)
-        for factor, split_count in zip(factors, (code.row_splits, code.column_splits), strict=True):
-            residue_count = divide_up(factor.width, split_count) * divide_up(problem.inner, code.inner_splits)
-            holder_count = min(self._fleet.usable_count, code.recovery_threshold * factor.reuse_count)
-            size_bytes += (
-                code.prime_count * get_packed_size(residue_count) * holder_count / factor.reuse_count
-            )
-        return size_bytes
+        estimate.received_bytes += round(choice.estimate.piece_bytes)
+        estimate.downloaded_bytes += get_result_size((shape[0], shape[2]))
+        self._jobs.append(choice.estimate)
+        self._mac_count += math.prod(shape)
 
 
 def estimate_batch(plan: BatchPlan, client: "Client") -> BatchEstimate:
@@ -228,24 +206,8 @@ def estimate_batch(plan: BatchPlan, client: "Client") -> BatchEstimate:
         skipped_count=len(plan.products) - len(products),
         failures=dict(plan.input_failures),
     )
-    estimator, mac_count = _Estimator(client, plan, products), 0
-    for product in products:
-        try:
-            if job := estimator.add_product(product):
-                shape, description = job
-                estimate.plans[description] = estimate.plans.get(description, 0) + 1
-                mac_count += math.prod(shape)
-        except ClusterUnavailableError:
-            raise
-        except PrivmmError as error:
-            estimate.failures[product.output_name] = str(error)
-    if not estimate.plans:
-        return estimate
-    work, hardware = estimator.work, estimator.get_hardware()
-    estimate.elapsed_s, estimate.trusted_cpu_s = work.estimate_time(hardware), work.estimate_trusted_cpu()
-    estimate.uploaded_bytes, estimate.downloaded_bytes = work.uploaded_bytes, work.result_bytes
-    estimate.sent_bytes, estimate.received_bytes = round(work.share_bytes), round(work.piece_bytes)
-    estimate.coordinator_core_count = hardware.coordinator_core_count
-    estimate.local_cpu_s = mac_count / measure_blas_speed()
-    estimate.local_elapsed_s = estimate.local_cpu_s / estimate.coordinator_core_count
+    estimator = _Estimator(client, plan, estimate)
+    estimator.add_products(products)
+    if estimate.plans:
+        estimator.add_times()
     return estimate
