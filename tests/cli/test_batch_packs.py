@@ -9,7 +9,7 @@ import pandas as pd
 import pytest
 
 from privmm import Client, Job
-from privmm.client.batch import packed_job, packs
+from privmm.client.batch import packed_job, packs, spool
 from tests.cluster.support import TIMEOUT_S
 
 MODEL_COUNT = 10
@@ -217,3 +217,33 @@ def test_consumers_get_their_own_job_and_may_wait_for_each_other(client, submitt
 
     assert client.run_batch({"a": cohort}, models, consumer=check_product).computed_count == MODEL_COUNT
     assert len(submitted_weights) == 1
+
+
+def test_rerun_formats_the_rest_of_a_spooled_pack(client, monkeypatch, submitted_weights):
+    cohorts, models, write_matrix = {"a": create_cohort(0)}, create_models(), spool.write_matrix
+
+    def fail_formatting(*arguments, **options):
+        if options["model_name"] == "m4":
+            raise OSError("planted failure")
+        write_matrix(*arguments, **options)
+
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="planted failure"):
+        patch.setattr(spool, "write_matrix", fail_formatting)
+        client.run_batch(cohorts, models, "scores", format="csv")
+    models["m6"] = -models["m6"]
+    summary = client.run_batch(cohorts, models, "scores", format="csv")
+    assert (summary.skipped_count, summary.computed_count) == (4, 6)
+    assert [matrix.shape[1] for matrix in submitted_weights] == [19, 1]
+    for name, model in models.items():
+        scores = pd.read_csv(f"scores/a__{name}.csv", index_col="id")
+        pd.testing.assert_frame_equal(scores, cohorts["a"].astype(np.int64) @ model)
+    assert not list(Path("scores").glob("*/spool/*"))
+
+
+def test_dry_run_plans_the_jobs_of_packs(client):
+    inputs = {"a": create_cohort(0), "b": create_cohort(1)}, create_models() | {"short": [[1]]}, "scores"
+    estimate, summary = client.estimate_batch(*inputs), client.run_batch(*inputs)
+    [(description, job_count)] = estimate.plans.items()
+    assert description.startswith("50 x 3 x 19 ") and job_count == 2
+    assert estimate.failures.keys() == summary.failures.keys() == {"a__short.npy", "b__short.npy"}
+    assert (estimate.uploaded_bytes, estimate.downloaded_bytes) == (summary.uploaded_bytes, 2 * 8 * 50 * 19)

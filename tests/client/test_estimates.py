@@ -1,37 +1,47 @@
-"""The dry run's model. benchmarks/dry_run.py compares it with real runs."""
+"""The dry run's range. benchmarks/dry_run.py compares it with real runs."""
 
-import dataclasses
 import types
 
 import numpy as np
 import pytest
 
 from privmm.client.batch import estimate
-from privmm.client.batch.costs import BatchWork, Hardware, Uploads
-from privmm.client.formats import OUTPUT_SUFFIXES
+from privmm.client.connection import Connection
+from privmm.planning.cost_model import FleetSummary, LinkRates
 from privmm.planning.factors import create_factor
 
-WORK = BatchWork(
-    1, "npy", job_count=4, cell_count=100, task_mac_count=1e13, result_bytes=10**9, planned_fleet_s=5.0
-)
-SEPARATE = Hardware(shard_count=8, coordinator_core_count=8, is_one_machine=False)
+FLEET = FleetSummary(300, 0, 3e10, 1e8, 8 << 30, 6, 16 << 30)
+SHARD_RATE = 5e7
 
 
-def test_long_batch_takes_the_time_of_its_fleet():
-    work = dataclasses.replace(WORK, planned_fleet_s=3600.0, later_uploads=Uploads(40, 10**11))
-    assert work.estimate_time(SEPARATE) == pytest.approx(3600, rel=0.01)
-    work.first_uploads = Uploads(read_s=600.0)
-    assert work.estimate_time(SEPARATE) == pytest.approx(4200, rel=0.01)
+@pytest.fixture
+def estimate_on_fleet(client, monkeypatch):
+    inputs = {"a": np.ones((4000, 2000), np.int16)}, {"b": np.ones((2000, 2000), np.int16)}
+    request = Connection.request
+
+    def estimate_batch(fleet):
+        def replace_fleet(connection, method, path, reply_type, *arguments, **options):
+            if reply_type is FleetSummary:
+                return fleet
+            return request(connection, method, path, reply_type, *arguments, **options)
+
+        monkeypatch.setattr(Connection, "request", replace_fleet)
+        return client.estimate_batch(*inputs, consumer=print)
+
+    return estimate_batch
 
 
-def test_workers_on_the_coordinators_cores_take_longer():
-    assert WORK.estimate_time(SEPARATE._replace(is_one_machine=True)) > 2 * WORK.estimate_time(SEPARATE)
+def test_range_follows_the_speed_of_workers(estimate_on_fleet):
+    fast, slow = (estimate_on_fleet(FLEET._replace(macs_per_second=speed)) for speed in (3e10, 1e6))
+    min_compute_s = 4000 * 2000 * 2000 / 1e6 / FLEET.usable_count
+    assert fast.min_elapsed_s < fast.elapsed_s < fast.max_elapsed_s < min_compute_s < slow.min_elapsed_s
 
 
-@pytest.mark.parametrize("suffix", sorted({*OUTPUT_SUFFIXES} - {".npy"}))
-def test_tables_take_longer_to_write(suffix):
-    work = dataclasses.replace(WORK, output_format=suffix[1:])
-    assert work.estimate_time(SEPARATE) > WORK.estimate_time(SEPARATE)
+def test_range_follows_the_probed_links_of_coordinators(estimate_on_fleet):
+    unprobed = estimate_on_fleet(FLEET)
+    probed = estimate_on_fleet(FLEET._replace(shard_rates=LinkRates(*[SHARD_RATE] * 3)))
+    link_s = (probed.sent_bytes + probed.received_bytes) / SHARD_RATE / FLEET.shard_count
+    assert unprobed.min_elapsed_s < probed.min_elapsed_s < link_s < probed.max_elapsed_s
 
 
 @pytest.mark.parametrize(("stated_row_count", "max_block_count"), [(1000, 30), (None, 100)])

@@ -102,6 +102,12 @@ class Job:
         blocks = self._convert_blocks(manifest, self._iterate_blocks(manifest), converter)
         return _hold_blocks(blocks) if self.info.refusal or (converter and converter.may_refuse) else blocks
 
+    def iterate_provisional_blocks(self, as_float: bool) -> Generator[NDArray[Any], None, None]:
+        """Like `iterate_blocks`, but a ToleranceError comes only after the last block."""
+        manifest = self._wait_for_manifest(None)
+        converter = self._create_converter(manifest, self._check_as_float(as_float))
+        return self._convert_blocks(manifest, self._iterate_blocks(manifest), converter)
+
     def get_labels(self, timeout: float | None = None) -> Labels:
         """Wait for the job, and return the row IDs of a and the column names of b."""
         return self._read_labels(self._wait_for_manifest(timeout))

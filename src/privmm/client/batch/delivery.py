@@ -1,9 +1,10 @@
 """The delivery of one job: obtain its row blocks, write, fsync, rename, record, and acknowledge."""
 
+import functools
 import tempfile
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor, wait
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from typing import TYPE_CHECKING, NamedTuple
 
 from privmm.client.batch.ledger import Ledger
@@ -11,7 +12,7 @@ from privmm.client.batch.options import BatchProduct
 from privmm.client.batch.packed_job import PackedJob, PackScores
 from privmm.client.batch.packs import PackedProduct
 from privmm.client.batch.plan import BatchPlan, Product
-from privmm.client.batch.spool import spool_product
+from privmm.client.batch.spool import Spool, create_spool
 from privmm.client.batch.streamed_job import StreamedJob
 from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.parallel import map_in_threads
@@ -36,8 +37,8 @@ class Delivery(NamedTuple):
     failure_cause: str | None
     job_error: str | None = None
     """The cluster's own cause, if the job failed there. Unlike `failure_cause`, it quotes no input."""
-    is_spooled: bool = False
-    """Whether the product is durable here, and its output is yet to be formatted."""
+    spool: Spool | None = None
+    """Where the product is durable, if its output is yet to be formatted."""
 
 
 class Deliverer:
@@ -48,13 +49,16 @@ class Deliverer:
 
     def deliver_job(self, product: Product, job: Job) -> dict[Product, Delivery]:
         """Deliver a job that streams or has ended. After an exception the job remains, for a rerun."""
-        try:
+        directory = self._plan.output_directory
+        is_text = directory is not None and f".{self._plan.options.format}" in TEXT_SUFFIXES
+        with create_spool(self._ledger) if is_text else nullcontext(self._write_output) as write_product:
+            deliver = functools.partial(self._deliver_product, write_product)
             if isinstance(product, PackedProduct):
-                deliveries = self._deliver_pack(product, job)
+                map_products = map if is_text else map_in_threads if directory else _map_without_limit
+                deliveries = self._deliver_pack(product, job, deliver, map_products)
             else:
-                deliveries = [self._deliver_product(product, job)]
-        finally:
-            self._ledger.write_records()
+                deliveries = [deliver(product, job)]
+        self._ledger.write_records()
         if successes := [index for index, item in enumerate(deliveries) if item.failure_cause is None]:
             with suppress(NotFoundError):
                 status = job.acknowledge() if isinstance(job, StreamedJob) else job.get_status()
@@ -62,7 +66,13 @@ class Deliverer:
         self._client.delete(job)
         return dict(zip(product.unpack(), deliveries, strict=True))
 
-    def _deliver_pack(self, packed: PackedProduct, job: Job) -> list[Delivery]:
+    def _deliver_pack(
+        self,
+        packed: PackedProduct,
+        job: Job,
+        deliver: Callable[[Product, Job], Delivery],
+        map_products: Callable[..., Iterable[Delivery]],
+    ) -> list[Delivery]:
         pack, directory = packed.weights, self._plan.output_directory
         # The disk that holds the outputs has room for their scores. The file has no name.
         with tempfile.TemporaryFile(
@@ -75,34 +85,30 @@ class Deliverer:
 
             def deliver_model(product: Product) -> Delivery:
                 columns, model = pack.columns[product.weights], pack.models[product.weights]
-                return self._deliver_product(product, PackedJob(scores, columns, model.column_names))
+                return deliver(product, PackedJob(scores, columns, model.column_names))
 
-            return list((map_in_threads if directory else _call_consumers)(deliver_model, packed.products))
+            return list(map_products(deliver_model, packed.products))
 
-    def _deliver_product(self, product: Product, job: Job) -> Delivery:
-        plan = self._plan
-        is_spooled = plan.output_directory is not None and product.output_name.endswith(TEXT_SUFFIXES)
+    def _deliver_product(
+        self, write_product: Callable[[Product, Job], Spool | None], product: Product, job: Job
+    ) -> Delivery:
         self._preparer.prepare_job(job, *product.inputs)
         try:
-            if is_spooled:
-                spool_product(self._ledger, product, job)
-            elif plan.output_directory is not None:
-                job.save(
-                    plan.output_directory / product.output_name,
-                    as_float=plan.scoring.as_float,
-                    names=product.names,
-                )
-            elif plan.options.consumer is not None:
-                with closing(job.iterate_blocks(as_float=plan.scoring.as_float)) as blocks:
-                    plan.options.consumer(BatchProduct(*product.names, job), blocks)
+            return Delivery(None, None, spool=write_product(product, job))
         except _PRODUCT_ERRORS as error:
             return Delivery(None, str(error), job.info.error)
-        if not is_spooled:
-            self._ledger.record_output(product, job.info.error_bound or 0.0, job.fractional_bits)
-        return Delivery(None, None, is_spooled=is_spooled)
+
+    def _write_output(self, product: Product, job: Job) -> None:
+        plan, as_float = self._plan, product.scoring.as_float
+        if plan.output_directory is not None:
+            job.save(plan.output_directory / product.output_name, as_float=as_float, names=product.names)
+        elif plan.options.consumer is not None:
+            with closing(job.iterate_blocks(as_float=as_float)) as blocks:
+                plan.options.consumer(BatchProduct(*product.names, job), blocks)
+        self._ledger.record_output(product, job.info.error_bound or 0.0, job.fractional_bits)
 
 
-def _call_consumers(deliver: Callable[[Product], Delivery], products: Sequence[Product]) -> list[Delivery]:
+def _map_without_limit(deliver: Callable[[Product], Delivery], products: Sequence[Product]) -> list[Delivery]:
     """A consumer may wait for another product, so a call that takes long keeps its thread and delays none."""
     futures = []
     with ThreadPoolExecutor(len(products)) as executor:

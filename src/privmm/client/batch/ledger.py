@@ -136,6 +136,9 @@ def open_ledger(plan: BatchPlan) -> Iterator[Ledger]:
                 if plan.part_count == 1 or partial_path.name.startswith(prefixes):
                     partial_path.unlink()
         store = LedgerStore(directory, plan.options.part)
-        yield (ledger := Ledger(plan, store))
-        ledger.write_records()
+        ledger = Ledger(plan, store)
+        try:
+            yield ledger
+        finally:
+            ledger.write_records()
         store.merge_files()

@@ -85,9 +85,11 @@ class _Run:
         formatter = TextFormatter(plan, ledger)
 
         def report_delivery(product: Product, delivery: Delivery) -> None:
-            if delivery.is_spooled:
+            if delivery.spool:
                 formatter.start_output(
-                    product, lambda cause: report_delivery(product, Delivery(delivery.status, cause))
+                    product,
+                    delivery.spool,
+                    lambda cause: report_delivery(product, Delivery(delivery.status, cause)),
                 )
             else:
                 reporter.record_outcome(product, delivery)
@@ -106,8 +108,8 @@ class _Run:
         ):
             own_client._connection.transport.copy_preferences(client._connection.transport)
             blas_speed = executor.submit(measure_blas_speed)
-            for product in self._spooled:
-                report_delivery(product, Delivery(None, None, is_spooled=True))
+            for product, spool in self._spooled.items():
+                report_delivery(product, Delivery(None, None, spool=spool))
             uncomputed = [product for product in self.missing if product not in self._spooled]
             preparer = Preparer(own_client._connection, plan.scoring, plan.features, plan.weights)
             order_checker = OrderChecker(own_client._connection, plan)

@@ -1,23 +1,24 @@
 """Raw products that wait, beside the ledger, to be formatted as text.
 
 The time to format and compress a score depends on its value. If that time set the pace at which a batch takes
-blocks, workers would see it in the pace of their tasks. So a product is first saved as .npy, which ends its
-job, and is formatted later. A rerun formats what an interrupted run has saved.
+blocks, workers would see it in the pace of their tasks. So a product is first saved unformatted, which ends
+its job, and is formatted later. A rerun formats what an interrupted run has saved.
 """
 
-import json
+import secrets
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor
-from contextlib import contextmanager
-from typing import Any
+from contextlib import closing, contextmanager
+from typing import Any, BinaryIO
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.batch.inputs import compute_key
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan, Product
-from privmm.client.formats import Location, write_matrix
+from privmm.client.formats import write_matrix
 from privmm.client.formats.source import READ_SIZE_BYTES
 from privmm.client.job import Job
 from privmm.errors import InvalidInputError
@@ -28,38 +29,79 @@ OutcomeReporter = Callable[[str | None], None]
 """Gets the cause of a failure, or None once the output is complete."""
 
 
-def _locate_files(ledger: Ledger, product: Product) -> tuple[Location, Location]:
-    """Return the file of the values, and that of the keywords of `write_matrix`, which is written last."""
-    key = compute_key(product.output_name, product.output_key)
-    return ledger.spool_directory / f"{key}.npy", ledger.spool_directory / f"{key}.json"
+class SpooledProduct(msgspec.Struct):
+    offset_bytes: int
+    shape: tuple[int, int]
+    column_names: list[str] | None
+    fractional_bits: int
+    error_bound: float
 
 
-def spool_product(ledger: Ledger, product: Product, job: Job) -> None:
-    values_file, keywords_file = _locate_files(ledger, product)
+class SpoolIndex(msgspec.Struct):
+    row_ids: list[str] | None = None
+    row_id_name: str | None = None
+    products: dict[str, SpooledProduct] = {}
+
+
+def _get_key(product: Product) -> str:
+    return compute_key(product.output_name, product.output_key)
+
+
+class Spool:
+    """The products of one job: their values, one after another, and an index that is written last."""
+
+    def __init__(self, ledger: Ledger, name: str) -> None:
+        self.values_file = ledger.spool_directory / f"{name}.values"
+        self.index_file = ledger.spool_directory / f"{name}.json"
+        self.index = SpoolIndex()
+        self.reporters: dict[Product, OutcomeReporter] = {}
+
+    def delete_files(self) -> None:
+        self.index_file.delete_file()
+        self.values_file.delete_file()
+
+
+@contextmanager
+def create_spool(ledger: Ledger) -> Iterator[Callable[[Product, Job], Spool]]:
+    """Yield a function that adds a product. All are durable when the context exits."""
+    spool, size_bytes = Spool(ledger, secrets.token_hex(12)), 0
+
+    def add_product(product: Product, job: Job) -> Spool:
+        nonlocal size_bytes
+        offset_bytes, labels = size_bytes, job.get_labels()
+        with closing(job.iterate_provisional_blocks(product.scoring.as_float)) as blocks:
+            for block in blocks:
+                file.write(np.ascontiguousarray(block).data)
+                size_bytes += block.nbytes
+        spool.index.row_ids, spool.index.row_id_name = labels.row_ids, labels.row_id_name
+        spool.index.products[_get_key(product)] = SpooledProduct(
+            offset_bytes, job.shape, labels.column_names, job.fractional_bits, job.info.error_bound or 0.0
+        )
+        return spool
+
     ledger.spool_directory.create_directory()
-    labels = job.get_labels()
-    job.save(values_file, as_float=product.scoring.as_float)
-    keywords = {
-        "shape": job.shape,
-        "row_ids": labels.row_ids,
-        "row_id_name": labels.row_id_name,
-        "column_names": labels.column_names,
-        "fractional_bits": job.fractional_bits,
-        "as_float": product.scoring.as_float,
-        "error_bound": job.info.error_bound or 0.0,
-    }
-    keywords_file.write_bytes(json.dumps(keywords).encode())
+    with spool.values_file.open_output() as file:
+        yield add_product
+    if spool.index.products:
+        spool.index_file.write_bytes(msgspec.json.encode(spool.index))
+    else:
+        spool.delete_files()
 
 
-def recover_spooled_products(ledger: Ledger, products: Sequence[Product]) -> set[Product]:
+def recover_spooled_products(ledger: Ledger, products: Sequence[Product]) -> dict[Product, Spool]:
     """Return those of `products` that an earlier run has spooled, and delete all other files of the spool."""
     if ledger.is_new or not ledger.spool_directory.is_directory():
-        return set()
-    files = set(ledger.spool_directory.list_children())
-    spooled = {product for product in products if files.issuperset(_locate_files(ledger, product))}
-    for location in files.difference(*(_locate_files(ledger, product) for product in spooled)):
+        return {}
+    files, spools = set(ledger.spool_directory.list_children()), dict[Product, Spool]()
+    missing = {_get_key(product): product for product in products} if files else {}
+    for spool in [Spool(ledger, location.name.removesuffix(".json")) for location in files]:
+        if {spool.values_file, spool.index_file} <= files:
+            spool.index = msgspec.json.decode(spool.index_file.read_bytes(), type=SpoolIndex)
+            spool.index.products = {key: item for key, item in spool.index.products.items() if key in missing}
+            spools |= {missing.pop(key): spool for key in spool.index.products}
+    for location in files.difference(*((item.values_file, item.index_file) for item in spools.values())):
         location.delete_file()
-    return spooled
+    return spools
 
 
 class TextFormatter:
@@ -70,17 +112,15 @@ class TextFormatter:
         self._executor = ThreadPoolExecutor(_THREAD_COUNT)
         self._error: BaseException | None = None
 
-    def start_output(self, product: Product, report_outcome: OutcomeReporter) -> None:
-        """Raise the error of an earlier product, if it concerns all of them."""
+    def start_output(self, product: Product, spool: Spool, report_outcome: OutcomeReporter) -> None:
+        """Raise the error of an earlier product, if it concerns all of them.
 
-        def write_and_report() -> None:
-            try:
-                report_outcome(self._write_output(product))
-            except BaseException as error:
-                self._error = self._error or error
-
+        A spool is read in one pass, which starts once this has been called for each of its products.
+        """
         self._raise_if_stopped()
-        self._executor.submit(write_and_report)
+        spool.reporters[product] = report_outcome
+        if len(spool.reporters) == len(spool.index.products):
+            self._executor.submit(self._write_outputs, spool)
 
     @contextmanager
     def finish_outputs(self) -> Iterator[None]:
@@ -98,32 +138,44 @@ class TextFormatter:
         if self._error:
             raise self._error
 
-    def _write_output(self, product: Product) -> str | None:
+    def _write_outputs(self, spool: Spool) -> None:
+        try:
+            with spool.values_file.open_input() as file:
+                for product, report_outcome in spool.reporters.items():
+                    report_outcome(self._write_output(product, spool.index, file))
+            self._ledger.write_records()
+            spool.delete_files()
+        except BaseException as error:
+            self._error = self._error or error
+
+    def _write_output(self, product: Product, index: SpoolIndex, file: BinaryIO) -> str | None:
         """Return the cause of a failure that concerns only this product."""
         assert self._plan.output_directory
-        values_file, keywords_file = _locate_files(self._ledger, product)
-        keywords, failure_cause = json.loads(keywords_file.read_bytes()), None
+        spooled = index.products[_get_key(product)]
         try:
             write_matrix(
                 self._plan.output_directory / product.output_name,
-                blocks=self._read_blocks(values_file, keywords["shape"], keywords["as_float"]),
+                spooled.shape,
+                self._read_blocks(file, spooled),
+                row_ids=index.row_ids,
+                row_id_name=index.row_id_name,
+                column_names=spooled.column_names,
+                fractional_bits=spooled.fractional_bits,
+                as_float=product.scoring.as_float,
                 cohort_name=product.names[0],
                 model_name=product.names[1],
-                **keywords,
+                error_bound=spooled.error_bound,
             )
-            self._ledger.record_output(product, keywords["error_bound"], keywords["fractional_bits"])
-            self._ledger.write_records()
         except InvalidInputError as error:
-            failure_cause = str(error)
-        keywords_file.delete_file()
-        values_file.delete_file()
-        return failure_cause
+            return str(error)
+        self._ledger.record_output(product, spooled.error_bound, spooled.fractional_bits)
+        return None
 
-    def _read_blocks(self, location: Location, shape: list[int], as_float: bool) -> Iterator[NDArray[Any]]:
-        row_bytes = 8 * shape[1]
-        with location.open_input() as file:
-            np.lib.format.read_magic(file)
-            file.read(int.from_bytes(file.read(2), "little"))  # The header only repeats the shape and dtype.
-            while data := file.read(row_bytes * (1 + READ_SIZE_BYTES // max(1, row_bytes))):
-                self._raise_if_stopped()
-                yield np.frombuffer(data, np.float64 if as_float else np.int64).reshape(-1, shape[1])
+    def _read_blocks(self, file: BinaryIO, spooled: SpooledProduct) -> Iterator[NDArray[Any]]:
+        (row_count, column_count), as_float = spooled.shape, self._plan.scoring.as_float
+        height = 1 + READ_SIZE_BYTES // max(1, 8 * column_count)
+        file.seek(spooled.offset_bytes)
+        for row in range(0, row_count if column_count else 0, height):
+            self._raise_if_stopped()
+            data = file.read(8 * column_count * min(height, row_count - row))
+            yield np.frombuffer(data, np.float64 if as_float else np.int64).reshape(-1, column_count)
