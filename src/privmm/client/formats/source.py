@@ -83,10 +83,10 @@ class MatrixSource:
         self.value_bits = converter.value_bits
         self.fractional_bits = converter.fractional_bits
         self.dtype = converter.dtype
-        self._read_blocks = reader.read_blocks
+        self._read_blocks: BlockReader | None = reader.read_blocks
+        """None once it is consumed or closed, which frees the reader and its buffers."""
         self.converter = converter
         self._resources = resources
-        self._is_consumed = False
 
     @property
     def max_rounding_error(self) -> float:
@@ -100,10 +100,10 @@ class MatrixSource:
         """
         if row_count < 1:
             raise ValueError(f"row_count must be positive, not {row_count}.")
-        if self._is_consumed:
+        if self._read_blocks is None:
             raise RuntimeError("This MatrixSource is consumed or closed: call open_source again.")
-        self._is_consumed = True
         blocks = self._resources.enter_context(closing(self._read_blocks(self.converter, row_count)))
+        self._read_blocks = None
         total_row_count = 0
         with translate_read_errors(self.description):
             for block in regroup_rows(blocks, row_count):
@@ -112,7 +112,7 @@ class MatrixSource:
         self.row_count = total_row_count
 
     def close(self) -> None:
-        self._is_consumed = True
+        self._read_blocks = None
         self._resources.close()
 
     def __enter__(self) -> Self:

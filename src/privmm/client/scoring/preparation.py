@@ -221,6 +221,7 @@ class Preparer:
         if (cached := self._cached_weights.get((weights, layout))) is not None:
             return cached
         source, values = self._align_weights(weights, layout, self._is_scaled(weights), max_column_count)
+        source.row_ids = None  # They are used up, and take more memory than a column of weights.
         with self._lock:
             self._cached_bytes += values.nbytes
             is_reused = self.mode.scales_every_input or max_column_count is not None
