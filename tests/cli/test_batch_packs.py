@@ -1,9 +1,11 @@
 """Small models share a job, and each keeps the output, the bound and the failure that it has alone."""
 
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import fsspec
 import numpy as np
 import pandas as pd
 import pytest
@@ -11,6 +13,7 @@ import pytest
 from privmm import Client, Job
 from privmm.client.batch import packed_job, packs, spool
 from tests.cluster.support import TIMEOUT_S
+from tests.waiting import wait_until
 
 MODEL_COUNT = 10
 NAMES = ["age", "bmi", "ph"]
@@ -247,3 +250,29 @@ def test_dry_run_plans_the_jobs_of_packs(client):
     assert description.startswith("50 x 3 x 19 ") and job_count == 2
     assert estimate.failures.keys() == summary.failures.keys() == {"a__short.npy", "b__short.npy"}
     assert (estimate.uploaded_bytes, estimate.downloaded_bytes) == (summary.uploaded_bytes, 2 * 8 * 50 * 19)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL], ids=lambda item: item.name)
+def test_signal_while_a_pack_is_split_loses_no_output(client, start_cli, signal_number):
+    cohorts, models = {"a": create_cohort(0)}, create_models(200)
+    for directory, frames in (("cohorts", cohorts), ("models", models)):
+        Path(directory).mkdir()
+        for name, frame in frames.items():
+            frame.to_parquet(f"{directory}/{name}.parquet")
+    process = start_cli("batch", "--features", "cohorts", "--weights", "models", "--output", "scores")
+    wait_until(lambda: any(Path("scores").glob("*.npy")))
+    process.send_signal(signal_number)
+    process.wait(TIMEOUT_S)
+    written_count = len(list(Path("scores").glob("*.npy")))
+    summary = client.run_batch("cohorts", "models", "scores")
+    assert summary.succeeded_count == len(models)
+    assert signal_number == signal.SIGKILL or summary.skipped_count == written_count
+    check_outputs(cohorts, models)
+    assert client.list_jobs() == client.list_matrices() == []
+
+
+def test_pack_is_spooled_and_formatted_behind_a_url(client, tmp_path):
+    cohorts, models, url = {"a": create_cohort(0)}, create_models(), f"memory://{tmp_path.name}"
+    assert client.run_batch(cohorts, models, url, format="csv").computed_count == MODEL_COUNT
+    with fsspec.open(f"{url}/a__m8.csv") as file:
+        np.testing.assert_array_equal(pd.read_csv(file, index_col="id"), cohorts["a"] @ models["m8"])

@@ -7,6 +7,7 @@ from concurrent.futures import CancelledError, ThreadPoolExecutor, wait
 from contextlib import closing, nullcontext, suppress
 from typing import TYPE_CHECKING, NamedTuple
 
+from privmm.client.batch.budget import JobBudget
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.options import BatchProduct
 from privmm.client.batch.packed_job import PackedJob, PackScores
@@ -44,7 +45,10 @@ class Delivery(NamedTuple):
 class Deliverer:
     """Thread-safe."""
 
-    def __init__(self, client: "Client", plan: BatchPlan, ledger: Ledger, preparer: Preparer) -> None:
+    def __init__(
+        self, client: "Client", plan: BatchPlan, ledger: Ledger, preparer: Preparer, budget: JobBudget
+    ) -> None:
+        self._budget = budget
         self._client, self._plan, self._ledger, self._preparer = client, plan, ledger, preparer
 
     def deliver_job(self, product: Product, job: Job) -> dict[Product, Delivery]:
@@ -84,6 +88,7 @@ class Deliverer:
                 return [Delivery(None, str(error), job.info.error)] * len(packed.products)
 
             def deliver_model(product: Product) -> Delivery:
+                self._budget.raise_if_aborted()
                 columns, model = pack.columns[product.weights], pack.models[product.weights]
                 return deliver(product, PackedJob(scores, columns, model.column_names))
 

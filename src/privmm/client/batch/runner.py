@@ -68,8 +68,8 @@ class BatchRunner:
         self._ledger = ledger
         self._matrices = matrices
         self._order_checker = order_checker
-        self._deliverer = Deliverer(client, plan, ledger, matrices.preparer)
         self._budget = JobBudget()
+        self._deliverer = Deliverer(client, plan, ledger, matrices.preparer, self._budget)
         self._consumer = Consumer(f"{ledger.batch_id}-{plan.part_index}", result_limit_bytes)
         self._stream = BlockStream(client._connection, client.config, self._consumer.id)
         self._streams = ThreadPoolExecutor(MAX_HELD_JOB_COUNT)
