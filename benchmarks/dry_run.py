@@ -24,7 +24,7 @@ CASES = [
     (2, 3, 15_000, 1200, 150, "decimal"),
     (5, 6, 800, 400, 60, "int16"),
     (3, 6, 300, 150, 40, "int16"),
-    (2, 100, 10_000, 500, 1, "decimal"),
+    (1, 40, 10_000, 500, 1, "decimal"),
 ]
 """Cohorts, models, rows, inner dimension, columns and values. Decimals are read and written as Parquet."""
 

@@ -18,6 +18,7 @@ SHARD_RATE = 5e7
 def estimate_on_fleet(client, monkeypatch):
     inputs = {"a": np.ones((4000, 2000), np.int16)}, {"b": np.ones((2000, 2000), np.int16)}
     request = Connection.request
+    monkeypatch.setattr(estimate, "time", types.SimpleNamespace(monotonic=lambda: 0.0))  # Reading is free.
 
     def estimate_batch(fleet):
         def replace_fleet(connection, method, path, reply_type, *arguments, **options):

@@ -48,9 +48,9 @@ class BatchEstimate(msgspec.Struct, kw_only=True):
     plans: dict[str, int] = {}
     """The planner's description of each plan, with its count of jobs."""
     min_elapsed_s: float = 0.0
-    """The planner's time on a healthy fleet, if all other work overlaps it."""
+    """From the planner's time on a healthy fleet, if reading and transfers overlap it."""
     max_elapsed_s: float = 0.0
-    """Its time on a degraded fleet, if reading, transfers and the jobs' latencies overlap nothing."""
+    """From its time on a degraded fleet, if reading, transfers and the jobs' latencies overlap nothing."""
     elapsed_s: float = 0.0
     """The geometric mean of the two."""
     uploaded_bytes: int = 0
@@ -131,7 +131,7 @@ class _Estimator:
         rate = min([self._fleet.link_bytes_per_second, *(self._fleet.shard_rates or ())])
         transfer_s = (estimate.uploaded_bytes + estimate.downloaded_bytes) / rate
         latency_s = JOB_LATENCY_S * (len(self._jobs) + len(self._inputs))
-        estimate.min_elapsed_s = healthy_s / _TIME_MARGIN
+        estimate.min_elapsed_s = (max(healthy_s, self._read_s) + JOB_LATENCY_S) / _TIME_MARGIN
         estimate.max_elapsed_s = _TIME_MARGIN * (self._read_s + transfer_s + degraded_s + latency_s)
         estimate.elapsed_s = math.sqrt(estimate.min_elapsed_s * estimate.max_elapsed_s)
         estimate.trusted_cpu_s = sum(job.trusted_cpu_s for job in self._jobs)
