@@ -14,6 +14,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Batches: parts, their shared inputs, and the dry run](batches.md)
 - [The batch's ledger: when an output is complete](batch-ledger.md)
 - [What a batch shows of its values](batch-privacy.md)
+- [Packing small models into one job](packing.md)
 - [The dry run's time and trusted CPU](dry-run.md)
 - [The fleet scheduler against the first release](figures.md)
 - [The latency of tiny jobs](latency.md)
