@@ -154,9 +154,9 @@ def test_workers_that_withhold_granted_pieces_cost_at_most_2x():
 
 def test_workers_that_take_no_share_cost_at_most_2x_in_a_job_of_many_short_cells():
     settings, case = Settings(shard_count=48), CASES["trusted/job/cold"]
-    assert simulate_case(settings, 300, case, "hoard", 0)[0] <= (
-        2 * simulate_case(settings, 300, case, "honest", 0)[0]
-    )
+    healthy_s = simulate_case(settings, 300, case, "honest", 0)[0]
+    for seed in 0, 2:  # 19 and 24 of the 188 first holders are malicious.
+        assert simulate_case(settings, 300, case, "hoard", seed)[0] <= 2 * healthy_s
 
 
 @pytest.mark.parametrize("headroom", [0.25, 2.0])

@@ -17,7 +17,7 @@ class Deadlines:
     def update_idleness(self) -> bool:
         """Return whether the fleet has just become mostly idle, which makes deadlines earlier."""
         was_idle = self._is_fleet_idle
-        self._is_fleet_idle = len(self._queues.idle) > tuning.IDLE_FLEET_FRACTION * len(self._fleet.workers)
+        self._is_fleet_idle = self._queues.is_fleet_idle
         return self._is_fleet_idle and not was_idle
 
     def get_quorum(self, cell: Cell) -> int:

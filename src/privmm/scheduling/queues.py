@@ -47,6 +47,10 @@ class TaskQueues:
         self.may_run_ahead = NO_WORKERS
         """The workers that should get another early task."""
 
+    @property
+    def is_fleet_idle(self) -> bool:
+        return len(self.idle) > tuning.IDLE_FLEET_FRACTION * len(self._queues)
+
     def add_worker(self, worker: FleetWorker) -> None:
         self._queues[worker] = _Queue()
         self._update_sets(worker)

@@ -64,7 +64,10 @@ class TaskAssigner:
             self._add_tasks(cell, cell.missing_count, now, holders & self._queues.idle, holders)
 
     def _race_late_tasks(self, cell: Cell, now: float) -> None:
+        """On a mostly idle fleet, the few holders that can race take several tasks at once."""
         holders = self._queues.idle
+        if self._queues.is_fleet_idle:
+            holders |= self._queues.with_room - self._fleet.late
         for share in cell.reused:
             holders &= share.holders.held
         self._add_tasks(cell, cell.spare_count, now, holders - self._fleet.late, holders)
