@@ -9,6 +9,9 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [One scheduler for the fleet, and what real machines did to it](batch-scheduler.md)
 - [Sending each share once, and sharing a coordinator's link](share-waves.md)
 - [The scheduler's rules: what each gains, and what failed](scheduling-rules.md)
+- [One scheduler in place of three](scheduler-policies.md)
+- [Workers that run ahead of the window](running-ahead.md)
+- [Using a spot fleet whole, and consumers that wait](spot-fleet.md)
 - [The planner: the fastest plan that also holds on a degraded fleet](planner.md)
 - [Stalls and growth under the fleet scheduler](stalls.md)
 - [Batches: parts, their shared inputs, and the dry run](batches.md)

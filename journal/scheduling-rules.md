@@ -85,6 +85,15 @@ and some fleets then had no plan that kept it. So the planner can still prefer s
 Raising the planner's tail from 7 tasks to 8 made it choose P = 9 for a CPU-limited job, with 4.5 times the piece bytes.
 The penalty is steep, so small changes to the estimate move the plan far.
 
+At 21fe8c3, 8 CPU-limited jobs on 60 workers of 1 or 8 cores took these healthy seconds and ratios, by R:
+
+| workers with 8 cores | the planner's choice | R = 19 | R = 21 | R = 25 | R = 33 | R = 37 |
+|---|---|---|---|---|---|---|
+| 10% | R = 33: 8.3, 1.86 | 11.1, 1.99 | 10.3, 1.85 | 9.2, 1.85 | 8.3, 1.86 | 8.0, 1.99 |
+| 25% | R = 33: 6.5, 1.95 | 5.2, 2.52 | 4.8, 2.52 | 5.7, 2.10 | 6.5, 1.95 | 6.7, 1.92 |
+| 50% | R = 19: 3.3, 1.73 | 3.3, 1.75 | 2.9, 2.01 | 2.4, 2.42 | 2.1, 2.95 | 3.3, 2.50 |
+| 75% | R = 27: 1.7, 1.77 | 2.4, 1.70 | 2.1, 1.73 | 1.8, 1.72 | 1.5, 2.41 | 1.4, 2.69 |
+
 ## Each rule has a test
 
 85 rules of `scheduling/` were removed in turn, and tests/scheduling/test_{tasks,shares,window,grants}.py run on each
