@@ -6,15 +6,20 @@ Each figure is the best of several runs. Unset OPENBLAS_CORETYPE so that BLAS us
 
 import argparse
 import itertools
+import sys
 import time
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
 from privmm.field import crt, gemm, integer_check, integers, packing, polynomial
 from privmm.field.compilation import compile_kernels
 from privmm.field.primes import PRIMES
+from tests.field.standalone_kernels import combine_residues
 
 PRIME_COUNT = 4
 RNG = np.random.default_rng(0)
@@ -105,7 +110,7 @@ def measure_conversions():
     random_bytes = RNG.integers(0, 256, packing.get_sample_size(count), np.uint8)
     report_cost("sample_residues", count, packing.sample_residues, random_bytes, 3, np.empty(count, np.int16))
     values = np.empty(count, np.int64)
-    report_cost("combine_residues", count, crt.combine_residues, residues, values)
+    report_cost("combine_residues", count, combine_residues, residues, values)
     report_cost("narrow_integers to 6 bytes", count, integers.narrow_integers, values, 6)
     for dtype in (np.int16, np.int64):
         matrix = RNG.integers(-(2**15), 2**15, (2000, 4000), dtype)

@@ -14,9 +14,10 @@ import numpy as np
 from benchmarks.kernel import PRIME_COUNT, draw_residues
 from privmm.coding.masks import Purpose, draw_keys, fill_from_key
 from privmm.coding.parameters import Code, divide_up
-from privmm.field import crt, gemm, packing
+from privmm.field import gemm, packing
 from privmm.field.compilation import compile_kernels
 from privmm.machine import count_cores
+from tests.field.standalone_kernels import combine_residues
 
 ROW_COUNT, INNER_COUNT, COLUMN_COUNT = 20_000, 2_000, 400
 COHORT_COUNT, MODEL_COUNT, WORKER_COUNT, STRIPE_COUNT = 10, 40, 300, 2
@@ -53,7 +54,7 @@ def build_stages():
         "unpack": (WIRE_ENTRY_COUNT / TILE_SIZE, packing.unpack_residues, packing.pack_residues(tile), tile),
         "check": (TASK_COUNT, gemm.multiply, draw_residues(2, HEIGHT), draw_residues(HEIGHT, WIDTH)),
         "decode": (PIECE_ENTRY_COUNT / recovery / TILE_SIZE, gemm.multiply, *decoding_operands),
-        "CRT": (PRODUCT_ENTRY_COUNT / TILE_SIZE, crt.combine_residues, tile, np.empty(TILE_SIZE, np.int64)),
+        "CRT": (PRODUCT_ENTRY_COUNT / TILE_SIZE, combine_residues, tile, np.empty(TILE_SIZE, np.int64)),
     }
 
 

@@ -9,13 +9,18 @@ call for each step, with a new array for each result.
 import argparse
 import multiprocessing
 import os
+import sys
 import tempfile
 import time
+from pathlib import Path
 
 import numpy as np
 
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
 from privmm.field import gemm, packing
 from privmm.field.primes import PRIMES, get_packed_size
+from tests.field.standalone_kernels import set_rows
 
 PRIME_COUNT, TILE_INNER = 4, 32
 A_REUSE_COUNT, B_REUSE_COUNT, SHARE_ROW_COUNT = 40, 10, 7400
@@ -31,7 +36,7 @@ def unpack_in_steps(payload, share, start, tile_inner):
     tile = np.empty((PRIME_COUNT, share.shape[2 if is_packed else 1], tile_inner), np.int16)
     packing.unpack_residues(payload, tile.reshape(PRIME_COUNT, -1))
     if is_packed:
-        share.set_rows(start, tile)
+        set_rows(share, start, tile)
     else:
         share[:, :, start : start + tile_inner] = tile
 

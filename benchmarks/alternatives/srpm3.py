@@ -19,12 +19,13 @@ from benchmarks.alternatives.master import Shares, get_tile_size
 from benchmarks.hostile_fleet.scenarios import build_profile
 from privmm.coding.masks import Purpose, draw_keys, fill_from_key
 from privmm.coding.parameters import divide_up
-from privmm.field.crt import combine_residues, reduce_integers
+from privmm.field.crt import reduce_integers
 from privmm.field.gemm import multiply, multiply_and_pack
 from privmm.field.polynomial import build_interpolation_matrix, build_vandermonde
 from privmm.field.primes import PRIMES, count_primes
 from privmm.protocol.specs import ShareSpec
 from privmm.testing.simulator.cluster import PRIME_COUNT
+from tests.field.standalone_kernels import combine_residues
 
 _FIRST_NODE = 2001  # Lagrange nodes are above every worker's point.
 _REPETITION_COUNT = 2

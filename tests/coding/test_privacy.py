@@ -1,13 +1,14 @@
 """Privacy of the code, and mutations that the same checks must detect."""
 
 import itertools
+from typing import get_args
 
 import numpy as np
 import pytest
 
 from privmm.coding import masks, sharing
 from privmm.coding.masks import KeyStream, Purpose, fill_from_key, fill_uniform
-from privmm.coding.parameters import SIDES, Code
+from privmm.coding.parameters import Code, Side
 from privmm.field.primes import PRIMES
 from tests.coding import share_audit
 from tests.coding.pipeline import EncodedSide, create_layout, draw_points
@@ -43,7 +44,7 @@ def list_coalitions(size):
     return list(itertools.combinations(range(1, TINY_PRIME), size))
 
 
-@pytest.mark.parametrize("side", SIDES)
+@pytest.mark.parametrize("side", get_args(Side))
 @pytest.mark.parametrize("parameters", TINY_CODES)
 class TestTinyField:
     def test_t_shares_have_one_distribution_for_every_input(self, parameters, side):
@@ -61,7 +62,7 @@ class TestTinyField:
         assert not all(is_view_independent(data, mutated, c) for c in list_coalitions(len(mask_columns)))
 
 
-@pytest.mark.parametrize("side", SIDES)
+@pytest.mark.parametrize("side", get_args(Side))
 @pytest.mark.parametrize("parameters", TINY_CODES[1:])
 def test_reused_mask_is_detected_in_the_tiny_field(parameters, side):
     data, mask_columns = split_exponents(parameters, side)
@@ -69,7 +70,7 @@ def test_reused_mask_is_detected_in_the_tiny_field(parameters, side):
     assert not all(is_view_independent(data, mutated, c) for c in list_coalitions(len(mask_columns)))
 
 
-@pytest.mark.parametrize("side", SIDES)
+@pytest.mark.parametrize("side", get_args(Side))
 def test_mask_powers_are_invertible_for_coalitions_of_30(side):
     rng, exponents = np.random.default_rng(0), Code(27, 1, 2, 30, 30, 6).get_exponents(side)[-30:]
     for prime, _ in itertools.product(PRIMES, range(10)):

@@ -4,7 +4,7 @@ import random
 import numpy as np
 import pytest
 
-from privmm.field.crt import combine_residues, reduce_integers
+from privmm.field.crt import reduce_integers
 from privmm.field.primes import MAX_POINT, PRIMES, count_primes
 from tests.field.oracle import (
     INTEGER_DTYPES,
@@ -13,6 +13,7 @@ from tests.field.oracle import (
     copy_before_guard_page,
     draw_integers,
 )
+from tests.field.standalone_kernels import combine_residues
 
 
 def test_primes_are_the_largest_below_4096():

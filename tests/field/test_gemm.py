@@ -3,7 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from privmm.field.crt import combine_residues, reduce_integers
+from privmm.field.crt import reduce_integers
 from privmm.field.gemm import PackedMatrix, multiply, multiply_and_pack, pack_right
 from privmm.field.packing import pack_residues
 from privmm.field.primes import PRIMES, count_primes
@@ -14,6 +14,7 @@ from tests.field.oracle import (
     draw_residues,
     multiply_reference,
 )
+from tests.field.standalone_kernels import combine_residues, set_rows
 
 SHAPES = [
     *[(0, 3, 4), (3, 0, 4), (3, 4, 0), (0, 0, 0), (1, 1, 1), (2, 120, 2000), (7, 9, 4300), (13, 511, 65)],
@@ -154,7 +155,7 @@ def test_rows_that_are_set_in_tiles_equal_the_packed_matrix(depth, column_count,
     columns, left = (rng.integers(-2025, 2026, (2, n, depth), np.int16) for n in (column_count, 3))
     packed = PackedMatrix.allocate((2, depth, column_count))
     for start in reversed(range(0, depth, step)):
-        packed.set_rows(start, columns[:, :, start : start + step].copy())
+        set_rows(packed, start, columns[:, :, start : start + step].copy())
     assert np.array_equal(multiply(left, packed), multiply(left, columns.transpose(0, 2, 1)))
     with pytest.raises(ValueError, match="whole pairs"):
-        packed.set_rows(2, columns)
+        set_rows(packed, 2, columns)

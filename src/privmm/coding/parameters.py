@@ -16,7 +16,6 @@ from typing import Literal
 import msgspec
 
 Side = Literal["a", "b"]
-SIDES: tuple[Side, Side] = ("a", "b")
 
 
 def divide_up(dividend: int, divisor: int) -> int:

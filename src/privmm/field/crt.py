@@ -24,11 +24,9 @@ from privmm.field.simd import (
     emit_switch,
 )
 from privmm.field.validation import (
-    check_array,
     check_integer_matrix,
     check_output,
     check_prime_count,
-    make_rows_contiguous,
 )
 
 _REDUCE_LANE_COUNT = 32
@@ -141,11 +139,6 @@ def combine_rows(out: Value, source: Value, stride: Value, prime_count: Value, c
                 (out + start * 8).store(_combine_vectors(residues))
 
 
-@Kernel
-def _combine(out: int, source: int, stride: int, prime_count: int, count: int) -> None:
-    combine_rows(out, source, stride, prime_count, count)
-
-
 def reduce_integers(values: NDArray[Any], out: Residues) -> None:
     """Write the residues of `values` (2-D signed integers, any strides) to `out` (p, rows, columns)."""
     check_integer_matrix("values", values)
@@ -157,15 +150,3 @@ def reduce_integers(values: NDArray[Any], out: Residues) -> None:
         *out.shape,
         get_scratch_address(),
     )
-
-
-def combine_residues(residues: Residues, out: NDArray[np.int64]) -> None:
-    """Write to `out` (n,) the integers of least magnitude that have the given `residues` (p, n).
-
-    A value that does not fit int64, which takes six primes, gives an unspecified int64.
-    """
-    check_array("residues", residues, np.int16, 2)
-    check_prime_count(len(residues))
-    check_output(out, np.int64, residues.shape[1:])
-    residues = make_rows_contiguous(residues)
-    _combine(get_address(out), get_address(residues), residues.strides[0], *residues.shape)

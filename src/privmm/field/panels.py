@@ -70,16 +70,6 @@ class PackedMatrix:
         if not 0 <= start <= stop <= depth or start % 2 or (stop % 2 and stop != depth):
             raise ValueError(f"rows {start} to {stop} are not whole pairs of {depth} rows")
 
-    def set_rows(self, start: int, columns: Residues) -> None:
-        """Write the rows from `start` on, given transposed as (p, n, rows). They begin and end a pair."""
-        check_array("columns", columns, np.int16, 3)
-        prime_count, _, column_count = self.shape
-        stop = start + columns.shape[2]
-        if columns.shape[:2] != (prime_count, column_count) or not columns.flags.c_contiguous:
-            raise ValueError(f"columns {columns.shape} must be contiguous, and match shape {self.shape}")
-        self.check_row_range(start, stop)
-        _pack_rows(get_address(self.data), get_address(columns), *self.shape, start, stop)
-
 
 def _interleave_rows(first: Value, second: Value) -> tuple[Value, Value]:
     """Return the words of the even and of the odd columns of two rows of 32 residues."""
@@ -192,18 +182,6 @@ def set_panel_rows(
         panel = block + get_panels_size(min(BLOCK_DEPTH, depth - block_start), column)
         records = panel + get_panels_size(first - block_start, width)
         _pack_transposed_panel(records, source + 2 * (first - start), column_stride, last - first, width)
-
-
-@Kernel
-def _pack_rows(
-    target: int, source: int, prime_count: int, depth: int, column_count: int, start: int, stop: int
-) -> None:
-    column_stride = 2 * (stop - start)
-    for index in range(prime_count):
-        panels = target + index * get_panels_size(depth, column_count)
-        for column in range(0, column_count, PANEL_WIDTH):
-            columns = source + (index * column_count + column) * column_stride
-            set_panel_rows(panels, depth, column_count, column, start, stop, columns, column_stride)
 
 
 def prepare_right(right: Residues) -> tuple[Residues, tuple[int, ...]]:
