@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable
 
 from privmm.chunks.replication import ChunkReplicator
 from privmm.config import CoordinatorConfig
@@ -15,7 +14,7 @@ from privmm.coordinator.control.maintenance import run_maintenance
 from privmm.coordinator.control.membership import Membership
 from privmm.coordinator.control.policy import admit_coordinator
 from privmm.coordinator.control.revocations import restore_access_state
-from privmm.coordinator.control.supervisor import Supervisor
+from privmm.coordinator.control.supervisor import Supervisor, retry_until_available
 from privmm.coordinator.serving import serve_application
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import ErasureRecord
@@ -25,7 +24,6 @@ from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.store import MetadataStore
 from privmm.runtime import run_until_stopped
 
-_RETRY_DELAY_S = 0.5
 _ETCD_CHECK_INTERVAL_S = 300.0
 _logger = logging.getLogger(__name__)
 
@@ -34,13 +32,11 @@ async def serve_coordinator(config: CoordinatorConfig, store: MetadataStore) -> 
     """Serve until cancelled."""
     catalog, chunks = Catalog(store), ChunkReplicator(config)
     try:
-        await _retry_while_unavailable(catalog.start)
+        await retry_until_available(catalog.start)
         await _check_external_etcd(config, store)
-        await _retry_while_unavailable(lambda: restore_access_state(config, catalog))
-        await _retry_while_unavailable(lambda: admit_coordinator(config, catalog))
-        await _retry_while_unavailable(
-            lambda: delete_sharings_after_cold_start(config, catalog, chunks.session)
-        )
+        await retry_until_available(lambda: restore_access_state(config, catalog))
+        await retry_until_available(lambda: admit_coordinator(config, catalog))
+        await retry_until_available(lambda: delete_sharings_after_cold_start(config, catalog, chunks.session))
         context = Context(
             config,
             catalog,
@@ -58,20 +54,11 @@ async def serve_coordinator(config: CoordinatorConfig, store: MetadataStore) -> 
             wait_for_erasure_request(config, catalog),
         )
         if catalog.get(ErasureRecord, config.name):
-            await _retry_while_unavailable(lambda: erase_coordinator(config, catalog))
+            await retry_until_available(lambda: erase_coordinator(config, catalog))
             await asyncio.Event().wait()  # A service manager would restart a process that exits.
     finally:
         await catalog.close()
         await chunks.close()
-
-
-async def _retry_while_unavailable(step: Callable[[], Awaitable[None]]) -> None:
-    while True:
-        try:
-            return await step()
-        except ClusterUnavailableError as error:
-            _logger.warning("metadata_unavailable", extra={"error": str(error)})
-            await asyncio.sleep(_RETRY_DELAY_S)
 
 
 async def _check_external_etcd(config: CoordinatorConfig, store: MetadataStore) -> None:

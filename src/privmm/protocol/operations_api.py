@@ -142,7 +142,9 @@ class ReplicationInfo(Reply, frozen=True, kw_only=True):
     """Whether every chunk has all its copies and every etcd member votes, so a coordinator may be stopped."""
     chunk_count: int
     under_replicated_count: int
+    """Chunks that lack a copy. One on an absent coordinator or a disk without inventory does not count."""
     chunks_by_holder: dict[str, int]
+    """A retiring coordinator can be stopped once its name is no longer a key."""
     pending_inventories: list[str]
     unavailable_etcd_members: list[str] = msgspec.field(default_factory=list)
     """The hosted members that are stopped, cut off or still rejoining."""

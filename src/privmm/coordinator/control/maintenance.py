@@ -5,8 +5,6 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 
-import msgspec
-
 from privmm.chunks.collection import Collector
 from privmm.chunks.index import get_chunk_index
 from privmm.chunks.repair import Repairer
@@ -14,6 +12,7 @@ from privmm.coordinator.context import Context
 from privmm.errors import PrivmmError
 from privmm.metadata.backup_records import is_collection_suspended
 from privmm.metadata.records import CoordinatorRecord, InventoryRecord
+from privmm.protocol.operations_api import ReplicationInfo
 from privmm.runtime import wait_for_event
 
 MIN_STEP_INTERVAL_S = 0.25
@@ -23,18 +22,8 @@ IDLE_STEP_INTERVAL_S = 1.0
 logger = logging.getLogger(__name__)
 
 
-class ReplicationStatus(msgspec.Struct, frozen=True):
-    is_healthy: bool
-    """Every chunk has all its copies, and every live coordinator's disk is inventoried."""
-    chunk_count: int
-    under_replicated_count: int
-    """Chunks that lack a copy. One on an absent coordinator or a disk without inventory does not count."""
-    chunks_by_holder: dict[str, int]
-    """A retiring coordinator can be stopped once its name is no longer a key."""
-    pending_inventories: list[str]
-
-
-def get_replication_status(context: Context) -> ReplicationStatus:
+def get_replication_status(context: Context) -> ReplicationInfo:
+    """Describe the chunks and inventories alone. The caller adds the state of the etcd members."""
     catalog, index = context.catalog, get_chunk_index(context.catalog)
     live_names = set(catalog.get_all(CoordinatorRecord))
     inventories = {
@@ -57,7 +46,7 @@ def get_replication_status(context: Context) -> ReplicationStatus:
     )
     count += sum(inventory.missing_chunk_count for inventory in inventories.values())
     pending_names = sorted(live_names - inventories.keys())
-    return ReplicationStatus(
+    return ReplicationInfo(
         is_healthy=not count and not pending_names,
         chunk_count=len(index.references),
         under_replicated_count=min(count, len(index.references)),

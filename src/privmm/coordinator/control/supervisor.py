@@ -230,14 +230,19 @@ class Supervisor:
         send_reply(messages.OperandReply(request.request_id, operand))
 
     def _start_task(self, step: Callable[[], Awaitable[None]]) -> asyncio.Task[None]:
-        async def retry_step() -> None:
-            while True:
-                try:
-                    return await step()
-                except ClusterUnavailableError as error:
-                    _logger.warning("metadata_write_delayed", extra={"error": str(error)})
-                    await asyncio.sleep(_RETRY_DELAY_S)
 
-        self._tasks.add(task := asyncio.create_task(retry_step()))
+        task = asyncio.create_task(retry_until_available(step, "metadata_write_delayed", _RETRY_DELAY_S))
+        self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
+
+
+async def retry_until_available(
+    step: Callable[[], Awaitable[None]], log_event: str = "metadata_unavailable", delay_s: float = 0.5
+) -> None:
+    while True:
+        try:
+            return await step()
+        except ClusterUnavailableError as error:
+            _logger.warning(log_event, extra={"error": str(error)})
+            await asyncio.sleep(delay_s)

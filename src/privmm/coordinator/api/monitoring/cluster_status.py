@@ -37,7 +37,6 @@ from privmm.protocol.batch_api import BatchInfo, BatchStatus
 from privmm.protocol.operations_api import (
     ClusterStatus,
     CoordinatorInfo,
-    ReplicationInfo,
     WorkerInfo,
     WorkerState,
 )
@@ -120,7 +119,7 @@ def describe_cluster(
     return ClusterStatus(
         collusion_threshold=get_policy(api.catalog).collusion_threshold,
         coordinators=_list_coordinators(api, reports),
-        replication=project_record(get_replication_status(api.context), ReplicationInfo),
+        replication=get_replication_status(api.context),
         worker_counts={state: worker_counts[state] for state in get_args(WorkerState)},
         usable_worker_count=len({worker.point for worker in workers if worker.is_usable}),
         job_counts={state: job_counts[state] for state in get_args(JobState)},
