@@ -12,6 +12,9 @@ The reviewer wrote none of the code. The question was whether the faults of buil
   The four spool cases fail there only because no spool exists. No test measures the pace of tasks itself.
 - The scoring property test ran with 150 other seeds, with 2 to 12 features, and half of them without its dense model. No score missed
   the tolerance, and no clean cohort was refused.
+- `python -m benchmarks.scoring` ran once more, now with packed models, on 300 workers with 30 liars. All 30 clean products were delivered,
+  the largest error was 0.00094 of its tolerance, and exactly the liars were excluded. The audit's five new faults passed once.
+- The speed of the one-machine night was not compared with that of 21fe8c3.
 
 ## Found and fixed
 
@@ -31,6 +34,10 @@ The reviewer wrote none of the code. The question was whether the faults of buil
 | `test_urls`, `test_http_submission_is_checked` | Each follows a change that the changelog lists. |
 | The band test of `test_locations`, `test_commands`, `test_holders_that_are_late_elsewhere_do_not_count` | As strict. The last keeps the count of 4, and now also shows that both cells complete. |
 | The stall on slow links | It has its original 30 s, and lost the check that no stall comes sooner. That stall now comes after 7 s, because only the shares of other cells extend the wait. No test of a stall failed without that rule, and a new one does. |
+| `test_cached_shares_are_not_sent_again` | It now kills the scheduler and the shards where it restarted the coordinator, whose restart must delete the sharings. Another test keeps them through the restart of one coordinator in three. |
+| `test_retiring_holder_stays_listed_without_a_replacement` | Stricter: it runs the repair itself, and shows that the repair can act. |
+| `reconcile` with `--grace-s 0`, and concurrent parts with `window=2` | Each names the earlier default, and keeps its assertions. |
+| The audit's `restore_backup`, which reinstates no worker while the cluster is empty | The refusal that it avoids is correct, and the batch's checks are unchanged. |
 | The window's bound | It allowed twice the real bound. Exact again. |
 | The stored audit trail | It no longer checked the order. Restored. |
 | A worker's access to the data port | It requested a route that no longer exists. It now requests the three new ones. |
@@ -57,3 +64,4 @@ No path was found for a value, a key, a mask or a second point.
 | A rerun computes only the refused pairs, so workers can count them. | Recording refusals would hide an unchanged rerun. The usual next step, a corrected cohort, shows the same. |
 | Formatting competes for the client's cores, and reading an input takes a time that depends on its text. | Only a fixed schedule, or formatting after the whole batch, would hide it. Neither was measured. |
 | A missing chunk of a Zarr array with a fill value, and a gap among parts such as `part.0` and `part.2`, are not noticed. | Writers omit such chunks and parts too. |
+| An image of a whole single coordinator loses later exclusions, and later revocations until the operator copies or syncs them. | Nothing on that machine is newer than the image. See [rollbacks](rollbacks.md), which also has the gap for a coordinator that is cut off across a restore of an external etcd. |
