@@ -1,0 +1,114 @@
+# A simulator with the coordinators' links, and with the real worker and collector
+
+Times are simulated unless they say "real". Most are single runs; a seed changes a ratio by up to 0.1.
+
+## The problem
+
+The night is limited by the coordinators' links, and the simulator had none: a shard was only a processor. It also
+had its own copies of the worker and the collector, so a rule could pass there and be absent from the product.
+
+## The links
+
+| Option | Result |
+|---|---|
+| A slower processor for each shard | Not built. It cannot tell the directions apart, and four shards share one link. |
+| Fair sharing among all open connections | Not built. Every start and end changes all rates, and a night has millions of pieces. |
+| **Three queues for each coordinator: in, out and both** | Built. A long transfer has 4 MB in a queue at a time, as a shard's send window had. |
+
+The rates are raw TCP's on the test machines: 2.7 GB/s in, 3.8 out and 3.95 in all. They are divided as 380, 440, 620, 700, 770
+and 840, which spans the machines' peak outbound MB/s. Real payloads had reached 77% of raw TCP inbound and 79% outbound, so
+all three are scaled by 0.78. The clients got the 75 MB/s of that run. Nothing was fitted to its total time, but the
+outbound fraction and the clients' rate come from it, so this is not an independent prediction.
+
+| 2 x 10 full-size jobs, K = 27 | Seconds | Shares, pieces and product, GB a job |
+|---|---|---|
+| Real ([share-waves.md](share-waves.md)) | 706 | 57.3, 15.1, 4.8 |
+| Simulated, first try | 719 | 57.4, 15.1, 4.8 |
+| With the real worker and collector, and the smaller projections | 711 | 57.4, 15.1, 4.8 |
+
+A later real run reached only 60% of raw TCP inbound, and its clients starved while shares went out. The model has neither,
+so it is optimistic for a phase of pieces alone.
+
+### The code, before workers ran ahead
+
+| K, P, L | R | The night, swinging: minutes, GB a job | 6 x 24 jobs in groups of 3: swinging, full speed, s |
+|---|---|---|---|
+| 27, 1, 2 | 170 | 83.6, 34.2 | 2,187, 2,128 |
+| 36, 1, 2 | 197 | 76.7, 30.8 | 2,015, 1,913 |
+| 43, 1, 2 | 218 | 76.1, 29.1 | 1,983, 1,798 |
+| 45, 1, 2 | 224 | 76.8, 28.7 | 1,986, 1,785 |
+| 26, 1, 3 | 223 | | 2,065, 1,914 |
+
+Beyond K = 36 the swings took back what the bytes saved. L = 3 was slower than L = 2 at the same R. The slowest
+coordinator's link was 96 to 98% busy, and the fastest 72 to 83%.
+
+## One worker and one collector
+
+`WorkerState`, `ShareCache` and `CollectorState` now call an object of actions, as the scheduler calls its outbox. Returning
+lists of instructions, as Dask does, was not built: each driver would need a second dispatch for them.
+
+The copies had differed from the product, and each difference flattered the scheduler:
+
+| The copy | The product |
+|---|---|
+| Reported its true speed at once | Reports a decaying measurement, every 3 s |
+| Recalled a cancelled piece from its uplink | Has already written it to the socket |
+| Stopped a cancelled task | Cannot interrupt the kernel. This moved no ratio by more than 0.03, so the kernel stays so. |
+| Ran the scheduler 1 ms after an event | Gathers events for up to 8 ms |
+
+The last row alone made two tests fail: a slow-link ratio of 2.08, and a growing fleet that got every share three times. The second
+was a review of the plan in the middle of the newcomers' arrival. A review now waits until the fleet has stopped growing.
+
+This added lines. The two adapters and their protocols are longer than the copies that they replaced.
+
+## Held pieces, on the worker's side
+
+A task without a shard is computed and kept, and a second task for the cell names the shard. A held piece pins no share and
+needs no data connection. Two traps of the design were left:
+
+- **Pieces are keyed by cell, so a new scheduler discards them.** Keying by sharing IDs needs them in the registration, and a
+  scheduler that adopts them. It would save at most one lead, about 100 cells, in each failover.
+- **A shard still accepts an ungranted piece for an open cell.** A right one helps, and a wrong one excludes its sender. An
+  early cell has no shard, so no piece for it can take a shard's memory.
+
+## Promise 5 on slow links
+
+60 workers and 6 shards; the worst of `mix`, `silent` and `stall_until_overdue` over four seeds. The last column is 2 x 8
+full-size jobs on 300 workers with 10 MB/s links, and `silent`.
+
+| How a slow worker weighs a cell with h holders | 8 jobs, new | 64 jobs, new | Healthy 64 jobs, s | Full size |
+|---|---|---|---|---|
+| min(R / h, 1)^8, as before | 2.08 | 2.00 | 4.14 | 2.05 at 21fe8c3 |
+| No cap, for all workers | 1.80 | 1.77 | 4.49 | |
+| No cap, for slow workers | 2.07 | 2.07 | 4.14 | |
+| h is all fast workers and the slow holders; no cap, power 16 | 1.71 | 1.78 | 4.15 | 2.25 |
+| **The same h, with the cap and power 8** | **1.80** | **1.73** | **4.14** | **1.85** |
+| That, less a tenth of the fleet as malicious | 2.29 | 2.13 | 4.14 | |
+
+- **The cause.** Until the fast workers had downloaded a cell's shares, it had fewer than R holders, like every other cell. So the
+  slow workers all took the same shares, and the batch ended on the cells that none had covered.
+- **A wrong guess: that the cap was the fault.** Without it the small cases were best, and I landed that. In a batch longer than
+  the window, slow workers then took the shares of distant cells, and the open ones gained almost no piece for a minute.
+- **Running ahead hurt here.** A worker computed three times as fast as it could send. Its uplink held over nine pieces,
+  which were late and raced: 915 GB of pieces in place of 713, and 389 s healthy in place of 321. Plans that worker links limit no longer run ahead.
+- **A stalled last task waited for the long deadline,** because some other worker was always receiving the cell's share. Only a task
+  that needs the share now waits for that. The worst seed of the cached 64 jobs fell from 2.00 to 1.82.
+
+FINAL
+
+## Memory in a soak
+
+12 real workers and three coordinators ran about 10 small and medium products a second, on a busy machine.
+
+| | Minute 1 | Minute 10 | Minute 18 | Minute 26 |
+|---|---|---|---|---|
+| A worker before: MiB, and partly received shares | 153, 0 | 210, 8 | 216, 10 | 248, 16 |
+| A worker after | 154, 0 | 166, 0 | 166, 0 | |
+| etcd, MiB | 80 | 252 | 278 | 279 |
+
+- **The worker leaked shares.** A worker whose transfer was cancelled kept the tiles that had arrived. The scheduler no longer counted
+  it as a holder, and sent it no `Forget`. Partial shares are evicted last, so they would in time have displaced whole ones. `Forget` now goes to
+  every past recipient, tiles that arrive after it are dropped, and a worker drops partial shares when it registers.
+- A first soak of six minutes on a quieter machine cancelled almost no transfer, and I blamed the allocator's free lists.
+- **etcd does not leak.** It compacts every 5 minutes and keeps the last 5, so its history grows for the first 10. Its memory was flat from
+  minute 13 on, and a 10-minute soak cannot show that.
