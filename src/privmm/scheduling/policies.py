@@ -93,20 +93,22 @@ class PlacementPolicy(Policy):
 
     has_slow_links = True
     _placement: Placement | None = None
+    _demands: list[Demand]
+    _order_count = 0
+    """Since the placement was built."""
 
     def get_wave_recipients(self) -> WorkerSet:
         return NO_WORKERS
 
     def set_lookahead(self, demands: list[Demand]) -> None:
-        fleet, slow = self._fleet, NO_WORKERS
-        min_fast_rate = tuning.SLOW_LINK_FRACTION * fleet.pace.link_bytes_per_second
-        for worker in fleet.workers.values() if demands else ():
-            if worker.status.link_bytes_per_second < min_fast_rate:
-                slow |= worker.as_set
-        self._placement = Placement(demands, fleet.usable - fleet.overdue, slow) if demands else None
+        self._demands, self._order_count = demands, 0
+        counted = self._fleet.usable - self._fleet.overdue
+        self._placement = Placement(demands, counted, self._find_slow_workers(demands)) if demands else None
 
     def order_individual_shares(self, workers: WorkerSet) -> None:
         """Workers choose one share each in turn, so that each choice takes account of the others."""
+        if self._order_count >= len(self._fleet.workers):  # By now, other workers may have fallen behind.
+            self.set_lookahead(self._demands)
         if not (placement := self._placement):
             return
         workers -= placement.find_full_holders()
@@ -114,8 +116,21 @@ class PlacementPolicy(Policy):
             for worker in self._fleet.iterate_workers(workers):
                 if choice := placement.choose_share(worker):
                     self._shares.order_share(choice[0], worker.as_set, choice[1])
+                    self._order_count += 1
                 else:
                     workers -= worker.as_set
+
+    def _find_slow_workers(self, demands: list[Demand]) -> WorkerSet:
+        """Judge by the bytes that have arrived. A worker cannot tell a slower link from a busier shard."""
+        sizes = dict.fromkeys(self._fleet.workers.values(), 0)
+        for share in {share for demand in demands for share in demand.shares}:
+            size_bytes = share.spec.packed_bytes
+            for worker in self._fleet.iterate_workers(share.holders.held):
+                sizes[worker] += size_bytes
+        full_bytes = sorted(sizes.values())[int(tuning.FULL_SPEED_QUANTILE * len(sizes))] if sizes else 0
+        return WorkerSet.from_workers(
+            worker for worker, size in sizes.items() if size < tuning.SLOW_LINK_FRACTION * full_bytes
+        )
 
 
 Policies = dict[Limit, Policy]

@@ -131,7 +131,7 @@ HALF_WEIGHT_CELL_INDEX = 256
 """The cell this far ahead weighs half as much as the most urgent one."""
 SCARCITY_EXPONENT = 8
 """A cell with h > R holders weighs (R / h) to this power, and any other cell 1."""
-SLOW_LINK_FRACTION = 0.5
-"""A worker counts as slow if its link has less than this fraction of full speed."""
+SLOW_LINK_FRACTION = 0.6
+"""A worker counts as slow if it holds less than this fraction of the coming shares that a fast one does."""
 FIRST_SHARE_WEIGHT = 0.1
 """The part of a cell's weight that a share earns if the worker lacks the cell's other share."""
