@@ -94,7 +94,34 @@ full-size jobs on 300 workers with 10 MB/s links, and `silent`.
 - **A stalled last task waited for the long deadline,** because some other worker was always receiving the cell's share. Only a task
   that needs the share now waits for that. The worst seed of the cached 64 jobs fell from 2.00 to 1.82.
 
-FINAL
+### Real processes disagreed
+
+On 60 real throttled workers the 8 jobs took 1.91 to 2.04x, where the simulator gave 1.80. The rule took "slow" from the workers' reports, and
+a simulated worker knows its link. A real one still reported 300 KB/s after 25 s at 100: a tile that is sent on an idle link is only a lower
+bound. Reporting sooner therefore changed nothing (2.03 and 2.04). A worker now counts as slow if it holds under 60% of the coming shares'
+bytes that a fast one does. Its weight also keeps the factor for present holders, or it would fetch shares for cells that have enough.
+
+| Real, 60 workers, a busy machine | Healthy, s | Hostile, s |
+|---|---|---|
+| Slow links, 8 jobs, from reports; `mix` and `withhold`, 7 runs | 12.5 to 13.2 | 24.5 to 25.6 |
+| From arrived bytes, 7 runs | 12.8 to 13.1 | 22.0 to 22.5 |
+| The same with cached shares, 5 runs | 5.8 to 7.7 | 10.6 to 11.4 |
+| Slow processors, one job; `mix` and `withhold` | 15.9 | 28.7 and 28.8 |
+
+FULLSIZE
+
+### Coordinators from far too slow to far too fast
+
+All 20 small cases ran on 60 workers at headrooms 0.25, 1, 2, 4 and no limit, with `mix`, `withhold`, `hoard` and
+`stall_until_overdue`, on one seed, before the change above. The worst ratio was 1.95. Slow coordinators hide slow workers: at a headroom of 1
+or less no case passed 1.79, and most were near 1.1. For 4 x 12 full-size jobs the planner's own code kept the promise:
+
+| The coordinators' links, over the measured ones | K | Healthy, s | Liars and a fixed slow half |
+|---|---|---|---|
+| 1.5 | 45 | 570 | 1.25x |
+| 2 | 33 | 484 | 1.27x |
+| 3 | 30 | 373 | 1.40x |
+| 8 | 27 | 279 | 1.66x |
 
 ## Memory in a soak
 
