@@ -121,15 +121,19 @@ class PlacementPolicy(Policy):
                     workers -= worker.as_set
 
     def _find_slow_workers(self, demands: list[Demand]) -> WorkerSet:
-        """Judge by the bytes that have arrived. A worker cannot tell a slower link from a busier shard."""
+        """Reports tell before the first share. The bytes that arrive reveal a link that has slowed since."""
         sizes = dict.fromkeys(self._fleet.workers.values(), 0)
         for share in {share for demand in demands for share in demand.shares}:
             size_bytes = share.spec.packed_bytes
             for worker in self._fleet.iterate_workers(share.holders.held):
                 sizes[worker] += size_bytes
         full_bytes = sorted(sizes.values())[int(tuning.FULL_SPEED_QUANTILE * len(sizes))] if sizes else 0
+        full_rate = self._fleet.pace.link_bytes_per_second
         return WorkerSet.from_workers(
-            worker for worker, size in sizes.items() if size < tuning.SLOW_LINK_FRACTION * full_bytes
+            worker
+            for worker, size_bytes in sizes.items()
+            if size_bytes < tuning.SLOW_LINK_FRACTION * full_bytes
+            or worker.status.link_bytes_per_second < tuning.SLOW_LINK_FRACTION * full_rate
         )
 
 

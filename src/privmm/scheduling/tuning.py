@@ -132,6 +132,6 @@ HALF_WEIGHT_CELL_INDEX = 256
 SCARCITY_EXPONENT = 8
 """A cell with h > R holders weighs (R / h) to this power, and any other cell 1."""
 SLOW_LINK_FRACTION = 0.6
-"""A worker counts as slow if it holds less than this fraction of the coming shares that a fast one does."""
+"""A worker counts as slow below this fraction of a fast one's link rate, or of the shares that it holds."""
 FIRST_SHARE_WEIGHT = 0.1
 """The part of a cell's weight that a share earns if the worker lacks the cell's other share."""
