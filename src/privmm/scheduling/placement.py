@@ -1,7 +1,7 @@
 """Which share a worker gets next, where links are the limit and no slow worker can download them all.
 
 A worker gets the share that completes the most cells for each byte. A cell weighs more the fewer holders it
-has. The fast workers will hold nearly everything in the end, so a slow worker also compares cells by their
+has. The fast workers will hold nearly everything in the end, so a slow worker mainly compares cells by their
 slow holders. The slow workers' shares then cover all cells evenly from the start.
 """
 
@@ -9,7 +9,6 @@ import functools
 import operator
 
 import numpy as np
-from numpy.typing import NDArray
 
 from privmm.scheduling import tuning
 from privmm.scheduling.state import Demand, Job, Share
@@ -49,9 +48,12 @@ class Placement:
         is_held = np.array([worker in share.holders.held_or_pending for share in self._shares])
         is_ineligible = [worker in share.holders.ineligible for share in self._shares]
         has_first, has_last = is_held[first], is_held[last] | (first == last)
-        weights = self._weigh_cells(self._holder_counts)
+        scarcity = np.minimum(self._thresholds / (self._holder_counts + 1), 1)
         if worker in self._slow:
-            weights *= self._weigh_cells(self._final_counts)
+            final_scarcity = np.minimum(self._thresholds / (self._final_counts + 1), 1)
+            weights = scarcity * final_scarcity**tuning.SCARCITY_EXPONENT
+        else:
+            weights = scarcity**tuning.SCARCITY_EXPONENT
         weights /= 1 + np.arange(len(weights)) / tuning.HALF_WEIGHT_CELL_INDEX
         gains = np.bincount(first, weights * (has_last + tuning.FIRST_SHARE_WEIGHT), len(is_held))
         gains += np.bincount(last, weights * (has_first + tuning.FIRST_SHARE_WEIGHT), len(is_held))
@@ -65,6 +67,3 @@ class Placement:
             if worker in self._slow:
                 self._final_counts += is_completed
         return self._shares[index], self._jobs[self._shares[index]]
-
-    def _weigh_cells(self, holder_counts: NDArray[np.int64]) -> NDArray[np.float64]:
-        return np.minimum(self._thresholds / (holder_counts + 1), 1) ** tuning.SCARCITY_EXPONENT
