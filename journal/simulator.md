@@ -98,8 +98,8 @@ full-size jobs on 300 workers with 10 MB/s links, and `silent`.
 
 On 60 real throttled workers the 8 jobs took 1.91 to 2.04x, where the simulator gave 1.80. The rule took "slow" from the workers' reports, and
 a simulated worker knows its link. A real one still reported 300 KB/s after 25 s at 100: a tile that is sent on an idle link is only a lower
-bound. Reporting sooner therefore changed nothing (2.03 and 2.04). A worker now counts as slow if it holds under 60% of the coming shares'
-bytes that a fast one does. Its weight also keeps the factor for present holders, or it would fetch shares for cells that have enough.
+bound. Reporting sooner therefore changed nothing (2.03 and 2.04). A worker now also counts as slow if it holds under 60% of the coming shares'
+bytes that a fast one does. Its weight keeps a factor for present holders, or it would fetch shares for cells that have enough.
 
 | Real, 60 workers, a busy machine | Healthy, s | Hostile, s |
 |---|---|---|
@@ -108,7 +108,20 @@ bytes that a fast one does. Its weight also keeps the factor for present holders
 | The same with cached shares, 5 runs | 5.8 to 7.7 | 10.6 to 11.4 |
 | Slow processors, one job; `mix` and `withhold` | 15.9 | 28.7 and 28.8 |
 
-FULLSIZE
+Arrived bytes alone were worse at full size, where the first share takes minutes, so a slow report counts too. These are single
+runs on 300 workers, with `silent` and then `stall_until_overdue`:
+
+| A worker is slow by | Its factor for present holders | 10 MB/s | 2 MB/s | Real, 8 jobs |
+|---|---|---|---|---|
+| its report | none | 1.85, 1.97 | 1.90, 1.95 | 1.91 to 2.04 |
+| arrived bytes | none | 1.93, 1.98 | | 1.69 to 1.73 |
+| arrived bytes | power 8 | 1.91, 2.05 | 2.13, 2.07 | 1.73 |
+| either | power 8 | 1.89, 2.06 | 1.90, 2.05 | 1.76, 1.80 |
+| **either** | **power 1** | **1.84, 1.98** | **2.04, 1.96** | **1.64, 1.75** |
+
+The last row is kept, and it still misses at 2 MB/s, where 21fe8c3 had 2.13. The rows differ by little more than one seed's noise, so the
+full-size cases lie at about 2.0 and have no margin. A threshold of 50 or 75%, or a steeper weight for near cells, changed nothing beyond that noise.
+The window holds 48 cells, and the slow workers must cover all of them. A longer window, or a lower R from the planner, is untried.
 
 ### Coordinators from far too slow to far too fast
 
