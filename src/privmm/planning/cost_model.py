@@ -23,6 +23,12 @@ _SLOWDOWN = 3.0
 _FAST_FRACTION, _SLOW_FRACTION = 0.4, 0.5
 _SWINGING_FRACTION = (_FAST_FRACTION + _SLOW_FRACTION) / 2
 _MAX_DEGRADED_RATIO = 1.9
+"""Promise 5 allows 2. The rest covers the model's error."""
+_BROKEN_PROMISE_PRICE = 8
+"""A second beyond that ratio costs as much as this many seconds of the job."""
+_BYTE_COST_EXPONENT = 0.1
+"""Twice the bytes must save 7% of the time, however fast the links seem."""
+BYTES_PER_RESIDUE = 1.5
 _LINK_EFFICIENCY = 0.8
 """Of the probed rates, which leave out encoding, decoding and waits."""
 _TAIL_TASK_COUNT = 7.0  # At the end, the wait for a silent worker and then a slow worker's task.
@@ -78,7 +84,9 @@ class FleetSummary(NamedTuple):
     @property
     def planned_count(self) -> float:
         """Excluded workers are the tenth that the degraded fleet lacks, so their loss changes no plan."""
-        return min(self.usable_count + self.excluded_count, self.usable_count / 0.9)
+        return min(
+            self.usable_count + self.excluded_count, self.usable_count / (_FAST_FRACTION + _SLOW_FRACTION)
+        )
 
 
 class Traffic(NamedTuple):
@@ -118,7 +126,7 @@ class Estimate(NamedTuple):
 def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> list[Estimate]:
     cell_counts = np.array([item.cell_count for item in workloads])
     job_counts = np.array([item.job_count for item in workloads])
-    s_per_residue = 1.5 / fleet.link_bytes_per_second
+    s_per_residue = BYTES_PER_RESIDUE / fleet.link_bytes_per_second
     compute_s = cell_counts * [item.task_macs / fleet.macs_per_second for item in workloads]
     upload_s = cell_counts * [item.piece_residue_count * s_per_residue for item in workloads]
     download_s = s_per_residue * np.array([_count_downloaded_residues(item) for item in workloads])
@@ -165,9 +173,8 @@ def compute_cost(estimate: Estimate, fleet: FleetSummary, job_count: int) -> flo
     allowed_s = _MAX_DEGRADED_RATIO * estimate.healthy_s + JOB_LATENCY_S / job_count
     price_s = estimate.trusted_cpu_s * _TRUSTED_CORE_PRICE / fleet.usable_count
     excess_s = max(0.0, estimate.degraded_s - allowed_s)
-    cost_s = estimate.swinging_s + price_s + 8 * excess_s
-    # Twice the bytes must save 7% of the time, however fast the links seem.
-    return cost_s * math.pow(estimate.share_bytes + estimate.piece_bytes, 0.1)
+    cost_s = estimate.swinging_s + price_s + _BROKEN_PROMISE_PRICE * excess_s
+    return cost_s * math.pow(estimate.share_bytes + estimate.piece_bytes, _BYTE_COST_EXPONENT)
 
 
 def _count_downloaded_residues(workload: Workload) -> NDArray[np.float64]:
@@ -229,15 +236,15 @@ def _estimate_trusted_usage(workload: Workload, holder_count: float) -> tuple[fl
     code, share_bytes, cpu_s = workload.code, 0.0, 0.0
     for side in workload.a, workload.b:
         side_holder_count = code.recovery_threshold if side.cell_count == 1 else holder_count
-        share_bytes += 1.5 * side.residue_count * side_holder_count
+        share_bytes += BYTES_PER_RESIDUE * side.residue_count * side_holder_count
         coefficient_s = S_PER_COEFFICIENT + side_holder_count * _S_PER_MAC
         cpu_s += side.residue_count * side.coefficient_count * coefficient_s
         if side.residue_count:
             cpu_s += side_holder_count * workload.cell_count / side.cell_count * S_PER_MESSAGE
     task_count = code.recovery_threshold * workload.cell_count
     residue_count = task_count * workload.piece_residue_count
-    cpu_s += share_bytes * S_PER_SHARE_BYTE + 1.5 * residue_count * S_PER_PIECE_BYTE
+    cpu_s += share_bytes * S_PER_SHARE_BYTE + BYTES_PER_RESIDUE * residue_count * S_PER_PIECE_BYTE
     cpu_s += (
         task_count * 2 * S_PER_MESSAGE + residue_count * code.row_splits * code.column_splits * _S_PER_MAC
     )
-    return cpu_s, share_bytes, 1.5 * residue_count
+    return cpu_s, share_bytes, BYTES_PER_RESIDUE * residue_count

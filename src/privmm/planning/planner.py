@@ -11,6 +11,7 @@ from privmm.errors import PrivmmError
 from privmm.field.primes import count_primes
 from privmm.planning import memory
 from privmm.planning.cost_model import (
+    BYTES_PER_RESIDUE,
     Estimate,
     FleetSummary,
     Traffic,
@@ -29,20 +30,32 @@ MAX_SHARING_COUNT = 1 << 15
 # A worker gives a cell one piece, so R must stay below the fleet's total speed over its top speed.
 # The first fraction keeps that true with a tenth of the fleet excluded and half of it slowed 3x.
 _RECOVERY_FRACTIONS = (0.57, 0.5, 0.45, 0.4, 0.35, 0.3, 0.0)
+_INNER_SPLITS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128)
+_MAX_COLUMN_SPLITS = 6
 _LARGE_RECOVERY_FRACTIONS = (0.75, 0.72, 0.69, 0.66, 0.63, 0.6)
 """These move fewer bytes and wait for slow workers, which pays where the coordinators' links are the limit.
 The rest of the fleet is slack for a malicious tenth and for reclaimed workers."""
 _MAX_KEPT_RECOVERY_FRACTION = 0.95
+"""Of the usable workers. A code in use is kept until it needs more."""
 FLEET_GROWTH_FACTOR = 1.5
 """A fleet that has grown this much exceeds the holder limits. Its new sharings may as well have a new
 code."""
 _BATCH_CELL_COUNT = 72  # With many, a slow worker's last task is a small part of the time.
 _MIN_OPEN_CELL_COUNT = 16
+_MIN_CELLS_PER_SHARD = 2
+"""A shard collects one cell while it decodes another."""
+_MIN_RESIDENT_A_COUNT, _MIN_RESIDENT_B_COUNT = 16, 6
+"""A worker's memory holds this many shares of one stripe, or of one group."""
+_MAX_CACHED_OVERSIZE_FACTOR = 2
+"""A cached partition is reused while its ranges are at most this many times as large as new ones."""
+_INTERLEAVED_CACHE_FRACTION = 0.5
+"""Of a worker's cache: the shares of the jobs that advance together."""
 _MAX_BLOCK_WIDTH = 4096
 MAX_BLOCK_INNER = 1 << 15
 _MAX_PART_INNER = 1 << 18
 _MAX_PIECE_BYTES = 4 << 20
 _MAX_TILE_SIZE = 1 << 16
+_MAX_TILE_COEFFICIENT_COUNT = 1 << 22
 _MAX_INTERLEAVE_COUNT = 6
 _CACHE_FRACTION = 0.9  # The rest holds shares in transit.
 _TRANSPOSITION_PENALTY = 1.15
@@ -161,9 +174,9 @@ def _count_interleaved_jobs(layout: Layout, estimate: Estimate, fleet: FleetSumm
     a_bytes, b_bytes = layout.a.resident_bytes, layout.b.resident_bytes
     if a_bytes + b_bytes > _CACHE_FRACTION * fleet.worker_cache_bytes:
         # Each job would send side a again, so a stripe serves all the Bs that fit before it is evicted.
-        return max(1, fleet.worker_cache_bytes // 2 // b_bytes)
+        return max(1, int(_INTERLEAVED_CACHE_FRACTION * fleet.worker_cache_bytes) // b_bytes)
     # On slow links, a slow worker stays busy on some of several Bs.
-    fitting_count = (fleet.worker_memory_bytes // 2 - a_bytes) // b_bytes
+    fitting_count = (int(_INTERLEAVED_CACHE_FRACTION * fleet.worker_memory_bytes) - a_bytes) // b_bytes
     return max(1, min(_MAX_INTERLEAVE_COUNT, fitting_count)) if estimate.limit == "link" else 1
 
 
@@ -197,8 +210,8 @@ def _iterate_codes(transposed: bool, problem: Problem, fleet: FleetSummary) -> I
     fractions = _RECOVERY_FRACTIONS + (_LARGE_RECOVERY_FRACTIONS if fleet.has_slow_coordinator_links else ())
     limits = {max(minimum, int(fraction * fleet.planned_count)) for fraction in fractions}
     splits = set()
-    for limit, columns in itertools.product(limits, range(1, min(b.width, 6) + 1)):
-        for inner in (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128):
+    for limit, columns in itertools.product(limits, range(1, min(b.width, _MAX_COLUMN_SPLITS) + 1)):
+        for inner in _INNER_SPLITS:
             budget = limit + 1 - columns * a.mask_count
             data_count = (
                 (budget - b.mask_count) // (columns + 1) if b.mask_count else (budget - inner) // columns
@@ -207,7 +220,6 @@ def _iterate_codes(transposed: bool, problem: Problem, fleet: FleetSummary) -> I
                 break
             rows = min(data_count // inner, a.width)
             splits |= {(rows, inner, columns), (rows, min(data_count // rows, problem.inner), columns)}
-    # A code in use is kept until it needs nearly every usable worker.
     for code in filter(None, [problem.batch_code, *(partition.code for partition in a.cached + b.cached)]):
         if code.recovery_threshold <= _MAX_KEPT_RECOVERY_FRACTION * fleet.usable_count:
             splits.add(code.splits)
@@ -238,10 +250,14 @@ def _iterate_candidates(
         return
     max_tile_width = 2 * _MAX_TILE_SIZE // min(block_inner, TILE_ALIGNMENT)
 
-    max_block_width = max(1, min(_MAX_BLOCK_WIDTH, fleet.worker_memory_bytes // 6 // share_row_bytes))
+    max_block_width = max(
+        1, min(_MAX_BLOCK_WIDTH, fleet.worker_memory_bytes // _MIN_RESIDENT_B_COUNT // share_row_bytes)
+    )
     group_count = divide_up(b.width, columns * max_block_width)
     # Cached shares must still fit the workers, which may be smaller than those that they were made for.
-    b_cached = b_cached if b_cached and 2 * b_cached.range_count >= group_count else None
+    b_cached = (
+        b_cached if b_cached and _MAX_CACHED_OVERSIZE_FACTOR * b_cached.range_count >= group_count else None
+    )
     group_count = b_cached.range_count if b_cached else group_count
     group_width = divide_up(b.width, group_count)
     block_width = divide_up(group_width, columns)
@@ -251,15 +267,15 @@ def _iterate_candidates(
     cell_row_bytes += memory.get_product_buffer_bytes(rows, group_width) - memory.get_product_buffer_bytes(
         0, group_width
     )
-    cells_per_shard = max(2, _MIN_OPEN_CELL_COUNT / fleet.shard_count)
+    cells_per_shard = max(_MIN_CELLS_PER_SHARD, _MIN_OPEN_CELL_COUNT / fleet.shard_count)
     max_block_height = min(
         fleet.shard_memory_bytes * memory.CELL_MEMORY_FRACTION / cells_per_shard / cell_row_bytes,
         fleet.shard_memory_bytes
         * memory.SOURCE_MEMORY_FRACTION
         / part_inner
         / (rows * a.item_size + mask_bytes),
-        fleet.worker_memory_bytes / 16 / share_row_bytes,
-        _MAX_PIECE_BYTES / (1.5 * code.prime_count * block_width),
+        fleet.worker_memory_bytes / _MIN_RESIDENT_A_COUNT / share_row_bytes,
+        _MAX_PIECE_BYTES / (BYTES_PER_RESIDUE * code.prime_count * block_width),
         max_tile_width,
     )
     total_height = divide_up(a.width, rows)
@@ -274,7 +290,7 @@ def _iterate_candidates(
         if count > fleet.shard_count:  # Each shard then collects the stripes whose projections it holds.
             count = fleet.shard_count * divide_up(count, fleet.shard_count)
         stripe_counts[divide_up(total_height, divide_up(total_height, count))] = None
-    if a_cached and 2 * a_cached.range_count >= min_count:
+    if a_cached and _MAX_CACHED_OVERSIZE_FACTOR * a_cached.range_count >= min_count:
         stripe_counts[a_cached.range_count] = a_cached
 
     for stripe_count, a_cached in stripe_counts.items():
@@ -329,7 +345,7 @@ def _build_layout(candidate: _Candidate, problem: Problem) -> Layout:
     b_bounds = _split_ranges(
         previous.b.bounds if previous else (0, b.width), candidate.group_count, code.column_splits
     )
-    tile_size = min(_MAX_TILE_SIZE, (1 << 22) // code.stride)
+    tile_size = min(_MAX_TILE_SIZE, _MAX_TILE_COEFFICIENT_COUNT // code.stride)
     return Layout(
         candidate.a_cached or Partition(code, "a", transposed, a_bounds, inner_bounds, tile_size),
         candidate.b_cached or Partition(code, "b", transposed, b_bounds, inner_bounds, tile_size),
