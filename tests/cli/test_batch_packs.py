@@ -226,7 +226,7 @@ def test_rerun_formats_the_rest_of_a_spooled_pack(client, monkeypatch, submitted
     cohorts, models, write_matrix = {"a": create_cohort(0)}, create_models(), spool.write_matrix
 
     def fail_formatting(*arguments, **options):
-        if options["model_name"] == "m4":
+        if options["model_name"] >= "m4":
             raise OSError("planted failure")
         write_matrix(*arguments, **options)
 

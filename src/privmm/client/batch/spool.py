@@ -6,9 +6,11 @@ its job, and is formatted later. A rerun formats what an interrupted run has sav
 """
 
 import secrets
+import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from functools import partial
 from typing import Any, BinaryIO
 
 import msgspec
@@ -19,6 +21,7 @@ from privmm.client.batch.inputs import compute_key
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.formats import write_matrix
+from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.source import READ_SIZE_BYTES
 from privmm.client.job import Job
 from privmm.errors import InvalidInputError
@@ -55,6 +58,7 @@ class Spool:
         self.index_file = ledger.spool_directory / f"{name}.json"
         self.index = SpoolIndex()
         self.reporters: dict[Product, OutcomeReporter] = {}
+        self.read_lock = threading.Lock()
 
     def delete_files(self) -> None:
         self.index_file.delete_file()
@@ -115,7 +119,7 @@ class TextFormatter:
     def start_output(self, product: Product, spool: Spool, report_outcome: OutcomeReporter) -> None:
         """Raise the error of an earlier product, if it concerns all of them.
 
-        A spool is read in one pass, which starts once this has been called for each of its products.
+        A spool is opened once, when this has been called for each of its products.
         """
         self._raise_if_stopped()
         spool.reporters[product] = report_outcome
@@ -141,24 +145,25 @@ class TextFormatter:
     def _write_outputs(self, spool: Spool) -> None:
         try:
             with spool.values_file.open_input() as file:
-                for product, report_outcome in spool.reporters.items():
-                    report_outcome(self._write_output(product, spool.index, file))
+                causes = map_in_threads(partial(self._write_output, spool, file), spool.reporters)
+                for cause, report_outcome in zip(causes, spool.reporters.values(), strict=True):
+                    report_outcome(cause)
             self._ledger.write_records()
             spool.delete_files()
         except BaseException as error:
             self._error = self._error or error
 
-    def _write_output(self, product: Product, index: SpoolIndex, file: BinaryIO) -> str | None:
+    def _write_output(self, spool: Spool, file: BinaryIO, product: Product) -> str | None:
         """Return the cause of a failure that concerns only this product."""
         assert self._plan.output_directory
-        spooled = index.products[_get_key(product)]
+        spooled = spool.index.products[_get_key(product)]
         try:
             write_matrix(
                 self._plan.output_directory / product.output_name,
                 spooled.shape,
-                self._read_blocks(file, spooled),
-                row_ids=index.row_ids,
-                row_id_name=index.row_id_name,
+                self._read_blocks(file, spool.read_lock, spooled),
+                row_ids=spool.index.row_ids,
+                row_id_name=spool.index.row_id_name,
                 column_names=spooled.column_names,
                 fractional_bits=spooled.fractional_bits,
                 as_float=product.scoring.as_float,
@@ -171,11 +176,14 @@ class TextFormatter:
         self._ledger.record_output(product, spooled.error_bound, spooled.fractional_bits)
         return None
 
-    def _read_blocks(self, file: BinaryIO, spooled: SpooledProduct) -> Iterator[NDArray[Any]]:
+    def _read_blocks(
+        self, file: BinaryIO, lock: threading.Lock, spooled: SpooledProduct
+    ) -> Iterator[NDArray[Any]]:
         (row_count, column_count), as_float = spooled.shape, self._plan.scoring.as_float
         height = 1 + READ_SIZE_BYTES // max(1, 8 * column_count)
-        file.seek(spooled.offset_bytes)
         for row in range(0, row_count if column_count else 0, height):
             self._raise_if_stopped()
-            data = file.read(8 * column_count * min(height, row_count - row))
+            with lock:
+                file.seek(spooled.offset_bytes + 8 * column_count * row)
+                data = file.read(8 * column_count * min(height, row_count - row))
             yield np.frombuffer(data, np.float64 if as_float else np.int64).reshape(-1, column_count)

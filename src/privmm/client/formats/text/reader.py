@@ -48,10 +48,11 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     first_line = 1
     while first_line <= (options.get("skip_rows") or 0) and _read_line(file):
         first_line += 1
-    sample: list[str] = []
+    sample, sample_length = list[str](), 0
     while len(sample) < _MAX_SAMPLE_LINE_COUNT and (line := _read_line(file)):
         sample.append(line if sample else line.removeprefix("\ufeff"))
-        if len(sample) >= _MIN_SAMPLE_LINE_COUNT and sum(map(len, sample)) > _SEGMENT_LENGTH:
+        sample_length += len(line)
+        if len(sample) >= _MIN_SAMPLE_LINE_COUNT and sample_length > _SEGMENT_LENGTH:
             break
     layout = detect_layout(description, sample, first_line, options)
     selection = layout.selection
