@@ -10,7 +10,7 @@ stored width, where the cluster plans with 8 bytes, so it could plan another job
 
 65 batches on an idle 32-core AMD EPYC machine, each timed by phase and by process. The fleets were 10, 30 and 100 workers, 30
 throttled to 2e9 multiply-adds a second, and 12 on 8 cores. The batches had 1 to 200 jobs, from 100 x 100 x 100 to 10,000 x 10,000 x 4,000
-and 100,000 x 2,000 x 100, as int16, float64 and Parquet. They took 0.2 to 16 s. Each constant of `client/batch/costs.py` comes from a
+and 100,000 x 2,000 x 100, as int16, float64 and Parquet. They took 0.2 to 16 s. Each constant of a second cost model, since removed, came from a
 least-squares fit of the relative error, except those of text outputs and consumers, which are guesses.
 
 | Fitted | Terms | RMS error |
@@ -45,3 +45,17 @@ machine with 10 workers, the estimate was 8% low to 59% high.
 
 Not solved: a worker reports the rate of its last few tasks. After products with one column it reported 1e9 multiply-adds a second in place
 of 3e10, and the planner's time for the next batch was 5.7 s against a real 2.0 s. That batch entered the fit with the time at the usual rate.
+
+## A range from the planner's model
+
+The fitted model had 20 constants of one machine type, knew nothing of coordinators' links, and had to be refitted after each change to the
+data path. It is removed. The dry run now adds up the planner's healthy and degraded times, which use the probed rates, and times only the
+reading itself.
+
+The first range had no margin. On a busy machine with 12 workers, the real time was 2.4 and 1.3 times its upper end for two batches, and
+0.8 of its lower end for another, because the workers' reported speed ranged from 2.4e10 to 1.4e11 with the previous batch's shapes. So each
+end has a margin of 2. With it, 2 of 7 batches still exceeded the range on that machine, by 1.4 and 1.5 times. On an idle machine all 24 were
+inside (docs/cli.md), the closest at 4.1 s of 4.2.
+
+The price is precision on short local batches: the fitted model was within 30% there, and the range spans 6 to 140 times. The trusted CPU is
+a lower bound again. Jobs' latencies are summed in the upper end although they overlap, which is most of its width for many tiny jobs.

@@ -57,3 +57,19 @@ A killed run loses the ledger entries of a pack's finished outputs, so its rerun
 
 A consumer may wait for another product, so a pool of four threads could hang it, and a thread for each model would be thousands.
 The next model starts when the previous call returns, or after 20 ms.
+
+## The result
+
+The target is twice the time of one file, plus the time to write 1,000 outputs one after another. Seconds for a file each, against the
+target, in three runs of `python -m benchmarks.packing` on a 32-core machine that ran nothing else:
+
+| Models, outputs | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| npy, npy | 6.5 for 6.1 | 9.6 for 11.3 | 6.1 for 7.0 |
+| CSV, Parquet | 11.4 for 10.3 | 19.2 for 15.3 | 11.1 for 11.7 |
+| CSV, CSV | 15.8 for 18.5 | 14.3 for 18.6 | 13.5 for 20.3 |
+
+Six of nine meet it, and the misses are 7%, 11% and 25%. The profile is now flat. Its largest item is the text reader, which examines 200
+lines of each file in Python, on one thread. With `missing_weights` and a column that no model uses, or with cohorts that have no
+column names, each model is read twice; that was not measured. The last change formats a pack's text on four threads in place of one,
+and its gain by itself was not measured either.
