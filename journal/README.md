@@ -13,6 +13,8 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Workers that run ahead of the window](running-ahead.md)
 - [Using a spot fleet whole, and consumers that wait](spot-fleet.md)
 - [A simulator with the coordinators' links, slow links under promise 5, and a worker's leak](simulator.md)
+- [Planning from the coordinators' measured links](link-rates.md)
+- [The first whole night](first-night.md)
 - [The planner: the fastest plan that also holds on a degraded fleet](planner.md)
 - [Stalls and growth under the fleet scheduler](stalls.md)
 - [Batches: parts, their shared inputs, and the dry run](batches.md)
