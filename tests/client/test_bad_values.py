@@ -140,6 +140,39 @@ def test_lasso_model_on_rare_codes_is_delivered(client, code_rows, intercept):
     np.testing.assert_allclose(scores["a", "lasso"][:, 0], 0.7 * cohort.diabetes + intercept, rtol=1e-6)
 
 
+@pytest.mark.parametrize("row_count", [500, 5000], ids=["sampled", "not_sampled"])
+@pytest.mark.parametrize(
+    ("codes", "weights"),
+    [([1, 1], [1, -1.0000000001]), ([1, 1.0000000001], [1, -1])],
+    ids=["weights", "codes"],
+)
+def test_cancellation_of_rare_codes_is_refused(client, codes, weights, row_count):
+    """The rounded terms sum to 0, and the true score of -1e-10 is not within 0.1% of that."""
+    cohort = create_site(0, row_count).assign(first=0.0, second=0.0)
+    cohort.loc[["P1", "P2"], ["first", "second"]] = codes
+    model = pd.DataFrame({"m": [*weights, 0.0]}, ["first", "second", "intercept"])
+    scores, summary = score_batch(client, {"a": cohort}, {"m": model}, **OPTIONS)
+    assert scores == {}
+    [cause] = summary.failures.values()
+    assert "row 1 ('P1')" in cause and "1 other row: 2 ('P2')" in cause
+
+
+@pytest.mark.parametrize("model_count", [1, 8], ids=["alone", "packed"])
+def test_mixed_signs_on_rare_codes_are_delivered(client, monkeypatch, model_count):
+    """The sample has no code and the models have no intercept, so the tolerance of most scores is 0."""
+    monkeypatch.setattr("privmm.client.scoring.conversion._TILE_ENTRY_COUNT", 1000)
+    cohort = create_site(0, 5000).assign(first=0.0, second=0.0)
+    cohort.loc[["P1", "P2"], "first"] = cohort.loc[["P2", "P4001"], "second"] = 1
+    weights = {"dense": {"bmi": 0.2}, "lasso": {"first": 0.7, "second": -0.3, "intercept": 0}}
+    model = pd.DataFrame(weights).fillna(0)
+    scores, summary = score_batch(
+        client, {"a": cohort}, {f"m{index}": model.copy() for index in range(model_count)}, **OPTIONS
+    )
+    assert summary.failures == {} and len(scores) == model_count
+    for values in scores.values():
+        np.testing.assert_allclose(values, cohort.assign(intercept=1.0)[model.index] @ model, rtol=1e-5)
+
+
 @pytest.mark.parametrize(
     "options", [{"precision_bits": 2}, {"features_fractional_bits": 1, "fractional_bits": 1}], ids=str
 )

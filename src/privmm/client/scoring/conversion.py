@@ -4,6 +4,7 @@ The coordinator checks a job at submission, unless its features are centred: onl
 unrounded weights that give the centres' scores.
 """
 
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -18,6 +19,7 @@ from privmm.tolerance import (
     RELATIVE_LIMIT,
     SPREAD_ROW_COUNT,
     Floats,
+    Indexes,
     LimitCheck,
     Refusal,
     compute_spreads,
@@ -36,6 +38,8 @@ class ScoreSettings(NamedTuple):
     offsets: Offsets | None = None
     suggest_precision: Callable[[float], str | None] = lambda ratio: None
     """Returns the option that divides the error bounds by `ratio`, if one does."""
+    find_cancellable_rows: Callable[[Indexes], NDArray[np.uint8]] | None = None
+    """Returns a bit for each row and given column: whether the score has several nonzero centred terms."""
 
 
 class ScoreConverter:
@@ -90,15 +94,14 @@ class ScoreConverter:
         if (max_bounds <= limits).all():
             return None
         check = LimitCheck()
+        columns, cancellable_rows = self._examine_zero_products(limits)
         for rows, bitmaps in self._bitmaps:
             row_limits = np.tile(limits, (rows.stop - rows.start, 1))
-            if tolerance is None and self._offsets is not None:
-                is_small, is_zero = np.unpackbits(bitmaps, count=2 * row_limits.size).reshape(
-                    2, *row_limits.shape
-                )
-                # Rare codes may give no spread, and the rows that have none of them may score exactly 0.
-                code_limits = RELATIVE_LIMIT * self._offsets.code_effects
-                row_limits = np.where(is_small, np.where(limits > 0, limits, is_zero * code_limits), np.inf)
+            if tolerance is None:
+                is_small, is_zero = self._unpack_bitmaps(rows, bitmaps)
+                may_cancel = np.unpackbits(cancellable_rows[rows], axis=1, count=len(columns))
+                is_small[:, columns] &= may_cancel.view(bool) | ~is_zero[:, columns]
+                row_limits[~is_small] = np.inf
             check.add_rows(np.arange(rows.start, rows.stop), self._compute_bounds(rows), row_limits)
         if not check.max_ratio:
             return None
@@ -107,6 +110,30 @@ class ScoreConverter:
         )
         more_bits = self._settings.suggest_precision(4 * check.max_ratio) if is_curable else None
         return check.create_refusal(float(max_bounds.max()), more_bits)
+
+    def _examine_zero_products(self, limits: Floats) -> tuple[Indexes, NDArray[np.uint8]]:
+        """Return the columns that have no spread and need `find_cancellable_rows`, and its result.
+
+        Rare codes may give no spread. No value is rounded to 0, so an integer product of 0 is exact
+        unless terms cancel, which only the features can show.
+        """
+        columns, find_rows = np.empty(0, np.intp), self._settings.find_cancellable_rows
+        if self._checks_default and self._offsets is not None and not limits.all():
+            has_small_zero = np.zeros(len(limits), bool)
+            for rows, bitmaps in self._bitmaps:
+                is_small_zero = self._unpack_bitmaps(rows, bitmaps).all(axis=0)
+                has_small_zero |= (is_small_zero & (self._compute_bounds(rows) > 0)).any(axis=0)
+            is_offset_precise = self._constant_bounds <= RELATIVE_LIMIT * np.abs(self._offsets.values)
+            columns = np.flatnonzero((limits == 0) & has_small_zero & is_offset_precise)
+        if find_rows is None or not len(columns):
+            return columns[:0], np.empty((len(self._row_units), 0), np.uint8)
+        if len(cancellable_rows := find_rows(columns)) != len(self._row_units):
+            raise InvalidInputError("the features changed while they were read")
+        return columns, cancellable_rows
+
+    def _unpack_bitmaps(self, rows: slice, bitmaps: NDArray[np.uint8]) -> NDArray[np.bool_]:
+        shape = 2, rows.stop - rows.start, len(self._column_units)
+        return np.unpackbits(bitmaps, count=math.prod(shape)).reshape(shape).view(bool)
 
     def _convert_tile(self, integers: NDArray[np.int64], scores: Floats) -> None:
         rows = slice(self._converted_row_count, self._converted_row_count + len(integers))

@@ -10,7 +10,6 @@ from fractions import Fraction
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from privmm.tolerance import RELATIVE_LIMIT, SPREAD_ROW_COUNT, Floats, compute_nonzero_medians, select_evenly
 
@@ -37,8 +36,6 @@ class Offsets(NamedTuple):
 
     values: Floats
     error_bounds: Floats
-    code_effects: Floats
-    """If the column uses sparse features only, the sum of its weights' magnitudes, and otherwise 0."""
 
 
 class CohortProfile(NamedTuple):
@@ -46,8 +43,6 @@ class CohortProfile(NamedTuple):
     """Medians, so the zeros of a sparse feature stay zeros."""
     spreads: Floats
     """The largest deviation that is no outlier, or 0 for a constant feature."""
-    is_sparse: NDArray[np.bool_]
-    """Whether most rows hold the centre."""
     is_exact: bool
     """Whether float64 holds the centres exactly."""
 
@@ -64,8 +59,7 @@ def compute_offsets(profiles: Sequence[CohortProfile], weights: Floats, is_exact
         values[row, column] = sum(Fraction(centre) * Fraction(weight) for centre, weight in terms if weight)
         errors[row, column] = EPSILON * abs(values[row, column])
     errors += 2 * EPSILON * term_sums * [[not (is_exact and profile.is_exact)] for profile in profiles]
-    is_sparse = np.array([~profile.is_sparse for profile in profiles], np.float64) @ magnitudes == 0
-    return list(map(Offsets, values, errors, is_sparse * magnitudes.sum(axis=0)))
+    return list(map(Offsets, values, errors))
 
 
 def create_profile(rows: Floats, is_exact: bool) -> CohortProfile:
@@ -74,9 +68,8 @@ def create_profile(rows: Floats, is_exact: bool) -> CohortProfile:
     lower, upper = rows[(len(rows) - 1) // 2], rows[len(rows) // 2]
     centres = np.where(np.abs(lower) <= np.abs(upper), lower, upper)
     deviations = np.abs(rows - centres)
-    is_sparse = 2 * np.count_nonzero(deviations, axis=0) < len(rows)
     is_ordinary = deviations <= _OUTLIER_RATIO * compute_nonzero_medians(deviations)
-    return CohortProfile(centres, deviations.max(axis=0, where=is_ordinary, initial=0), is_sparse, is_exact)
+    return CohortProfile(centres, deviations.max(axis=0, where=is_ordinary, initial=0), is_exact)
 
 
 def _compute_term_variances(

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
+import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.connection import Connection
@@ -19,7 +20,7 @@ from privmm.client.formats import MatrixSource
 from privmm.client.job import Job
 from privmm.client.labels import Labels
 from privmm.client.scoring.conversion import ScoreSettings
-from privmm.client.scoring.factors import Factor, read_values
+from privmm.client.scoring.factors import Factor, iterate_blocks, read_values
 from privmm.client.scoring.feature_scales import CohortProfile
 from privmm.client.scoring.models import align_weights
 from privmm.client.scoring.modes import Mode
@@ -40,7 +41,7 @@ from privmm.client.scoring.sources import (
 )
 from privmm.client.upload import UploadSource
 from privmm.errors import InvalidInputError
-from privmm.tolerance import Floats
+from privmm.tolerance import Floats, Indexes
 
 _MAX_CACHED_WEIGHT_BYTES = 256 << 20
 
@@ -111,7 +112,8 @@ class Preparer:
         if self.mode.scales_every_input:
             offsets = self._get_scales(self.get_layout(features)).offsets.get((features, weights))
         suggest_precision = functools.partial(self.mode.suggest_precision, job.info.shape[1])
-        job.score_settings = ScoreSettings(self._scoring.tolerance, offsets, suggest_precision)
+        find_rows = functools.partial(self._find_cancellable_rows, features, weights)
+        job.score_settings = ScoreSettings(self._scoring.tolerance, offsets, suggest_precision, find_rows)
 
     @contextlib.contextmanager
     def open_input(self, factor: Factor, features: Factor) -> Iterator[UploadSource]:
@@ -231,6 +233,24 @@ class Preparer:
 
     def _get_profile(self, features: Factor) -> CohortProfile:
         return self._memoize(("profile", features), lambda: read_profile(features, self._scoring.intercept))
+
+    def _find_cancellable_rows(
+        self, features: Factor, weights: Factor, columns: Indexes
+    ) -> NDArray[np.uint8]:
+        """Read the inputs again. See `ScoreSettings.find_cancellable_rows`."""
+        values = clear_intercept(self.read_weights(weights, self.get_layout(features))[1], self._scoring)
+        is_used = values[:, columns] != 0
+        used_indexes = np.flatnonzero(is_used.any(axis=1))
+        centres = self._get_profile(features).centres[used_indexes]
+        used_weights = is_used[used_indexes].astype(np.float32)
+        with features.open_source(as_float=True) as source:
+            bitmaps = [
+                np.packbits((block[:, used_indexes] != centres) @ used_weights > 1, axis=1)
+                for block in iterate_blocks(source)
+            ]
+        features.check_unchanged()
+        weights.check_unchanged()
+        return np.concatenate(bitmaps)
 
     def _get_factors(self, layout: Layout) -> Floats | None:
         """Return None if the features keep their units."""
