@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import shutil
 from concurrent.futures import CancelledError
 from pathlib import Path
@@ -143,6 +144,25 @@ def test_credentials_keep_their_validity_and_points(snapshot, cluster, client, c
     assert points == [*range(1, 7), 7 if snapshot.version == 1 else 8]
 
 
+@pytest.fixture
+def original_change_times(snapshot, client, monkeypatch):
+    """A batch identifies a file's version by its ctime, which no call can set."""
+    files = [file for file in snapshot.files if Path(file["path"]).parent.name in ("features", "weights")]
+    times = {os.stat(file["path"]).st_ino: file["ctime_ns"] for file in files}
+    read_status = os.stat
+
+    def read_original_status(*arguments, **options):
+        status = read_status(*arguments, **options)
+        fields = {name: getattr(status, name) for name in dir(status) if name.startswith("st_")}
+        if status.st_ino not in times:
+            return status
+        extra_fields = {name: value for name, value in fields.items() if name.endswith(("time", "_ns"))}
+        return os.stat_result(tuple(status), extra_fields | {"st_ctime_ns": times[status.st_ino]})
+
+    monkeypatch.setattr(os, "stat", read_original_status)
+
+
+@pytest.mark.usefixtures("original_change_times")
 def test_interrupted_batch_is_finished_once_and_leaves_no_job(client):
     assert sum(job.id.startswith("batch-") for job in client.list_jobs()) == 2
     for counts in ((4, 0), (0, 4)):
@@ -178,6 +198,7 @@ def test_queued_job_of_scaled_inputs_delivers_its_scores(client, tmp_path):
 
 
 @only_version_2
+@pytest.mark.usefixtures("original_change_times")
 def test_outputs_of_a_batch_in_parts_open_and_are_computed_again_once(client):
     def read_outputs():
         paths = Path("exact/scores").glob("*.parquet")
