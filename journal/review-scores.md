@@ -23,6 +23,7 @@ The reviewer wrote none of the code. The question was whether the faults of buil
 | The first upgraded run kept the scores of `models/v1` for `models/v2`, and then recorded them as current. | No output of 0.1.0 counts as complete ([the ledger](batch-ledger.md#the-outputs-of-010)). |
 | The rule for years needed consecutive years or small values. `2021,2019 / 100,250`, `1990,2000,2010 / 1500,2300,900` and a lone `2019` each gave an extra patient. | A first row of years is refused if no other value is a year. |
 | A zero-padded ID after the 200 sampled lines was read as a value. 21fe8c3 refused it, and the check had been removed with its test. | Both are back. |
+| Weights 1 and -1.0000000001 on two rare codes that always occur together delivered 0 for -1e-10, the model's whole spread. | Such a score is [refused](tolerance.md#where-the-check-runs). |
 | A worker that answered a link probe without reading it added 256 KiB to the outbound count with each answer. That could only worsen a plan. | Only filler that is sent counts. |
 
 ## Changed tests
@@ -38,6 +39,7 @@ The reviewer wrote none of the code. The question was whether the faults of buil
 | `test_retiring_holder_stays_listed_without_a_replacement` | Stricter: it runs the repair itself, and shows that the repair can act. |
 | `reconcile` with `--grace-s 0`, and concurrent parts with `window=2` | Each names the earlier default, and keeps its assertions. |
 | The audit's `restore_backup`, which reinstates no worker while the cluster is empty | The refusal that it avoids is correct, and the batch's checks are unchanged. |
+| The three tests that outputs of 0.1.0 are computed again | The one in `test_batch_reruns` fails on the earlier code. The two in `test_stored_clusters` passed there, because without the original ctimes every input counts as changed. That fixture is back. |
 | The window's bound | It allowed twice the real bound. Exact again. |
 | The stored audit trail | It no longer checked the order. Restored. |
 | A worker's access to the data port | It requested a route that no longer exists. It now requests the three new ones. |
@@ -60,7 +62,6 @@ No path was found for a value, a key, a mask or a second point.
 |---|---|
 | A header of numbers such as `7,3` or `1,2,3` is read as a patient if the weights are an array. So is a column of short numeric IDs in weights, if the features are an array. | Each file is also a valid matrix. Only a required `header` and `id_column` for all numeric text would end this, and `1,2 / 3,4` would then need options. |
 | A clean cohort can be refused. With one model of `x` and one of `y`, another cohort's `x` times 1e12 refuses one of its two products. At 1e9, or beside a model of both features, it passes. | Nothing shows which cohort is clean, and scales for each would end the reuse of shares. No score is wrong. |
-| Weights 1 and -1.0000000001 on two rare codes that always occur together deliver 0 for -1e-10. That is the model's whole spread, so it misses the default tolerance. | The [exception for rare codes](tolerance.md) admits it. Without it, a lasso model on rare codes is refused. |
 | A rerun computes only the refused pairs, so workers can count them. | Recording refusals would hide an unchanged rerun. The usual next step, a corrected cohort, shows the same. |
 | Formatting competes for the client's cores, and reading an input takes a time that depends on its text. | Only a fixed schedule, or formatting after the whole batch, would hide it. Neither was measured. |
 | A missing chunk of a Zarr array with a fill value, and a gap among parts such as `part.0` and `part.2`, are not noticed. | Writers omit such chunks and parts too. |

@@ -83,7 +83,20 @@ in three alternating runs of thread CPU time on a busy machine. Two bitmaps, 1/3
 Deviations from delivered scores have a trap. If an outlier makes a row so coarse that a model's features round to 0, all scores are equal and seem exact.
 So no value is rounded to 0: it becomes 1 or -1, the noise shows as a tiny spread, and the product is refused. A lasso model on rare codes really has no spread,
 and its scores may really be 0. The first rule took an integer product of 0 as exact if all the model's features were sparse. But `end - start` of two rare, large timestamps
-also gives 0. So such a row's bound must be within 0.1% of the sum of the weights' magnitudes, which is what its codes could add.
+also gives 0. The second rule compared such a row's bound with 0.1% of the sum of the weights' magnitudes. That is no part of the tolerance, and weights of
+1 and -1.0000000001 on two codes that occur together delivered 0 for -1e-10. So did codes of 1 and 1.0000000001 under weights of 1 and -1.
+
+An integer product of 0 is exact if the row has no nonzero term, and a single term cannot give 0. So the question is whether the row has two.
+
+| Option | Outcome |
+|---|---|
+| Decide from the weights | The second example shows that the features can cancel alone. Refusing every model of two codes refuses ordinary lasso models. |
+| Multiply the pattern of nonzero weights as extra columns | The shape would show workers which models are sparse. |
+| Keep the pattern of nonzero features from the upload | A resumed batch, and the other parts, have none. |
+| **Read the features again** | Only for a column without a spread whose offset is below 1,000 bounds. It costs one read for each such product, which was not timed, and it can delay a later group. |
+
+Terms that cancel exactly, such as 0.5 and -0.5, are refused too in such a column. The spread still comes from the delivered scores. So if some sampled rows
+score 1 and more of them cancel to 0 from -1e-10, the spread is 1, although that of the exact scores is 1e-10.
 
 **Fixed-point inputs** are still checked at submission, because `submit` and HTTP callers are promised that. The worst-case bound would refuse the example of
 docs/api.md at 12 bits: an estimated 8e-3 against a tolerance of 3.9e-3. A matrix of up to 2^22 entries now stores what rounding removed, as an int8 per entry, so the
