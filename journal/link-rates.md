@@ -25,7 +25,7 @@ limit most. It now uses the planner's whole estimate.
 | GB/s of six coordinators: in, out, both | raw TCP | the probe |
 |---|---|---|
 | 10 worker machines of 8 cores | 2.85, 4.13, 4.60 | 2.91, 4.38, 4.35 |
-| 300 worker machines, the probe beside the night's uploads | see [the night](first-night.md) | 1.74, 2.27, 2.83 |
+| 300 worker machines, the probe beside [the night's](first-night.md) uploads | 1.90, 2.23, 2.81 | 1.74, 2.27, 2.83 |
 
 The real traffic then reached 55 to 75% of the probe's total in the first case, and about 90% in the second. The planner assumes 80%.
 A probe that the workers' own links may have limited is ignored: otherwise slow workers would pass for slow coordinators, and loosen promise 5.
