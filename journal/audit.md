@@ -10,6 +10,8 @@ new addresses only when it transferred chunks, although the docs promised it in 
 The same run on `fe79a4e` passed that fault and finished all 66, with one violation, which was the audit's own. It reinstated a worker between the
 wipe and the restore of `restore_backup`, and the empty cluster answered that it knew no such worker. Reinstatements now wait for that interval.
 On `9c78d61`, every check held: 66 faults, 6,450 jobs and 278 batches, and again only those two coordinators logged a rollback.
+On `d064542`, with the new scheduler, packing and the night's fixes, all 14 promises held too: `--faults 66 --seed 47`, 20 workers, 9,457
+succeeded jobs, and 312 batches with 84 reruns. None of this has run with 500 faults, with 300 workers or on separate machines.
 
 ## The second design: one scheduler, and streamed batches
 
