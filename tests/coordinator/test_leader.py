@@ -17,7 +17,7 @@ from privmm.coordinator import messages
 from privmm.coordinator.control import job_records, streams
 from privmm.coordinator.control.holders import add_holders, count_holders
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord
-from privmm.metadata.records import JobRecord, MatrixRecord, ResultRecord, SharingSetRecord
+from privmm.metadata.records import ExclusionRecord, JobRecord, MatrixRecord, ResultRecord, SharingSetRecord
 from privmm.planning import planner
 from privmm.protocol.counters import Counters
 from privmm.protocol.specs import ShareSpec
@@ -242,6 +242,17 @@ async def test_loss_of_workers_is_the_cause_of_a_delay_and_of_a_timeout(leader, 
     assert leader.dispatcher.get_telemetry().delay_causes[spec.run.run_id].startswith(cause)
     error = await leader.wait_until(lambda: leader.get_job(spec.run.job_id).error)
     assert cause in error and "honest" not in error
+
+
+async def test_exclusions_that_precede_the_fleet_report_are_no_disconnections(leader):
+    leader.set_fleet(range(1, 13))
+    spec = await leader.start_job(await leader.create_inputs(SHAPE), deadline_s=3)
+    for name in (f"worker-{point}" for point in range(3, 13)):
+        record = ExclusionRecord(worker_name=name, excluded_at=0.0, evidence="")
+        await leader.catalog.transact({}, {(ExclusionRecord, name): record})
+    leader.set_fleet(range(1, 3))
+    error = await leader.wait_until(lambda: leader.get_job(spec.run.job_id).error)
+    assert "too few honest workers: 2 usable workers are connected and 10 are excluded" in error
 
 
 async def test_plan_for_a_consumer_is_not_transposed_for_a_small_gain(leader, monkeypatch):

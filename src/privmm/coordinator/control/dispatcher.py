@@ -92,7 +92,9 @@ class Dispatcher:
         return self._table.started | {job.record.run_id: job for job in oldest_jobs}
 
     def _get_fleet_size(self) -> int:
-        return self._planner.usable_count + len(self._catalog.get_all(ExclusionRecord))
+        """Count usable and excluded workers. One that was excluded after the last report counts once."""
+        usable_names = {name for name, worker in self._workers.items() if worker.is_usable}
+        return self._planner.usable_count + len(self._catalog.get_all(ExclusionRecord).keys() - usable_names)
 
     def get_telemetry(self) -> Telemetry:
         jobs = self._list_reported_jobs()
@@ -138,8 +140,8 @@ class Dispatcher:
                 if (job := self._table.started.get(run.run_id)) and job.run == run:
                     self._handle_stall(job, responsive_count)
             case messages.FleetReport():
-                self._workers = {worker.name: worker for worker in report.workers}
                 previous_size = self._get_fleet_size()
+                self._workers = {worker.name: worker for worker in report.workers}
                 self._planner.set_fleet(report)
                 if self._get_fleet_size() < previous_size:
                     for job in self._list_reported_jobs().values():
