@@ -20,6 +20,9 @@ version also has the scheduler's changes of the same period.
 4.29 GB, which is every share to all 300 workers; the others sent to about 200. I did not log its plan. My guess is that the planner
 took the workers' processors for the limit. That choice, and a larger K for short batches, are what is left to try.
 
+The whole default night (`--liars 30`), alternating on an idle Zen 3, took 109.3, 89.1 and 99.3 s at 21fe8c3, and 95.3, 89.9 and 112.5 s at
+4fc6c8b. Trusted CPU was 1.51, 1.19 and 1.37 s a job, against 1.13, 1.08 and 1.47. Neither difference exceeds the noise.
+
 ## Bytes between coordinators
 
 **Expected values.** The shard that collected a cell fetched both projections. At K = 43 a stripe's is 23 MB, and each cell of a job has
