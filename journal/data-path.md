@@ -106,10 +106,19 @@ After two failovers, one shard of the night reached 3.85 GiB of 3.25. The budget
 other 0.5 GiB with the interpreter: up to 60 chunk frames of 8 MiB, up to 37 MB of coefficients for each thread that encodes or recomputes a
 projection, and holes in a heap that is never trimmed below 1 GiB. The limits above reduce the first two. Nothing bounds the holes.
 
-## The TLS transport is not settled
+## The TLS transport stays
 
-It stays only if it saves 10% of trusted CPU or time on real machines, and that comparison has not run. On the idle Zen 3, alternating,
-with the same job order:
+It was to stay only if it saves 10% of trusted CPU or time on real machines. **It saves 20% of trusted CPU** between the medians, and the
+ranges do not overlap. Time shows no difference. Six coordinators, eight clients and 300 workers on ten machines (120 cores in all; Zen 5 on the machine that I checked)
+ran 2 x 8 jobs of 30,000 x 2,000 x 4,000 at d064542, with and without the patch below, alternately, each from an empty cluster. Every run
+moved 4.0 to 4.1 GB of shares and 2.3 GB of pieces a job, and every product was exact.
+
+| separate machines | trusted CPU-s a job | seconds |
+|---|---|---|
+| uvloop's TLS | 31.5, 32.1, 31.9 | 70.7, 73.8, 75.4 |
+| the transport | 28.6, 25.6, 25.2 | 73.7, 72.9, 62.1 |
+
+The gain depends on the processor. On one idle Zen 3, alternating, with the same job order:
 
 | the batch | trusted CPU-s a job | seconds |
 |---|---|---|
@@ -120,7 +129,7 @@ That is 1% between the medians of the runs with equal bytes, and 8% between thei
 code. On Zen 5 the recent one is four times as fast, and frames alone cost 0.45-0.6 s/GB against 0.64-1.2.
 
 `benchmarks/alternatives/library_tls.patch` is the other design, with the reload of certificates and the abort at expiry. It leaves one TLS
-stack and one policy. It loses the TLS alert that tells a refused peer why. If the transport stays, so does the `ssl` module: etcd needs a
+stack and one policy. It loses the TLS alert that tells a refused peer why. The `ssl` module stays beside the transport: etcd needs a
 check of the host name and TLS 1.2, and enrollment has no event loop.
 
 ## Two hedging loops remain
