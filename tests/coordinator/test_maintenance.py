@@ -13,6 +13,7 @@ from privmm.chunks.collection import Collector
 from privmm.chunks.index import get_chunk_index
 from privmm.chunks.repair import Repairer
 from privmm.coordinator.control.maintenance import get_replication_status
+from privmm.metadata.backup_records import HoldRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
     CoordinatorRecord,
@@ -374,3 +375,64 @@ async def test_successive_wipes_under_load_lose_nothing(cluster):
         for matrix_id in committed_ids:
             await wait_for_copies(cluster, cluster.nodes, matrix_id)
     await wait_until_async(lambda: list_owners(cluster) == set(committed_ids))
+
+
+async def test_collector_keeps_files_if_a_hold_starts_while_it_synchronizes(tmp_path):
+    async with ChunkCluster(tmp_path, 1) as cluster:
+        node = cluster.nodes[0]
+        collector, synchronize = Collector(node.context), node.catalog.synchronize
+        await write_chunks(cluster, "orphan")
+        await collector.delete_files()
+
+        async def synchronize_after_hold():
+            await cluster.write_record(HoldRecord, "hold", HoldRecord(expires_at=time.time() + 600))
+            await synchronize()
+
+        node.catalog.synchronize = synchronize_after_hold
+        await collector.delete_files()
+        assert list_owners(cluster) == {"orphan"}
+        node.catalog.synchronize = synchronize
+        await cluster.write_record(HoldRecord, "hold", None)
+
+        async def delete_orphans():
+            await collector.delete_files()
+            return not node.list_files()
+
+        await wait_until_async(delete_orphans)
+
+
+async def test_deletion_in_progress_keeps_a_file_that_a_restore_has_written_again(tmp_path):
+    async with ChunkCluster(tmp_path, 1) as cluster:
+        node = cluster.nodes[0]
+        collector, delete = Collector(node.context), node.replicator.store.delete
+        [restored] = await write_chunks(cluster, "restored")
+        await write_chunks(cluster, "orphan")
+        frame = await node.replicator.read_frame(restored)
+        await collector.delete_files()
+
+        async def delete_after_restore(files):
+            await node.replicator.write_frame(restored.id, frame)
+            await delete(files)
+
+        node.replicator.store.delete = delete_after_restore
+        await collector.delete_files()
+        assert node.list_files() == {restored.id}
+
+
+async def test_deletion_in_progress_keeps_a_result_that_a_restore_has_stored_again(tmp_path):
+    async with ChunkCluster(tmp_path, 1) as cluster:
+        node = cluster.nodes[0]
+        result = ResultRecord(run_id="run", rows=(0, 1), columns=(0, 1), chunks=(), counters=Counters())
+        await cluster.write_record(ResultRecord, "run/0-0", result)
+        await node.catalog.synchronize()
+        collector, transact = Collector(node.context), node.catalog.transact
+
+        async def transact_after_restore(expected, writes):
+            await cluster.write_record(ResultRecord, "run/0-0", result)
+            await write_job(cluster, "run", "succeeded")
+            return await transact(expected, writes)
+
+        node.catalog.transact = transact_after_restore
+        await collector.delete_records()
+        assert node.catalog.get(JobRecord, "job-run")
+        assert node.catalog.get(ResultRecord, "run/0-0") == result

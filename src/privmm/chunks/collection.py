@@ -5,6 +5,9 @@ by an UploadRecord or by a non-terminal job. Protection starts before the owner'
 and never resumes. So a file that existed before a synchronization, and that is neither referenced nor
 protected after it, can never be referenced.
 
+A restore is the exception: it writes old chunk IDs again, under a hold. So a deletion needs a synchronization
+that shows no hold, and removes only the version of the file that existed before that synchronization.
+
 Holder lists play no part: every copy of a referenced chunk is kept, so collection cannot race with repair.
 """
 
@@ -16,8 +19,9 @@ from collections.abc import Collection
 from privmm.chunks.context import MaintenanceContext
 from privmm.chunks.format import get_owner_id
 from privmm.chunks.index import get_chunk_index
+from privmm.metadata.backup_records import is_collection_suspended
 from privmm.metadata.records import JobRecord, MatrixRecord, Record, RequestRecord, ResultRecord, UploadRecord
-from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
+from privmm.metadata.transactions import delete_records
 
 SECOND_DELETION_DELAY_S = 3.0
 """A repair that was in flight at a chunk's release can write its file after the first deletion."""
@@ -48,6 +52,8 @@ class Collector:
 
     async def delete_files(self) -> None:
         """Delete the files of released chunks, and sweep the directory for orphans if that is due."""
+        if is_collection_suspended(self._catalog):
+            return
         chunk_ids = set(self._released_chunk_ids)
         await self._delete_unusable_files(chunk_ids)
         self._released_chunk_ids -= chunk_ids
@@ -82,8 +88,7 @@ class Collector:
             for run_id in self._discarded_run_ids
             for name in catalog.get_group(ResultRecord, run_id)
         ]
-        for start in range(0, len(keys), MAX_TRANSACTION_OPERATIONS):
-            await catalog.transact({}, dict.fromkeys(keys[start : start + MAX_TRANSACTION_OPERATIONS]))
+        await delete_records(catalog, keys)
         expired_uploads = {
             name: (catalog.get_revision(UploadRecord, name), upload.request_name)
             for name, upload in catalog.get_all(UploadRecord).items()
@@ -94,10 +99,14 @@ class Collector:
             await catalog.transact({(UploadRecord, name): revision}, dict.fromkeys(keys))
 
     async def _delete_unusable_files(self, chunk_ids: Collection[str]) -> None:
-        """Each of `chunk_ids` must come from a listing or a record that was read before this call."""
-        if any(map(self._is_unusable, chunk_ids)):
-            await self._catalog.synchronize()
-            await self._context.chunks.store.delete(list(filter(self._is_unusable, chunk_ids)))
+        store, candidate_ids = self._context.chunks.store, list(filter(self._is_unusable, chunk_ids))
+        if not candidate_ids or not (versions := await store.get_versions(candidate_ids)):
+            return
+        await self._catalog.synchronize()
+        if is_collection_suspended(self._catalog):
+            self._is_sweep_requested = True
+        else:
+            await store.delete({key: version for key, version in versions.items() if self._is_unusable(key)})
 
     def _is_unusable(self, chunk_id: str) -> bool:
         owner_id = get_owner_id(chunk_id)

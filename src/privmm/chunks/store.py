@@ -1,4 +1,4 @@
-"""The chunk files of one coordinator. Its processes share the directory without locks."""
+"""The chunk files of one coordinator. Its processes lock the directory only to replace or delete a file."""
 
 import asyncio
 import contextlib
@@ -8,7 +8,7 @@ import logging
 import os
 import secrets
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -27,6 +27,8 @@ from privmm.errors import InvalidInputError
 from privmm.private_files import synchronize_directory
 
 T = TypeVar("T")
+FileVersion = tuple[int, int]
+"""The inode and the modification time in nanoseconds. Each write of a chunk creates a new file."""
 
 MAX_RESERVED_BYTES = 512 << 20
 """Chunks leave this much free, or 5% of a smaller disk, so the metadata store can still record deletions."""
@@ -66,6 +68,19 @@ def _read_frame(path: Path, use_page_cache: bool) -> Frame:
         return frame[:offset]
 
 
+@contextlib.contextmanager
+def _open_descriptor(path: Path, flags: int) -> Iterator[int]:
+    descriptor = os.open(path, flags)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def _get_version(status: os.stat_result) -> FileVersion:
+    return status.st_ino, status.st_mtime_ns
+
+
 class ChunkStore:
     """Every method does its I/O on the store's own threads, so it never queues behind a kernel."""
 
@@ -101,20 +116,30 @@ class ChunkStore:
         except FileNotFoundError:
             return 0
 
-    async def delete(self, chunk_ids: Iterable[str]) -> None:
-        await self._run(lambda: self._delete_files(self.directory, filter(is_chunk_id, chunk_ids)))
+    async def delete(self, versions: Mapping[str, FileVersion]) -> None:
+        """Delete the file of each chunk in `versions`, unless it was written again since `get_versions`."""
+
+        def delete_files() -> None:
+            for chunk_id, version in versions.items():
+                path = self.get_path(chunk_id)
+                # The open file delays the release of its blocks, which is slow, until the lock is free.
+                with (
+                    contextlib.suppress(FileNotFoundError),
+                    _open_descriptor(path, os.O_PATH),
+                    self._lock_directory(fcntl.LOCK_EX),
+                ):
+                    if _get_version(path.stat()) == version:
+                        path.unlink()
+
+        await self._run(delete_files)
+
+    async def get_versions(self, chunk_ids: Iterable[str]) -> dict[str, FileVersion]:
+        """Return the version of each chunk that has a file."""
+        return await self._run(self._stat_files, chunk_ids, _get_version)
 
     async def get_sizes(self, chunk_ids: Iterable[str]) -> dict[str, int]:
         """Return the size in bytes of each chunk that has a file."""
-
-        def read_sizes() -> dict[str, int]:
-            sizes = {}
-            for chunk_id in filter(is_chunk_id, chunk_ids):
-                with contextlib.suppress(FileNotFoundError):
-                    sizes[chunk_id] = os.path.getsize(self.directory / chunk_id)
-            return sizes
-
-        return await self._run(read_sizes)
+        return await self._run(self._stat_files, chunk_ids, lambda status: status.st_size)
 
     async def list_chunks(self) -> set[str]:
         """Return the ID of every chunk file, and delete the temporary files of crashed writers."""
@@ -130,6 +155,19 @@ class ChunkStore:
     async def _run(self, function: Callable[..., T], *arguments: object) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
 
+    def _stat_files(self, chunk_ids: Iterable[str], get_value: Callable[[os.stat_result], T]) -> dict[str, T]:
+        values = {}
+        for chunk_id in filter(is_chunk_id, chunk_ids):
+            with contextlib.suppress(FileNotFoundError):
+                values[chunk_id] = get_value(os.stat(self.directory / chunk_id))
+        return values
+
+    @contextlib.contextmanager
+    def _lock_directory(self, operation: int) -> Iterator[None]:
+        with _open_descriptor(self.directory, os.O_RDONLY) as descriptor:
+            fcntl.flock(descriptor, operation)
+            yield
+
     def _write_file(self, path: Path, frame: Frame) -> None:
         usage = os.statvfs(self.directory)
         reserved_bytes = min(MAX_RESERVED_BYTES, usage.f_blocks * usage.f_frsize // 20)
@@ -140,7 +178,8 @@ class ChunkStore:
         try:
             _write_frame(descriptor, frame)
             os.fsync(descriptor)
-            os.rename(temporary_path, path)
+            with self._lock_directory(fcntl.LOCK_SH):
+                os.rename(temporary_path, path)
         except OSError:
             Path(temporary_path).unlink(missing_ok=True)
             raise

@@ -110,7 +110,7 @@ async def restore_records(call: Call, backup_id: str, body: RestoreEntries) -> N
                 _merge_policy(transaction, record, call.actor)
             elif isinstance(record, ExclusionRecord):
                 add_exclusion(transaction, record)
-            elif transaction.get(type(record), name) != record:
+            else:  # Also over an equal record: the new revision stops a deletion that is in flight.
                 transaction.put(name, record)
 
     await run_transaction(call.api.catalog, build)

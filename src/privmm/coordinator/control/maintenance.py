@@ -10,7 +10,6 @@ from privmm.chunks.index import get_chunk_index
 from privmm.chunks.repair import Repairer
 from privmm.coordinator.context import Context
 from privmm.errors import PrivmmError
-from privmm.metadata.backup_records import is_collection_suspended
 from privmm.metadata.records import CoordinatorRecord, InventoryRecord
 from privmm.protocol.operations_api import ReplicationInfo
 from privmm.runtime import wait_for_event
@@ -59,10 +58,6 @@ async def run_maintenance(context: Context) -> None:
     """Run until cancelled. Each step has its own task, so a long repair does not delay collection."""
     repairer, collector = Repairer(context), Collector(context)
 
-    async def delete_files() -> None:
-        if not is_collection_suspended(context.catalog):
-            await collector.delete_files()
-
     async with asyncio.TaskGroup() as tasks:
         # Shards report a corrupt copy through the file system, so check_disk has no event to wait for.
         for step in (repairer.inventory.check_disk, repairer.inventory.scrub_disk):
@@ -70,7 +65,7 @@ async def run_maintenance(context: Context) -> None:
         for step in (
             repairer.repair_chunks,
             repairer.repair_uploads,
-            delete_files,
+            collector.delete_files,
             collector.delete_records,
         ):
             tasks.create_task(_repeat_step(step, _create_change_event(context)))
