@@ -22,7 +22,7 @@ from privmm.runtime import die_with_parent
 
 PEM = serialization.Encoding.PEM
 LEASE_TTL_S = 4
-SNAPSHOT_NAMES = ["v1/sqlite", "v1/etcd", "v2/sqlite", "v2/etcd"]
+SNAPSHOT_NAMES = ["v1/sqlite", "v1/etcd", "v2/sqlite", "v2/etcd", "v3/sqlite", "v3/etcd"]
 
 
 class Snapshot:
@@ -133,7 +133,9 @@ class Snapshot:
                     stack.enter_context(subprocess.Popen(command, preexec_fn=die_with_parent)).kill
                 )
             for record in sorted(self._etcd_records, key=lambda record: record["is_leased"]):
-                value = b"" if record["value"] is None else self._restore_value({"$record": record["value"]})
+                value = self._restore_value(record["value"])
+                if not isinstance(value, bytes):
+                    value = b"" if value is None else msgspec.msgpack.encode(value)
                 request = {"key": record["key"].encode(), "value": value}
                 if record["is_leased"]:
                     request["lease"] = post_to_etcd(f"{url}/v3/lease/grant", {"TTL": LEASE_TTL_S})["ID"]

@@ -1,4 +1,4 @@
-"""Clusters that commits 02ca25c and 21fe8c3 wrote open whole. The generators show what they hold."""
+"""Clusters that commits 02ca25c, 21fe8c3 and 6515fbe wrote open whole. The generators show what they hold."""
 
 import itertools
 import json
@@ -25,6 +25,7 @@ from privmm.cli.main import root_group
 from privmm.config import ClientConfig, load_config
 from tests.upgrade.generate_v1 import BATCH_ARGUMENTS
 from tests.upgrade.generate_v2 import EXACT_BATCH_ARGUMENTS
+from tests.upgrade.generate_v3 import FIXED_POINT_BATCH_ARGUMENTS
 from tests.upgrade.snapshots import SNAPSHOT_NAMES, Snapshot
 from tests.waiting import wait_until
 
@@ -33,7 +34,9 @@ SCORES = [[14.5, 534], [15.25, 610]]
 TALL = np.arange(600 * 16).reshape(600, 16) % 251 - 125
 NARROW = np.arange(-16, 16).reshape(16, 2)
 
+since_version_2 = pytest.mark.parametrize("snapshot", SNAPSHOT_NAMES[2:], indirect=True)
 only_version_2 = pytest.mark.parametrize("snapshot", ["v2/sqlite", "v2/etcd"], indirect=True)
+only_version_3 = pytest.mark.parametrize("snapshot", ["v3/sqlite", "v3/etcd"], indirect=True)
 
 
 @pytest.fixture(scope="module", params=SNAPSHOT_NAMES)
@@ -110,8 +113,10 @@ def test_exclusions_and_audit_trail_remain(snapshot, client):
     expected_actions = {
         1: ["revoke", "exclude", "exclude"],
         2: ["set_policy", "exclude", "backup", "revoke", "exclude", "join", "renew"],
-    }[snapshot.version]
-    assert [action for action, _ in events[: len(expected_actions)]] == expected_actions
+    }[min(snapshot.version, 2)]
+    changes = [action for action, _ in events if action not in ("read", "delete")]
+    assert changes[: len(expected_actions)] == expected_actions
+    assert snapshot.version < 3 or [action for action, _ in events[:2]] == ["read", "delete"]
     status = client.get_cluster_status()
     assert status.collusion_threshold == 1
     wait_until(lambda: client.get_cluster_status().replication.is_healthy)
@@ -178,15 +183,16 @@ def test_interrupted_batch_is_finished_once_and_leaves_no_job(client):
     assert not [matrix for matrix in client.list_matrices() if matrix.name.startswith("batch-")]
 
 
-@only_version_2
-def test_policy_roles_and_batch_records_remain(client, connect_as):
+@since_version_2
+def test_policy_roles_and_batch_records_remain(snapshot, client, connect_as):
     assert client.get_policy().max_holder_ratio == 1.2
     for name in ("monitor", "analyst"):
         with connect_as(name) as other, pytest.raises(PrivmmError, match=f"has the {name} role"):
             other.list_audit_events()
     [batch] = [batch for batch in client.list_batches() if batch.name == "exact"]
     assert (batch.state, batch.succeeded_count, batch.product_count) == ("succeeded", 4, 4)
-    assert client.list_products(batch_id=batch.id).unlisted_count == 4
+    products = client.list_products(batch_id=batch.id)
+    assert (products.unlisted_count, products.matching_count) == ((4, 0) if snapshot.version == 2 else (0, 4))
 
 
 @only_version_2
@@ -197,7 +203,7 @@ def test_queued_job_of_scaled_inputs_delivers_its_scores(client, tmp_path):
     assert scores["risk"].to_dict() == pytest.approx({"007": -2.79, "p2": 2.55, "p3": -2.45}, abs=1e-5)
 
 
-@only_version_2
+@since_version_2
 @pytest.mark.usefixtures("original_change_times")
 def test_outputs_of_a_batch_in_parts_open_and_are_computed_again_once(client):
     def read_outputs():
@@ -212,15 +218,41 @@ def test_outputs_of_a_batch_in_parts_open_and_are_computed_again_once(client):
     assert read_outputs() == stored_outputs
 
 
-@only_version_2
+@since_version_2
 def test_fixed_point_output_keeps_its_scale(client):
     with pytest.raises(InvalidInputError, match="raw_values"):
         client.upload("fixed-point.parquet")
     assert client.multiply("fixed-point.parquet", [[1]], features_options={"raw_values": True}).item() == 25
 
 
-def test_backup_and_access_state_fill_an_empty_disk(tmp_path):
-    Snapshot("v2/sqlite").restore_directory(tmp_path)
+@only_version_3
+def test_queued_job_of_centred_features_succeeds_and_gives_no_partial_scores(client):
+    """Only the killed `multiply` knew the centres."""
+    [job] = [job for job in client.list_jobs() if job.info.shape[0] == 3]
+    wait_until(lambda: job.get_status().state == "succeeded")
+    with pytest.raises(InvalidInputError, match="centred features"):
+        job.result(TIMEOUT_S, as_float=True)
+
+
+@only_version_3
+@pytest.mark.usefixtures("original_change_times")
+def test_fixed_point_text_output_keeps_its_scale_and_its_ledger_opens(client):
+    path = Path("fixed/scores/east__risk.csv")
+    with pytest.raises(InvalidInputError, match="raw_values"):
+        client.upload(path)
+    stored_text = path.read_text()
+    assert stored_text == "patient_id,risk\n007,58\ne2,61\n"
+    for _ in range(2):
+        summary = json.loads(run_command(*FIXED_POINT_BATCH_ARGUMENTS, "--json"))
+        assert (summary["succeeded_count"], summary["failures"]) == (1, {})
+    assert summary["skipped_count"] == 1 and path.read_text() == stored_text
+
+
+@pytest.mark.parametrize(
+    ("name", "batch_names"), [("v2/sqlite", {"exact"}), ("v3/sqlite", {"exact", "fixed"})]
+)
+def test_backup_and_access_state_fill_an_empty_disk(tmp_path, name, batch_names):
+    Snapshot(name).restore_directory(tmp_path)
     shutil.rmtree(tmp_path / "cluster/coordinators/coordinator-0/data")
     (tmp_path / "cluster/coordinators/coordinator-0/credential/revocations.json").unlink()
     with LocalCluster(data_directory=tmp_path / "cluster") as cluster, cluster.connect() as client:
@@ -231,4 +263,4 @@ def test_backup_and_access_state_fill_an_empty_disk(tmp_path):
         client.restore_backup(tmp_path / "backup")
         for job in (client.get_job("saved"), client.submit("saved-a", "saved-b")):
             assert job.result(TIMEOUT_S, as_float=True).item() == 6.25
-        assert [batch.name for batch in client.list_batches()] == ["exact"]
+        assert sorted(batch.name for batch in client.list_batches()) == sorted(batch_names)
