@@ -20,8 +20,8 @@ def check_for_leaked_nodes():
 
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport():
-    """In CI, a test that cannot run on this machine fails."""
+    """In CI, a test that cannot run on this machine fails. pytest also reports an xfail as skipped."""
     report = yield
-    if report.skipped and os.environ.get("CI"):
+    if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("CI"):
         report.outcome, report.longrepr = "failed", f"CI forbids skips: {report.longrepr}"
     return report

@@ -9,6 +9,7 @@ from privmm import ClusterUnavailableError, InvalidInputError
 from privmm.coordinator.api import queue_limits
 from privmm.metadata.queue_records import QUEUE_NAME, QueueRecord, Reservation
 from privmm.metadata.records import JobRecord
+from tests.waiting import wait_until
 
 
 @pytest.mark.parametrize(("job_count", "node_count"), [(500, 3), (50, 1)])
@@ -26,7 +27,9 @@ def test_concurrent_submissions_fill_the_queue_exactly(
     errors = [error for future in futures if (error := future.exception())]
     assert len(errors) == 10 and all("the queue is full" in str(error) for error in errors)
     assert len(harness.get_records(JobRecord)) == 2 * job_count
-    assert not any(record.reservations for record in harness.get_records(QueueRecord).values())
+    # A hedged attempt may still be in flight. A reservation that leaked would stay in the record.
+    wait_until(lambda: not any(record.reservations for record in harness.get_records(QueueRecord).values()))
+    assert len(harness.get_records(JobRecord)) == 2 * job_count
 
 
 def test_reservation_of_a_crashed_coordinator_admits_its_retry_and_expires(harness, client, monkeypatch):

@@ -4,10 +4,8 @@ import asyncio
 import contextlib
 import functools
 import os
-import secrets
 import shutil
 import signal
-import socket
 import sys
 from pathlib import Path
 
@@ -18,6 +16,7 @@ from privmm.deploy.coordinator import open_store
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.deploy.etcd.directory import get_client_url
 from privmm.deploy.etcd.recovery import WaitingState, poll_peers
+from privmm.deploy.ports import PortReserver
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.etcd.gateway import EtcdGateway, StatusReply
 from tests.waiting import wait_until_async
@@ -25,16 +24,6 @@ from tests.waiting import wait_until_async
 HOST = "127.0.0.1"
 PROXIED_HOST = "127.0.0.2"
 TIMEOUT_S = 60
-
-
-def allocate_endpoint():
-    """Return three free ports below the ephemeral range."""
-    while True:
-        port = 10000 + 3 * secrets.randbelow(3000)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            for offset in range(3):
-                stack.enter_context(socket.socket()).bind((HOST, port + offset))
-            return Endpoint(HOST, port)
 
 
 class Node:
@@ -103,15 +92,20 @@ class EtcdCluster:
         self.credential_directory = directory / "credential"
         authority = CertificateAuthority.create(directory / "authority")
         authority.issue(self.credential_directory, "etcd", "member", [HOST])
-        self.members = {f"node-{index}": allocate_endpoint() for index in range(member_count)}
+        self.ports = PortReserver()
+        self.members = {f"node-{index}": self.allocate_endpoint() for index in range(member_count)}
         self.nodes = [Node(self.create_config(name, self.members)) for name in self.members]
         self.isolated_node = None
         self.stack = contextlib.AsyncExitStack()
 
+    def allocate_endpoint(self):
+        """Return an endpoint whose three ports stay reserved until the cluster ends."""
+        return Endpoint(HOST, self.ports.reserve_ports(3))
+
     def create_config(self, name, members, external_urls=()):
         return CoordinatorConfig(
             name=name,
-            endpoint=members.get(name) or allocate_endpoint(),
+            endpoint=members.get(name) or self.allocate_endpoint(),
             bind_host=self.bind_host,
             credential_directory=self.credential_directory,
             data_directory=self.directory / name,
@@ -139,6 +133,7 @@ class EtcdCluster:
             if node.log_path.exists():
                 print(node.name, node.log_path.read_text(), sep="\n")
             shutil.rmtree(node.config.data_directory, ignore_errors=True)
+        self.ports.close()
 
     async def start_nodes(self, nodes=None):
         for node in nodes or self.nodes:

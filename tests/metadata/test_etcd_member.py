@@ -17,7 +17,7 @@ from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Reply
 from privmm.metadata.etcd.router import PROBE_READ
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 from privmm.metadata.store import Write
-from tests.metadata.etcd_cluster import EtcdCluster, Node, allocate_endpoint, is_running
+from tests.metadata.etcd_cluster import EtcdCluster, Node, is_running
 from tests.waiting import wait_until_async
 
 
@@ -228,7 +228,9 @@ async def test_retired_member_is_removed_once_its_replacement_votes(cluster):
         )
         await asyncio.sleep(1)
         assert await has_voters(cluster, cluster.nodes)
-        members = {node.name: node.config.endpoint for node in remaining} | {"new": allocate_endpoint()}
+        members = {node.name: node.config.endpoint for node in remaining} | {
+            "new": cluster.allocate_endpoint()
+        }
         remaining.append(Node(cluster.create_config("new", members)))
         cluster.nodes.append(remaining[-1])
         await cluster.start_nodes(remaining[-1:])
@@ -268,7 +270,7 @@ async def test_single_member_restarts_after_a_snapshot_and_a_change_of_address(t
             acknowledged.update(zip(batch, revisions, strict=True))
         await wait_until_async(lambda: list(node.config.data_directory.rglob("*.snap")))
         await node.kill()
-        cluster.members = {node.name: allocate_endpoint(), "second": allocate_endpoint()}
+        cluster.members = {node.name: cluster.allocate_endpoint(), "second": cluster.allocate_endpoint()}
         cluster.nodes = [Node(cluster.create_config(name, cluster.members)) for name in cluster.members]
         await cluster.start_nodes()
         await assert_stored(await cluster.open_store(), acknowledged)

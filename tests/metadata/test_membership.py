@@ -10,7 +10,7 @@ from privmm.deploy.coordinator import open_store
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.etcd.gateway import cancel_tasks
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
-from tests.metadata.etcd_cluster import TIMEOUT_S, EtcdCluster, allocate_endpoint
+from tests.metadata.etcd_cluster import TIMEOUT_S, EtcdCluster
 from tests.waiting import wait_until_async
 
 
@@ -94,13 +94,13 @@ async def test_paused_coordinator_loses_its_fence_and_a_crashed_one_is_evicted(t
         assert not await catalog.transact(old_fence, {})
 
         # With no lease, only eviction can delete this registration.
-        key, endpoint = (CoordinatorRecord, "crashed"), allocate_endpoint()
+        key, endpoint = (CoordinatorRecord, "crashed"), cluster.allocate_endpoint()
         connections = []
         server = await asyncio.start_server(
             lambda _, writer: connections.append(writer), "127.0.0.1", endpoint.port
         )
         await catalog.transact({}, {key: CoordinatorRecord(name="crashed", endpoint=endpoint, shard_count=1)})
-        await wait_until_async(lambda: len(connections) == 3)
+        await wait_until_async(lambda: len(connections) >= 3)
         assert catalog.get(*key)
         for connection in (server, *connections):
             connection.close()
