@@ -1,18 +1,23 @@
 import numpy as np
 import pandas as pd
 import pytest
-from sklearn import linear_model, preprocessing, svm
-from sklearn.compose import TransformedTargetRegressor, make_column_transformer
+from sklearn import ensemble, linear_model, multioutput, preprocessing, svm
+from sklearn.compose import TransformedTargetRegressor, make_column_selector, make_column_transformer
 from sklearn.cross_decomposition import PLSRegression
 from sklearn.decomposition import PCA
 from sklearn.discriminant_analysis import LinearDiscriminantAnalysis
 from sklearn.ensemble import GradientBoostingClassifier, RandomForestRegressor
-from sklearn.feature_selection import SelectKBest
+from sklearn.feature_selection import RFE, SelectKBest
+from sklearn.frozen import FrozenEstimator
+from sklearn.gaussian_process import GaussianProcessRegressor
+from sklearn.gaussian_process.kernels import DotProduct, WhiteKernel
 from sklearn.impute import SimpleImputer
-from sklearn.model_selection import GridSearchCV
+from sklearn.kernel_approximation import Nystroem
+from sklearn.kernel_ridge import KernelRidge
+from sklearn.model_selection import FixedThresholdClassifier, GridSearchCV, RandomizedSearchCV
 from sklearn.multiclass import OneVsRestClassifier
 from sklearn.neural_network import MLPRegressor
-from sklearn.pipeline import make_pipeline
+from sklearn.pipeline import Pipeline, make_pipeline, make_union
 from sklearn.tree import DecisionTreeClassifier, DecisionTreeRegressor
 
 import privmm
@@ -29,6 +34,18 @@ TARGETS = {
     "value": SIGNAL[:, 0] + 5,
     "values": SIGNAL + 5,
 }
+
+
+class RefittedRidge(linear_model.Ridge):
+    def fit(self, features, target):
+        return super().fit(features, 2 * target)
+
+
+class RecodingScaler(preprocessing.StandardScaler):
+    def transform(self, features):
+        return super().transform(features.replace(2020, 2000))
+
+
 CLASSIFIERS = [
     linear_model.LogisticRegression(),
     linear_model.RidgeClassifier(),
@@ -37,6 +54,9 @@ CLASSIFIERS = [
     svm.LinearSVC(),
     LinearDiscriminantAnalysis(),
     OneVsRestClassifier(linear_model.LogisticRegression()),
+    ensemble.BaggingClassifier(linear_model.LogisticRegression(), 2, random_state=0),
+    ensemble.StackingClassifier([("svm", svm.LinearSVC()), ("unused", "drop")], cv=2),
+    RFE(linear_model.LogisticRegression()),
 ]
 MULTI_OUTPUT_REGRESSORS = [
     linear_model.LinearRegression(),
@@ -45,6 +65,7 @@ MULTI_OUTPUT_REGRESSORS = [
     linear_model.ElasticNet(alpha=0.1),
     linear_model.Lars(),
     PLSRegression(),
+    KernelRidge(),
 ]
 REGRESSORS = [
     linear_model.SGDRegressor(random_state=0),
@@ -58,12 +79,18 @@ REGRESSORS = [
     linear_model.TweedieRegressor(link="identity"),
     GridSearchCV(linear_model.Ridge(), {"alpha": [1, 10]}),
     TransformedTargetRegressor(linear_model.Ridge(), transformer=preprocessing.StandardScaler()),
+    ensemble.VotingRegressor([("ridge", linear_model.Ridge()), ("svm", svm.SVR(kernel="linear"))]),
+    ensemble.StackingRegressor([("ridge", linear_model.Ridge())], cv=2),
+    GaussianProcessRegressor(2 * DotProduct() + WhiteKernel(), optimizer=None),
+    MLPRegressor(hidden_layer_sizes=3, activation="identity", max_iter=3, random_state=0),
+    RefittedRidge(),
 ]
 
 
-def assert_same_scores(estimator, cohort):
+def assert_same_scores(estimator, cohort, dropped_names=()):
     weights = privmm.export_weights(estimator, name="risk")
     expected = getattr(estimator, "decision_function", estimator.predict)(cohort).reshape(len(cohort), -1)
+    cohort = cohort.drop(columns=list(dropped_names))
     assert weights.index.tolist() == [*cohort.columns, "intercept"]
     np.testing.assert_allclose(cohort.assign(intercept=1.0) @ weights, expected, atol=1e-9)
 
@@ -73,7 +100,10 @@ def assert_same_scores(estimator, cohort):
     [(estimator, target) for estimator in CLASSIFIERS for target in ("binary", "classes")]
     + [(estimator, target) for estimator in MULTI_OUTPUT_REGRESSORS for target in ("value", "values")]
     + [(estimator, "value") for estimator in REGRESSORS]
-    + [(svm.SVC(kernel="linear"), "binary"), (linear_model.MultiTaskLasso(alpha=0.1), "values")],
+    + [(svm.SVC(kernel="linear"), "binary"), (linear_model.MultiTaskLasso(alpha=0.1), "values")]
+    + [(FixedThresholdClassifier(linear_model.LogisticRegression()), "binary")]
+    + [(multioutput.MultiOutputRegressor(svm.LinearSVR()), "values")]
+    + [(multioutput.RegressorChain(linear_model.Ridge()), "values")],
     ids=lambda value: value if isinstance(value, str) else type(value).__name__,
 )
 def test_every_shape_of_linear_estimator_gives_its_own_scores(estimator, target):
@@ -88,9 +118,15 @@ def test_every_shape_of_linear_estimator_gives_its_own_scores(estimator, target)
         [preprocessing.RobustScaler(), PCA(3, whiten=True)],
         [
             make_column_transformer(
-                (preprocessing.StandardScaler(), ["ph", "age"]), ("passthrough", ["troponin"])
+                (preprocessing.StandardScaler(), ["ph", "age"]), ("passthrough", ["troponin", "year"])
             )
         ],
+        ["passthrough", preprocessing.StandardScaler()],
+        [None, preprocessing.StandardScaler(), preprocessing.PolynomialFeatures(1)],
+        [preprocessing.StandardScaler(), make_union("drop", "passthrough", PCA(2))],
+        [make_union("drop", preprocessing.StandardScaler())],
+        [preprocessing.StandardScaler(), RFE(DecisionTreeClassifier(random_state=0))],
+        [make_column_transformer((SimpleImputer(), []), remainder=preprocessing.StandardScaler())],
     ],
     ids=lambda steps: type(steps[-1]).__name__,
 )
@@ -129,6 +165,67 @@ def create_pipeline(step, columns=("age",)):
 def test_estimator_that_is_not_affine_is_refused(estimator, target):
     with pytest.raises(privmm.InvalidInputError, match="not an affine function"):
         privmm.export_weights(estimator.fit(RAW_COHORT, TARGETS[target]))
+
+
+def create_scaled_pipeline(*steps):
+    return make_pipeline(preprocessing.StandardScaler(), *steps)
+
+
+def create_search(search_type, step, **options):
+    return search_type(
+        Pipeline([("first", "passthrough"), ("last", linear_model.Ridge())]), {"first": [step]}, **options
+    )
+
+
+@pytest.mark.parametrize(
+    "estimator",
+    [
+        create_scaled_pipeline(svm.SVC()),
+        create_scaled_pipeline(svm.NuSVR()),
+        create_scaled_pipeline(svm.OneClassSVM()),
+        create_scaled_pipeline(GaussianProcessRegressor()),
+        create_scaled_pipeline(ensemble.VotingRegressor([("a", linear_model.Ridge()), ("b", svm.SVR())])),
+        create_scaled_pipeline(make_union("passthrough", Nystroem(n_components=9)), linear_model.Ridge()),
+        create_search(GridSearchCV, SimpleImputer(missing_values=2020)),
+        create_search(RandomizedSearchCV, SimpleImputer(missing_values=2020), n_iter=1),
+        make_pipeline(FrozenEstimator(SimpleImputer(missing_values=2020).fit(RAW_COHORT)), svm.LinearSVR()),
+        create_pipeline(preprocessing.FunctionTransformer(lambda frame: frame.replace(2020, 0)), ["year"]),
+        create_pipeline(RecodingScaler(), ["year"]),
+    ],
+)
+def test_nonlinear_step_that_no_probe_reaches_is_refused(estimator):
+    with pytest.raises(privmm.InvalidInputError, match="not of a kind that is known to be affine"):
+        privmm.export_weights(estimator.fit(RAW_COHORT, 1 * TARGETS["binary"]))
+
+
+@pytest.mark.parametrize("classifier_type", [svm.SVC, svm.NuSVC])
+def test_pairwise_outputs_are_named_after_both_classes(classifier_type):
+    pipeline = create_scaled_pipeline(classifier_type(kernel="linear", decision_function_shape="ovo"))
+    pipeline.set_params(**{"nusvc__nu": 0.2} if classifier_type is svm.NuSVC else {})
+    weights = privmm.export_weights(pipeline.fit(COHORT, TARGETS["classes"]))
+    assert list(weights) == ["score_high_vs_low", "score_high_vs_mid", "score_low_vs_mid"]
+    means = (COHORT.assign(intercept=1.0) @ weights).groupby(TARGETS["classes"]).mean()
+    for column in weights:
+        _, positive, _, negative = column.split("_")
+        assert means.at[positive, column] > means.at[negative, column]
+
+
+@pytest.mark.parametrize("columns", [list(COHORT), slice(0, 4), make_column_selector(dtype_include=float)])
+def test_dropped_columns_may_hold_text(harness, client, columns):
+    harness.finishes_jobs = True
+    cohort = RAW_COHORT.assign(patient_id=[f"p{row}" for row in COHORT.index], site="north")
+    selector = make_column_transformer((preprocessing.StandardScaler(), columns))
+    pipeline = make_pipeline(selector, linear_model.Lasso(alpha=0.5)).fit(cohort, TARGETS["value"])
+    assert_same_scores(pipeline, cohort, ["patient_id", "site"])
+    weights = privmm.export_weights(pipeline)
+    scores = client.multiply(cohort, weights, as_float=True, intercept="intercept", missing_weights="zero")
+    np.testing.assert_allclose(scores[:, 0], pipeline.predict(cohort), atol=1e-6)
+
+
+def test_column_that_only_one_branch_drops_keeps_its_row():
+    branches = [make_column_transformer(("passthrough", [name])) for name in ("age", "ph")]
+    pipeline = make_pipeline(make_union(*branches), linear_model.Ridge()).fit(COHORT, TARGETS["value"])
+    assert_same_scores(pipeline, COHORT, ["troponin", "year"])
 
 
 def test_columns_and_rows_are_named():

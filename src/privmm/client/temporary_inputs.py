@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from privmm.chunks.manifests import Matrix
 from privmm.client.arguments import check_duration
 from privmm.client.formats import ReadOptions
+from privmm.client.formats.source import translate_read_errors
 from privmm.client.job import Job
 from privmm.client.progress import Progress, open_progress
 from privmm.client.scoring.factors import Factor
@@ -40,8 +41,11 @@ class TemporaryJob(NamedTuple):
 def _create_factor(source: object, side: str, scoring: ScoringOptions) -> Factor:
     if isinstance(source, Matrix):
         scoring.check_stored_input(side)
-    if hasattr(source, "read_all") and (scoring.allows_scaling or scoring.changes_model):
-        source = source.read_all()  # An Arrow stream can be read only once.
+    if hasattr(source, "__arrow_c_stream__") and not hasattr(source, "shape"):
+        import pyarrow
+
+        with translate_read_errors(f"the {type(source).__name__}"):
+            source = pyarrow.table(source)  # Unlike a table, a stream may be readable only once.
     return Factor(side, source, side, getattr(scoring, f"{side}_options"))
 
 

@@ -61,7 +61,9 @@ def open_array(array: Any, description: str = "The array") -> MatrixReader:
     def read_rows(start: int, stop: int) -> NDArray[Any]:
         if is_read_only_map:
             array._mmap.madvise(mmap.MADV_DONTNEED)  # Releases the pages of the preceding rows.
-        rows: NDArray[Any] = np.asanyarray(array[start:stop])
+        # Any other object may fill the same buffer for its next slice.
+        is_view = type(array) in (np.ndarray, np.memmap)
+        rows: NDArray[Any] = np.array(array[start:stop], copy=None if is_view else True, subok=True)
         return rows
 
     return create_slice_reader(description, tuple(array.shape), array.dtype, read_rows, chunk_row_count)

@@ -17,6 +17,8 @@ from privmm.errors import InvalidInputError, PrivmmError
 READ_SIZE_BYTES = 32 << 20
 """Target size of the unconverted rows that a reader holds."""
 BlockReader = Callable[[ValueConverter, int], Generator[IntegerBlock, None, None]]
+PassChecker = Callable[["MatrixSource", Iterator[IntegerBlock]], Iterator[IntegerBlock]]
+"""Yields the blocks of a pass unchanged. It may raise after the last, so that the pass does not complete."""
 
 
 @dataclass
@@ -87,6 +89,7 @@ class MatrixSource:
         """None once it is consumed or closed, which frees the reader and its buffers."""
         self.converter = converter
         self._resources = resources
+        self.check_pass: PassChecker = lambda source, blocks: blocks
 
     @property
     def max_rounding_error(self) -> float:
@@ -106,7 +109,7 @@ class MatrixSource:
         self._read_blocks = None
         total_row_count = 0
         with translate_read_errors(self.description):
-            for block in regroup_rows(blocks, row_count):
+            for block in self.check_pass(self, regroup_rows(blocks, row_count)):
                 total_row_count += len(block)
                 yield block
         self.row_count = total_row_count

@@ -1,9 +1,11 @@
 """The weight table of a fitted scikit-learn estimator.
 
 The weights are measured through the estimator's own `decision_function` or `predict`, so no knowledge of its
-attributes is needed, and the steps of a Pipeline fold into them.
+coefficients is needed, and the steps of a Pipeline fold into them.
 """
 
+import importlib
+import itertools
 import warnings
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -11,6 +13,14 @@ from typing import Any
 import numpy as np
 
 from privmm.client.formats.extras import import_extra
+from privmm.client.scoring.affine_steps import (
+    Step,
+    check_affine,
+    is_column_transformer,
+    is_pairwise,
+    iterate_steps,
+    list_active_transformers,
+)
 from privmm.errors import InvalidInputError
 from privmm.tolerance import Floats
 
@@ -21,36 +31,38 @@ _MAX_BLOCK_ENTRY_COUNT = 1 << 22
 _CHECK_MAGNITUDES = np.repeat(10.0 ** np.arange(-6, 25), 8)
 _MAX_RELATIVE_ERROR = 1e-9
 """Of the sum of a score's absolute terms."""
-_DISCRETE_PARAMETERS = ("categories", "missing_values")
-"""Encoders and imputers treat a few values apart, which no random row would hit."""
 
 
 def export_weights(estimator: Any, name: str = "score", feature_names: Sequence[str] | None = None) -> Any:
     """Return a pandas frame with a row for each feature, a row "intercept", and a column for each output.
 
-    The scores are those of `decision_function`, or of `predict` for a regressor. An estimator for which they
-    are not an affine function of the features is refused.
+    The scores are those of `decision_function`, or of `predict` for a regressor. An estimator is refused
+    unless each of its steps is known to be affine. A named column that a ColumnTransformer drops has no row.
 
     Args:
-        name: Of the column. With several outputs, each gets its class or index as a suffix.
+        name: Of the column. With several outputs, each gets its class, pair of classes or index as a suffix.
         feature_names: For an estimator that was fitted without names. The default is x0, x1, ...
     """
     pandas, description = import_extra("pandas", "pandas"), type(estimator).__name__
-    if not hasattr(estimator, "n_features_in_"):
-        raise InvalidInputError(f"the {description} is not a fitted scikit-learn estimator: fit it first")
-    fitted_names = getattr(estimator, "feature_names_in_", None)
-    names = _get_feature_names(estimator.n_features_in_, fitted_names, feature_names)
     method = "decision_function" if hasattr(estimator, "decision_function") else "predict"
+    try:
+        steps = list(iterate_steps(Step(estimator, method)))
+        # A Pipeline that starts with "passthrough" does not describe its features, but its next step does.
+        first = next(step.estimator for step in steps if hasattr(step.estimator, "n_features_in_"))
+    except (AttributeError, StopIteration):
+        raise InvalidInputError(
+            f"the {description} is not a fitted scikit-learn estimator: fit it first"
+        ) from None
+    fitted_names = getattr(first, "feature_names_in_", None)
+    names = _get_feature_names(first.n_features_in_, fitted_names, feature_names)
 
     def compute_scores(rows: Floats) -> Floats:
         features = rows if fitted_names is None else pandas.DataFrame(rows, columns=fitted_names, copy=False)
         return np.asarray(getattr(estimator, method)(features), np.float64).reshape(len(rows), -1)
 
     try:
-        if method == "predict" and hasattr(estimator, "classes_"):
-            raise ValueError("it gives classes, and there is no decision_function")
-        if keys := [key for key in estimator.get_params() if key.endswith(_DISCRETE_PARAMETERS)]:
-            raise ValueError(f"the step with the parameter {keys[0]} encodes or imputes values")
+        for step in steps:
+            check_affine(step)
         with warnings.catch_warnings(action="ignore"):  # A nonlinear function may overflow.
             weights = _measure_weights(compute_scores, len(names))
     except (ValueError, TypeError, AttributeError, ArithmeticError) as error:
@@ -59,9 +71,27 @@ def export_weights(estimator: Any, name: str = "score", feature_names: Sequence[
             "Apply any nonlinear step to the cohorts, and export a linear model that was fitted on the result"
         ) from error
     classes = list(getattr(estimator, "classes_", []))
+    if is_pairwise(steps[-1].estimator):
+        classes = [f"{positive}_vs_{negative}" for positive, negative in itertools.combinations(classes, 2)]
     suffixes = classes if len(classes) == weights.shape[1] else range(weights.shape[1])
     columns = [name] if weights.shape[1] == 1 else [f"{name}_{suffix}" for suffix in suffixes]
-    return pandas.DataFrame(weights, pandas.Index([*names, _INTERCEPT_ID], name="feature"), columns)
+    table = pandas.DataFrame(weights, pandas.Index([*names, _INTERCEPT_ID], name="feature"), columns)
+    # Such a column may hold text or IDs. Another branch of the estimator may still use it.
+    is_dropped = table.index.isin(_find_dropped_names(steps)) & ~weights.any(axis=1)
+    return table[~is_dropped]
+
+
+def _find_dropped_names(steps: Sequence[Step]) -> set[str]:
+    """Return the named columns that some ColumnTransformer does not pass on."""
+    pandas, utilities = import_extra("pandas", "pandas"), importlib.import_module("sklearn.utils")
+    names: set[str] = set()
+    for estimator, _ in steps:
+        if is_column_transformer(estimator) and hasattr(estimator, "feature_names_in_"):
+            header = pandas.DataFrame(columns=estimator.feature_names_in_)
+            selections = [columns for _, columns in list_active_transformers(estimator)]
+            used = (utilities._safe_indexing(header, columns, axis=1).columns for columns in selections)
+            names |= set(header.columns).difference(*used)
+    return names - {_INTERCEPT_ID}
 
 
 def _get_feature_names(count: int, fitted_names: Any, given_names: Sequence[str] | None) -> list[str]:

@@ -5,7 +5,9 @@ import os
 from collections.abc import Container, Iterator, Mapping
 from typing import Any, cast
 
+import msgspec
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from privmm.chunks.manifests import Matrix
@@ -35,6 +37,7 @@ class Factor:
         self.used_columns: Container[str] | None = None
         self.read_error: str | None = None
         """Once set, every read fails with it."""
+        self._first_observations: dict[str, object] = {}
 
     @property
     def declared_bits(self) -> int | None:
@@ -50,6 +53,14 @@ class Factor:
         source = self.source() if callable(self.source) else self.source
         opened = open_source(source, converter=FloatConverter() if as_float else None, **options)
         opened.converter.advises_as_float = not self.has_as_float
+        opened.check_pass = self._check_pass
+        try:
+            self._compare_reads("columns", (opened.column_count, _hash_labels(opened.column_names)))
+            if opened.row_count is not None:
+                self._compare_reads("row count", opened.row_count)
+        except InvalidInputError:
+            opened.close()
+            raise
         return opened
 
     def read_labels(self, connection: Connection) -> tuple[Labels, int]:
@@ -84,6 +95,31 @@ class Factor:
 
     def check_unchanged(self) -> None:
         """Raise InvalidInputError if the reads so far may have seen different versions of the input."""
+
+    def _check_pass(self, source: MatrixSource, blocks: Iterator[NDArray[Any]]) -> Iterator[NDArray[Any]]:
+        """The values of integer features are used from one pass only, so they are not hashed."""
+        digest, row_count = xxhash.xxh3_128(), 0
+        for block in blocks:
+            row_count += len(block)
+            if self.side == "weights" or source.dtype.kind == "f":
+                digest.update(np.ascontiguousarray(block).data)
+            yield block
+        self._compare_reads("row count", row_count)
+        self._compare_reads("row IDs", _hash_labels(source.row_ids))
+        self._compare_reads(f"{source.dtype} values", digest.digest())
+
+    def _compare_reads(self, aspect: str, observation: object) -> None:
+        if self._first_observations.setdefault(aspect, observation) != observation:
+            self.check_unchanged()
+            self.read_error = (
+                f"the {self.side} changed while they were read: two reads differ in their {aspect}. "
+                "Wait for their writer, or pass a source that gives the same matrix each time"
+            )
+            raise InvalidInputError(self.read_error)
+
+
+def _hash_labels(labels: list[str] | None) -> bytes:
+    return xxhash.xxh3_128_digest(msgspec.msgpack.encode(labels, enc_hook=str))
 
 
 def iterate_blocks(source: MatrixSource | UploadSource) -> Iterator[NDArray[Any]]:

@@ -1,6 +1,7 @@
 """Parsing of text cells as exact fixed-point integers."""
 
 import re
+import sys
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -27,6 +28,7 @@ _GROUPED_PATTERN = re.compile(r"[-+\u2212]?[1-9]\d{0,2}([.,'\s])\d{3}(?:\1\d{3})
 _DECIMAL_PATTERN = re.compile(r"[-+\u2212]?\d*([.,])\d+(e[-+]?\d+)?", re.IGNORECASE)
 _DOT_GROUPED_PATTERN = r"^\s*[^0-9.]?[1-9][0-9]{0,2}\.[0-9]{3}\s*$"
 _NUMBER_PATTERN = r"^[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]{1,9})?$"
+_MANY_DIGITS_PATTERN = r"^[^eE]*[1-9](\.?[0-9]){14,}\.?[1-9]"
 _MAX_EXACT_FLOAT = 2.0**52  # From here on, a float64 cannot represent a tie.
 
 
@@ -128,6 +130,12 @@ def parse_cells(
     for index, text in zip(inexact_indexes.tolist(), numbers.take(inexact_indexes).to_pylist(), strict=True):
         row, column = divmod(index, shape[1])
         block[row, column] = converter.convert_scalar(Decimal(text), locate, row, column)
+    if (
+        converter.dtype.kind == "f"
+        and not converter.max_rounding_error
+        and not _is_parsed_exactly(numbers, values)
+    ):
+        converter.record_rounding_error(max(np.abs(values).max() * 2.0**-53, sys.float_info.min))
     # With many fractional bits, every float may be on the grid although its text is not.
     if converter.allows_rounding and not converter.max_rounding_error:
         for index in np.flatnonzero((values != np.floor(values)) & (values != values.astype(np.float32))):
@@ -135,6 +143,15 @@ def parse_cells(
             if converter.max_rounding_error:
                 break
     return block
+
+
+def _is_parsed_exactly(cells: Any, values: Any) -> bool:
+    """Return True only if each float equals its text. Two numbers of 15 digits never share a float64."""
+    scaled = values * np.where(np.abs(values) < 1e7, 256, 1)
+    if (scaled != np.floor(scaled)).any():
+        return False
+    is_long = pc.greater(pc.binary_length(cells), 15)
+    return not pc.any(pc.match_substring_regex(cells.filter(is_long), _MANY_DIGITS_PATTERN)).as_py()
 
 
 def _cast_cells(cells: Any) -> Any:
