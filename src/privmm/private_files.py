@@ -19,12 +19,17 @@ def create_private_directory(path: Path) -> None:
 
 def write_private_file(path: Path, content: bytes | memoryview, *, synchronize: bool = True) -> None:
     """Replace `path` atomically with a file of mode 0600. `synchronize` makes it durable."""
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.", delete=False) as file:
-        file.write(content)
-        file.flush()
-        if synchronize:
-            os.fsync(file.fileno())
-    os.replace(file.name, path)
+    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    try:
+        with open(descriptor, "wb") as file:
+            file.write(content)
+            file.flush()
+            if synchronize:
+                os.fsync(descriptor)
+        os.replace(temporary_path, path)
+    except BaseException:
+        Path(temporary_path).unlink(missing_ok=True)
+        raise
     if synchronize:
         synchronize_directory(path.parent)
 
@@ -37,10 +42,18 @@ def synchronize_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
-def lock_directory(directory: Path) -> int:
-    """Return a descriptor that holds the directory's lock. The wait lets a killed holder end."""
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    deadline = time.monotonic() + _LOCK_TIMEOUT_S
+def lock_directory(directory: Path, timeout_s: float = _LOCK_TIMEOUT_S) -> int:
+    """Return a descriptor that holds the directory's lock. The default timeout lets a killed holder end."""
+    return _lock_descriptor(os.open(directory, os.O_RDONLY | os.O_DIRECTORY), directory, timeout_s)
+
+
+def lock_file(path: Path) -> int:
+    """Like `lock_directory`, with a lock file. Over NFS, only that excludes other machines."""
+    return _lock_descriptor(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), path.parent, _LOCK_TIMEOUT_S)
+
+
+def _lock_descriptor(descriptor: int, directory: Path, timeout_s: float) -> int:
+    deadline = time.monotonic() + timeout_s
     while time.monotonic() < deadline:
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)

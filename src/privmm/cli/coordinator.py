@@ -64,10 +64,13 @@ def add_coordinator(address: "Endpoint", name: str | None, hosts_etcd: bool, dir
     from privmm.deploy.deployment import Deployment
     from privmm.deploy.remote_settings import check_endpoints
 
-    deployment = Deployment.load(directory)
-    check_endpoints([*deployment.settings.coordinators.values(), address], deployment.settings)
-    name = name or deployment.authority.generate_name("coordinator")
-    print_line(str(deployment.add_coordinator(name, address, hosts_etcd=hosts_etcd)))
+    path = Deployment.load(directory).add_coordinator(
+        name or None,
+        address,
+        hosts_etcd=hosts_etcd,
+        check_settings=lambda settings: check_endpoints([*settings.coordinators.values(), address], settings),
+    )
+    print_line(str(path))
 
 
 @group.command("retire")

@@ -2,11 +2,13 @@
 
 records.msgpack.gz   The records of one revision. It is written last, so it marks a complete backup.
 chunk-files/<ID>     One copy of each chunk that they list, as a coordinator stores it.
+.lock                Locked by the process that writes the backup, and deleted once that is complete.
 """
 
 import asyncio
 import contextlib
 import gzip
+import os
 import secrets
 import time
 import zlib
@@ -32,7 +34,7 @@ from privmm.client.transport import Transport, create_path
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.metadata.backup_records import decode_entry, get_backup_types
 from privmm.metadata.records import Chunk, JobRecord, MatrixRecord, Record
-from privmm.private_files import create_private_directory, write_private_file
+from privmm.private_files import create_private_directory, lock_file, write_private_file
 from privmm.protocol.operations_api import (
     HOLD_LIFETIME_S,
     MAX_RESTORE_ENTRY_COUNT,
@@ -44,6 +46,7 @@ from privmm.runtime import run_until_stopped
 
 RECORDS_FILE_NAME = "records.msgpack.gz"
 CHUNK_DIRECTORY_NAME = "chunk-files"
+_LOCK_FILE_NAME = ".lock"
 _CONCURRENT_CHUNK_COUNT = 8
 _SNAPSHOT_WAIT_S = 60.0
 _MAX_BATCH_BYTES = 1 << 20
@@ -90,17 +93,41 @@ class _Contents:
 
 async def create_backup(transport: Transport, directory: Path) -> BackupSummary:
     """`directory` must be new, empty, or that of an interrupted backup, whose chunks are then reused."""
+    _check_backup_directory(directory)
+    create_private_directory(directory)
+    descriptor = await asyncio.to_thread(lock_file, directory / _LOCK_FILE_NAME)
+    try:
+        _check_backup_directory(directory)  # The previous holder of the lock may have finished its backup.
+        summary = await _write_backup(transport, directory)
+        (directory / _LOCK_FILE_NAME).unlink(missing_ok=True)
+        return summary
+    finally:
+        os.close(descriptor)
+
+
+def _check_backup_directory(directory: Path) -> None:
     if {path.name for path in directory.glob("[!.]*")} - {CHUNK_DIRECTORY_NAME, "lost+found"}:
         raise InvalidInputError(f"{directory} is not empty: choose a new directory for each backup")
+
+
+async def _write_backup(transport: Transport, directory: Path) -> BackupSummary:
     chunk_directory = directory / CHUNK_DIRECTORY_NAME
-    create_private_directory(directory)
     create_private_directory(chunk_directory)
     contents: _Contents
 
+    def delete_obsolete_files() -> None:
+        for path in (*chunk_directory.iterdir(), *directory.glob(f".{RECORDS_FILE_NAME}.*")):
+            if path.name not in contents.chunks:
+                path.unlink(missing_ok=True)
+
     async def save_chunk(chunk: Chunk) -> None:
-        if not (chunk_directory / chunk.id).exists():
-            frame = await transport.retry_transfer(lambda: transport.chunks.read_frame(chunk))
-            await asyncio.to_thread(write_private_file, chunk_directory / chunk.id, frame.data)
+        path = chunk_directory / chunk.id
+        if path.exists():
+            with contextlib.suppress(InvalidInputError):
+                await asyncio.to_thread(_read_chunk_file, path, chunk)
+                return
+        frame = await transport.retry_transfer(lambda: transport.chunks.read_frame(chunk))
+        await asyncio.to_thread(write_private_file, path, frame.data)
 
     async def copy_cluster(_: str) -> None:
         nonlocal contents
@@ -109,12 +136,14 @@ async def create_backup(transport: Transport, directory: Path) -> BackupSummary:
         )
         backup = _Backup(id=secrets.token_hex(8), created_at=time.time(), entries=entries)
         contents = await asyncio.to_thread(_Contents, backup)
+        await asyncio.to_thread(delete_obsolete_files)
         await map_concurrently(save_chunk, list(contents.chunks.values()), _CONCURRENT_CHUNK_COUNT)
 
     def finish_backup() -> None:
-        for path in chunk_directory.iterdir():
-            if path.name not in contents.chunks:
-                path.unlink()
+        if missing_ids := contents.chunks.keys() - os.listdir(chunk_directory):
+            raise InvalidInputError(
+                f"{len(missing_ids)} files in {chunk_directory} were deleted meanwhile: repeat the backup"
+            )
         write_private_file(
             directory / RECORDS_FILE_NAME, gzip.compress(msgspec.msgpack.encode(contents.backup))
         )

@@ -8,9 +8,11 @@
 A node's directory refers to nothing outside it, so it can be copied to any machine and path.
 """
 
+import contextlib
+import os
 import shutil
 import time
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self
 
@@ -39,7 +41,7 @@ from privmm.deploy.credentials.registry import IssuedCertificate
 from privmm.deploy.credentials.tokens import JoinToken
 from privmm.deploy.ports import LOOPBACK_HOST
 from privmm.errors import InvalidInputError
-from privmm.private_files import create_private_directory, write_private_file
+from privmm.private_files import create_private_directory, lock_directory, write_private_file
 from privmm.protocol.certificates import is_signed_by
 from privmm.protocol.identity import (
     CA_FILE_NAME,
@@ -57,6 +59,7 @@ SETTINGS_FILE_NAME = "cluster.json"
 CREDENTIAL_DIRECTORY = Path("credential")
 ETCD_CREDENTIAL_DIRECTORY = Path("etcd-credential")
 DEFAULT_CLIENT_NAME = "operator"
+_SETTINGS_LOCK_TIMEOUT_S = 120.0
 
 
 class ClusterSettings(msgspec.Struct, kw_only=True, frozen=True, forbid_unknown_fields=True):
@@ -136,11 +139,14 @@ class Deployment:
 
         `etcd_credential` is the credential for the external etcd at `settings.etcd_urls`.
         """
+        message = f"{directory} is not empty: choose a new or empty directory for a new cluster"
         if directory.exists() and any(directory.iterdir()):
-            raise InvalidInputError(
-                f"{directory} is not empty: choose a new or empty directory for a new cluster"
-            )
+            raise InvalidInputError(message)
         create_private_directory(directory)
+        try:  # Of concurrent calls, only the one that creates this may delete `directory` after an error.
+            (directory / "authority").mkdir(mode=0o700)
+        except FileExistsError:
+            raise InvalidInputError(message) from None
         try:
             CertificateAuthority.create(directory / "authority")
             deployment = cls(directory, settings)
@@ -151,7 +157,7 @@ class Deployment:
             for name in settings.coordinators:
                 deployment._enroll_coordinator(name)
             deployment.enroll_nodes("client", {DEFAULT_CLIENT_NAME: None}, client_role="operator")
-            deployment.update_settings()
+            deployment.save_settings(settings)
         except BaseException:
             shutil.rmtree(directory)
             raise
@@ -174,21 +180,41 @@ class Deployment:
         """Take over what another process has changed."""
         self.settings = self.load(self.directory).settings
 
-    def update_settings(self, **changes: object) -> None:
-        self.settings = msgspec.structs.replace(self.settings, **changes)
+    @contextlib.contextmanager
+    def lock_settings(self) -> Iterator[ClusterSettings]:
+        """Yield the current settings, which no other process changes until the block ends."""
+        # A running local cluster holds the lock of `self.directory` itself.
+        descriptor = lock_directory(self.authority.directory, _SETTINGS_LOCK_TIMEOUT_S)
+        try:
+            self.reload_settings()
+            yield self.settings
+        finally:
+            os.close(descriptor)
+
+    def save_settings(self, settings: ClusterSettings, **changes: object) -> None:
+        """Call this under `lock_settings`."""
+        self.settings = msgspec.structs.replace(settings, **changes)
         content = msgspec.json.format(msgspec.json.encode(self.settings))
         write_private_file(self.directory / SETTINGS_FILE_NAME, content + b"\n")
 
     def save_policy(self, policy: Policy) -> None:
         """Write `policy` to the settings, and to the coordinators' files that this directory holds."""
-        self.update_settings(**msgspec.structs.asdict(policy))
-        for name in self.settings.coordinators:
-            path = get_config_path(get_node_directory(self.directory, "coordinator", name), "coordinator")
-            if path.exists():
-                update_config(path, msgspec.structs.asdict(policy))
+        with self.lock_settings() as settings:
+            self.save_settings(settings, **msgspec.structs.asdict(policy))
+            for name in settings.coordinators:
+                path = get_config_path(get_node_directory(self.directory, "coordinator", name), "coordinator")
+                if path.exists():
+                    update_config(path, msgspec.structs.asdict(policy))
 
-    def add_coordinator(self, name: str, endpoint: Endpoint, *, hosts_etcd: bool) -> Path:
-        """Write the directory of a further coordinator, and return it."""
+    def add_coordinator(
+        self,
+        name: str | None,
+        endpoint: Endpoint,
+        *,
+        hosts_etcd: bool,
+        check_settings: Callable[[ClusterSettings], None] = lambda _: None,
+    ) -> Path:
+        """Write the directory of a further coordinator, and return it. None generates its name."""
         settings = self.settings
         if not settings.has_etcd:
             raise InvalidInputError(
@@ -197,12 +223,15 @@ class Deployment:
             )
         if hosts_etcd and settings.etcd_urls:
             raise InvalidInputError("this cluster uses an external etcd, so no coordinator can host a member")
-        self.authority.register_identities("coordinator", [name])
-        self.update_settings(
-            coordinators=settings.coordinators | {name: endpoint},
-            etcd_members=settings.etcd_members + [name] * hosts_etcd,
-        )
-        return self._enroll_coordinator(name)
+        with self.lock_settings() as settings:
+            check_settings(settings)
+            [name] = self.authority.register_identities("coordinator", [name])
+            self.save_settings(
+                settings,
+                coordinators=settings.coordinators | {name: endpoint},
+                etcd_members=settings.etcd_members + [name] * hosts_etcd,
+            )
+            return self._enroll_coordinator(name)
 
     def remove_coordinator(self, name: str) -> None:
         """Leave a retired coordinator out of later configuration files, and delete this copy of its keys."""
@@ -210,10 +239,12 @@ class Deployment:
         for file_name in (KEY_FILE_NAME, ISSUER_KEY_FILE_NAME):
             for path in directory.glob(f"*/{file_name}"):
                 path.unlink(missing_ok=True)
-        self.update_settings(
-            coordinators={key: value for key, value in self.settings.coordinators.items() if key != name},
-            etcd_members=[member for member in self.settings.etcd_members if member != name],
-        )
+        with self.lock_settings() as settings:
+            self.save_settings(
+                settings,
+                coordinators={key: value for key, value in settings.coordinators.items() if key != name},
+                etcd_members=[member for member in settings.etcd_members if member != name],
+            )
 
     def enroll_nodes(
         self,
@@ -292,7 +323,8 @@ class Deployment:
         if role == "coordinator":
             for etcd_authority in self.list_authorities()[1:]:
                 serials += etcd_authority.revoke_identities("etcd", names)
-        self.write_revocations(self.settings.coordinators)
+        with self.lock_settings() as settings:  # Otherwise an older list could overwrite a newer one.
+            self.write_revocations(settings.coordinators)
         return serials
 
     def list_revocations(self) -> list[Revocation]:

@@ -28,6 +28,8 @@ class RestoreRecord(Record, frozen=True, kw_only=True):
 
     PREFIX = "restores/"
     backup_id: str
+    is_tentative: bool = False
+    """Whether the cluster has yet to be found empty after this record stopped its uploads."""
 
 
 EXCLUDED_TYPES: tuple[type[Record], ...] = (

@@ -5,6 +5,7 @@ import time
 
 import msgspec
 
+from privmm.coordinator.api.matrices import list_visible_matrices
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
 from privmm.coordinator.control.exclusions import add_exclusion, append_audit_record
 from privmm.coordinator.control.policy import combine_policies, describe_changes
@@ -16,10 +17,13 @@ from privmm.metadata.backup_records import (
     RestoreRecord,
     decode_entry,
     get_backup_types,
+    is_restoring,
 )
-from privmm.metadata.records import ExclusionRecord, JobRecord, MatrixRecord
+from privmm.metadata.records import ExclusionRecord, JobRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.operations_api import HOLD_LIFETIME_S, BackupEntry, RestoreEntries, RestoreRequest
+
+_NOT_EMPTY_MESSAGE = "the cluster holds matrices or jobs: restore into an empty cluster"
 
 routes = RouteTable()
 
@@ -83,17 +87,32 @@ async def begin_restore(call: Call, backup_id: str, body: RestoreRequest) -> Non
     catalog = call.api.catalog
     await catalog.synchronize()
 
+    def is_empty() -> bool:
+        return not list_visible_matrices(catalog) and not catalog.get_all(JobRecord)
+
     def build(transaction: Transaction) -> None:
         restore = transaction.get(RestoreRecord, RESTORE_NAME)
         if restore is not None and restore.backup_id != backup_id:
             raise ConflictError(f"the restore of backup {restore.backup_id} is unfinished: repeat that one")
-        if restore is None and len(catalog.get_all(MatrixRecord)) + len(catalog.get_all(JobRecord)):
-            raise ConflictError("the cluster holds matrices or jobs: restore into an empty cluster")
+        if restore is None and not is_empty():
+            raise ConflictError(_NOT_EMPTY_MESSAGE)
         if restore is None and body.hold_id is not None:
             _require_hold(transaction, body.hold_id)
-            transaction.put(RESTORE_NAME, RestoreRecord(backup_id=backup_id))
+            transaction.put(RESTORE_NAME, RestoreRecord(backup_id=backup_id, is_tentative=True))
+
+    def confirm_restore(transaction: Transaction) -> None:
+        """A transaction cannot compare the absence of all matrices, so an upload may have preceded it."""
+        restore = transaction.get(RestoreRecord, RESTORE_NAME)
+        if restore == RestoreRecord(backup_id=backup_id, is_tentative=True):
+            if is_empty():
+                transaction.put(RESTORE_NAME, RestoreRecord(backup_id=backup_id))
+            else:
+                transaction.delete(RestoreRecord, RESTORE_NAME)
 
     await call.commit(build)
+    await run_transaction(catalog, confirm_restore)
+    if not is_restoring(catalog) and not is_empty():
+        raise ConflictError(_NOT_EMPTY_MESSAGE)
 
 
 @routes.add("POST", "/v1/restores/{backup_id}/records")

@@ -14,7 +14,8 @@ from privmm.chunks.manifests import CommitRequest, Manifest, Matrix, UploadReply
 from privmm.coordinator.api.monitoring.data_audit import add_data_audit_record, record_read
 from privmm.coordinator.api.routing import Call, LimitError, NotFoundError, RouteTable, project_record
 from privmm.coordinator.api.upload_checks import check_manifest, compute_statistics
-from privmm.errors import InvalidInputError
+from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.metadata.backup_records import RESTORE_NAME, RestoreRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
     CoordinatorRecord,
@@ -184,6 +185,8 @@ def _store_matrix(
     """`revisions` are those of the coordinators' registrations from before `body` was verified."""
     if record := transaction.get(MatrixRecord, matrix_id):
         return record
+    if transaction.get(RestoreRecord, RESTORE_NAME):
+        raise ClusterUnavailableError("a backup is being restored, so no upload can be committed")
     _delete_upload(transaction, matrix_id, _require_upload(transaction, matrix_id))
     for name in {name for chunk in body.chunks + body.label_chunks for name in chunk.holders}:
         transaction.get(CoordinatorRecord, name)

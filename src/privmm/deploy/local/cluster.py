@@ -20,7 +20,7 @@ from privmm.deploy.etcd.member import find_etcd
 from privmm.deploy.local.nodes import LOG_DIRECTORY, CoordinatorNode, Node, WorkerNode, check_profile
 from privmm.deploy.local.readiness import find_unready_cause, is_listening
 from privmm.deploy.local.renewal import keep_certificates_valid
-from privmm.deploy.local.settings import LocalOptions, assign_ports, open_local_deployment, reserve_endpoint
+from privmm.deploy.local.settings import LocalOptions, open_local_deployment, reserve_endpoint
 from privmm.deploy.local.supervisor import Supervisor, read_log_tail
 from privmm.deploy.ports import PortReserver
 from privmm.errors import ClusterUnavailableError, InvalidInputError
@@ -128,7 +128,8 @@ class LocalCluster:
         with self._lock:
             self._deployment.reload_settings()
             [worker] = self._create_workers([profile])
-            self._deployment.update_settings(local_worker_count=len(self.workers))
+            with self._deployment.lock_settings() as settings:
+                self._deployment.save_settings(settings, local_worker_count=len(self.workers))
             worker.start()
         if wait:
             self.wait_until_ready()
@@ -138,10 +139,9 @@ class LocalCluster:
         """Start a further coordinator. The cluster must have been created with more than one."""
         with self._lock:
             self._deployment.reload_settings()
-            name = self._deployment.authority.generate_name("coordinator")
             endpoint = reserve_endpoint(self._ports, self._deployment.settings)
-            self._deployment.add_coordinator(name, endpoint, hosts_etcd=hosts_etcd)
-            coordinator = self._create_coordinator(name)
+            directory = self._deployment.add_coordinator(None, endpoint, hosts_etcd=hosts_etcd)
+            coordinator = self._create_coordinator(directory.name)
             coordinator.start()
         if wait:
             self.wait_until_ready()
@@ -166,7 +166,8 @@ class LocalCluster:
         if settings.etcd_members:
             find_etcd()
         self._resources.callback(self._ports.close)
-        self._deployment = open_local_deployment(self.data_directory, assign_ports(settings, self._ports))
+        self._deployment = open_local_deployment(self.data_directory, options, self._ports)
+        settings = self._deployment.settings
         self.profile_path = get_profile_path(self.data_directory)
         self._deployment.write_config("client", DEFAULT_CLIENT_NAME, self.profile_path.parent)
         create_private_directory(self.data_directory / LOG_DIRECTORY)

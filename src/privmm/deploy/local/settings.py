@@ -146,12 +146,13 @@ def assign_ports(settings: ClusterSettings, ports: PortReserver) -> ClusterSetti
     return msgspec.structs.replace(settings, coordinators=endpoints)
 
 
-def open_local_deployment(directory: Path, settings: ClusterSettings) -> Deployment:
+def open_local_deployment(directory: Path, options: LocalOptions, ports: PortReserver) -> Deployment:
     """Create or update the cluster directory."""
     if not (directory / SETTINGS_FILE_NAME).exists():
-        return Deployment.create(directory, settings)
-    deployment = Deployment(directory, settings)
-    deployment.update_settings()
+        return Deployment.create(directory, assign_ports(options.resolve_settings(directory), ports))
+    deployment = Deployment.load(directory)
+    with deployment.lock_settings():
+        deployment.save_settings(assign_ports(options.resolve_settings(directory), ports))
     return deployment
 
 
