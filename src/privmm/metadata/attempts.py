@@ -15,6 +15,7 @@ from privmm.metadata.records import Record
 MAX_REQUEST_LIFETIME_S = 24 * 3600.0
 CLOCK_MARGIN_S = 120.0
 HORIZON_NAME = "requests"
+EXPIRED_MESSAGE = "the request's deadline has passed: check the coordinators' clocks"
 _DEADLINE_PATTERN = re.compile(r"until-([0-9]{1,12})-")
 
 

@@ -12,6 +12,8 @@ class Reservation(msgspec.Struct, frozen=True):
     submitted_at: float
     """That of the submission's jobs. Those that are already stored count only once."""
     expires_at: float
+    request_id: str = ""
+    """If set, it identifies the stored jobs in place of `submitted_at`, and covers those of all attempts."""
 
 
 class QueueRecord(Record, frozen=True, kw_only=True):

@@ -187,6 +187,8 @@ class JobRecord(Record, frozen=True, kw_only=True):
     """The submitter's public bound on the entries. Unlike one from shapes, the product may pass it."""
     batch_id: str | None = None
     is_scaled: bool = False
+    request_id: str = ""
+    """The RequestRecord of a submission of several transactions, which deletes its jobs if it is refused."""
 
     @property
     def is_checked(self) -> bool:
@@ -307,3 +309,4 @@ class RequestRecord(Record, frozen=True, kw_only=True):
     expires_at: float
     matrix_id: str = ""
     """The upload that the request created, if any."""
+    is_refused: bool = False

@@ -4,12 +4,14 @@ from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 from privmm.errors import ClusterUnavailableError, InvalidInputError
-from privmm.metadata.attempts import HORIZON_NAME, Attempt, HorizonRecord
+from privmm.metadata.attempts import EXPIRED_MESSAGE, HORIZON_NAME, Attempt, HorizonRecord
 from privmm.metadata.catalog import Catalog, RecordKey, RecordT
 from privmm.metadata.records import Record, RequestRecord
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 
 __all__ = ["Attempt", "ConflictError", "ResultT", "Transaction", "delete_records", "run_transaction"]
+
+ANSWERED_MESSAGE = "this request was already answered, and a later request changed its outcome"
 
 ResultT = TypeVar("ResultT")
 
@@ -55,7 +57,7 @@ async def run_transaction(
             transaction.writes, refusal = {}, error
         has_writes = bool(transaction.writes)
         if attempt is not None:
-            refusal = _fence_other_attempts(transaction, attempt) or refusal
+            refusal = _fence_other_attempts(transaction, attempt, refusal is not None) or refusal
         if not is_synchronized and (refusal or not has_writes):
             await catalog.synchronize()
         elif not transaction.writes or await catalog.transact(transaction.expected, transaction.writes):
@@ -74,14 +76,20 @@ async def delete_records(catalog: Catalog, keys: Iterable[RecordKey]) -> bool:
     return is_complete
 
 
-def _fence_other_attempts(transaction: Transaction, attempt: Attempt) -> ConflictError | None:
+def check_horizon(transaction: Transaction, attempt: Attempt) -> None:
+    """Refuse an attempt whose RequestRecord may have been deleted."""
+    horizon = transaction.get(HorizonRecord, HORIZON_NAME)
+    if horizon is not None and attempt.expires_at <= horizon.expired_at:
+        raise ClusterUnavailableError(EXPIRED_MESSAGE)
+
+
+def _fence_other_attempts(
+    transaction: Transaction, attempt: Attempt, is_refused: bool
+) -> ConflictError | None:
     """Record `attempt` if it is the first of its request. Otherwise drop its writes, and return a refusal."""
     if transaction.get(RequestRecord, attempt.request_id) is not None:
         writes, transaction.writes = transaction.writes, {}
-        message = "this request was already answered, and a later request changed its outcome"
-        return ConflictError(message) if writes else None
-    horizon = transaction.get(HorizonRecord, HORIZON_NAME)
-    if horizon is not None and attempt.expires_at <= horizon.expired_at:
-        raise ClusterUnavailableError("the request's deadline has passed: check the coordinators' clocks")
-    transaction.put(attempt.request_id, RequestRecord(expires_at=attempt.expires_at))
+        return ConflictError(ANSWERED_MESSAGE) if writes else None
+    check_horizon(transaction, attempt)
+    transaction.put(attempt.request_id, RequestRecord(expires_at=attempt.expires_at, is_refused=is_refused))
     return None

@@ -12,7 +12,7 @@ from privmm.metadata.backup_records import HoldRecord
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.records import RevocationRecord
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
-from privmm.metadata.transactions import Transaction, delete_records, run_transaction
+from privmm.metadata.transactions import Transaction, delete_records
 from privmm.protocol.certificates import DAY_S
 from privmm.protocol.operations_api import RenewalRequest, RevocationRequest
 
@@ -45,8 +45,8 @@ async def renew_workers(call: Call, body: RenewalRequest) -> None:
             detail = f"for {body.lifetime_s:g} s: {', '.join(batch)}"
             append_audit_record(transaction, "renew", f"{len(batch)} workers", call.actor, detail)
 
-    for start in range(0, len(names), _RENEWAL_BATCH_SIZE):
-        await run_transaction(call.api.catalog, partial(build, names[start : start + _RENEWAL_BATCH_SIZE]))
+    starts = range(0, len(names), _RENEWAL_BATCH_SIZE)
+    await call.commit_in_steps(partial(build, names[start : start + _RENEWAL_BATCH_SIZE]) for start in starts)
 
 
 async def delete_lapsed_records(catalog: Catalog, now: float) -> None:

@@ -19,8 +19,8 @@ class JobLookup:
         """By matrix ID, over unfinished jobs."""
         self.expiry_times: dict[str, float] = {}
         """By job ID."""
-        self.submission_counts: Counter[float] = Counter()
-        """By `submitted_at`."""
+        self.submission_counts: Counter[str | float] = Counter()
+        """By `request_id`, or without one by `submitted_at`."""
         self.reservations: dict[str, Reservation] = {}
         """This coordinator's small submissions in progress, by the ID of their first job."""
         self._by_id: dict[str, JobRecord] = {}
@@ -72,9 +72,10 @@ class JobLookup:
 
     def _count_job(self, job: JobRecord, increment: int) -> None:
         self.state_counts[job.state] += increment
-        self.submission_counts[job.submitted_at] += increment
-        if not self.submission_counts[job.submitted_at]:
-            del self.submission_counts[job.submitted_at]
+        submission_key = job.request_id or job.submitted_at
+        self.submission_counts[submission_key] += increment
+        if not self.submission_counts[submission_key]:
+            del self.submission_counts[submission_key]
         for counts in (self.use_counts,) if job.is_terminal else (self.use_counts, self.pin_counts):
             for matrix_id in (job.a_id, job.b_id):
                 counts[matrix_id] += increment

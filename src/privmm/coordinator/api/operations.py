@@ -24,7 +24,7 @@ from privmm.metadata.records import (
     UploadRecord,
     WorkerRecord,
 )
-from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
+from privmm.metadata.transactions import ConflictError, Transaction
 from privmm.protocol.operations_api import (
     AuditEvent,
     ExcludeRequest,
@@ -127,8 +127,8 @@ async def forget_workers(call: Call, body: ForgetRequest) -> list[str]:
             subject = f"{len(batch)} workers"
             exclusions.append_audit_record(transaction, "forget", subject, call.actor, ", ".join(batch))
 
-    for start in range(0, len(names), _FORGET_BATCH_SIZE):
-        await run_transaction(catalog, partial(build, names[start : start + _FORGET_BATCH_SIZE]))
+    starts = range(0, len(names), _FORGET_BATCH_SIZE)
+    await call.commit_in_steps(partial(build, names[start : start + _FORGET_BATCH_SIZE]) for start in starts)
     return names
 
 

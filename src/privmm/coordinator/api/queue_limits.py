@@ -22,7 +22,11 @@ def check_job_limits(api: ApiState, job_ids: Sequence[str]) -> int:
     if not (new_count := sum(api.catalog.get(JobRecord, job_id) is None for job_id in job_ids)):
         return 0
     added_count = new_count + sum(
-        max(0, reservation.job_count - index.submission_counts[reservation.submitted_at])
+        max(
+            0,
+            reservation.job_count
+            - index.submission_counts[reservation.request_id or reservation.submitted_at],
+        )
         for key, reservation in (_get_stored_reservations(api) | index.reservations).items()
         if key != job_ids[0]  # That is another attempt of this submission.
     )
@@ -37,14 +41,15 @@ def check_job_limits(api: ApiState, job_ids: Sequence[str]) -> int:
 
 
 @contextlib.asynccontextmanager
-async def reserve_jobs(api: ApiState, job_ids: Sequence[str], submitted_at: float) -> AsyncIterator[None]:
+async def reserve_jobs(
+    api: ApiState, job_ids: Sequence[str], submitted_at: float, request_id: str
+) -> AsyncIterator[None]:
     """Count the jobs toward the limits until each is stored with `submitted_at`, or the context ends."""
     key, is_stored = job_ids[0] if job_ids else "", len(job_ids) > _MAX_LOCAL_JOB_COUNT
 
     def create_reservation() -> Reservation:
-        return Reservation(
-            check_job_limits(api, job_ids), submitted_at, submitted_at + _RESERVATION_LIFETIME_S
-        )
+        job_count = check_job_limits(api, job_ids) + api.jobs.submission_counts[request_id]
+        return Reservation(job_count, submitted_at, submitted_at + _RESERVATION_LIFETIME_S, request_id)
 
     def add_reservation(transaction: Transaction) -> None:
         transaction.get(QueueRecord, QUEUE_NAME)

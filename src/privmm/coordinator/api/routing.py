@@ -4,8 +4,9 @@ import asyncio
 import inspect
 import re
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, TypeVar, get_type_hints
 
 import msgspec
@@ -17,7 +18,16 @@ from privmm.coordinator.context import Context
 from privmm.coordinator.control.revocations import AccessStateWriter
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.backup_records import is_restoring
-from privmm.metadata.transactions import Attempt, ResultT, Transaction, run_transaction
+from privmm.metadata.records import RequestRecord
+from privmm.metadata.transactions import (
+    ANSWERED_MESSAGE,
+    Attempt,
+    ConflictError,
+    ResultT,
+    Transaction,
+    check_horizon,
+    run_transaction,
+)
 from privmm.protocol.api import REQUEST_ID_HEADER, check_name
 from privmm.protocol.authorization import IDENTITY_KEY, RequiredRole
 
@@ -62,15 +72,32 @@ class Call:
     def is_from_coordinator(self) -> bool:
         return self.request[IDENTITY_KEY].role == "coordinator"
 
-    def get_attempt(self, step: int = 0) -> Attempt | None:
-        """Identify transaction number `step` of this request, if the client gave the request an ID."""
+    def get_attempt(self) -> Attempt | None:
+        """Identify this request, if the client gave it an ID. Stored RequestRecords have the same suffix."""
         request_id = self.request.headers.get(REQUEST_ID_HEADER)
         if request_id is None:
             return None
-        return Attempt(f"{check_name(REQUEST_ID_HEADER, request_id)}-{step}")
+        return Attempt(f"{check_name(REQUEST_ID_HEADER, request_id)}-0")
 
-    async def commit(self, build: Callable[[Transaction], ResultT], step: int = 0) -> ResultT:
-        return await run_transaction(self.api.catalog, build, self.get_attempt(step))
+    async def commit(self, build: Callable[[Transaction], ResultT]) -> ResultT:
+        return await run_transaction(self.api.catalog, build, self.get_attempt())
+
+    async def commit_in_steps(self, builds: Iterable[Callable[[Transaction], None]]) -> None:
+        """Commit transactions that may be repeated until the request is answered, and not after that."""
+        attempt = self.get_attempt()
+
+        def build_step(build: Callable[[Transaction], None], transaction: Transaction) -> None:
+            if attempt and (outcome := transaction.get(RequestRecord, attempt.request_id)):
+                if outcome.is_refused:
+                    raise ConflictError(ANSWERED_MESSAGE)
+                return
+            if attempt:
+                check_horizon(transaction, attempt)
+            build(transaction)
+
+        for build in builds:
+            await run_transaction(self.api.catalog, partial(build_step, build))
+        await self.commit(lambda _: None)
 
 
 @dataclass(frozen=True)
@@ -111,14 +138,18 @@ class Route:
         call = Call(api, request)
         try:
             reply = await self.handler(call, **arguments)
-        except InvalidInputError:
+        except InvalidInputError as error:
             # A refusal from outside a transaction must stop the request's other attempts as well.
             if self.method != "GET" and self.role in ("analyst", "operator") and call.get_attempt():
-                await call.commit(lambda _: None)
+                await call.commit(partial(_raise_refusal, error))
             raise
         if isinstance(reply, web.StreamResponse):
             return reply
         return web.Response(body=msgspec.json.encode(reply), content_type=JSON)
+
+
+def _raise_refusal(error: InvalidInputError, transaction: Transaction) -> None:
+    raise error
 
 
 class RouteTable(list[Route]):

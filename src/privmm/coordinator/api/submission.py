@@ -1,6 +1,7 @@
 """Validation and acknowledgement of jobs."""
 
 import asyncio
+import hashlib
 import secrets
 import time
 from collections import Counter
@@ -19,10 +20,18 @@ from privmm.coordinator.api.rounding import (
     compute_max_magnitude,
 )
 from privmm.coordinator.api.routing import Call, RouteTable, project_record
+from privmm.coordinator.api.submission_outcome import adopt_job, check_unanswered, record_outcome
 from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.metadata.attempts import create_request_id
 from privmm.metadata.records import JobRecord, MatrixNameRecord, MatrixRecord, Scaling
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
-from privmm.metadata.transactions import ConflictError, Transaction
+from privmm.metadata.transactions import (
+    ANSWERED_MESSAGE,
+    Attempt,
+    ConflictError,
+    Transaction,
+    run_transaction,
+)
 from privmm.protocol.api import (
     MAX_PRODUCT_BYTES,
     JobInfo,
@@ -33,6 +42,8 @@ from privmm.protocol.api import (
 )
 
 CONCURRENT_TRANSACTION_COUNT = 8
+_MAX_SUBMISSION_TIME_S = 3600.0
+"""How long the outcome of a request without a request ID is kept."""
 
 NamedSpecification = tuple[str, JobSpecification]
 
@@ -91,8 +102,12 @@ def _check_pair(a: MatrixRecord, b: MatrixRecord, match_by_position: bool) -> No
 
 
 class _Submission:
-    def __init__(self, call: Call, body: SubmitRequest) -> None:
+    def __init__(self, call: Call, body: SubmitRequest, request_id: str = "") -> None:
+        """`request_id` is given if the submission takes several transactions."""
         self._call = call
+        self.request_id = request_id
+        self._matrix_ids: dict[str, str] = {}
+        """By the name or ID in the request, as the last `check_jobs` found them."""
         self._body = body
         self.submitted_at = time.time()
         self._a_use_counts = Counter(job.a for job in body.jobs)
@@ -105,7 +120,7 @@ class _Submission:
 
     async def check_jobs(self, specifications: Sequence[NamedSpecification]) -> None:
         check_job_limits(self._call.api, [job_id for job_id, _ in specifications])
-        transaction = Transaction(self._call.api.catalog)
+        transaction, self._matrix_ids = Transaction(self._call.api.catalog), {}
         self.build_jobs(specifications, transaction)
         pairs = [
             self._get_pair(transaction, job)
@@ -149,9 +164,10 @@ class _Submission:
                     f"job {job_id!r} already exists, and its error bound of {existing.error_bound:.3g} is "
                     f"above the tolerance of {tolerance:.3g}"
                 )
+            adopt_job(transaction, existing, self._call.get_attempt())
             return existing
         # These reads join the transaction's comparisons, so a concurrent deletion cannot miss this job.
-        a, b = require_matrix(transaction, specification.a), require_matrix(transaction, specification.b)
+        a, b = (self._require_input(transaction, name) for name in (specification.a, specification.b))
         _check_pair(a, b, specification.match_by_position)
         b_source = transaction.catalog.get(MatrixRecord, b.source_id or b.id) or b
         consumer = self._body.consumer
@@ -167,6 +183,7 @@ class _Submission:
             result_bits=self._body.result_bits,
             is_scaled=bool(a.scaling or b.scaling),
             batch_id=self._body.batch_id,
+            request_id=self.request_id,
             consumer_id=consumer.id if consumer else None,
             result_limit_bytes=consumer.result_limit_bytes if consumer else None,
             fractional_bits=a.fractional_bits + b.fractional_bits,
@@ -180,6 +197,12 @@ class _Submission:
         )
         transaction.put(job_id, job)
         return job
+
+    def _require_input(self, transaction: Transaction, name_or_id: str) -> MatrixRecord:
+        matrix = require_matrix(transaction, name_or_id)
+        if self.request_id and self._matrix_ids.setdefault(name_or_id, matrix.id) != matrix.id:
+            raise ConflictError(f"matrix {name_or_id!r} was replaced during the submission: submit again")
+        return matrix
 
     def _get_expected_use_count(self, matrix: MatrixRecord) -> int:
         return max(self._body.expected_use_counts.get(key, 1) for key in (matrix.id, matrix.name))
@@ -202,25 +225,65 @@ def _split_batches(specifications: Sequence[NamedSpecification]) -> Iterator[lis
     yield batch
 
 
-@routes.add("POST", "/v1/jobs")
-async def submit_jobs(call: Call, body: SubmitRequest) -> list[JobInfo]:
-    """Submit jobs. All are validated before any is stored. The same ID and inputs return the same job."""
-    specifications = [
-        (secrets.token_hex(16) if job.id is None else check_name("job_id", job.id), job) for job in body.jobs
-    ]
-    if len(dict(specifications)) != len(specifications):
-        raise InvalidInputError("each job of a request must have its own id")
-    submission = _Submission(call, body)
+async def _check_submission(
+    call: Call, submission: _Submission, specifications: Sequence[NamedSpecification]
+) -> None:
     try:
         await submission.check_jobs(specifications)
     except InvalidInputError:
         await call.api.catalog.synchronize()
         await submission.check_jobs(specifications)
-    batches = list(enumerate(_split_batches(specifications)))
+
+
+async def _store_batches(
+    call: Call, submission: _Submission, batches: Sequence[list[NamedSpecification]], attempt: Attempt
+) -> list[JobRecord]:
+    def build_batch(batch: list[NamedSpecification], transaction: Transaction) -> list[JobRecord]:
+        batch_jobs = submission.build_jobs(batch, transaction)
+        check_unanswered(transaction, attempt)
+        return batch_jobs
+
     jobs: list[JobRecord] = []
-    async with reserve_jobs(call.api, [job_id for job_id, _ in specifications], submission.submitted_at):
-        for start in range(0, len(batches), CONCURRENT_TRANSACTION_COUNT):
-            group = batches[start : start + CONCURRENT_TRANSACTION_COUNT]
-            commits = [call.commit(partial(submission.build_jobs, batch), step) for step, batch in group]
-            jobs += [job for batch_jobs in await asyncio.gather(*commits) for job in batch_jobs]
+    for start in range(0, len(batches), CONCURRENT_TRANSACTION_COUNT):
+        group = batches[start : start + CONCURRENT_TRANSACTION_COUNT]
+        commits = [run_transaction(call.api.catalog, partial(build_batch, batch)) for batch in group]
+        for result in await asyncio.gather(*commits, return_exceptions=True):
+            if isinstance(result, BaseException):
+                raise result
+            jobs += result
+    return jobs
+
+
+def _choose_job_id(job: JobSpecification, attempt: Attempt, index: int) -> str:
+    """Every attempt of a request gives a job without an ID the same one."""
+    if job.id is not None:
+        return check_name("job_id", job.id)
+    return hashlib.sha256(f"{attempt.request_id}/{index}".encode()).hexdigest()[:32]
+
+
+@routes.add("POST", "/v1/jobs")
+async def submit_jobs(call: Call, body: SubmitRequest) -> list[JobInfo]:
+    """Submit jobs. A refused request leaves none. The same ID and inputs return the same job."""
+    attempt = call.get_attempt() or Attempt(create_request_id(time.time() + _MAX_SUBMISSION_TIME_S))
+    specifications = [(_choose_job_id(job, attempt, index), job) for index, job in enumerate(body.jobs)]
+    job_ids, batches = [job_id for job_id, _ in specifications], list(_split_batches(specifications))
+    if len(set(job_ids)) != len(job_ids):
+        raise InvalidInputError("each job of a request must have its own id")
+    submission = _Submission(call, body, attempt.request_id if len(batches) > 1 else "")
+    try:
+        await _check_submission(call, submission, specifications)
+        async with reserve_jobs(call.api, job_ids, submission.submitted_at, submission.request_id):
+            if not submission.request_id:
+                return project_record(
+                    await call.commit(partial(submission.build_jobs, batches[0])), list[JobInfo]
+                )
+            jobs = await _store_batches(call, submission, batches, attempt)
+    except InvalidInputError as error:
+        if submission.request_id and not await record_outcome(
+            call.api.catalog, attempt, job_ids, is_refused=True
+        ):
+            raise ConflictError(f"{ANSWERED_MESSAGE}: {error}") from error
+        raise
+    if await record_outcome(call.api.catalog, attempt, job_ids, is_refused=False):
+        raise ConflictError(ANSWERED_MESSAGE)
     return project_record(jobs, list[JobInfo])

@@ -1,0 +1,120 @@
+"""A submission of several transactions is stored whole, or not at all."""
+
+import asyncio
+import json
+import time
+
+import pytest
+
+from privmm.coordinator.api import submission
+from privmm.metadata.access_records import RenewalRecord
+from privmm.metadata.records import JobRecord, WorkerRecord
+from privmm.protocol.api import REQUEST_ID_HEADER
+
+JOB_COUNT = 400
+HEADERS = {REQUEST_ID_HEADER: "request"}
+JOBS = [{"id": f"job-{index}", "a": "a", "b": "b"} for index in range(JOB_COUNT)]
+
+
+def submit_jobs(harness, jobs=JOBS, headers=HEADERS):
+    status, body = harness.send_request("POST", "/v1/jobs", {"jobs": jobs}, headers=headers)
+    return status, json.loads(body)
+
+
+@pytest.fixture
+def run_after_first_transaction(client, monkeypatch):
+    client.upload([[2]], name="a"), client.upload([[3]], name="b")
+    actions, run_transaction = [], submission.run_transaction
+
+    async def run_and_interleave(*arguments):
+        result = await run_transaction(*arguments)
+        if actions:
+            await asyncio.to_thread(actions.pop())
+        return result
+
+    monkeypatch.setattr(submission, "CONCURRENT_TRANSACTION_COUNT", 1)
+    monkeypatch.setattr(submission, "run_transaction", run_and_interleave)
+    return actions.append
+
+
+@pytest.mark.parametrize("headers", [HEADERS, {}])
+@pytest.mark.parametrize(
+    ("change", "expected_status"), [("delete", 404), ("overwrite", 409), ("take_id", 409)]
+)
+def test_refusal_after_the_first_transaction_leaves_only_other_jobs(
+    harness, client, run_after_first_transaction, change, expected_status, headers
+):
+    earlier = client.submit("a", "b", job_id="job-3")
+    run_after_first_transaction(
+        {
+            "delete": lambda: client.delete(client.get_matrix("b")),
+            "overwrite": lambda: client.upload([[5]], name="b", overwrite=True),
+            "take_id": lambda: client.submit("b", "b", job_id="job-399"),
+        }[change]
+    )
+    assert submit_jobs(harness, headers=headers)[0] == expected_status
+    jobs = harness.get_records(JobRecord)
+    assert jobs.keys() == ({"job-3", "job-399"} if change == "take_id" else {"job-3"})
+    assert jobs["job-3"].run_id == earlier.info.run_id
+
+
+def test_refusal_keeps_a_job_that_another_request_has_acknowledged(
+    harness, client, run_after_first_transaction
+):
+    def acknowledge_job_and_delete_input():
+        client.submit("a", "b", job_id="job-0")
+        client.delete(client.get_matrix("b"))
+
+    run_after_first_transaction(acknowledge_job_and_delete_input)
+    assert submit_jobs(harness)[0] == 404
+    assert "job-0" in harness.get_records(JobRecord)
+
+
+def test_overlapping_attempts_give_the_same_jobs(harness, run_after_first_transaction):
+    replies = []
+    run_after_first_transaction(lambda: replies.append(submit_jobs(harness)))
+    assert submit_jobs(harness) == replies[0] and replies[0][0] == 200
+    assert len(harness.get_records(JobRecord)) == JOB_COUNT
+
+
+def test_attempt_after_an_acknowledgement_deletes_no_job(harness, client, run_after_first_transaction):
+    assert submit_jobs(harness)[0] == 200
+    client.delete(client.get_job("job-399"))
+    assert submit_jobs(harness)[0] == 409
+    assert len(harness.get_records(JobRecord)) == JOB_COUNT - 1
+
+
+def test_attempt_after_a_refusal_stores_no_job(harness, client):
+    client.upload([[2]], name="a")
+    assert submit_jobs(harness)[0] == 404
+    client.upload([[3]], name="b")
+    assert submit_jobs(harness)[0] == 409
+    assert not harness.get_records(JobRecord)
+
+
+@pytest.mark.parametrize("job_count", [2, JOB_COUNT])
+def test_retry_without_job_ids_gives_the_same_jobs(harness, client, job_count):
+    client.upload([[2]], name="a")
+    jobs = [{"a": "a", "b": "a"}] * job_count
+    first = submit_jobs(harness, jobs)
+    assert first[0] == 200 and submit_jobs(harness, jobs) == first
+    assert len(harness.get_records(JobRecord)) == job_count
+    assert submit_jobs(harness, jobs, {REQUEST_ID_HEADER: "other"})[0] == 200
+    assert len(harness.get_records(JobRecord)) == 2 * job_count
+
+
+def test_repeated_forget_and_renewal_change_nothing(harness):
+    credential_directory = harness.issue_credential("client", "operator", client_role="operator")
+
+    def post_twice(path, body, record_type, record):
+        """Return the record after an attempt that follows a change by another request."""
+        for _ in range(2):
+            harness.run(harness.catalog.transact({}, {(record_type, "w"): record}))
+            headers = {REQUEST_ID_HEADER: record_type.__name__}
+            assert harness.send_request("POST", path, body, credential_directory, headers)[0] == 200
+            yield harness.get_records(record_type).get("w")
+
+    worker, renewal = WorkerRecord(point=1, seen_at=time.time()), RenewalRecord(expires_at=time.time())
+    assert list(post_twice("/v1/workers/forget", {"names": ["w"]}, WorkerRecord, worker)) == [None, worker]
+    first, second = post_twice("/v1/renewals", {"names": ["w"], "lifetime_s": 3600}, RenewalRecord, renewal)
+    assert first.expires_at > renewal.expires_at and second == renewal
