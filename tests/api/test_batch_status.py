@@ -154,3 +154,15 @@ def test_oldest_batch_without_a_problem_is_deleted_first(harness, client, monkey
         report_batch(harness, f"good{index}", SUCCESS)
     assert [batch.id for batch in client.list_batches()] == ["bad", "good2", "good3"]
     assert len(harness.get_records(ProductPageRecord)) == 3
+
+
+def test_dead_part_is_a_problem_while_another_runs(harness, client):
+    pending = [("a", "w", "pending", None)]
+    report_batch(harness, "night", pending, (0, 2), 2, state="running")
+    age_reports(harness, 16)
+    report_batch(harness, "night", pending, (1, 2), 2, state="running")
+    status = client.get_cluster_status()
+    assert status.batch_problems == ["batch night: part 0 of 2 has stopped"]
+    assert status.batches[0].state == "running" and count_problems(harness, client) == (0, 1)
+    report_batch(harness, "night", pending, (0, 2), 2, state="running")
+    assert count_problems(harness, client) == (0, 0)

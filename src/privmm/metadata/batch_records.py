@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from privmm.metadata.records import Record
-from privmm.protocol.batch_api import PartProgress, ProductOutcome, ProductPage, ProductState
+from privmm.protocol.batch_api import PartIdentity, PartProgress, ProductOutcome, ProductPage, ProductState
 from privmm.protocol.failure_kinds import redact_cause
 
 
@@ -19,6 +19,8 @@ class BatchRecord(Record, frozen=True, kw_only=True):
     name: str
     part_count: int
     product_count: int
+    shared_id: str | None = None
+    """That of its parts' PartIdentity. None stands for `id`."""
 
 
 class BatchPartRecord(Record, frozen=True, kw_only=True):
@@ -34,6 +36,11 @@ class BatchPartRecord(Record, frozen=True, kw_only=True):
     """The client that sent the report."""
     is_redacted: bool = False
     """False in a record of version 0.1.0, whose causes of failure may quote row IDs and values."""
+    identity: PartIdentity | None = None
+    is_outdated: bool = False
+    """Another part has since started with newer inputs. Once this run has ended, it counts as not started."""
+    is_repair: bool = False
+    """The run has a consumer, and follows one that failed or stopped."""
 
     def redact_causes(self) -> "BatchPartRecord":
         failures = [replace(item, cause=redact_cause(item.cause)) for item in self.progress.failures]

@@ -79,6 +79,23 @@ class PartProgress(msgspec.Struct, frozen=True, kw_only=True):
     """The shared left factors that the part is uploading. A claim of another running part is not granted."""
 
 
+class PartIdentity(msgspec.Struct, frozen=True, kw_only=True):
+    """Tells a run from those of other sites and nights. It stays the same during the run."""
+
+    shared_id: Key
+    """A key of the names and options, on which the parts agree."""
+    destination_key: Key
+    """Of the output directory. For a consumer, of the batch's name and its inputs' directories or names."""
+    is_resumable: bool
+    """Whether the batch has an output directory."""
+    input_keys: Annotated[list[Key], msgspec.Meta(max_length=MAX_PART_COUNT)]
+    """For each part, a key of the content of its inputs on this client's machine."""
+    source_key: Key | None
+    """Of the batch's name, or else of its features' directories."""
+    input_age_s: Annotated[float, msgspec.Meta(ge=0)]
+    """The time from the last change of an input to the start of the run."""
+
+
 class PartReport(Request, frozen=True, kw_only=True):
     """Creates the batch if necessary, and renews the part's lease for PART_LEASE_S."""
 
@@ -89,6 +106,9 @@ class PartReport(Request, frozen=True, kw_only=True):
     """Of all parts."""
     progress: PartProgress
     page: ProductPage | None = None
+    identity: PartIdentity | None = None
+    is_joining: bool = False
+    """Lets the cluster choose the batch by `identity`. The reply has the ID for the run's later reports."""
 
 
 class PartStatus(Reply, frozen=True, kw_only=True):
@@ -121,7 +141,7 @@ class BatchInfo(Reply, frozen=True, kw_only=True):
 
 class BatchStatus(BatchInfo, frozen=True, kw_only=True):
     parts: list[PartStatus]
-    """Those that have started."""
+    """Those that have started with the present inputs."""
 
 
 class ProductQuery(Request, frozen=True):

@@ -16,29 +16,48 @@ class OrderChecker:
 
     def __init__(self, connection: Connection, plan: BatchPlan) -> None:
         self._connection, self._plan = connection, plan
+        self._read_errors: dict[Factor, str] = {}
         self._get_names = functools.cache(self._read_names)
         self._get_conflict = functools.cache(self._find_conflict)
 
     def check_pair(self, features: Factor, weights: Factor) -> None:
-        names = self._get_names(features)
+        names, row_ids = self._get_names(features), self._get_names(weights)
+        for factor in (features, weights):
+            if factor in self._read_errors:  # The other pairs were checked without its order.
+                raise InvalidInputError(f"{factor.side} {factor.name!r}: {self._read_errors[factor]}")
+        if is_matched_by_name(names, row_ids):
+            return
+        orders = {"features": names, "weights": row_ids}
         is_named = names is not None and not is_counter(names, [0])
-        side, order = ("features", names) if is_named else ("weights", self._get_names(weights))
-        conflict = order and self._get_conflict(side, len(order))
-        if conflict and not is_matched_by_name(names, self._get_names(weights)):
-            other_side = "weights" if is_named else "features"
-            raise InvalidInputError(
-                f"the {other_side} are matched by position, but the {side} {conflict}. "
-                f"Save the {other_side} as a table with the features' names"
-            )
+        for side in ["features"] if is_named else ["weights", "features"]:
+            order = orders[side]
+            is_default_order = side == "features" and not is_named
+            if conflict := order and self._get_conflict(side, len(order), is_default_order):
+                other_side = "weights" if side == "features" else "features"
+                raise InvalidInputError(
+                    f"the {other_side} are matched by position, but the {side} {conflict}. "
+                    f"Save the {other_side} as a table with the features' names"
+                )
 
-    def _find_conflict(self, side: str, feature_count: int) -> str | None:
-        """Describe two inputs of `side` that one order of `feature_count` features cannot both fit."""
+    def _find_conflict(self, side: str, feature_count: int, is_default_order: bool) -> str | None:
+        """Describe two inputs of `side` that one order of `feature_count` features cannot both fit.
+
+        The default names 0, 1, ... conflict only with the same names in another order. With
+        `is_default_order`, no other conflict counts.
+        """
         factors_by_order: dict[tuple[str, ...], Factor] = {}
         factors: Sequence[Factor] = self._plan.features if side == "features" else self._plan.weights
         for factor in factors:
             names = self._get_names(factor)
-            if names and len(names) == feature_count and not is_counter(names, [0]):
+            if names and len(names) == feature_count:
                 factors_by_order.setdefault(tuple(names), factor)
+        default_order = tuple(map(str, range(feature_count)))
+        if default_factor := factors_by_order.pop(default_order, None):
+            for order, factor in factors_by_order.items():
+                if set(order) == set(default_order):
+                    return f"{default_factor.name!r} and {factor.name!r} have the same numbers in two orders"
+        if is_default_order:
+            return None
         first_uses: dict[str, tuple[int, Factor]] = {}
         for order, factor in factors_by_order.items():
             for index, name in enumerate(order):
@@ -56,8 +75,9 @@ class OrderChecker:
     def _read_names(self, factor: Factor) -> Sequence[str] | None:
         try:
             labels, column_count = factor.read_labels(self._connection)
-        except InvalidInputError:
-            return None  # Its upload reports the error.
+        except InvalidInputError as error:
+            self._read_errors[factor] = str(error)
+            return None
         if factor.side == "features":
             return get_feature_names(labels, column_count)
         return labels.row_ids and [name for name in labels.row_ids if name != self._plan.scoring.intercept]

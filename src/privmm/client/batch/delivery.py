@@ -97,8 +97,8 @@ class Deliverer:
     def _deliver_product(
         self, write_product: Callable[[Product, Job], Spool | None], product: Product, job: Job
     ) -> Delivery:
-        self._preparer.prepare_job(job, *product.inputs)
         try:
+            self._preparer.prepare_job(job, *product.inputs)
             return Delivery(None, None, spool=write_product(product, job))
         except _PRODUCT_ERRORS as error:
             return Delivery(None, str(error), job.info.error)

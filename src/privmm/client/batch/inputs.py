@@ -8,17 +8,17 @@ import re
 import secrets
 from collections.abc import Collection, Mapping
 from functools import cached_property
-from typing import Any
-
-import xxhash
+from typing import Any, NamedTuple, cast
 
 from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
+from privmm.client.batch.digests import PREFIX_BYTES, hash_files, hash_matrix, is_version_known
 from privmm.client.formats import INPUT_SUFFIXES, FileStatus, Location, get_stem, parse_location
 from privmm.client.formats.directories import check_directory
 from privmm.client.formats.locations import LocalLocation
+from privmm.client.formats.source import translate_read_errors
 from privmm.client.formats.suffixes import get_suffix
-from privmm.client.scoring.factors import Factor, iterate_blocks
+from privmm.client.scoring.factors import Factor
 from privmm.errors import InvalidInputError
 
 _NON_DATA_PATTERN = re.compile(
@@ -26,7 +26,6 @@ _NON_DATA_PATTERN = re.compile(
     r"|_SUCCESS|(_common)?_metadata|_(started|committed)_[0-9]+|.*_\$folder\$",
     re.IGNORECASE,
 )
-_HASHED_PREFIX_BYTES = 1 << 20
 _MAX_COUNTED_ENTRY_COUNT = 1 << 22
 """A table that does not state its row count is read this far to count its rows. A longer one has no size."""
 
@@ -41,12 +40,34 @@ def is_same_location(first: Location, second: Location) -> bool:
     return first == second
 
 
+def describe_options(options: Mapping[str, Any]) -> list[tuple[str, object]]:
+    """Return a form whose repr is complete, and the same in every process."""
+
+    def describe_value(value: object) -> object:
+        if isinstance(value, set | frozenset):
+            return sorted(value, key=ascii)
+        is_sequence = isinstance(value, Collection) and not isinstance(value, str | Mapping | tuple)
+        return list(value) if is_sequence else value  # type: ignore[call-overload]
+
+    return [(name, describe_value(options[name])) for name in sorted(options)]
+
+
+class InputKeys(NamedTuple):
+    local: str
+    """Differs whenever the values, the labels or the options do."""
+    portable: str | None
+    """Also the same for a copy of the input on another machine. None if the input cannot be read."""
+    prefix: str
+    """Like `local`, but covers only a local file's first MiB. Records without a file key have this one."""
+
+
 class Input(Factor):
     """A matrix in memory, a function that returns one, or a Matrix."""
 
     def __init__(self, name: str, source: Any, side: str, options: Mapping[str, Any]) -> None:
         super().__init__(name, source, side, options)
         self.description = name
+        self._keys: InputKeys | None = None
 
     @cached_property
     def size_bytes(self) -> int | None:
@@ -61,27 +82,34 @@ class Input(Factor):
 
     @property
     def key(self) -> str:
-        """Differs whenever the values, the labels or the options do."""
-        if "_key" not in vars(self):  # cached_property would let one input be hashed at a time.
-            self._key = compute_key(self.side, self._get_version(), self._describe_options())
-        return self._key
+        return self.get_keys().local
 
-    def compute_portable_key(self) -> str:
-        """Return a key that is also the same for a copy of the input on another machine."""
-        return self.key
+    def get_keys(self) -> InputKeys:
+        """The first call reads the whole input."""
+        if self._keys is None:
+            try:
+                self._keys = self._compute_keys()
+            except OSError:
+                self._keys = _create_random_keys()
+        return self._keys
+
+    def verify_key(self) -> None:
+        """Raise InvalidInputError unless the input still has the key that it had before its other reads."""
+        self.check_unchanged()
+        if self.get_keys().portable is not None:
+            with translate_read_errors(self.description):
+                if self._compute_keys() != self._keys:
+                    raise InvalidInputError(f"{self.description} changed while the batch ran")
+
+    def _compute_keys(self) -> InputKeys:
+        if (version := self._get_version()) is None:
+            return _create_random_keys()
+        key = compute_key(self.side, version, self._describe_options())
+        return InputKeys(key, key, key)
 
     def _describe_options(self) -> list[tuple[str, object]]:
         """An option that names a file of labels counts with that file's content."""
-        # The repr of a long array or index omits its middle.
-        options: list[tuple[str, object]] = sorted(
-            (
-                name,
-                list(value)
-                if isinstance(value, Collection) and not isinstance(value, str | Mapping | tuple)
-                else value,
-            )
-            for name, value in self.options.items()
-        )
+        options = describe_options(self.options)
         for name in ("column_names", "row_ids"):
             if isinstance(value := self.options.get(name), str | os.PathLike):
                 location = parse_location(value)
@@ -91,16 +119,13 @@ class Input(Factor):
         return options
 
     def _get_version(self) -> object:
-        if isinstance(self.source, Matrix):
-            return self.source.id
-        for as_float in (False, True):
-            with contextlib.suppress(InvalidInputError), self.open_source(as_float) as source:
-                digest = xxhash.xxh3_128()
-                for block in iterate_blocks(source):
-                    digest.update(block.data)
-                digest.update(ascii([source.row_ids, source.row_id_name, source.column_names]).encode())
-                return source.row_count, source.column_count, source.value_bits, as_float, digest.hexdigest()
-        return secrets.token_hex()  # The upload reports the cause.
+        return self.source.id if isinstance(self.source, Matrix) else hash_matrix(self)
+
+
+def _create_random_keys() -> InputKeys:
+    """An unknown version is a new one. If the input stays unreadable, its upload reports the cause."""
+    key = compute_key(secrets.token_hex())
+    return InputKeys(key, None, key)
 
 
 class TransientInput(Input):
@@ -118,6 +143,9 @@ class FileInput(Input):
         self.description = location.name
         self._location = location
         self._files = self._list_files()
+        ctimes_ns = [] if location.is_remote else [status.version[1] for status in self._files.values()]
+        self.changed_at = max(cast(list[int], ctimes_ns), default=0) / 1e9
+        """The latest ctime of a local input, or else 0."""
 
     @cached_property
     def size_bytes(self) -> int | None:
@@ -137,47 +165,35 @@ class FileInput(Input):
             return row_count * row_bytes
         return 0  # The upload reports the cause.
 
-    def compute_portable_key(self) -> str:
-        if not isinstance(self._location, LocalLocation):
-            return self.key  # Every machine sees the same URL and versions.
-        digest = xxhash.xxh3_128()
-        for name, status in self._files.items():
-            digest.update(ascii((name.partition("/")[2], status.size_bytes)).encode())
-            with status.location.open_input() as file:
-                while data := file.read(1 << 20):
-                    digest.update(data)
-        self.check_unchanged()
-        return compute_key(self.side, get_suffix(self._location), digest.digest(), self._describe_options())
-
     def check_unchanged(self) -> None:
         if self._list_files() != self._files:
             raise InvalidInputError(f"{self._location} changed while the batch ran")
 
-    def _get_version(self) -> object:
-        """Sizes and times alone do not identify a file: a checkout gives many files the same ones.
-
-        So the version also has the resolved path, and a hash of each local file's start.
-        """
+    def _compute_keys(self) -> InputKeys:
+        """Sizes and times do not identify a local file: a write through a memory map may change neither."""
+        if not is_version_known(self._location, self._files):
+            return super()._compute_keys()
+        options = self._describe_options()
+        versions = [(name, status.size_bytes, *status.version) for name, status in self._files.items()]
         if not isinstance(self._location, LocalLocation):
-            return str(self._location), self._list_versions()
-        digest = xxhash.xxh3_128()
-        for status in self._files.values():
-            with contextlib.suppress(OSError), status.location.open_input() as file:  # The upload reports it.
-                digest.update(file.read(_HASHED_PREFIX_BYTES))
-        return os.path.realpath(self._location), self._list_versions(), digest.digest()
-
-    def _list_versions(self) -> object:
-        """Any write changes a file's ctime, even one that keeps the size and restores the mtime."""
-        if any(status.version == ("None",) for status in self._files.values()):
-            return secrets.token_hex()  # Its server states no version, so it may have changed.
-        return [(name, status.size_bytes, *status.version) for name, status in self._files.items()]
+            key = compute_key(self.side, (str(self._location), versions), options)
+            return InputKeys(key, key, key)
+        digests = hash_files(self._files)
+        version = (os.path.realpath(self._location), versions, digests.prefix)
+        prefix_key = compute_key(self.side, version, options)
+        is_large = any(status.size_bytes > PREFIX_BYTES for status in self._files.values())
+        return InputKeys(
+            compute_key(prefix_key, digests.whole) if is_large else prefix_key,
+            compute_key(self.side, get_suffix(self._location), digests.whole, options),
+            prefix_key,
+        )
 
     def _list_files(self) -> dict[str, FileStatus]:
         """Return the files by their paths, which start with the input's own name."""
         try:
             statuses = self._location.list_files()
-        except FileNotFoundError:
-            return {}  # The upload reports it.
+        except OSError:
+            return {}  # The upload reports it, unless its reader needs no listing.
         start = len(str(self._location)) - len(self._location.name)
         statuses.sort(key=lambda status: str(status.location).split("/"))
         return {str(status.location)[start:]: status for status in statuses}
@@ -236,22 +252,28 @@ class InputListing:
             raise InvalidInputError(f"the output {directory} is also an input directory: choose another")
         check_directory(directory)
         for location in directory.list_children():
-            name, suffix = location.name, get_suffix(location)
-            if _NON_DATA_PATTERN.fullmatch(name) or (
-                output_directory and is_same_location(location, output_directory)
-            ):
-                self.ignored_paths.append(str(location))
-            elif not suffix and not location.is_directory():
-                self.failures[str(location)] = "it is not a matrix file: convert it, or move it elsewhere"
-            elif not suffix and name.startswith("_") and "=" not in name:
-                self.failures[str(location)] = "a leading _ marks a writer's own files: rename or delete it"
-            elif not suffix and not location.list_children():
-                self.ignored_paths.append(str(location))
-            else:
-                stem = get_stem(location) if suffix else name
-                self.inputs.append((stem, FileInput(stem, location, self._side, self._options)))
+            try:
+                self._add_entry(location, output_directory)
+            except OSError as error:
+                self.failures[str(location)] = f"Cannot read it: {error}"
         self.inputs.sort(key=lambda entry: entry[0])
         if not self.inputs:
             raise InvalidInputError(
                 f"{self._side} {directory} has no file with a suffix of {', '.join(INPUT_SUFFIXES)}"
             )
+
+    def _add_entry(self, location: Location, output_directory: Location | None) -> None:
+        name, suffix = location.name, get_suffix(location)
+        if _NON_DATA_PATTERN.fullmatch(name) or (
+            output_directory and is_same_location(location, output_directory)
+        ):
+            self.ignored_paths.append(str(location))
+        elif not suffix and not location.is_directory():
+            self.failures[str(location)] = "it is not a matrix file: convert it, or move it elsewhere"
+        elif not suffix and name.startswith("_") and "=" not in name:
+            self.failures[str(location)] = "a leading _ marks a writer's own files: rename or delete it"
+        elif not suffix and not location.list_children():
+            self.failures[str(location)] = "it is an empty directory: repeat its export, or delete it"
+        else:
+            stem = get_stem(location) if suffix else name
+            self.inputs.append((stem, FileInput(stem, location, self._side, self._options)))

@@ -6,15 +6,20 @@ An output that misses the tolerance is never written, and so never recorded.
 """
 
 import contextlib
+import os
 import secrets
 import threading
-from collections.abc import Iterator, Mapping
-from typing import Any, NamedTuple
+from collections.abc import Iterable, Iterator, Mapping
+from typing import NamedTuple
 
+from privmm.client.batch.digests import hash_samples
 from privmm.client.batch.inputs import Input, compute_key
-from privmm.client.batch.ledger_store import LedgerStore, lock_part, read_stores
+from privmm.client.batch.ledger_store import Entries, LedgerStore, lock_part, read_stores
 from privmm.client.batch.plan import BatchPlan, Product
-from privmm.client.formats.locations import LocalLocation, Location, get_temporary_prefix
+from privmm.client.formats.locations import FileStatus, LocalLocation, Location, get_temporary_prefix
+from privmm.client.formats.provenance import METADATA_SUFFIX, read_fractional_bits, read_metadata
+from privmm.client.formats.suffixes import TEXT_SUFFIXES
+from privmm.errors import InvalidInputError
 
 
 class OutputRecord(NamedTuple):
@@ -22,6 +27,53 @@ class OutputRecord(NamedTuple):
     """A key of the inputs, the options and the output file. None if there is no such file."""
     error_bound: float
     fractional_bits: int
+    file_key: str | None = None
+    """Identifies the output file and its metadata file. A record of build 6515fbe has none."""
+    portable_key: str | None = None
+    """A key of the inputs and the options, which is the same on every machine."""
+
+
+def _compute_version(output_key: str | None, status: FileStatus) -> str:
+    return compute_key(output_key, status.size_bytes, status.version[0])
+
+
+def _compute_file_key(status: FileStatus) -> str:
+    """Two local files can have the same size and mtime. An object's version follows its content."""
+    location, digest = status.location, None
+    if not location.is_remote:
+        with contextlib.suppress(PermissionError):
+            digest = hash_samples(status)
+    metadata = read_metadata(location) if location.name.endswith(TEXT_SUFFIXES) else None
+    return compute_key(status.size_bytes, status.version[0], digest, metadata)
+
+
+def _is_prefix_record_current(record: OutputRecord, product: Product, status: FileStatus) -> bool:
+    """Check a record that has no `file_key`, and so does not cover the metadata file."""
+    if record.file_key or record.version != _compute_version(product.output_keys.prefix, status):
+        return False
+    if not product.output_name.endswith(TEXT_SUFFIXES):
+        return True
+    with contextlib.suppress(InvalidInputError):
+        expected_bits = 0 if product.scoring.as_float else record.fractional_bits
+        return read_fractional_bits(status.location) == expected_bits
+    return False
+
+
+def _describe_origin(directory: Location) -> list[object]:
+    inode = os.stat(directory).st_ino if isinstance(directory, LocalLocation) else None
+    return [str(directory.resolve()), inode]
+
+
+def _is_copy(origin: list[object] | None, stored_origin: list[object] | None) -> bool:
+    """A copy must not share jobs with its original. A move keeps the inode, and a new mount the path."""
+    if not origin or not stored_origin:
+        return False
+    return origin[0] != stored_origin[0] and (origin[1] is None or origin[1] != stored_origin[1])
+
+
+def _find_records(stores: Iterable[Entries], product: Product) -> list[OutputRecord]:
+    key = f"output/{product.output_name}"
+    return [OutputRecord(*entries[key]) for entries in stores if entries.get(key) is not None]
 
 
 class Ledger:
@@ -37,12 +89,24 @@ class Ledger:
         self.records: dict[Product, OutputRecord] = {}
         """Of the products that are known to be complete."""
         self.is_new = "batch_id" not in self._entries
-        if self.is_new:
-            self._write_entries({"batch_id": secrets.token_hex(6)})
+        origin = _describe_origin(self._directory) if store and self._directory else None
+        if self.is_new or _is_copy(origin, self._entries.get("origin")):
+            self._write_entries({"batch_id": secrets.token_hex(6), "origin": origin, "report_key": None})
+        elif origin != self._entries.get("origin"):
+            self._write_entries({"origin": origin})
         self.id: str = self._entries["batch_id"]
-        self.batch_id = plan.shared_id if plan.part_count > 1 else self.id
+        self._batch_id_key = f"batch_id/{plan.shared_id}"
+        self.batch_id: str = self.id
+        """The cluster chooses that of a batch in parts, at the run's first report."""
+        if plan.part_count > 1:
+            self.batch_id = self._entries.get(self._batch_id_key, plan.shared_id)
         self.name_prefix = f"batch-{self.id}-"
         """Starts the name of each matrix and job that belongs to this ledger alone."""
+
+    def record_batch_id(self, batch_id: str) -> None:
+        if batch_id != self.batch_id:
+            self._write_entries({self._batch_id_key: batch_id})
+            self.batch_id = batch_id
 
     @property
     def spool_directory(self) -> Location:
@@ -71,16 +135,44 @@ class Ledger:
 
         No record of format 1 counts: it has no path, so it cannot tell models/v1 from models/v2.
         """
-        if records := [OutputRecord(*item) for item in self._find_values(f"output/{product.output_name}")]:
-            version = self._compute_output_version(product)
+        records = _find_records(self._all_entries, product)
+        if records and (status := self._get_status(product)):
+            keys = (_compute_version(product.output_keys.local, status), _compute_file_key(status))
             for record in records:
-                if version and record.version == version:
+                if (record.version, record.file_key) == keys:
                     self.records[product] = record
+                elif _is_prefix_record_current(record, product, status):
+                    self.record_output(product, record.error_bound, record.fractional_bits)
         return product in self.records
 
+    def list_outdated_products(self, products: Iterable[Product]) -> list[Product]:
+        """Return those of other parts' `products` whose files here are recorded as from other inputs."""
+        stores = read_stores(self._directory) if self._directory else []  # The other parts may be running.
+        outdated_products = []
+        for product in products:
+            if (records := _find_records(stores, product)) and (status := self._get_status(product)):
+                file_key = _compute_file_key(status)
+                if keys := [record.portable_key for record in records if record.file_key == file_key]:
+                    is_outdated = product.output_keys.portable not in keys
+                else:  # Without a portable key, only this part's own record can be compared.
+                    is_outdated = any(
+                        not (record.file_key or _is_prefix_record_current(record, product, status))
+                        for record in _find_records([self._entries], product)
+                    )
+                if is_outdated:
+                    outdated_products.append(product)
+        return outdated_products
+
     def record_output(self, product: Product, error_bound: float, fractional_bits: int) -> None:
-        version = self._compute_output_version(product)
-        self.records[product] = OutputRecord(version, error_bound, fractional_bits)
+        record = OutputRecord(None, error_bound, fractional_bits)
+        if status := self._get_status(product):
+            keys = product.output_keys
+            record = record._replace(
+                version=_compute_version(keys.local, status),
+                file_key=_compute_file_key(status),
+                portable_key=keys.portable,
+            )
+        self.records[product] = record
         with self._lock:
             self._unwritten_entries[f"output/{product.output_name}"] = self.records[product]
 
@@ -89,21 +181,15 @@ class Ledger:
         self._write_entries({})
 
     def get_rounding_error(self, item: Input) -> float:
-        return float(max(self._find_values(item.key), default=0.0))
+        keys = item.get_keys()
+        for key in (keys.local, keys.prefix):
+            if errors := [entries[key] for entries in self._all_entries if entries.get(key) is not None]:
+                return float(max(errors))
+        return 0.0
 
     def record_rounding_error(self, item: Input, max_rounding_error: float) -> None:
         if max_rounding_error != self.get_rounding_error(item):
             self._write_entries({item.key: max_rounding_error})
-
-    def get_portable_key(self, item: Input) -> str:
-        """Read the input unless an earlier call or run has."""
-        name = compute_key("portable_key", item.key)
-        if name not in self._entries:
-            self._write_entries({name: item.compute_portable_key()})
-        return str(self._entries[name])
-
-    def _find_values(self, key: str) -> list[Any]:
-        return [entries[key] for entries in self._all_entries if entries.get(key) is not None]
 
     def _write_entries(self, entries: Mapping[str, object]) -> None:
         with self._lock:
@@ -111,10 +197,8 @@ class Ledger:
                 self._store.write_entries(entries) if self._store else self._entries.update(entries)
                 self._unwritten_entries.clear()
 
-    def _compute_output_version(self, product: Product) -> str | None:
-        if self._directory is None or not (status := (self._directory / product.output_name).get_status()):
-            return None
-        return compute_key(product.output_key, status.size_bytes, status.version[0])
+    def _get_status(self, product: Product) -> FileStatus | None:
+        return (self._directory / product.output_name).get_status() if self._directory else None
 
 
 @contextlib.contextmanager
@@ -131,7 +215,8 @@ def open_ledger(plan: BatchPlan) -> Iterator[Ledger]:
     with contextlib.ExitStack() as resources:
         if isinstance(directory, LocalLocation):
             resources.enter_context(lock_part(directory.path, plan.options.part))
-            prefixes = tuple(get_temporary_prefix(product.output_name) for product in plan.products)
+            names = [item.output_name + suffix for item in plan.products for suffix in ("", METADATA_SUFFIX)]
+            prefixes = tuple(map(get_temporary_prefix, names))
             for partial_path in directory.path.glob(".privmm-*.tmp"):
                 if plan.part_count == 1 or partial_path.name.startswith(prefixes):
                     partial_path.unlink()

@@ -142,6 +142,7 @@ class BatchMatrices:
         name, found = self._get_name(slot), self._found_matrices.get(slot.item, [])
         for matrix in found:
             if matrix.name == name:
+                slot.item.verify_key()
                 found.remove(matrix)
                 return matrix
         # A killed run's commit may have arrived after this run listed the matrices.
@@ -157,7 +158,7 @@ class BatchMatrices:
                 overwrite=overwrite,
                 public=item.options["public"],
                 ttl_s=LIFETIME_S,
-                check_source=item.check_unchanged,
+                check_source=item.verify_key,
             )
         self.uploaded_sizes.append(get_stored_size(matrix))
         return matrix

@@ -48,9 +48,9 @@ class Pack(Input):
         self.size_bytes = 8 * layout.column_count * stops[-1]
         self._features, self._layout = features, layout
 
-    def check_unchanged(self) -> None:
+    def verify_key(self) -> None:
         for weights in self.models:
-            weights.check_unchanged()
+            weights.verify_key()
 
     def join_models(self, preparer: Preparer) -> UploadSource:
         sources = [preparer.prepare_weights(weights, self._features) for weights in self.models]

@@ -9,9 +9,11 @@ from functools import cached_property
 from typing import Any
 
 from privmm.chunks.manifests import Matrix
-from privmm.client.batch.inputs import Input, InputListing, compute_key
+from privmm.client.batch.inputs import Input, InputKeys, InputListing, compute_key, describe_options
 from privmm.client.batch.options import BatchOptions
 from privmm.client.formats import PathOrUrl, parse_location
+from privmm.client.formats.parallel import map_in_threads
+from privmm.client.formats.provenance import MAX_FILE_NAME_BYTES
 from privmm.client.scoring.options import ScoringOptions
 from privmm.client.scoring.read_settings import apply_read_settings
 from privmm.errors import InvalidInputError
@@ -22,7 +24,6 @@ GROUP_BYTES = 1 << 30
 an earlier group's jobs."""
 _DEFAULT_WINDOW = 3
 """One group is computed, the shares of the next are sent, and a third is uploaded over the busy links."""
-_MAX_FILE_NAME_BYTES = 255
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -46,9 +47,11 @@ class Product:
         return compute_key(self.features.key, self.weights.key, *self.scoring.list_job_settings())
 
     @property
-    def output_key(self) -> str:
-        settings = self.scoring.list_job_settings()
-        return compute_key(self.features.key, self.weights.key, self.scoring.as_float, *settings)
+    def output_keys(self) -> InputKeys:
+        """Each joins the inputs' keys of its kind with the options."""
+        settings = (self.scoring.as_float, *self.scoring.list_job_settings())
+        pairs = zip(self.features.get_keys(), self.weights.get_keys(), strict=True)
+        return InputKeys(*(compute_key(*pair, *settings) for pair in pairs))
 
 
 def count_products_per_job(products: Sequence[Product]) -> float:
@@ -106,19 +109,27 @@ class BatchPlan:
         own_weights = set(self.weights[self.part_index :: self.part_count])
         self.products = [product for product in all_products if product.weights in own_weights]
         """This part's."""
+        self.other_products = [product for product in all_products if product.weights not in own_weights]
         self.output_names = {product.output_name for product in all_products}
         self.product_count = len(all_products)
         self.product_counts = Counter(product.features for product in all_products)
         """Of all parts, by left factor."""
         names = sorted(product.names for product in all_products)
-        self.shared_id = compute_key(names, self.part_count, options.name, scoring.describe_settings())[:12]
-        """Identifies a batch in parts by what is the same on every machine."""
+        sides = [describe_options(item) for item in (scoring.features_options, scoring.weights_options)]
+        settings = (scoring.as_float, sides, scoring.list_job_settings())
+        self.shared_id = compute_key(names, self.part_count, options.name, settings)[:12]
+        """A key of what is the same on every machine. Other batches may have it too."""
 
     @property
     def name(self) -> str:
         directory = self.output_directory
         default = f"{self.features[0].name} and others" if self.part_count > 1 or not directory else directory
         return (self.options.name or str(default).encode(errors="replace").decode())[-MAX_NAME_LENGTH:]
+
+    def compute_keys(self) -> None:
+        """Call it before any other read, so that `Input.verify_key` detects a change after that read."""
+        for inputs in (self.weights, self.features):  # Reading features may read the weights' row IDs.
+            list(map_in_threads(Input.get_keys, inputs))
 
     def fit_window(self, products: Sequence[Product], free_bytes: float) -> None:
         """Reduce the default window by one group, unless its inputs take at most half of `free_bytes`."""
@@ -167,9 +178,9 @@ class BatchPlan:
             ]
             raise InvalidInputError(f"{' and '.join(pairs)} would both be written to {name}: rename an input")
         name = max((product.output_name for product in products), key=lambda item: len(os.fsencode(item)))
-        if directory and len(os.fsencode(name)) > _MAX_FILE_NAME_BYTES:
+        if directory and len(os.fsencode(name)) > MAX_FILE_NAME_BYTES:
             raise InvalidInputError(
-                f"the output name {name} exceeds {_MAX_FILE_NAME_BYTES} bytes: rename an input"
+                f"the output name {name} exceeds {MAX_FILE_NAME_BYTES} bytes: rename an input"
             )
 
     @cached_property

@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 
 from privmm.client.batch.delivery import Delivery
+from privmm.client.batch.identity import create_identity
 from privmm.client.batch.inputs import compute_key
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan, Product
@@ -28,6 +29,7 @@ from privmm.protocol.batch_api import (
     PART_LEASE_S,
     BatchStatus,
     FailureCause,
+    PartIdentity,
     PartProgress,
     PartReport,
     ProductOutcome,
@@ -66,6 +68,8 @@ class PartReporter:
             rejected_input_count=len(plan.input_failures),
             rejected_inputs=list(map(_truncate_text, sorted(plan.input_failures)[:MAX_EXAMPLE_COUNT])),
         )
+        self._identity: PartIdentity | None = None
+        self._batch_id, self._is_joining = ledger.batch_id, plan.part_count > 1
         self._lock = threading.Lock()
         self._send_lock = asyncio.Lock()
         """The cluster drops a report that a later one has overtaken, and its page with it."""
@@ -98,8 +102,9 @@ class PartReporter:
                     self.send_report()
 
         self._ledger.record_report_key(None)
+        self._identity = create_identity(self._plan)  # Its input_age_s is relative to the first report.
         try:
-            self.send_report()
+            self._ledger.record_batch_id(self.send_report().id)
             threading.Thread(target=report_periodically, name="privmm-batch-report", daemon=True).start()
             yield
         except BaseException:
@@ -116,10 +121,10 @@ class PartReporter:
 
     async def _send_changes(self) -> BatchStatus:
         """Send the progress with each page that has changed, or once without a page."""
-        path = create_path("batches", self._ledger.batch_id)
         async with self._send_lock:
             page_indexes: list[int | None] = [*self._count_outcomes()]
             for page_index in page_indexes or [None]:
+                path = create_path("batches", self._batch_id)
                 try:
                     status: BatchStatus = await self._connection.transport.request(
                         "PUT", path, BatchStatus, self._create_report(page_index)
@@ -128,6 +133,7 @@ class PartReporter:
                     if page_index is not None:
                         self._changed_page_indexes.add(page_index)
                     raise
+                self._batch_id, self._is_joining = status.id, False
         return status
 
     def _count_outcomes(self) -> list[int]:
@@ -162,6 +168,8 @@ class PartReporter:
             product_count=plan.product_count,
             progress=progress,
             page=page,
+            identity=self._identity,
+            is_joining=self._is_joining,
         )
 
     def _get_outcome(self, product: Product) -> ProductOutcome:

@@ -37,11 +37,12 @@ Connector = Callable[[bool], AbstractContextManager["Client"]]
 def run_batch(plan: BatchPlan, connect: Connector) -> BatchSummary:
     started_at, initial_cpu_s = time.monotonic(), time.process_time()
     with open_ledger(plan) as ledger:
+        plan.compute_keys()
         run = _Run(plan, ledger)
-        if run.missing or ledger.has_cluster_data or plan.part_count > 1:
-            with connect(bool(run.missing)) as client:
+        if run.missing:
+            with connect(True) as client:
                 run.compute_missing(client)
-        elif ledger.report_key != compute_report_key(plan):
+        elif ledger.has_cluster_data or plan.part_count > 1 or ledger.report_key != compute_report_key(plan):
             run.update_cluster_status(connect)
         summary = run.summarize_outputs()
     summary.elapsed_s, summary.client_cpu_s = (
@@ -133,7 +134,7 @@ class _Run:
 
     def summarize_outputs(self) -> BatchSummary:
         ledger, summary = self._ledger, self._summary
-        summary.stale_paths = self._list_stale_paths()
+        summary.batch_id, summary.stale_paths = ledger.batch_id, self._list_stale_paths()
         if complete := ledger.records:
             summary.error_bound = max(record.error_bound for record in complete.values())
             summary.fractional_bits = max(record.fractional_bits for record in complete.values())
@@ -147,8 +148,11 @@ class _Run:
         return summary
 
     def _list_stale_paths(self) -> list[str]:
-        """The outputs of other parts are left to those parts."""
+        """A product of another part counts too: that part may not run, or may write to another directory."""
         plan, current_names = self._plan, self._plan.output_names - self._summary.failures.keys()
+        current_names -= {
+            item.output_name for item in self._ledger.list_outdated_products(plan.other_products)
+        }
         return [
             str(location)
             for location in (plan.output_directory.list_children() if plan.output_directory else [])

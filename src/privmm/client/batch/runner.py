@@ -1,5 +1,6 @@
 """Uploads, submits and delivers the missing products of a batch, with the three stages overlapped."""
 
+import functools
 import itertools
 import threading
 from collections import Counter
@@ -12,7 +13,7 @@ from privmm.chunks.manifests import Matrix
 from privmm.client.batch.budget import MAX_HELD_JOB_COUNT, JobBudget
 from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.delivery import Deliverer, Delivery
-from privmm.client.batch.inputs import Input, compute_key
+from privmm.client.batch.inputs import FileInput, Input, compute_key
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.matrices import LIFETIME_S, BatchMatrices, Slot, create_name
 from privmm.client.batch.packs import PackedProduct
@@ -70,7 +71,7 @@ class BatchRunner:
         self._order_checker = order_checker
         self._budget = JobBudget()
         self._deliverer = Deliverer(client, plan, ledger, matrices.preparer, self._budget)
-        self._consumer = Consumer(f"{ledger.batch_id}-{plan.part_index}", result_limit_bytes)
+        self._consumer = Consumer(f"{ledger.id}-{plan.part_index}", result_limit_bytes)
         self._stream = BlockStream(client._connection, client.config, self._consumer.id)
         self._streams = ThreadPoolExecutor(MAX_HELD_JOB_COUNT)
         """No job with a block waits for a thread, because that block can keep another from being computed."""
@@ -135,15 +136,30 @@ class BatchRunner:
         if self._ledger.is_new:  # After a finished run, a restored backup can bring its jobs back.
             return jobs
         products_by_id = {self._get_job_id(product): product for product in products}
+        verify_key = functools.cache(lambda item, variant: item.verify_key())
         for job in self._client.list_jobs():
             product = products_by_id.get(job.id)
-            is_usable = job.info.state not in ("failed", "cancelled") and job.info.is_checked
-            if product and is_usable and not job.info.is_delivered:
+            if product and self._can_adopt_job(job, product, verify_key):
                 jobs[product] = job
                 self._budget.add_existing()
             elif job.id.startswith(self._ledger.name_prefix):
                 self._client.delete(job)
         return jobs
+
+    def _can_adopt_job(self, job: Job, product: Product, verify_key: Callable[[Input, str], None]) -> bool:
+        """Its scores also depend on what this run reads: the offsets, and the column names of a pack."""
+        info, preparer = job.info, self._matrices.preparer
+        if info.state in ("failed", "cancelled") or not info.is_checked or info.is_delivered:
+            return False
+        try:
+            variant = preparer.get_variant(product.features)  # Computes the offsets.
+            for item in product.inputs:
+                verify_key(item, variant)
+        except InvalidInputError:
+            return False
+        # The other inputs decide the mode, and only one that scales every input has offsets.
+        may_be_centred = info.is_scaled and not any(item.declared_bits for item in product.inputs)
+        return preparer.mode.scales_every_input or not may_be_centred
 
     def _run_group(
         self, index: int, unsubmitted: Sequence[Product], adoption: Future[None], previous: _Turn, turn: _Turn
@@ -201,7 +217,8 @@ class BatchRunner:
                 return
             features, weights = self._get_pair(product)
             # Two arrays have no names to compare, so their sources are not opened again.
-            if features.column_labels or weights.row_labels or matrices.preparer.is_active:
+            is_table = isinstance(product.features, FileInput) or hasattr(product.features.source, "columns")
+            if is_table or features.column_labels or weights.row_labels or matrices.preparer.is_active:
                 self._order_checker.check_pair(*product.inputs)
 
         products = self._select_valid(products, find_slots)

@@ -4,7 +4,6 @@ A shared matrix is named by a digest of its input's content, so a part uses anot
 copy is the same. The reports of the parts only save work: a part uploads again whatever it finds missing.
 """
 
-import contextlib
 import re
 import threading
 import time
@@ -45,7 +44,7 @@ class SharedMatrices(BatchMatrices):
         super().__init__(client, plan, ledger, preparer)
         self._reporter = reporter
         self._spare_bytes = spare_bytes
-        self._prefix = f"batch-{plan.shared_id}-"
+        self._prefix = f"batch-{ledger.batch_id}-"
         self._uploaders = {item: index % plan.part_count for index, item in enumerate(plan.features)}
         self._group_indexes = {
             item: index for index, group in enumerate(plan.groups) for item in group.features
@@ -55,16 +54,13 @@ class SharedMatrices(BatchMatrices):
         self._lock = threading.Lock()
 
     def wait_for_window(self, group_index: int) -> None:
-        for item in self._plan.groups[group_index].features:
-            with contextlib.suppress(InvalidInputError):
-                self._ledger.get_portable_key(item)  # Reads the input while the slowest part catches up.
         window = self._plan.window
         if group_index >= window:
             while any(
                 part.progress.group_index + window <= group_index for part in self._list_running_parts()
             ):
                 time.sleep(POLL_PERIOD_S)
-            self._delete_released_matrices(self._client.get_batch_status(self._plan.shared_id))
+            self._delete_released_matrices(self._client.get_batch_status(self._ledger.batch_id))
 
     def sort_uploads(self, slots: Iterable[Slot]) -> list[Slot]:
         return sorted(slots, key=lambda slot: self._uploaders.get(slot.item) != self._plan.part_index)
@@ -80,7 +76,7 @@ class SharedMatrices(BatchMatrices):
     def _obtain_matrix(self, slot: Slot) -> Matrix:
         if (item := slot.item) not in self._uploaders:
             return super()._obtain_matrix(slot)
-        key = compute_key(item.name, slot.variant, self._ledger.get_portable_key(item))
+        key = compute_key(item.name, slot.variant, item.get_keys().portable or item.key)
         name = create_name(self._prefix, item.name, f"{key}-{self._group_indexes[item]}")
         takeover_at = time.monotonic() + TAKEOVER_DELAY_S
         while (matrix := self._client.find_matrix(name)) is None:
@@ -96,11 +92,11 @@ class SharedMatrices(BatchMatrices):
                 finally:
                     self._set_claim(key, False)
             time.sleep(POLL_PERIOD_S)
-        item.check_unchanged()  # Otherwise the key may be that of other content.
+        item.verify_key()  # Otherwise the key may be that of other content.
         return matrix
 
     def _list_running_parts(self) -> list[PartStatus]:
-        parts = self._client.get_batch_status(self._plan.shared_id).parts
+        parts = self._client.get_batch_status(self._ledger.batch_id).parts
         return [part for part in parts if part.progress.state == "running"]
 
     def _is_left_to_other_part(self, item: Input, key: str, awaits_uploader: bool) -> bool:

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.formats.locations import PathOrUrl, parse_location
-from privmm.client.formats.provenance import Provenance, get_metadata_location, write_metadata_file
+from privmm.client.formats.provenance import Provenance, open_text_output
 from privmm.client.formats.suffixes import OUTPUT_SUFFIXES, PARQUET_SUFFIXES, get_suffix
 from privmm.errors import InvalidInputError
 
@@ -59,26 +59,22 @@ def write_matrix(
     value_blocks = _check_blocks(blocks, shape, dtype)
     suffix = get_suffix(location)
     provenance = Provenance(0 if as_float else fractional_bits, cohort_name, model_name, error_bound)
-    with location.open_output() as file:
-        if suffix == ".npy":
+    if suffix == ".npy":
+        with location.open_output() as file:
             header = {"descr": dtype.str, "fortran_order": False, "shape": shape}
             np.lib.format.write_array_header_1_0(file, header)
             for block in value_blocks:
                 file.write(block.data)
-            return
-        from privmm.client.formats import table_writers
+        return
+    from privmm.client.formats import table_writers
 
-        labels_of_table = table_writers.TableLabels(shape[1], column_names, row_ids, row_id_name)
-        if suffix in PARQUET_SUFFIXES:
+    labels_of_table = table_writers.TableLabels(shape[1], column_names, row_ids, row_id_name)
+    if suffix in PARQUET_SUFFIXES:
+        with location.open_output() as file:
             table_writers.write_parquet(file, value_blocks, labels_of_table, dtype, provenance)
-            return
-        table_writers.write_text(file, value_blocks, labels_of_table, suffix)
-        # In this order, a crash never leaves fixed-point integers without their metadata file.
-        if provenance.fractional_bits:
-            write_metadata_file(location, provenance, labels_of_table.is_labelled)
-    if not provenance.fractional_bits:
-        with suppress(PermissionError):
-            get_metadata_location(location).delete_file()
+    else:
+        with open_text_output(location, provenance, labels_of_table.is_labelled) as file:
+            table_writers.write_text(file, value_blocks, labels_of_table, suffix)
 
 
 def _check_blocks(

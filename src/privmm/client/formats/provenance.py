@@ -1,16 +1,22 @@
 """What an output says about itself: in Parquet's metadata, or in a file beside a fixed-point CSV."""
 
 import json
-from contextlib import suppress
-from typing import NamedTuple
+import os
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from typing import BinaryIO, NamedTuple
 from urllib.parse import quote
 
 from privmm.client.formats.locations import Location
+from privmm.errors import InvalidInputError
 
 FORMAT_VERSION = "1"
 FRACTIONAL_BITS_KEY = "privmm.fractional_bits"
 METADATA_SUFFIX = "-metadata.json"
 """The name that the W3C's "CSV on the Web" gives to a table's metadata."""
+MAX_FILE_NAME_BYTES = 255
+_INCOMPLETE_KEY = "privmm.incomplete"
+_INCOMPLETE_DESCRIPTION = "A save of this table has not finished, so its scale is unknown. Save it again."
 
 
 class Provenance(NamedTuple):
@@ -37,24 +43,94 @@ class Provenance(NamedTuple):
         }
 
 
-def get_metadata_location(location: Location) -> Location:
-    return location.parent / f"{location.name}{METADATA_SUFFIX}"
+def _get_metadata_location(location: Location) -> Location | None:
+    """Return None if the table's name leaves no room for METADATA_SUFFIX."""
+    name = f"{location.name}{METADATA_SUFFIX}"
+    is_too_long = not location.is_remote and len(os.fsencode(name)) > MAX_FILE_NAME_BYTES
+    return None if is_too_long else location.parent / name
 
 
-def write_metadata_file(location: Location, provenance: Provenance, has_header: bool) -> None:
+def _encode_metadata(location: Location, description: str, notes: dict[str, str], has_header: bool) -> bytes:
     metadata = {
         "@context": "http://www.w3.org/ns/csvw",
         "url": quote(location.name, errors="surrogateescape"),
-        "dc:description": f"The scores are scaled: divide each by 2^{provenance.fractional_bits}.",
+        "dc:description": description,
         "dialect": {"header": has_header, "delimiter": "\t" if ".tsv" in location.name.lower()[-7:] else ","},
-        "notes": [provenance.get_fields()],
+        "notes": [notes],
     }
-    get_metadata_location(location).write_bytes(f"{json.dumps(metadata, indent=2)}\n".encode())
+    return f"{json.dumps(metadata, indent=2)}\n".encode()
+
+
+def read_metadata(location: Location) -> bytes | None:
+    """Return the content of the metadata file of the table at `location`, if it has a readable one."""
+    if metadata_location := _get_metadata_location(location):
+        with suppress(FileNotFoundError, PermissionError):
+            return metadata_location.read_bytes()
+    return None
 
 
 def read_fractional_bits(location: Location) -> int:
     """Return the fractional bits that the metadata file of a text output declares, or else 0."""
-    with suppress(FileNotFoundError, PermissionError, ValueError, LookupError, TypeError):
-        metadata = json.loads(get_metadata_location(location).read_bytes())
-        return int(metadata["notes"][0][FRACTIONAL_BITS_KEY])
-    return 0
+    try:
+        notes = json.loads(read_metadata(location) or b"")["notes"][0]
+        if _INCOMPLETE_KEY not in notes:
+            return int(notes[FRACTIONAL_BITS_KEY])
+    except (ValueError, LookupError, TypeError):
+        return 0
+    raise InvalidInputError(f"Cannot read {location}. {_INCOMPLETE_DESCRIPTION}")
+
+
+@contextmanager
+def open_text_output(location: Location, provenance: Provenance, has_header: bool) -> Iterator[BinaryIO]:
+    """Like `Location.open_output`, but also write the metadata file, or delete it for an unscaled table.
+
+    Two files cannot be replaced atomically. So while a table is replaced, its metadata file declares no
+    scale: a crash then never leaves a table with the scale of another.
+    """
+    if (metadata_location := _get_metadata_location(location)) is None and provenance.fractional_bits:
+        raise InvalidInputError(
+            f"The name of {location}{METADATA_SUFFIX} exceeds {MAX_FILE_NAME_BYTES} bytes. Shorten it."
+        )
+    description = f"The scores are scaled: divide each by 2^{provenance.fractional_bits}."
+    metadata = _encode_metadata(location, description, provenance.get_fields(), has_header)
+    old_metadata = read_metadata(location)
+    if metadata_location is None or old_metadata == (metadata if provenance.fractional_bits else None):
+        with location.open_output() as file:
+            yield file
+        if metadata_location and not provenance.fractional_bits and not location.is_remote:
+            _delete_metadata(metadata_location)  # It may exist and be unreadable.
+        return
+    old_status, is_new_table = None, False
+    with suppress(PermissionError):  # A credential may be allowed to write and not to read.
+        old_status = location.get_status()
+        is_new_table = old_status is None
+    try:
+        with ExitStack() as after_table, location.open_output() as file:
+            yield file
+            file.flush()
+            if is_new_table:
+                metadata_location.write_bytes(metadata)
+            else:
+                # The final content takes its disk space now, and appears after the table.
+                staged_file = after_table.enter_context(metadata_location.open_output())
+                staged_file.write(metadata)
+                staged_file.flush()
+                notes = {_INCOMPLETE_KEY: "true"}
+                metadata_location.write_bytes(
+                    _encode_metadata(location, _INCOMPLETE_DESCRIPTION, notes, has_header)
+                )
+    except BaseException:
+        with suppress(OSError):
+            if location.get_status() == old_status and read_metadata(location) != old_metadata:
+                if old_metadata is None:
+                    metadata_location.delete_file()
+                else:
+                    metadata_location.write_bytes(old_metadata)
+        raise
+    if not provenance.fractional_bits:
+        _delete_metadata(metadata_location)  # If it remains, it declares 0 fractional bits.
+
+
+def _delete_metadata(metadata_location: Location) -> None:
+    with suppress(PermissionError):
+        metadata_location.delete_file()

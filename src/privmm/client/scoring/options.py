@@ -117,10 +117,6 @@ class ScoringOptions:
         }
         return [(name, value) for name, value in settings.items() if value is not None]
 
-    def describe_settings(self) -> object:
-        sides = [sorted(options.items()) for options in (self.features_options, self.weights_options)]
-        return self.as_float, sides, self.list_job_settings()
-
 
 def _get_upload_options(side: str, keywords: Mapping[str, Any]) -> dict[str, Any]:
     reader_options = dict(keywords.get(f"{side}_options") or {})

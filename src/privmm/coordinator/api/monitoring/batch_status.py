@@ -1,5 +1,6 @@
 """The status of a batch, from the last reports of its parts."""
 
+import itertools
 import time
 from collections.abc import Mapping
 
@@ -25,9 +26,19 @@ def _describe_part(record: BatchPartRecord) -> PartStatus:
     return part
 
 
+def _list_parts(catalog: Catalog, batch_id: str) -> list[BatchPartRecord]:
+    parts = catalog.get_group(BatchPartRecord, batch_id).values()
+    return [part for part in parts if not part.is_outdated or is_running(part)]
+
+
+def has_stopped_part(batch: BatchStatus) -> bool:
+    """Return whether the batch needs a rerun to finish, even if other parts still run."""
+    return batch.state == "incomplete" or any(part.progress.state == "interrupted" for part in batch.parts)
+
+
 def describe_batch(catalog: Catalog, batch: BatchRecord) -> BatchStatus:
     """During a restore, a batch may have no part yet."""
-    records = catalog.get_group(BatchPartRecord, batch.id).values()
+    records = _list_parts(catalog, batch.id)
     parts = sorted(map(_describe_part, records), key=lambda part: part.index)
     progresses = [part.progress for part in parts]
     states = [item.state for item in progresses]
@@ -69,17 +80,28 @@ def describe_running_batches(catalog: Catalog) -> list[BatchStatus]:
     return [describe_batch(catalog, batch) for key in batch_ids if (batch := catalog.get(BatchRecord, key))]
 
 
-def find_unresolved_batches(batches: list[BatchStatus]) -> Mapping[str, BatchStatus]:
+def find_unresolved_batches(catalog: Catalog, batches: list[BatchStatus]) -> Mapping[str, BatchStatus]:
     """Return, by ID, those of `describe_batches` that had a failure or stopped in the last day.
 
-    A rerun replaces the reports of its batch. But a batch in parts gets a new ID when an input is added or
-    removed, so a batch is also resolved once later batches have run with all of its ledgers.
+    A rerun replaces the reports of its batch. But it gets a new ID with a new ledger, and in parts also when
+    an input is added or removed. So a batch is also resolved once later batches have run with the ledger or
+    the destination of each of its parts.
     """
-    unresolved, later_ledger_ids, min_updated_at = {}, set[str](), time.time() - PROBLEM_LIFETIME_S
-    for batch in batches:
-        ledger_ids = {part.progress.ledger_id for part in batch.parts}
-        has_problem = batch.failed_count or batch.rejected_input_count or batch.state == "incomplete"
-        if has_problem and batch.updated_at > min_updated_at and not ledger_ids <= later_ledger_ids:
+    unresolved, min_updated_at = {}, time.time() - PROBLEM_LIFETIME_S
+    later_ledger_ids, start_times = set[str](), dict[str, float]()
+
+    def has_rerun(part: BatchPartRecord) -> bool:
+        started_at = start_times.get(part.identity.destination_key, 0.0) if part.identity else 0.0
+        return part.progress.ledger_id in later_ledger_ids or started_at > part.updated_at
+
+    for batch in itertools.takewhile(lambda batch: batch.updated_at > min_updated_at, batches):
+        parts = _list_parts(catalog, batch.id)
+        has_problem = batch.failed_count or batch.rejected_input_count or has_stopped_part(batch)
+        if has_problem and not all(map(has_rerun, parts)):
             unresolved[batch.id] = batch
-        later_ledger_ids |= ledger_ids
+        for part in parts:
+            later_ledger_ids.add(part.progress.ledger_id)
+            if part.identity:
+                key = part.identity.destination_key
+                start_times[key] = max(part.started_at, start_times.get(key, 0.0))
     return unresolved

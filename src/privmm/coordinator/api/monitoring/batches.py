@@ -3,8 +3,9 @@
 import time
 from typing import cast
 
-import msgspec
+from msgspec.structs import replace
 
+from privmm.coordinator.api.monitoring.batch_membership import choose_batch_id, is_made_outdated, is_repair
 from privmm.coordinator.api.monitoring.batch_status import (
     describe_batch,
     describe_batches,
@@ -36,10 +37,17 @@ MAX_PRODUCT_LIST_BYTES = 16 << 20
 routes = RouteTable()
 
 
-def _store_report(transaction: Transaction, batch_id: str, report: PartReport, actor: str) -> None:
+def _store_report(transaction: Transaction, batch_id: str, report: PartReport, actor: str) -> str:
+    """Return the ID of the batch that the report belongs to."""
+    if report.is_joining and report.identity:
+        batch_id = choose_batch_id(transaction.catalog, report, report.identity)
     now, progress, name = time.time(), report.progress, f"{batch_id}/{report.part_index}"
     batch = BatchRecord(
-        id=batch_id, name=report.name, part_count=report.part_count, product_count=report.product_count
+        id=batch_id,
+        name=report.name,
+        part_count=report.part_count,
+        product_count=report.product_count,
+        shared_id=report.identity.shared_id if report.identity else None,
     )
     stored = transaction.get(BatchRecord, batch_id)
     if stored is not None and stored.part_count != batch.part_count:
@@ -49,36 +57,37 @@ def _store_report(transaction: Transaction, batch_id: str, report: PartReport, a
     previous = transaction.get(BatchPartRecord, name)
     if previous is not None and previous.progress.run_id == progress.run_id:
         if previous.progress.sequence_number >= progress.sequence_number:
-            return
-        started_at, is_new_attempt = previous.started_at, False
+            return batch_id
+        record, is_new_run = previous, False
     else:
-        started_at = now
-        # The same inputs go to a new output directory, so the other parts' counts are of the past.
-        is_new_attempt = previous is not None and previous.progress.ledger_id != progress.ledger_id
-        is_new_attempt = is_new_attempt and previous is not None and previous.progress.state == "finished"
-    if is_new_attempt or progress.claimed_keys:
+        record, is_new_run = (
+            BatchPartRecord(
+                index=report.part_index,
+                started_at=now,
+                updated_at=now,
+                progress=progress,
+                identity=report.identity,
+                is_repair=is_repair(previous, report),
+            ),
+            True,
+        )
+    if is_new_run or progress.claimed_keys:
         for index in set(range(report.part_count)) - {report.part_index}:
-            if (other := transaction.get(BatchPartRecord, f"{batch_id}/{index}")) is None:
+            other_name = f"{batch_id}/{index}"
+            if (other := transaction.get(BatchPartRecord, other_name)) is None:
                 continue
             if is_running(other):
                 keys = [key for key in progress.claimed_keys if key not in other.progress.claimed_keys]
-                progress = msgspec.structs.replace(progress, claimed_keys=keys)
-            elif is_new_attempt:
-                transaction.delete(BatchPartRecord, f"{batch_id}/{index}")
-    record = BatchPartRecord(
-        index=report.part_index,
-        started_at=started_at,
-        updated_at=now,
-        progress=progress,
-        actor=actor,
-        is_redacted=True,
-    )
-    transaction.put(name, record)
+                progress = replace(progress, claimed_keys=keys)
+            if is_new_run and not other.is_outdated and is_made_outdated(other, previous, report):
+                transaction.put(other_name, replace(other, is_outdated=True))
+    transaction.put(name, replace(record, updated_at=now, progress=progress, actor=actor, is_redacted=True))
     if report.page:
         page = ProductPageRecord.encode_page(progress.run_id, report.page)
         if len(page.products) > MAX_MANIFEST_BYTES:
             raise InvalidInputError(f"the compressed page exceeds {MAX_MANIFEST_BYTES} bytes")
         transaction.put(f"{batch_id}/{report.part_index:02}/{report.page.index:04}", page)
+    return batch_id
 
 
 def _find_obsolete_records(catalog: Catalog) -> list[RecordKey]:
@@ -91,7 +100,7 @@ def _find_obsolete_records(catalog: Catalog) -> list[RecordKey]:
     if len(catalog.get_all(BatchRecord)) <= MAX_BATCH_COUNT and size_bytes <= MAX_PRODUCT_LIST_BYTES:
         return []
     batches = describe_batches(catalog)
-    unresolved = find_unresolved_batches(batches)
+    unresolved = find_unresolved_batches(catalog, batches)
     if not (ended := [batch for batch in batches[1:] if batch.state != "running"]):
         return []
     oldest = min(ended, key=lambda batch: (batch.id in unresolved, batch.updated_at))
@@ -110,8 +119,10 @@ async def report_part(call: Call, batch_id: str, body: PartReport) -> BatchStatu
     """Store the progress of one part of a batch, and return that of all parts."""
     if "/" in batch_id or body.part_index >= body.part_count:
         raise InvalidInputError("batch_id must have no slash, and part_index must be below part_count")
+    if body.identity and (len(body.identity.input_keys) != body.part_count or "/" in body.identity.shared_id):
+        raise InvalidInputError("identity must have part_count input_keys, and a shared_id with no slash")
     catalog = call.api.catalog
-    await call.commit(lambda transaction: _store_report(transaction, batch_id, body, call.actor))
+    batch_id = await call.commit(lambda transaction: _store_report(transaction, batch_id, body, call.actor))
     status = require_batch(catalog, batch_id)
     if body.progress.sequence_number == 1 or body.progress.state != "running":
         while (keys := _find_obsolete_records(catalog)) and await delete_records(catalog, keys):

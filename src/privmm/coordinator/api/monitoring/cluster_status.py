@@ -10,7 +10,11 @@ from msgspec.structs import asdict, replace
 
 from privmm.coordinator.api.housekeeping import record_seen_nodes
 from privmm.coordinator.api.matrices import list_visible_matrices
-from privmm.coordinator.api.monitoring.batch_status import describe_batches, find_unresolved_batches
+from privmm.coordinator.api.monitoring.batch_status import (
+    describe_batches,
+    find_unresolved_batches,
+    has_stopped_part,
+)
 from privmm.coordinator.api.routing import ApiState, project_record
 from privmm.coordinator.control.maintenance import get_replication_status
 from privmm.coordinator.reports import (
@@ -183,11 +187,13 @@ def _list_batches(
     ended = [batch for batch in batches if batch.parts and batch.state != "running"]
     unresolved = [batch for batch in ended if batch.id in unresolved_ids]
     others = [batch for batch in ended if batch.id not in unresolved_ids]
-    rows = []
+    rows, stopped_ids = [], {batch.id for batch in running if has_stopped_part(batch)}
     for batch in project_record(running + unresolved + others[:_ENDED_BATCH_COUNT], list[BatchInfo]):
         progress = min(1.0, (batch.succeeded_count + batch.failed_count) / max(1, batch.product_count))
         estimate = workload.batches.get(batch.id) if batch.state == "running" else None
         estimate = replace(estimate, progress=max(progress, estimate.progress)) if estimate else None
+        if estimate and batch.id in stopped_ids:  # No running part will compute the remaining products.
+            estimate = BatchEstimate(estimate.progress)
         rows.append(BatchRow(**asdict(batch), estimate=estimate or BatchEstimate(progress)))
     return rows
 
@@ -198,6 +204,8 @@ def _find_batch_problems(batch: BatchStatus) -> Iterator[str]:
     if batch.state == "incomplete":
         count = f"{'at least ' * batch.has_silent_part}{batch.succeeded_count:,}"
         yield f"batch {batch.name} stopped with {count} of {batch.product_count:,} products complete"
+    elif indexes := [str(part.index) for part in batch.parts if part.progress.state == "interrupted"]:
+        yield f"batch {batch.name}: part {', '.join(indexes)} of {batch.part_count} has stopped"
     if count_of_files := batch.rejected_input_count:
         yield f"batch {batch.name}: {count_of_files:,} of its input files cannot be scored"
 
@@ -233,7 +241,7 @@ async def read_cluster_status(
         estimates = {key: BatchEstimate(item.progress) for key, item in workload.batches.items()}
         workload = replace(workload, macs_per_second=None, batches=estimates)
     batches = describe_batches(api.catalog)
-    unresolved = find_unresolved_batches(batches)
+    unresolved = find_unresolved_batches(api.catalog, batches)
     return replace(
         status,
         can_run_jobs=outage is None,

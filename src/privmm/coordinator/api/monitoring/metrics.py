@@ -107,7 +107,7 @@ class _ApiCollector(Collector):
     def _collect_work(self, cluster: ClusterStatus) -> Iterator[Metric]:
         """What only the leader knows is absent while none answers, because a count of 0 would be false."""
         batches, workload = describe_batches(self._api.catalog), self._workload
-        unresolved = find_unresolved_batches(batches).values()
+        unresolved = find_unresolved_batches(self._api.catalog, batches).values()
         state_counts = Counter(batch.state for batch in batches)
         yield _create_state_gauge("batches", {state: state_counts[state] for state in get_args(BatchState)})
         failed_at = max((batch.updated_at for batch in batches if batch.failed_count), default=0.0)

@@ -1,0 +1,193 @@
+"""Batches whose inputs have the same names: other sites, other nights, and reruns."""
+
+import os
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from privmm import Client, ClusterUnavailableError, Job
+from tests.waiting import wait_until
+
+WEIGHTS = {"m": np.array([[1], [2]]), "n": np.array([[3], [4]])}
+
+
+@pytest.fixture
+def name(request):
+    """The tests share a cluster, which keeps their batches."""
+    return request.node.name
+
+
+@pytest.fixture
+def run_part(client, name):
+    def run_batch(part, directory="scores", site="cohorts", weights=WEIGHTS, **options):
+        if directory is None:
+            options.setdefault("consumer", lambda product, blocks: list(blocks))
+        summary = client.run_batch(site, weights, directory, part=part, name=name, **options)
+        return client.get_batch_status(summary.batch_id)
+
+    return run_batch
+
+
+def save_cohort(value, site="cohorts"):
+    os.makedirs(site, exist_ok=True)
+    np.save(f"{site}/a.npy", np.full((2, 2), value))
+
+
+def get_outcome(status):
+    return status.state, status.succeeded_count
+
+
+def list_problems(client, name):
+    return [text for text in client.get_cluster_status().batch_problems if name in text]
+
+
+@pytest.mark.parametrize("directory", ["scores", None])
+@pytest.mark.parametrize("first_part", ["0/2", "1/2"])
+def test_part_of_the_previous_night_counts_as_not_started(client, name, run_part, directory, first_part):
+    parts = sorted(["0/2", "1/2"], key=lambda part: part != first_part)
+    save_cohort(1)
+    for part in ("0/2", "1/2"):
+        run_part(part, directory)
+    save_cohort(2)
+    status = run_part(parts[0], directory)
+    assert get_outcome(status) == ("incomplete", 1) and list_problems(client, name)
+    assert len(client.list_products(batch_id=status.id).products) == 1
+    assert get_outcome(run_part(parts[1], directory)) == ("succeeded", 2)
+    assert list_problems(client, name) == client.list_matrices() == []
+
+
+def test_changed_model_outdates_only_its_own_part(run_part):
+    save_cohort(1)
+    run_part("0/2", weights=WEIGHTS | {"m": np.full((2, 1), np.nan)})
+    assert run_part("1/2", weights=WEIGHTS | {"m": np.full((2, 1), np.nan)}).state == "failed"
+    assert get_outcome(run_part("0/2")) == ("succeeded", 2)
+    assert get_outcome(run_part("0/2", weights=WEIGHTS | {"n": -WEIGHTS["n"]})) == ("incomplete", 1)
+
+
+def test_part_does_not_complete_the_batch_of_an_earlier_night(run_part):
+    save_cohort(1)
+    run_part("0/2", "monday")
+    save_cohort(2)
+    assert get_outcome(run_part("1/2", "tuesday")) == ("incomplete", 1)
+    assert get_outcome(run_part("0/2", "tuesday")) == ("succeeded", 2)
+
+
+def test_copies_that_differ_in_their_bytes_form_one_batch_each_night(run_part):
+    for night in range(2):
+        for index, dtype in enumerate([np.int16, np.int32]):
+            save_cohort(dtype(night), f"machine{index}")
+        # The cluster knows the age of an input only to within the latency of a report.
+        wait_until(lambda: time.time() > os.stat("machine1/a.npy").st_ctime + 2)
+        outcomes = [get_outcome(run_part((index, 2), f"out{index}", f"machine{index}")) for index in range(2)]
+        assert outcomes == [("incomplete", 1), ("succeeded", 2)]
+
+
+def test_other_site_leaves_a_failure_in_view(client, name, run_part):
+    for site, value in (("east", np.nan), ("west", 1)):
+        save_cohort(value, site)
+    batch_ids = [
+        run_part(part, f"{site}-scores", site).id for site in ("east", "west") for part in ("0/2", "1/2")
+    ]
+    assert [client.get_batch_status(item).state for item in batch_ids] == ["failed"] * 2 + ["succeeded"] * 2
+    assert list_problems(client, name) == [f"batch {name}: 2 failed, of 2 products"]
+
+
+@pytest.mark.parametrize("tuesday_value", [1, 2])
+def test_night_after_an_interrupted_one_keeps_both_of_its_parts(run_part, monkeypatch, tuesday_value):
+    save_cohort(1)
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(Job, "save", lambda *arguments, **options: 1 / 0)
+        run_part("0/2", "monday")
+    run_part("1/2", "monday")
+    save_cohort(tuesday_value)
+    outcomes = [get_outcome(run_part(part, "tuesday")) for part in ("0/2", "1/2")]
+    assert outcomes == [("incomplete", 1), ("succeeded", 2)]
+
+
+@pytest.mark.parametrize("part", ["0/1", "0/2"])
+def test_concurrent_runs_share_no_consumer_and_no_job(client, run_part, monkeypatch, part):
+    """The two output directories are copies of one."""
+    save_cohort(0)
+    run_part(part, "template")
+    barrier, consumer_ids, submit_pairs = threading.Barrier(2), set(), Client.submit_pairs
+
+    def submit_together(self, pairs, **options):
+        barrier.wait(60)
+        consumer_ids.add(options["consumer"].id)
+        barrier.wait(60)
+        assert len(consumer_ids) == 2
+        return submit_pairs(self, pairs, **options)
+
+    monkeypatch.setattr(Client, "submit_pairs", submit_together)
+    for value, site in enumerate(["east", "west"], 1):
+        save_cohort(value, site)
+        shutil.copytree("template", f"{site}-scores")
+    with ThreadPoolExecutor(2) as executor:
+        statuses = list(executor.map(lambda site: run_part(part, f"{site}-scores", site), ["east", "west"]))
+    assert statuses[0].id != statuses[1].id
+    assert [np.load(f"{site}-scores/a__m.npy")[0, 0] for site in ("east", "west")] == [3, 6]
+
+
+def test_moved_output_directory_keeps_its_batch(run_part):
+    save_cohort(1)
+    batch_id = run_part("0/1").id
+    os.rename("scores", "moved")
+    assert run_part("0/1", "moved").id == batch_id
+
+
+@pytest.mark.parametrize("directory", ["scores", None])
+@pytest.mark.parametrize(("first_count", "second_count"), [(1, 1), (1, 2), (2, 1), (2, 2)])
+def test_repair_with_a_new_ledger_resolves_a_batch(
+    client, name, run_part, directory, first_count, second_count
+):
+    for value, part_count in ((np.nan, first_count), (1, second_count)):
+        shutil.rmtree("scores", ignore_errors=True)
+        save_cohort(value)
+        for index in range(part_count):
+            run_part((index, part_count), directory)
+        assert bool(list_problems(client, name)) == (value != 1)
+
+
+def test_repair_of_one_consumer_keeps_the_other_part(run_part):
+    save_cohort(1)
+    with pytest.raises(ZeroDivisionError):
+        run_part("0/2", None, consumer=lambda product, blocks: 1 / 0)
+    run_part("1/2", None)
+    assert [get_outcome(run_part(part, None)) for part in ("0/2", "1/2")] == [("succeeded", 2)] * 2
+
+
+def test_complete_part_needs_no_cluster(client, name, run_part, monkeypatch):
+    def raise_outage(self):
+        raise ClusterUnavailableError("no coordinator answers")
+
+    save_cohort(1)
+    run_part("0/2", "earlier")
+    batch_id = run_part("0/2").id
+    monkeypatch.setattr(Client, "get_cluster_status", raise_outage)
+    summary = client.run_batch("cohorts", WEIGHTS, "scores", part="0/2", name=name)
+    assert (summary.batch_id, summary.skipped_count) == (batch_id, 1)
+    assert "was not updated" in summary.notices[0]
+
+
+def test_entry_that_cannot_be_listed_fails_alone(client, monkeypatch):
+    save_cohort(1)
+    for path in ("cohorts/denied", "cohorts/empty", "cohorts/table"):
+        os.mkdir(path)
+    for path in ("cohorts/loop.npy", "cohorts/table/loop.parquet"):
+        os.symlink(os.path.basename(path), path)
+    iterate_directory = Path.iterdir
+
+    def deny_listing(path):
+        if path.name == "denied":  # No mode keeps root from listing a directory.
+            raise PermissionError("Permission denied")
+        return iterate_directory(path)
+
+    monkeypatch.setattr(Path, "iterdir", deny_listing)
+    summary = client.run_batch("cohorts", {"m": WEIGHTS["m"]}, "scores")
+    assert summary.computed_count == 1
+    assert sorted(summary.failures) == ["cohorts/denied", "cohorts/empty", "loop__m.npy", "table__m.npy"]

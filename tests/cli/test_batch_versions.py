@@ -1,0 +1,307 @@
+"""The keys of inputs and outputs cover everything that the scores depend on."""
+
+import contextlib
+import http.server
+import json
+import os
+import shutil
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+import h5py
+import numpy as np
+import pandas as pd
+import pytest
+import zarr
+
+from privmm import Job
+from privmm.client.batch import ledger, matrices, runner
+from privmm.client.batch.ledger_store import STORE_NAME
+from privmm.client.formats.locations import FileStatus, LocalLocation
+
+MODEL = {"m": np.array([[1], [10]])}
+VERSIONS = [np.array([[1, 2], [3, 4]]), np.array([[5, 6], [7, 8]])]
+
+
+def check_each_version_is_scored_once(client, publish_cohort):
+    for values in VERSIONS:
+        features = {"a": publish_cohort(values)}
+        for computed_count in (1, 0):
+            summary = client.run_batch(features, MODEL, "scores")
+            assert (summary.computed_count, summary.failures) == (computed_count, {})
+            np.testing.assert_array_equal(np.load("scores/a__m.npy"), values @ MODEL["m"])
+
+
+def interrupt_batch(client, monkeypatch, *inputs, **options):
+    """Leave the batch's jobs on the cluster."""
+
+    def fail_download(*arguments, **options):
+        raise OSError("planted failure")
+
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="planted"):
+        patch.setattr(Job, "save", fail_download)
+        client.run_batch(*inputs, "scores", **options)
+    assert client.list_jobs()
+
+
+@pytest.fixture
+def freeze_input_times(monkeypatch):
+    """A write to a dirty page of a memory map changes no time."""
+    read_status = LocalLocation._read_status
+
+    def read_constant_times(location):
+        status = read_status(location)
+        return status if "scores" in str(location) else FileStatus(location, status.size_bytes, (1, 1))
+
+    monkeypatch.setattr(LocalLocation, "_read_status", read_constant_times)
+
+
+@pytest.fixture
+def site_url():
+    """Serves the working directory with one date, without listings, and `x.npy?night=N` from `N/x.npy`."""
+
+    class Handler(http.server.SimpleHTTPRequestHandler):
+        def translate_path(self, path):
+            name, _, night = path.partition("?night=")
+            return super().translate_path(f"/{night}{name}" if night else name)
+
+        def list_directory(self, path):
+            self.send_error(404)
+
+        def date_time_string(self, timestamp=None):
+            return super().date_time_string(1e9)
+
+        def log_message(self, *arguments):
+            pass
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def test_zarr_array_without_a_listing_is_identified_by_its_values(client, site_url):
+    def publish_cohort(values):
+        zarr.create_array("a.zarr", data=values, overwrite=True)
+        return f"{site_url}/a.zarr"
+
+    check_each_version_is_scored_once(client, publish_cohort)
+
+
+def test_urls_that_differ_only_in_their_query_are_told_apart(client, site_url):
+    def publish_cohort(values):
+        os.mkdir(night := str(values[0, 0]))
+        np.save(f"{night}/a.npy", values)
+        return f"{site_url}/a.npy?night={night}"
+
+    check_each_version_is_scored_once(client, publish_cohort)
+
+
+def test_zarr_array_with_a_dangling_link_is_identified_by_its_values(client):
+    def publish_cohort(values):
+        zarr.create_array("a.zarr", data=values, overwrite=True)
+        os.symlink("absent", "a.zarr/.latest")
+        return "a.zarr"
+
+    check_each_version_is_scored_once(client, publish_cohort)
+
+
+@pytest.mark.parametrize("storage", ["virtual", "external"])
+def test_hdf5_data_in_another_file_is_identified_by_its_values(client, storage):
+    with h5py.File("a.h5", "w") as file:
+        if storage == "virtual":
+            layout = h5py.VirtualLayout((2, 2), np.int64)
+            layout[:] = h5py.VirtualSource("values.h5", "x", (2, 2))
+            file.create_virtual_dataset("x", layout)
+        else:
+            file.create_dataset("x", (2, 2), np.int64, external=[(os.path.abspath("values.bin"), 0, 32)])
+
+    def publish_cohort(values):
+        values.tofile("values.bin")
+        with h5py.File("values.h5", "w") as file:
+            file["x"] = values
+        return "a.h5"
+
+    check_each_version_is_scored_once(client, publish_cohort)
+
+
+def save_large_cohort(last_value):
+    np.save("a.npy", np.vstack([np.zeros((70_000, 2), int), [[last_value, 0]]]))
+
+
+def test_change_past_the_first_mebibyte_needs_no_new_time(client, freeze_input_times):
+    for value in (1, 2):
+        save_large_cohort(value)
+        assert client.run_batch({"a": "a.npy"}, MODEL, "scores").computed_count == 1
+        assert np.load("scores/a__m.npy")[-1, 0] == value
+
+
+@pytest.mark.parametrize("changed_file", ["values", "labels"])
+def test_write_during_an_upload_fails_the_product(client, freeze_input_times, monkeypatch, changed_file):
+    upload_source = matrices.upload_source
+
+    def write_and_upload(connection, source, **options):
+        if source.row_count > 2:
+            save_large_cohort(2) if changed_file == "values" else Path("names.txt").write_text("y\nx\n")
+        return upload_source(connection, source, **options)
+
+    save_large_cohort(1)
+    Path("names.txt").write_text("x\ny\n")
+    monkeypatch.setattr(matrices, "upload_source", write_and_upload)
+    summary = client.run_batch(
+        {"a": "a.npy"}, MODEL, "scores", features_options={"column_names": "names.txt"}
+    )
+    assert "changed while" in summary.failures["a__m.npy"]
+
+
+def test_record_with_a_prefix_key_is_migrated(client, freeze_input_times, monkeypatch):
+    """Build 6515fbe recorded three fields, and hashed only the first MiB of an input."""
+    record_output = ledger.Ledger.record_output
+
+    def record_in_old_format(self, product, *arguments):
+        record_output(self, product, *arguments)
+        version = ledger._compute_version(product.output_keys.prefix, self._get_status(product))
+        self._unwritten_entries["output/a__m.npy"] = [version, 0.0, 0]
+
+    save_large_cohort(1)
+    with monkeypatch.context() as patch:
+        patch.setattr(ledger.Ledger, "record_output", record_in_old_format)
+        client.run_batch({"a": "a.npy"}, MODEL, "scores")
+    assert client.run_batch({"a": "a.npy"}, MODEL, "scores").skipped_count == 1
+    save_large_cohort(2)
+    assert client.run_batch({"a": "a.npy"}, MODEL, "scores").computed_count == 1
+
+
+def test_change_that_rounding_removes_is_a_new_version(client):
+    def run_batch(weight):
+        weights = {"m": np.full((2, 1), weight)}
+        return client.run_batch({"a": VERSIONS[0]}, weights, "scores", fractional_bits=2, tolerance=1)
+
+    assert run_batch(0.25).error_bound == 0
+    summary = run_batch(0.3)
+    assert summary.computed_count == 1 and summary.error_bound >= 7 * 0.0499
+    assert run_batch(0.3).skipped_count == 1
+
+
+def test_set_option_has_the_same_keys_in_every_process():
+    program = (
+        "from privmm.client.batch.plan import create_plan\n"
+        "options = {'features_options': {'ignore_columns': set('abcdefgh')}}\n"
+        "plan = create_plan({'a': [[1]]}, {'m': [[1]]}, 'scores', options)\n"
+        "print(plan.shared_id, plan.features[0].key)"
+    )
+    outputs = {
+        subprocess.check_output([sys.executable, "-c", program], env=os.environ | {"PYTHONHASHSEED": seed})
+        for seed in "12"
+    }
+    assert len(outputs) == 1
+
+
+@pytest.mark.parametrize("stage", ["_recover_jobs", "_start_collection"])
+def test_adopted_job_never_gets_the_offsets_of_a_newer_model(client, monkeypatch, stage):
+    """The model changes before or after the rerun adopts the job."""
+    generator = np.random.default_rng(0)
+    features, (old_weights, new_weights) = generator.normal(50, 1, (40, 3)), generator.normal(size=(2, 3, 1))
+    np.save("m.npy", old_weights)
+    inputs, method = ({"a": features}, {"m": "m.npy"}), getattr(runner.BatchRunner, stage)
+    interrupt_batch(client, monkeypatch, *inputs, as_float=True)
+
+    def replace_model(*arguments):
+        np.save("m.npy", new_weights)
+        return method(*arguments)
+
+    monkeypatch.setattr(runner.BatchRunner, stage, replace_model)
+    summary = client.run_batch(*inputs, "scores", as_float=True)
+    if stage == "_recover_jobs":
+        assert "changed while" in summary.failures["a__m.npy"] and not Path("scores/a__m.npy").exists()
+    else:
+        np.testing.assert_allclose(np.load("scores/a__m.npy"), features @ old_weights, rtol=1e-4)
+
+
+@pytest.mark.parametrize("as_float", [True, False])
+def test_rerun_in_exact_mode_replaces_a_scaled_job(client, monkeypatch, as_float):
+    features = {"a": VERSIONS[0]}
+    interrupt_batch(client, monkeypatch, features, MODEL | {"n": np.array([[0.3], [0.7]])}, as_float=True)
+    assert client.run_batch(features, MODEL, "scores", as_float=as_float).failures == {}
+    np.testing.assert_array_equal(np.load("scores/a__m.npy"), VERSIONS[0] @ MODEL["m"])
+
+
+def test_swapped_outputs_of_one_size_and_mtime_are_computed_again(client, monkeypatch):
+    read_status = LocalLocation._read_status
+    monkeypatch.setattr(
+        LocalLocation, "_read_status", lambda path: read_status(path)._replace(version=(1, 1))
+    )
+    features = dict(zip("ab", VERSIONS, strict=True))
+    client.run_batch(features, MODEL, "scores")
+    for source, target in (("a__m", "x"), ("b__m", "a__m"), ("x", "b__m")):
+        os.rename(f"scores/{source}.npy", f"scores/{target}.npy")
+    assert client.run_batch(features, MODEL, "scores").computed_count == 2
+    np.testing.assert_array_equal(np.load("scores/a__m.npy"), VERSIONS[0] @ MODEL["m"])
+
+
+@pytest.mark.parametrize("has_old_record", [False, True])
+@pytest.mark.parametrize("damage", ["edit", "delete"])
+def test_output_with_a_wrong_metadata_file_is_computed_again(client, damage, has_old_record):
+    def run_batch():
+        return client.run_batch({"a": VERSIONS[0]}, MODEL, "scores", format="csv", fractional_bits=3)
+
+    run_batch()
+    if has_old_record:
+        [path] = Path("scores", STORE_NAME).glob("*.json")
+        entries = json.loads(path.read_text())
+        path.write_text(json.dumps(entries | {"output/a__m.csv": entries["output/a__m.csv"][:3]}))
+    path = Path("scores/a__m.csv-metadata.json")
+    metadata = path.read_text()
+    path.write_text(metadata.replace('"3"', '"5"')) if damage == "edit" else path.unlink()
+    assert run_batch().computed_count == 1 and path.read_text() == metadata
+
+
+def test_output_of_a_model_that_moved_to_another_part_is_named(client):
+    for values, names in zip(VERSIONS, ["mn", "lmn"], strict=True):
+        weights = {name: MODEL["m"] * ord(name) for name in names}
+        summaries = [
+            client.run_batch({"a": values}, weights, f"scores{index}", part=(index, 2)) for index in range(2)
+        ]
+    assert [summary.stale_paths for summary in summaries] == [["scores0/a__m.npy"], ["scores1/a__n.npy"]]
+
+
+def test_shared_directory_has_stale_outputs_until_their_part_runs(client):
+    def run_part(index, values):
+        os.makedirs(directory := f"machine{index}", exist_ok=True)
+        np.save(f"{directory}/a.npy", values)
+        weights = {"m": MODEL["m"], "n": -MODEL["m"]}
+        return client.run_batch(directory, weights, "scores", part=(index, 2)).stale_paths
+
+    stale_paths = [run_part(index, values) for values in VERSIONS for index in range(2)]
+    assert stale_paths == [[], [], ["scores/a__n.npy"], []]
+
+
+@pytest.mark.parametrize("side", ["features", "weights"])
+def test_default_names_in_two_orders_never_meet_one_array(client, side):
+    frame = pd.DataFrame(VERSIONS[0])
+    if side == "features":
+        inputs = {"a": frame, "b": frame[[1, 0]]}, MODEL
+    else:
+        for name, order in (("m", [0, 1]), ("n", [1, 0])):
+            frame.loc[order].to_csv(f"{name}.csv", index_label="feature", header=["p", "q"])
+        inputs = {"a": VERSIONS[1]}, {"m": "m.csv", "n": "n.csv"}
+    summary = client.run_batch(*inputs, "scores", match_by_position=True)
+    assert ["in two orders" in cause for cause in summary.failures.values()] == [True, True]
+
+
+def test_cohort_whose_names_were_not_compared_is_not_scored(client, monkeypatch):
+    frame = pd.DataFrame(VERSIONS[0], columns=["x", "y"])
+    frame.to_parquet("b.parquet")
+    frame[["y", "x"]].to_parquet("a.parquet")
+    check_pair = runner.OrderChecker.check_pair
+
+    def check_during_outage(*arguments):
+        with contextlib.ExitStack() as resources:
+            resources.callback(shutil.move, shutil.move("a.parquet", "hidden"), "a.parquet")
+            check_pair(*arguments)
+
+    monkeypatch.setattr(runner.OrderChecker, "check_pair", check_during_outage)
+    summary = client.run_batch({"a": "a.parquet", "b": "b.parquet"}, MODEL, "scores")
+    assert "does not exist" in summary.failures["a__m.npy"]

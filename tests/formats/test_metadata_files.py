@@ -1,0 +1,72 @@
+"""A text output is never seen with the scale of another."""
+
+import contextlib
+import itertools
+import os
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from privmm.client.formats import write_matrix
+from privmm.client.formats.locations import LocalLocation
+from privmm.client.formats.provenance import read_fractional_bits
+from privmm.errors import InvalidInputError
+
+BIT_PAIRS = [(2, 4), (0, 4), (2, 0), (None, 4)]
+"""The fractional bits of the old table, if there is one, and of the new table."""
+
+
+def save_score(path, fractional_bits):
+    if fractional_bits is not None:
+        write_matrix(path, (1, 1), [np.array([[3 << fractional_bits]])], fractional_bits=fractional_bits)
+
+
+def read_score(path):
+    """Return None if there is no table, or if its metadata file declares no scale."""
+    with contextlib.suppress(FileNotFoundError, InvalidInputError):
+        return int(path.read_text()) / 2 ** read_fractional_bits(LocalLocation(path))
+    return None
+
+
+@pytest.mark.parametrize(("old_bits", "new_bits"), BIT_PAIRS)
+def test_no_crash_leaves_a_wrong_scale(tmp_path, monkeypatch, old_bits, new_bits):
+    path, scores, replace = tmp_path / "c.csv", [], Path.replace
+
+    def replace_and_read(source, target):
+        replace(source, target)
+        scores.append(read_score(path))
+
+    save_score(path, old_bits)
+    monkeypatch.setattr(Path, "replace", replace_and_read)
+    save_score(path, new_bits)
+    assert scores and set(scores) <= {3, None} and read_score(path) == 3
+
+
+@pytest.mark.parametrize(("old_bits", "new_bits"), BIT_PAIRS)
+def test_failed_fsync_changes_no_file_or_follows_the_new_table(tmp_path, monkeypatch, old_bits, new_bits):
+    for failing_index in itertools.count():
+        (directory := tmp_path / str(failing_index)).mkdir()
+        save_score(path := directory / "c.csv", old_bits)
+        old_files, indexes = {item: item.read_bytes() for item in directory.iterdir()}, itertools.count()
+
+        def fail_once(descriptor, indexes=indexes, failing_index=failing_index):
+            if next(indexes) == failing_index:
+                raise OSError("planted failure")
+
+        with monkeypatch.context() as patch, contextlib.suppress(OSError):
+            patch.setattr(os, "fsync", fail_once)
+            save_score(path, new_bits)
+            break
+        files = {item: item.read_bytes() for item in directory.iterdir()}
+        if files.get(path) == old_files.get(path):
+            assert files == old_files
+        assert read_score(path) in (3, None)
+    assert failing_index >= 4
+
+
+def test_name_without_room_for_the_metadata_suffix_holds_only_an_unscaled_table(tmp_path):
+    save_score(path := tmp_path / f"{'c' * 246}.csv", 0)
+    with pytest.raises(InvalidInputError, match="exceeds 255 bytes"):
+        save_score(path, 4)
+    assert read_score(path) == 3
