@@ -215,7 +215,7 @@ def test_dropped_columns_may_hold_text(harness, client, columns):
     harness.finishes_jobs = True
     cohort = RAW_COHORT.assign(patient_id=[f"p{row}" for row in COHORT.index], site="north")
     selector = make_column_transformer((preprocessing.StandardScaler(), columns))
-    pipeline = make_pipeline(selector, linear_model.Lasso(alpha=0.5)).fit(cohort, TARGETS["value"])
+    pipeline = make_pipeline(selector, linear_model.Ridge()).fit(cohort, TARGETS["value"])
     assert_same_scores(pipeline, cohort, ["patient_id", "site"])
     weights = privmm.export_weights(pipeline)
     scores = client.multiply(cohort, weights, as_float=True, intercept="intercept", missing_weights="zero")

@@ -116,12 +116,14 @@ def _measure_weights(compute_scores: Callable[[Floats], Floats], feature_count: 
         return np.vstack([compute_scores(rows) for rows in blocks])
 
     intercepts = compute_scores(np.zeros((1, feature_count)))
-    weights = (score_each_feature(_STEP) - intercepts) / _STEP
+    # Both calls sum in the same order, so the weight of an unused feature is exactly 0.
+    negative_scores = score_each_feature(-_STEP)
+    weights = (score_each_feature(_STEP) - negative_scores) / (2 * _STEP)
     rows = np.random.default_rng(0).normal(size=(len(_CHECK_MAGNITUDES), feature_count))
     rows *= _CHECK_MAGNITUDES[:, None]
     rows[::2] = np.rint(rows[::2])
     # Each feature is also checked alone, because the terms of the others could hide a threshold in it.
-    expected = np.vstack([compute_scores(rows), score_each_feature(-_STEP)])
+    expected = np.vstack([compute_scores(rows), negative_scores])
     errors = np.abs(np.vstack([rows @ weights, -_STEP * weights]) + intercepts - expected)
     term_sums = np.vstack([np.abs(rows) @ np.abs(weights), _STEP * np.abs(weights)]) + np.abs(intercepts)
     if not ((errors <= _MAX_RELATIVE_ERROR * term_sums).all() and np.isfinite(term_sums).all()):
