@@ -1,5 +1,6 @@
 """Exact, private, verified matrix multiplication on untrusted workers."""
 
+import concurrent.futures.thread  # noqa: F401  Its import fails once the main thread has returned.
 import importlib
 from typing import TYPE_CHECKING, Any
 

@@ -10,6 +10,7 @@ from typing import Any
 
 import uvloop
 
+from privmm.client.threads import ThreadPool
 from privmm.client.transport import ResultT, Transport
 from privmm.client.watcher import JobWatcher
 from privmm.config import ClientConfig
@@ -24,6 +25,7 @@ class Connection:
     def __init__(self, config: ClientConfig, retry_timeout_s: float) -> None:
         self._loop = uvloop.new_event_loop()
         self._loop.set_exception_handler(log_loop_exception)
+        self._loop.set_default_executor(ThreadPool(min(32, 4 + (os.cpu_count() or 1))))
         self._lock = threading.RLock()
         self._is_closed = False
         self._pid = os.getpid()

@@ -5,7 +5,7 @@ import re
 import secrets
 import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor, as_completed
+from concurrent.futures import as_completed
 from typing import TYPE_CHECKING, NamedTuple
 
 from privmm.chunks.manifests import Matrix
@@ -18,6 +18,7 @@ from privmm.client.scoring.factors import Factor
 from privmm.client.scoring.options import ScoringOptions
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.scoring.read_settings import apply_read_settings
+from privmm.client.threads import ThreadPool
 from privmm.client.transport import create_path
 from privmm.client.upload import UploadSource, upload_source
 from privmm.errors import InvalidInputError, PrivmmError
@@ -111,7 +112,7 @@ def open_temporary_job(
             with explain_errors("features"):
                 check_shapes(*sources.values())
             report_progress = resources.enter_context(open_progress(progress, "Uploading rows"))
-            executor = resources.enter_context(ThreadPoolExecutor(2))
+            executor = resources.enter_context(ThreadPool(2))
             resources.callback(has_failed.set)
             futures = [executor.submit(upload_input, *item) for item in sources.items()]
             for future in as_completed(futures):

@@ -4,8 +4,10 @@ import itertools
 import os
 from collections import deque
 from collections.abc import Callable, Generator, Iterable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import TypeVar
+
+from privmm.client.threads import ThreadPool
 
 _Input = TypeVar("_Input")
 _Output = TypeVar("_Output")
@@ -19,7 +21,7 @@ def map_in_threads(function: Callable[[_Input], _Output], items: Iterable[_Input
         yield from map(function, first_items)
         return
     futures: deque[Future[_Output]] = deque()
-    with ThreadPoolExecutor(_THREAD_COUNT, "privmm-format") as executor:
+    with ThreadPool(_THREAD_COUNT, "privmm-format") as executor:
         for item in itertools.chain(first_items, items):
             futures.append(executor.submit(function, item))
             if len(futures) > _THREAD_COUNT:

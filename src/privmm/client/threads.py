@@ -1,0 +1,81 @@
+"""A thread pool that also serves threads which outlive the main thread.
+
+`concurrent.futures.ThreadPoolExecutor` refuses all work as soon as the main thread has returned, although
+Python still waits for the other threads.
+"""
+
+import threading
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Executor, Future
+from functools import partial
+from typing import Any, ParamSpec, TypeVar
+
+_IDLE_TIMEOUT_S = 0.05
+
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
+
+
+class ThreadPool(Executor):
+    """A thread ends once it has been idle for a moment, so that it does not keep the process alive."""
+
+    def __init__(self, max_thread_count: int, name: str = "privmm") -> None:
+        self._max_thread_count, self._name = max_thread_count, name
+        self._calls: deque[tuple[Future[Any], Callable[[], Any]]] = deque()
+        self._threads: set[threading.Thread] = set()
+        self._idle_count = 0
+        self._is_shut_down = False
+        self._condition = threading.Condition()
+
+    def submit(
+        self,
+        function: Callable[_Parameters, _Result],
+        /,
+        *args: _Parameters.args,
+        **kwargs: _Parameters.kwargs,
+    ) -> Future[_Result]:
+        future = Future[_Result]()
+        with self._condition:
+            if self._is_shut_down:
+                raise RuntimeError("cannot schedule new futures after shutdown")
+            self._calls.append((future, partial(function, *args, **kwargs)))
+            self._condition.notify()
+            if len(self._calls) > self._idle_count and len(self._threads) < self._max_thread_count:
+                thread = threading.Thread(target=self._run_calls, name=self._name, daemon=False)
+                thread.start()
+                self._threads.add(thread)
+        return future
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        with self._condition:
+            self._is_shut_down, threads = True, list(self._threads)
+            cancelled = [self._calls.popleft()[0] for _ in range(len(self._calls) * cancel_futures)]
+            self._condition.notify_all()
+        for future in cancelled:
+            future.cancel()
+        for thread in threads if wait else ():
+            thread.join()
+
+    def _run_calls(self) -> None:
+        while call := self._wait_for_call():
+            _run_call(*call)
+            del call  # Its arguments may be large.
+
+    def _wait_for_call(self) -> tuple[Future[Any], Callable[[], Any]] | None:
+        with self._condition:
+            self._idle_count += 1
+            self._condition.wait_for(lambda: self._calls or self._is_shut_down, _IDLE_TIMEOUT_S)
+            self._idle_count -= 1
+            if self._calls:
+                return self._calls.popleft()
+            self._threads.remove(threading.current_thread())
+            return None
+
+
+def _run_call(future: Future[Any], function: Callable[[], Any]) -> None:
+    if future.set_running_or_notify_cancel():
+        try:
+            future.set_result(function())
+        except BaseException as error:
+            future.set_exception(error)

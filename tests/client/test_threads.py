@@ -1,0 +1,52 @@
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from privmm.client.threads import ThreadPool
+from privmm.config import save_config
+
+SCRIPT = """
+import sys, threading
+import numpy as np
+import privmm
+
+def score_cohort():
+    threading.main_thread().join()
+    with privmm.Client.from_file(sys.argv[1]) as client:
+        {statement}
+
+features, weights = np.full((40_000, 8), 0.5), np.ones((8, 8))
+threading.Thread(target=score_cohort).start()
+"""
+STATEMENTS = {
+    "multiply": "print(client.multiply(features, weights, as_float=True).sum())",
+}
+
+
+@pytest.mark.parametrize("call", STATEMENTS)
+def test_thread_can_score_after_the_main_thread_has_returned(harness, client, tmp_path, call):
+    harness.finishes_jobs = True
+    save_config(tmp_path / "client.toml", client.config)
+    command = [sys.executable, "-c", SCRIPT.format(statement=STATEMENTS[call]), tmp_path / "client.toml"]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=120)
+    assert (result.stdout, result.stderr) == (f"{40_000 * 8 * 4.0}\n", "")
+
+
+def test_pool_runs_as_many_calls_at_once_as_it_has_threads():
+    barrier, is_released = threading.Barrier(4, timeout=60), threading.Event()
+
+    def wait_for_others():
+        barrier.wait()
+        return is_released.wait(60)
+
+    with ThreadPool(3) as pool:
+        assert isinstance(pool.submit(divmod, 1, 0).exception(), ZeroDivisionError)
+        futures, queued = [pool.submit(wait_for_others) for _ in range(3)], pool.submit(int)
+        barrier.wait()
+        pool.shutdown(wait=False, cancel_futures=True)
+        is_released.set()
+    assert queued.cancelled() and all(future.result(0) for future in futures)
+    with pytest.raises(RuntimeError, match="after shutdown"):
+        pool.submit(int)
