@@ -186,8 +186,7 @@ async def cancel_job(call: Call, job_id: str, query: RunQuery) -> JobInfo:
 async def get_label_manifest(call: Call, job_id: str, query: RunQuery) -> Manifest:
     """List the chunks of a job's labels alone, which a consumer needs before the job has ended."""
     catalog = call.api.catalog
-    if not _find_job(Transaction(catalog), job_id, query):
-        await catalog.synchronize()
+    await catalog.synchronize()
     return await _create_manifest(call, require_job(Transaction(catalog), job_id, query), ())
 
 

@@ -203,7 +203,18 @@ def _store_matrix(
     transaction.put(matrix_id, record)
     if body.name is not None:
         transaction.put(body.name, MatrixNameRecord(matrix_id=matrix_id))
+    # Each attempt of a .npy upload has its own matrix ID, so a retry needs this record to find the matrix.
+    if call.request.method == "PUT" and (attempt := call.get_attempt()):
+        request = RequestRecord(expires_at=attempt.expires_at, matrix_id=matrix_id)
+        transaction.put(f"{attempt.request_id}-matrix", request)
     return record
+
+
+def find_committed_matrix(call: Call) -> MatrixRecord | None:
+    """Return the matrix that an attempt of this .npy upload has stored, unless it was deleted since."""
+    attempt, catalog = call.get_attempt(), call.api.catalog
+    request = catalog.get(RequestRecord, f"{attempt.request_id}-matrix") if attempt else None
+    return find_matrix(Transaction(catalog), request.matrix_id) if request else None
 
 
 @routes.add("POST", COPIES_PATH)

@@ -25,9 +25,9 @@ from privmm.chunks.manifests import (
 from privmm.chunks.transfer import ChunkReceipt
 from privmm.coordinator.api import matrices
 from privmm.coordinator.api.jobs import create_result_manifest, require_job
-from privmm.coordinator.api.routing import MAX_STREAM_COUNT, Call, LimitError, RouteTable
+from privmm.coordinator.api.routing import MAX_STREAM_COUNT, Call, RouteTable, project_record
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
-from privmm.metadata.transactions import Transaction
+from privmm.metadata.transactions import ConflictError, Transaction
 from privmm.npy_header import MAX_HEADER_BYTES, read_npy_header
 from privmm.protocol.api import (
     MAX_DIMENSION,
@@ -50,18 +50,28 @@ routes = RouteTable()
 @asynccontextmanager
 async def _reserve_stream(call: Call) -> AsyncIterator[None]:
     if call.api.stream_slots.locked():
-        raise LimitError(f"a coordinator runs at most {MAX_STREAM_COUNT} .npy transfers at once: retry later")
+        # Unlike a LimitError, this is not recorded as the request's answer, so its ID stays usable.
+        raise web.HTTPTooManyRequests(
+            text=f"a coordinator runs at most {MAX_STREAM_COUNT} .npy transfers at once: retry later"
+        )
     async with call.api.stream_slots:
         yield
+
+
+async def _read_segment(stream: StreamReader, max_size_bytes: int) -> bytes:
+    """Return b"" at the end of the body. A stall is not recorded as the request's answer."""
+    try:
+        return await asyncio.wait_for(stream.read(max_size_bytes), IDLE_TIMEOUT_S)
+    except TimeoutError as error:
+        raise web.HTTPRequestTimeout(text=f"the request body stalled for {IDLE_TIMEOUT_S:g} s") from error
+    except web.RequestPayloadError as error:
+        raise InvalidInputError("the request body is malformed") from error
 
 
 async def _read_exactly(stream: StreamReader, size_bytes: int) -> bytearray:
     data = bytearray()
     while len(data) < size_bytes:
-        try:
-            segment = await asyncio.wait_for(stream.read(size_bytes - len(data)), IDLE_TIMEOUT_S)
-        except (TimeoutError, web.RequestPayloadError) as error:
-            raise InvalidInputError("the request body stalled or is malformed") from error
+        segment = await _read_segment(stream, size_bytes - len(data))
         if not segment:
             raise InvalidInputError("the .npy body is truncated")
         data += segment
@@ -133,7 +143,7 @@ async def _store_body(
         for task in pending:
             task.cancel()
         await asyncio.gather(*pending, return_exceptions=True)
-    if await call.request.content.read(1):
+    if await _read_segment(call.request.content, 1):
         raise InvalidInputError(f"the body is longer than an array of shape {shape} and dtype {dtype}")
     return receipts
 
@@ -141,6 +151,18 @@ async def _store_body(
 @routes.add("PUT", "/v1/matrices/{name}", request_media_type=NPY)
 async def upload_npy(call: Call, name: str, query: NpyUploadQuery) -> Matrix:
     """Store a 2-D bool or integer .npy body as a durable matrix."""
+    try:
+        return await _store_upload(call, name, query)
+    except ConflictError:
+        # An earlier attempt of this request has taken the name, or has fenced this one.
+        if (record := matrices.find_committed_matrix(call)) is None or record.name != name:
+            raise
+    while await _read_segment(call.request.content, SLICE_BYTES):
+        pass  # A caller may read no reply until it has sent its whole body.
+    return project_record(record, Matrix)
+
+
+async def _store_upload(call: Call, name: str, query: NpyUploadQuery) -> Matrix:
     async with _reserve_stream(call):
         shape, is_column_major, dtype = await _read_header(call.request.content)
         dtype_bits = 2 if dtype.kind == "b" else min(64, 8 * dtype.itemsize + (dtype.kind == "u"))
@@ -176,6 +198,11 @@ async def download_npy(call: Call, job_id: str, query: ResultQuery) -> web.Strea
     job = require_job(Transaction(catalog), job_id, RunQuery(run_id))
     if job.refusal:
         raise InvalidInputError(job.refusal.describe())
+    if job.is_scaled:
+        raise InvalidInputError(
+            f"each row and column of job {job.id!r} has its own scale, so its integers are not its scores: "
+            "repeat the multiply or the batch that submitted it"
+        )
     manifest = await create_result_manifest(call, job)
     header = io.BytesIO()
     np.lib.format.write_array_header_1_0(
