@@ -4,6 +4,7 @@ The coordinator applies it to fixed-point inputs at submission, and the client t
 Everything here depends on values, so it stays on the trusted side.
 """
 
+import math
 from collections.abc import Sequence
 
 import msgspec
@@ -16,7 +17,7 @@ Floats = NDArray[np.float64]
 Indexes = NDArray[np.intp]
 
 RELATIVE_LIMIT = 0.99e-3
-"""The default tolerance is 0.1% of a true score or spread. Computed ones are within 1% of those."""
+"""The default tolerance is 0.1% of a true score or spread. The rest covers the error of a computed score."""
 SPREAD_ROW_COUNT = 1024
 _MAX_LISTED_ROW_COUNT = 10
 
@@ -34,6 +35,18 @@ def compute_nonzero_medians(magnitudes: Floats) -> Floats:
 def compute_spreads(scores: Floats) -> Floats:
     """Return each column's median nonzero absolute deviation. No outlier raises it."""
     return compute_nonzero_medians(np.abs(scores - np.median(scores, axis=0)))
+
+
+def bound_spreads(scores: Floats, error_bounds: Floats) -> Floats:
+    """Return a lower bound on `compute_spreads` of the true scores.
+
+    A deviation that may be 0 may also be tiny, which would lower the median. So it counts as tiny.
+    """
+    lows, highs = scores - error_bounds, scores + error_bounds
+    low_medians, high_medians = np.median(lows, axis=0), np.median(highs, axis=0)
+    min_deviations = np.maximum(lows - high_medians, low_medians - highs).clip(math.ulp(0.0))
+    spreads = compute_nonzero_medians(min_deviations * ((highs > low_medians) | (lows < high_medians)))
+    return np.where(spreads > math.ulp(0.0), spreads, 0.0)
 
 
 class Refusal(msgspec.Struct, frozen=True):
@@ -82,7 +95,8 @@ class LimitCheck:
         self._rows: list[Indexes] = []
         self._row_ratios: list[Floats] = []
 
-    def add_rows(self, rows: Indexes, bounds: Floats, limits: Floats) -> None:
+    def add_rows(self, rows: Indexes, bounds: Floats, limits: Floats, columns: Indexes | None = None) -> None:
+        """`columns` are the indexes of the given ones in the product, if it has others too."""
         if not (is_excess := bounds > limits).any():
             return
         # A limit of 0 shows no size, so a bound is taken to be a million times too large for it.
@@ -92,7 +106,8 @@ class LimitCheck:
         if ratios.max() > self.max_ratio:
             index = np.unravel_index(ratios.argmax(), ratios.shape)
             self.max_ratio = float(ratios[index])
-            self._worst = (int(index[1]), float(bounds[index]), float(limits[index]))
+            column = int(index[1] if columns is None else columns[index[1]])
+            self._worst = (column, float(bounds[index]), float(np.broadcast_to(limits, bounds.shape)[index]))
 
     def create_refusal(self, error_bound: float, more_bits: str | None) -> Refusal:
         """`more_bits` names the options that would meet the limits, if any do."""

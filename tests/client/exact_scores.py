@@ -16,10 +16,10 @@ def compute_exact_scores(cohort, model):
 
 
 def assert_within_default_tolerance(scores, exact_scores):
-    """The cohort has at most 1,024 rows, so all count for the spread."""
     errors = np.abs(convert_to_fractions(scores) - exact_scores)
+    sample_rows = np.linspace(0, len(scores) - 1, min(len(scores), 1024)).round().astype(int)
     for column, column_errors in zip(exact_scores.T, errors.T, strict=True):
-        deviations = np.abs(column - statistics.median(column))
+        deviations = np.abs(column[sample_rows] - statistics.median(column[sample_rows]))
         spread = statistics.median([deviation for deviation in deviations if deviation] or [0])
         assert (1000 * column_errors <= np.maximum(np.abs(column), spread)).all()
     return errors.max()

@@ -66,8 +66,7 @@ def test_clean_cohort_is_delivered_beside_bad_ones(client, corruption, bad_names
     cohorts = {name: CORRUPTIONS[corruption](create_site(seed)) for seed, name in enumerate(bad_names)}
     cohorts["b_site"] = create_site(9)
     scores, summary = score_batch(client, cohorts, MODELS, **OPTIONS)
-    assert not [name for name in summary.failures if name.startswith("b_site")]
-    assert len(scores) + len(summary.failures) == len(cohorts) * len(MODELS)
+    assert summary.failures == {} and len(scores) == len(cohorts) * len(MODELS)
     for (cohort, model), values in scores.items():
         exact_scores = compute_exact_scores(cohorts[cohort], MODELS[model])
         assert assert_within_default_tolerance(values, exact_scores) <= summary.error_bound
@@ -103,11 +102,14 @@ def test_one_bad_cell_is_harmless_or_named(client, tmp_path, value, options):
 
 
 @pytest.mark.parametrize("row_count", [500, 5000])
-def test_refusal_names_every_bad_row(client, monkeypatch, row_count):
+def test_bad_rows_are_recomputed_or_with_fewer_bits_named(client, monkeypatch, row_count):
     monkeypatch.setattr("privmm.client.job.MAX_BLOCK_BYTES", 4096)
+    monkeypatch.setattr("privmm.client.scoring.conversion.READ_SIZE_BYTES", 3000)
     cohort = replace_cells(create_site(0, row_count), [3, 77, 499], "ph", [1e12, 1e14, 1e13])
     model = pd.concat([MODELS["acidosis"], MODELS["obesity"]], axis=1).fillna(0)
     scores, summary = score_batch(client, {"a": cohort}, {"b": model}, **OPTIONS)
+    assert_within_default_tolerance(scores["a", "b"], compute_exact_scores(cohort, model))
+    scores, summary = score_batch(client, {"a": cohort}, {"b": model}, precision_bits=23, **OPTIONS)
     [cause] = summary.failures.values()
     assert "row 77 ('P77'), column 1 ('obesity')" in cause and "2 other rows: 499 ('P499'), 3 ('P3')" in cause
     assert scores == {}
@@ -115,11 +117,13 @@ def test_refusal_names_every_bad_row(client, monkeypatch, row_count):
 
 @pytest.mark.parametrize("rows", [slice(None), slice(1, 3)], ids=["all_rows", "rare"])
 @pytest.mark.parametrize("row_count", [50, 5000])
-def test_cancellation_of_large_features_is_refused(client, rows, row_count):
+def test_cancellation_of_large_features_is_recomputed(client, rows, row_count):
     cohort = pd.DataFrame(0.0, range(row_count), ["start", "end"])
     cohort.iloc[rows] = np.random.default_rng(0).uniform(0, 1e15, (row_count, 1))[rows] + [0, 0.5]
+    weights = pd.Series({"start": -1.0, "end": 1.0})
+    assert (client.multiply(cohort, weights, as_float=True)[:, 0] == cohort.end - cohort.start).all()
     with pytest.raises(InvalidInputError, match="above the tolerance"):
-        client.multiply(cohort, pd.Series({"start": -1.0, "end": 1.0}), as_float=True)
+        client.multiply(cohort, weights, as_float=True, tolerance=1e-3)
 
 
 @pytest.mark.parametrize(
@@ -143,24 +147,24 @@ def test_lasso_model_on_rare_codes_is_delivered(client, code_rows, intercept):
 @pytest.mark.parametrize("row_count", [500, 5000], ids=["sampled", "not_sampled"])
 @pytest.mark.parametrize(
     ("codes", "weights"),
-    [([1, 1], [1, -1.0000000001]), ([1, 1.0000000001], [1, -1])],
-    ids=["weights", "codes"],
+    [([1, 1], [1, -1.0000000001]), ([1, 1.0000000001], [1, -1]), ([1, 1], [0.7, -0.7])],
+    ids=["weights", "codes", "exact"],
 )
-def test_cancellation_of_rare_codes_is_refused(client, codes, weights, row_count):
-    """The rounded terms sum to 0, and the true score of -1e-10 is not within 0.1% of that."""
+def test_cancellation_of_rare_codes_is_recomputed(client, codes, weights, row_count):
+    """The rounded terms sum to 0, which is right only if the true terms do."""
     cohort = create_site(0, row_count).assign(first=0.0, second=0.0)
     cohort.loc[["P1", "P2"], ["first", "second"]] = codes
     model = pd.DataFrame({"m": [*weights, 0.0]}, ["first", "second", "intercept"])
-    scores, summary = score_batch(client, {"a": cohort}, {"m": model}, **OPTIONS)
-    assert scores == {}
-    [cause] = summary.failures.values()
-    assert "row 1 ('P1')" in cause and "1 other row: 2 ('P2')" in cause
+    scores, _ = score_batch(client, {"a": cohort}, {"m": model}, **OPTIONS)
+    assert_within_default_tolerance(scores["a", "m"], compute_exact_scores(cohort, model))
+    scores, _ = score_batch(client, {"a": cohort}, {"m": model}, precision_bits=23, **OPTIONS)
+    assert_within_default_tolerance(scores["a", "m"], compute_exact_scores(cohort, model))
 
 
 @pytest.mark.parametrize("model_count", [1, 8], ids=["alone", "packed"])
 def test_mixed_signs_on_rare_codes_are_delivered(client, monkeypatch, model_count):
     """The sample has no code and the models have no intercept, so the tolerance of most scores is 0."""
-    monkeypatch.setattr("privmm.client.scoring.conversion._TILE_ENTRY_COUNT", 1000)
+    monkeypatch.setattr("privmm.client.scoring.conversion.READ_SIZE_BYTES", 8000)
     cohort = create_site(0, 5000).assign(first=0.0, second=0.0)
     cohort.loc[["P1", "P2"], "first"] = cohort.loc[["P2", "P4001"], "second"] = 1
     weights = {"dense": {"bmi": 0.2}, "lasso": {"first": 0.7, "second": -0.3, "intercept": 0}}

@@ -4,8 +4,15 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from privmm import InvalidInputError
 from privmm.client.batch import packs
-from tests.client.exact_scores import assert_within_default_tolerance, compute_exact_scores, score_batch
+from privmm.client.scoring.recomputation import recompute_scores
+from tests.client.exact_scores import (
+    assert_within_default_tolerance,
+    compute_exact_scores,
+    convert_to_fractions,
+    score_batch,
+)
 
 
 class Study:
@@ -59,11 +66,51 @@ class Study:
         return cohorts, {f"{index}{kind}": self.create_model(kind) for index, kind in enumerate(kinds)}
 
 
-@pytest.mark.parametrize("seed", range(30))
-def test_clean_cohorts_are_delivered_and_all_scores_meet_the_tolerance(harness, client, monkeypatch, seed):
-    harness.finishes_jobs = True
+class CancellingStudy(Study):
+    """Adds what no shared scale and no rounded product can settle.
+
+    Pairs of features are equal or nearly so, and weights that are opposite or nearly so cancel them. Models
+    have few features, so none shows which cohort has the right unit. Some cohorts exceed the spread's sample.
+    """
+
+    def create_clean_cohort(self, row_count):
+        cohort = super().create_clean_cohort(1500 if row_count % 16 == 0 else row_count)
+        for first, second in zip(self.names[0::3], self.names[1::3], strict=False):
+            cohort[second] = cohort[first] * self.generator.choice([1, 1, 1 + 1e-10])
+        return cohort
+
+    def create_bad_cohort(self, row_count):
+        max_exponent = self.generator.choice([12, 12, 70])
+        units = 10.0 ** self.generator.integers(-max_exponent, max_exponent, len(self.names))
+        return super().create_bad_cohort(row_count + (row_count % 16 == 0)) * units
+
+    def create_model(self, kind):
+        generator, weights = self.generator, np.zeros(len(self.names) + 1)
+        for index in 3 * generator.integers(len(self.names) // 3, size=generator.integers(1, 3)):
+            weight, ratio = generator.normal(), generator.choice([0, -1, -1.0000000001])
+            weights[index : index + 3] = weight, ratio * weight, generator.choice([0, 1])
+        weights[-1] = generator.choice([0, 0, -1, 1e-9])
+        return pd.DataFrame({kind: weights}, [*self.names, "intercept"])
+
+
+def create_cancelling_batch(seed):
     generator = np.random.default_rng(seed)
-    cohorts, models = Study(generator, generator.choice([4, 12, 40])).create_batch()
+    study = CancellingStudy(generator, generator.choice([3, 6]))
+    if seed % 2:  # Only sparse codes, so that most scores are equal.
+        study.kinds[:], study.scales[:], study.means[:] = 4, 1, 0
+    return study.create_batch()
+
+
+def create_ordinary_batch(seed):
+    generator = np.random.default_rng(seed)
+    return Study(generator, generator.choice([4, 12, 40])).create_batch()
+
+
+@pytest.mark.parametrize("seed", range(30))
+@pytest.mark.parametrize("create_batch", [create_ordinary_batch, create_cancelling_batch])
+def test_every_cohort_is_delivered_within_the_tolerance(harness, client, monkeypatch, create_batch, seed):
+    harness.finishes_jobs = True
+    cohorts, models = create_batch(seed)
     weights_ids, delete = set(), type(client).delete
 
     def record_weights(self, record):
@@ -72,9 +119,7 @@ def test_clean_cohorts_are_delivered_and_all_scores_meet_the_tolerance(harness, 
 
     monkeypatch.setattr(type(client), "delete", record_weights)
     scores, summary = score_batch(client, cohorts, models, intercept="intercept")
-    assert len(scores) + len(summary.failures) == len(cohorts) * len(models)
-    for name, cause in summary.failures.items():
-        assert "bad__" in name and " row " in cause
+    assert summary.failures == {} and len(scores) == len(cohorts) * len(models)
     for (cohort, model), values in scores.items():
         exact_scores = compute_exact_scores(cohorts[cohort], models[model])
         assert assert_within_default_tolerance(values, exact_scores) <= summary.error_bound
@@ -86,3 +131,64 @@ def test_clean_cohorts_are_delivered_and_all_scores_meet_the_tolerance(harness, 
     assert len(weights_ids) == 1
     np.testing.assert_equal(packed_scores, scores)
     assert (packed_summary.failures, packed_summary.error_bound) == (summary.failures, summary.error_bound)
+
+
+@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"precision_bits": 16},
+        {"fractional_bits": 20, "features_fractional_bits": 20},
+        {"fractional_bits": 20},
+    ],
+    ids=["fewer_bits", "fixed_point", "fixed_point_weights"],
+)
+def test_product_that_is_not_recomputed_is_right_or_refused(harness, client, monkeypatch, options, seed):
+    """The coordinator's sample holds the 1,024 rows of the spread, but not the rest of a larger cohort."""
+    harness.finishes_jobs = True
+    for module in ("protocol.api", "coordinator.api.rounding"):
+        monkeypatch.setattr(f"privmm.{module}.count_sample_rows", lambda row_count, *_: min(row_count, 1024))
+    cohorts, models = create_cancelling_batch(2 * seed + 1)
+    cohorts = {name: cohort.round() if len(options) == 1 else cohort for name, cohort in cohorts.items()}
+    cohorts = {name: cohort for name, cohort in cohorts.items() if "clean" in name}
+    scores, summary = score_batch(client, cohorts, models, intercept="intercept", **options)
+    assert len(scores) + len(summary.failures) == len(cohorts) * len(models)
+    assert all("above the tolerance" in cause for cause in summary.failures.values())
+    for (cohort, model), values in scores.items():
+        assert_within_default_tolerance(values, compute_exact_scores(cohorts[cohort], models[model]))
+
+
+def test_extreme_exponents_are_right_or_refused(harness, client):
+    """Only a score that float64 cannot hold may be refused."""
+    harness.finishes_jobs = True
+    generator = np.random.default_rng(0)
+
+    def draw_values(row_count):
+        units = 10.0 ** generator.choice([-320, -290, -150, -40, 0, 40, 99], 3)
+        return generator.normal(size=(row_count, 3)) * units * (generator.random((row_count, 3)) < 0.5)
+
+    for _ in range(60):
+        features, weights = draw_values(9), draw_values(2).T
+        exact_scores = convert_to_fractions(features) @ convert_to_fractions(weights)
+        try:
+            scores = client.multiply(features, weights, as_float=True, precision_bits=24)
+        except InvalidInputError:
+            assert any(0 < abs(score) < 1e-320 for score in exact_scores.flat)
+        else:
+            assert_within_default_tolerance(scores, exact_scores)
+
+
+def test_workers_compute_nearly_all_scores_of_clean_cohorts(harness, client, monkeypatch):
+    harness.finishes_jobs = True
+    study, recomputed_counts = Study(np.random.default_rng(0), 300), []
+
+    def count_recomputed(inputs, scores, bounds, is_selected, limits):
+        recomputed_counts.append(is_selected.sum())
+        recompute_scores(inputs, scores, bounds, is_selected, limits)
+
+    monkeypatch.setattr("privmm.client.scoring.conversion.recompute_scores", count_recomputed)
+    cohorts = {name: study.create_clean_cohort(2000) for name in "ab"}
+    kinds = ["dense", "unstandardised"] + ["lasso"] * 18
+    models = {f"m{index}": study.create_model(kind) for index, kind in enumerate(kinds)}
+    scores, _ = score_batch(client, cohorts, models, intercept="intercept")
+    assert len(scores) == 40 and sum(recomputed_counts) <= 1e-3 * 40 * 2000

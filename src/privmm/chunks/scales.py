@@ -22,6 +22,8 @@ class Scales(msgspec.Struct, frozen=True, kw_only=True):
     """For each column of the weights of centred features: a bound on the error of the integer product."""
     residuals: bytes | None = None
     """For each entry of a small fixed-point matrix: what rounding removed, as an int8 in RESIDUAL_UNIT."""
+    is_exact: bool = False
+    """Of scaled features: whether float64 held all their values before they were centred."""
 
     def get_units(self, count: int) -> Floats:
         if self.exponents is None:

@@ -5,6 +5,7 @@ import math
 import numbers
 import os
 import secrets
+import threading
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Self, Unpack
@@ -40,6 +41,7 @@ from privmm.paths import parse_local_path
 from privmm.protocol.api import (
     DEFAULT_DEADLINE_S,
     MAX_JOB_COUNT,
+    MAX_LARGE_CHECK_COUNT,
     MAX_REQUEST_JOB_COUNT,
     MAX_SAMPLE_ENTRY_COUNT,
     Consumer,
@@ -54,7 +56,9 @@ DEFAULT_RETRY_TIMEOUT_S = 30.0
 _SUBMIT_TIME_PER_JOB_S = 0.001
 _READ_TIME_PER_MATRIX_S = 0.01
 _READ_ENTRIES_PER_S = 2e7
+_SCAN_ENTRIES_PER_S = 2e8
 _CHECK_MACS_PER_S = 1e9
+_MIN_LARGE_CHECK_TIME_S = 0.1
 
 UseCounts = Mapping[Matrix, int] | Mapping[str, int]
 
@@ -62,15 +66,18 @@ UseCounts = Mapping[Matrix, int] | Mapping[str, int]
 def _estimate_submit_time(pairs: Sequence[tuple[Matrix, Matrix]]) -> float:
     """Return the seconds that a healthy coordinator may take. It reads the inputs of rounded pairs."""
     entry_counts: dict[tuple[str, str], int] = {}
+    scanned_counts: dict[str, int] = {}
     mac_count = 0
     for a, b in pairs:
         if a.max_rounding_error or b.max_rounding_error:
             entry_counts["a", a.id] = min(math.prod(a.shape), 4 * MAX_SAMPLE_ENTRY_COUNT)
+            scanned_counts[a.id] = math.prod(a.shape)
             entry_counts["b", b.id] = math.prod(b.shape)
             mac_count += count_sample_rows(*a.shape, b.shape[1]) * math.prod(b.shape)
     read_time_s = sum(
         _READ_TIME_PER_MATRIX_S + count / _READ_ENTRIES_PER_S for count in entry_counts.values()
     )
+    read_time_s += sum(scanned_counts.values()) / _SCAN_ENTRIES_PER_S
     return _SUBMIT_TIME_PER_JOB_S * len(pairs) + read_time_s + mac_count / _CHECK_MACS_PER_S
 
 
@@ -96,6 +103,8 @@ class Client(ClusterOperations):
             )
         self.config = config
         self._connection = Connection(config, check_duration("retry_timeout_s", retry_timeout_s))
+        self._large_submission_slots = threading.Semaphore(MAX_LARGE_CHECK_COUNT)
+        """A coordinator checks no more at once. The others wait here, where no timeout runs."""
         weakref.finalize(self, self._connection.close)
 
     @classmethod
@@ -275,7 +284,11 @@ class Client(ClusterOperations):
             consumer,
         )
         wait_s = _estimate_submit_time(pairs)
-        infos = self._connection.request("POST", create_path("jobs"), list[JobInfo], request, wait_s=wait_s)
+        is_large = wait_s - _SUBMIT_TIME_PER_JOB_S * len(pairs) >= _MIN_LARGE_CHECK_TIME_S
+        with self._large_submission_slots if is_large else contextlib.nullcontext():
+            infos = self._connection.request(
+                "POST", create_path("jobs"), list[JobInfo], request, wait_s=wait_s
+            )
         return [Job(self._connection, info, self) for info in infos]
 
     def multiply(

@@ -5,9 +5,9 @@ import tempfile
 import threading
 import time
 from collections import deque
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import CancelledError, Future
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from typing import Any
 
@@ -19,7 +19,8 @@ from privmm.chunks.manifests import Manifest, read_rows, split_rows
 from privmm.chunks.scales import Scales, read_scales
 from privmm.client.arguments import check_flag
 from privmm.client.connection import Connection
-from privmm.client.formats import PathOrUrl, check_output_path, write_matrix
+from privmm.client.formats import PathOrUrl, check_output_path, parse_location, write_matrix
+from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.suffixes import get_suffix
 from privmm.client.labels import Labels, read_labels
 from privmm.client.progress import Progress, open_progress
@@ -90,8 +91,11 @@ class Job:
         as_float = self._check_as_float(as_float)
         manifest = self._wait_for_manifest(timeout)
         product = self._connection.run(self._read_rows(manifest, (0, self.shape[0])))
-        [scores] = self._convert_blocks(manifest, [product], self._create_converter(manifest, as_float))
-        return scores
+        converter = self._create_converter(manifest, as_float)
+        if converter and converter.needs_spreads:
+            converter.measure_spreads([product])
+        blocks = list(self._convert_blocks(manifest, [product], converter))
+        return blocks[0] if len(blocks) == 1 else np.concatenate([np.empty((0, self.shape[1])), *blocks])
 
     def iterate_blocks(
         self, timeout: float | None = None, *, as_float: bool = False
@@ -99,14 +103,13 @@ class Job:
         """Wait for the job. Then return its product as consecutive row blocks, read ahead."""
         manifest = self._wait_for_manifest(timeout)
         converter = self._create_converter(manifest, self._check_as_float(as_float))
-        blocks = self._convert_blocks(manifest, self._iterate_blocks(manifest), converter)
-        return _hold_blocks(blocks) if self.info.refusal or (converter and converter.may_refuse) else blocks
+        return self._iterate_scores(manifest, converter, withholds_blocks=True)
 
     def iterate_provisional_blocks(self, as_float: bool) -> Generator[NDArray[Any], None, None]:
         """Like `iterate_blocks`, but a ToleranceError comes only after the last block."""
         manifest = self._wait_for_manifest(None)
         converter = self._create_converter(manifest, self._check_as_float(as_float))
-        return self._convert_blocks(manifest, self._iterate_blocks(manifest), converter)
+        return self._iterate_scores(manifest, converter)
 
     def get_labels(self, timeout: float | None = None) -> Labels:
         """Wait for the job, and return the row IDs of a and the column names of b."""
@@ -130,11 +133,14 @@ class Job:
         labels = Labels() if get_suffix(path) == ".npy" else self._read_labels(manifest)
         cohort_name, model_name = names or (self.info.a_name, self.info.b_name)
         converter = self._create_converter(manifest, as_float)
-        with closing(self._iterate_blocks(manifest)) as blocks:
+        # The disk that holds the output has room for its integers.
+        location = parse_location(path)
+        directory = str(location.path.parent) if isinstance(location, LocalLocation) else None
+        with closing(self._iterate_scores(manifest, converter, directory=directory)) as blocks:
             write_matrix(
                 path,
                 self.shape,
-                self._convert_blocks(manifest, blocks, converter),
+                blocks,
                 row_ids=labels.row_ids,
                 row_id_name=labels.row_id_name,
                 column_names=labels.column_names,
@@ -167,15 +173,35 @@ class Job:
         )
         return row_scales, column_scales
 
+    def _iterate_scores(
+        self,
+        manifest: Manifest,
+        converter: ScoreConverter | None,
+        withholds_blocks: bool = False,
+        directory: str | None = None,
+    ) -> Generator[NDArray[Any], None, None]:
+        """A ToleranceError comes after the last block, or with `withholds_blocks` before the first."""
+        with ExitStack() as resources:
+            integers: Iterable[NDArray[Any]] = resources.enter_context(
+                closing(self._iterate_blocks(manifest))
+            )
+            if converter and converter.needs_spreads:  # A streamed product can be read only once.
+                read_integers = _hold_blocks(integers, resources, directory)
+                converter.measure_spreads(read_integers())
+                integers = read_integers()
+            blocks = resources.enter_context(closing(self._convert_blocks(manifest, integers, converter)))
+            may_refuse = self.info.refusal or (converter and converter.may_refuse)
+            yield from _hold_blocks(blocks, resources)() if withholds_blocks and may_refuse else blocks
+
     def _convert_blocks(
         self, manifest: Manifest, blocks: Iterable[NDArray[np.int64]], converter: ScoreConverter | None
     ) -> Generator[NDArray[Any], None, None]:
         """A refused product is read like any other, so that workers cannot tell it apart."""
-        for block in blocks:
-            yield converter.convert_block(block) if converter else block
+        yield from converter.convert_blocks(blocks) if converter else blocks
         if refusal := self.info.refusal or (converter and converter.find_refusal()):
             labels = self._read_labels(manifest)
             raise ToleranceError(refusal.describe(labels.row_ids, labels.column_names))
+        self.info = msgspec.structs.replace(self.info, error_bound=(converter or self.info).error_bound)
 
     def _has_ended(self) -> bool:
         return self._is_deleted or self.info.state not in _UNFINISHED_STATES
@@ -247,13 +273,24 @@ class Job:
 _UNFINISHED_STATES: tuple[JobState, ...] = ("queued", "running")
 
 
-def _hold_blocks(blocks: Generator[NDArray[Any], None, None]) -> Generator[NDArray[Any], None, None]:
-    """Yield no block unless all can be read. The temporary file has no name, so nothing outlives a crash."""
-    with closing(blocks), tempfile.SpooledTemporaryFile(MAX_SPOOL_MEMORY_BYTES) as file:
-        layouts = [(block.shape, block.dtype, file.write(block.tobytes())) for block in blocks]
+def _hold_blocks(
+    blocks: Iterable[NDArray[Any]], resources: ExitStack, directory: str | None = None
+) -> Callable[[], Iterator[NDArray[Any]]]:
+    """Read all `blocks` into a temporary file. It has no name, so nothing outlives a crash."""
+    file = resources.enter_context(tempfile.SpooledTemporaryFile(MAX_SPOOL_MEMORY_BYTES, dir=directory))  # noqa: SIM115
+    layouts = []
+    for block in blocks:
+        file.write(np.ascontiguousarray(block).reshape(-1).data)
+        layouts.append((block.shape, block.dtype))
+
+    def read_blocks() -> Iterator[NDArray[Any]]:
         file.seek(0)
-        for shape, dtype, size_bytes in layouts:
-            yield np.frombuffer(bytearray(file.read(size_bytes)), dtype).reshape(shape)
+        for shape, dtype in layouts:
+            block = np.empty(shape, dtype)
+            file.readinto(block.reshape(-1).data)
+            yield block
+
+    return read_blocks
 
 
 def as_completed(

@@ -40,7 +40,7 @@ class Pairer:
         key = (features or a.id, b.id)
         if key not in self._aligned_ids:
             self._aligned_ids[key] = self._align_weights(a, b)
-        return JobSpecification(a.id, self._aligned_ids[key], job_id)
+        return JobSpecification(a.id, self._aligned_ids[key], job_id, self._match_by_position)
 
     def _align_weights(self, a: Matrix, b: Matrix) -> str:
         """Return the ID of `b`, or of its copy with the order and the names of the features."""

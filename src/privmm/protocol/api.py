@@ -30,6 +30,8 @@ MAX_SAMPLE_ENTRY_COUNT = 1 << 24
 """Of a rounded job, a coordinator multiplies the right factor by a sample of the left one, of this size."""
 ENTRIES_PER_SAMPLED_SCORE = 4
 """A score of that product takes the memory of this many entries."""
+MAX_LARGE_CHECK_COUNT = 2
+"""The submissions with large rounded inputs that a coordinator checks at once."""
 
 MATRIX_ID_PATTERN = r"m-[0-9a-f]{32}"
 REQUEST_ID_HEADER = "Privmm-Request-Id"

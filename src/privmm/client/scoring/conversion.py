@@ -1,18 +1,22 @@
-"""The conversion of an integer product to float64 scores, and the check of those that the client bounds.
+"""The conversion of an integer product to float64 scores, each of which is proven to meet the tolerance.
 
 The coordinator checks a job at submission, unless its features are centred: only the client has the
-unrounded weights that give the centres' scores.
+unrounded weights that give the centres' scores. The client then compares each score's bound with its limit.
+It recomputes a score that fails, or else refuses the product.
 """
 
-import math
-from collections.abc import Callable
-from typing import NamedTuple
+import collections
+from collections.abc import Callable, Generator, Iterable, Iterator
+from contextlib import closing
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from privmm.chunks.scales import BOUND_DTYPE, Scales
+from privmm.client.formats.source import READ_SIZE_BYTES, regroup_rows
 from privmm.client.scoring.feature_scales import EPSILON, Offsets
+from privmm.client.scoring.recomputation import Inputs, recompute_scores, recompute_spreads
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import JobInfo
 from privmm.tolerance import (
@@ -22,13 +26,17 @@ from privmm.tolerance import (
     Indexes,
     LimitCheck,
     Refusal,
+    bound_spreads,
     compute_spreads,
     select_evenly,
 )
 
-_TILE_ENTRY_COUNT = 1 << 17
 _MAX_RELIABLE_RATIO = 100
 """Of a bound to the default tolerance. Beyond it, the scores that set the tolerance may be mostly error."""
+_MIN_WIDTH = 64
+"""Narrower models get blocks of one height, and so share a cached cohort."""
+
+Integers = NDArray[np.signedinteger[Any]]
 
 
 class ScoreSettings(NamedTuple):
@@ -38,116 +46,147 @@ class ScoreSettings(NamedTuple):
     offsets: Offsets | None = None
     suggest_precision: Callable[[float], str | None] = lambda ratio: None
     """Returns the option that divides the error bounds by `ratio`, if one does."""
-    find_cancellable_rows: Callable[[Indexes], NDArray[np.uint8]] | None = None
-    """Returns a bit for each row and given column: whether the score has several nonzero centred terms."""
+    read_inputs: Callable[[int], Generator[Inputs, None, None]] | None = None
+    """Reads the inputs again, in row blocks of the given height. Without it, no score is recomputed."""
+    recomputes_any_score: bool = False
+    """Otherwise only those that lack the proof of a spread, and not precision."""
 
 
 class ScoreConverter:
-    """Serves one pass. Score (i, j) is off by at most row_unit[i] * column_bound[j] + constant_bound[j]."""
+    """Score (i, j) is off by at most row_unit[i] * column_bound[j] + constant_bound[j]."""
 
     def __init__(self, info: JobInfo, rows: Scales, columns: Scales, settings: ScoreSettings) -> None:
-        row_count, _, column_count = info.shape
-        self._settings = settings
-        self._row_units = rows.get_units(row_count)
+        row_count, inner_count, column_count = info.shape
+        self._settings, tolerance = settings, settings.tolerance
+        self._height = 1 + READ_SIZE_BYTES // (8 * max(_MIN_WIDTH, inner_count, column_count))
+        self._row_units = rows.get_units(row_count)[:, None]
         self._column_units = columns.get_units(column_count) * 2.0**-info.fractional_bits
-        self._offsets = None if columns.error_bounds is None else settings.offsets
-        max_row_unit = self._row_units.max(initial=0)
+        self._offsets, self._column_bounds = np.zeros((2, column_count))
+        max_row_unit, is_centred = self._row_units.max(initial=0), columns.error_bounds is not None
         if columns.error_bounds is None:
             conversion_error = info.conversion_error * max_row_unit * self._column_units.max(initial=0)
-            self._column_bounds = np.zeros(column_count)
             self._constant_bounds = np.full(column_count, (info.error_bound or 0.0) + conversion_error)
-        elif self._offsets is None:
+        elif settings.offsets is None:
             raise InvalidInputError(
                 f"job {info.id!r} has centred features, so only its own batch or multiply can give its scores"
             )
         else:
+            self._offsets, offset_bounds, parsing_bounds = settings.offsets
             self._column_bounds = np.frombuffer(columns.error_bounds, BOUND_DTYPE) * self._column_units
-            self._constant_bounds = self._offsets.error_bounds + EPSILON * np.abs(self._offsets.values)
+            self._constant_bounds = offset_bounds + EPSILON * np.abs(self._offsets)
+            self._constant_bounds += parsing_bounds * (not rows.is_exact)
         self._max_bounds = max_row_unit * self._column_bounds + self._constant_bounds
-        is_known = info.error_bound is not None or self._offsets is not None
-        self.error_bound = float(self._max_bounds.max(initial=0)) if is_known else None
-        self._checks_default = self._offsets is not None and settings.tolerance is None and row_count > 0
-        self.may_refuse = self._checks_default or (
-            settings.tolerance is not None and (self.error_bound or 0.0) > settings.tolerance
+        max_bound = min(float(self._max_bounds.max(initial=0)), np.inf if tolerance is None else tolerance)
+        self.error_bound = max_bound if info.error_bound is not None or is_centred else None
+        """Of the scores, unless they are refused. The conversion lowers it if it recomputes the worst."""
+        self.needs_spreads = is_centred and tolerance is None and row_count > 0
+        self._limits = self._apparent_limits = np.full(
+            column_count, np.inf if tolerance is None else tolerance
         )
-        self._converted_row_count = 0
         self._sample_rows = select_evenly(row_count, SPREAD_ROW_COUNT)
-        self._samples: list[Floats] = []
-        self._bitmaps: list[tuple[slice, NDArray[np.uint8]]] = []
-        """For each tile: its rows, which scores miss the tolerance without a spread, and which are 0."""
+        self._check = LimitCheck()
+        self._excess_bounds = np.zeros(column_count)
+        """For each column: the largest bound that exceeds its limit."""
+        self._may_lack_only_spreads = self.needs_spreads
 
-    def convert_block(self, block: NDArray[np.int64]) -> Floats:
-        scores, height = np.empty(block.shape), 1 + _TILE_ENTRY_COUNT // max(1, block.shape[1])
-        for start in range(0, len(block), height):
-            self._convert_tile(block[start : start + height], scores[start : start + height])
-        return scores
+    @property
+    def may_refuse(self) -> bool:
+        return bool((self._max_bounds > self._limits).any())
+
+    def measure_spreads(self, blocks: Iterable[Integers]) -> None:
+        """If `needs_spreads`, call it first, with a pass of its own over the product."""
+        rows, samples, start = self._sample_rows, [np.empty((0, len(self._limits)), np.int64)], 0
+        for block in blocks:
+            samples.append(block[rows[(start <= rows) & (rows < start + len(block))] - start])
+            start += len(block)
+        if len(self._limits):
+            scores = np.concatenate(samples) * self._column_units * self._row_units[rows]
+            self._limits = RELATIVE_LIMIT * bound_spreads(scores, self._compute_bounds(rows))
+            self._apparent_limits = RELATIVE_LIMIT * compute_spreads(scores)
+
+    def convert_blocks(self, blocks: Iterable[Integers]) -> Iterator[Floats]:
+        """The scores are provisional until `find_refusal` has returned None."""
+        rows, max_bound = slice(0, 0), 0.0
+        with closing(_InputCursor(self._settings, self._height)) as cursor:
+            for block in regroup_rows(blocks, self._height) if self.may_refuse else blocks:
+                rows = slice(rows.stop, rows.stop + len(block))
+                scores = block * self._column_units
+                scores *= self._row_units[rows]
+                scores += self._offsets
+                if self.may_refuse:
+                    max_bound = max(max_bound, self._check_scores(cursor, rows, block, scores))
+                yield scores
+            cursor.finish_pass()
+        if self.may_refuse:
+            self.error_bound = max_bound
 
     def find_refusal(self) -> Refusal | None:
         """Call it after the last block."""
-        if not self.may_refuse:
+        if not self._check.max_ratio:
             return None
-        tolerance, max_bounds = self._settings.tolerance, self._max_bounds
-        if tolerance is None:
-            limits = RELATIVE_LIMIT * compute_spreads(np.concatenate(self._samples))
-        else:
-            limits = np.full(len(max_bounds), tolerance)
-        if (max_bounds <= limits).all():
-            return None
-        check = LimitCheck()
-        columns, cancellable_rows = self._examine_zero_products(limits)
-        for rows, bitmaps in self._bitmaps:
-            row_limits = np.tile(limits, (rows.stop - rows.start, 1))
-            if tolerance is None:
-                is_small, is_zero = self._unpack_bitmaps(rows, bitmaps)
-                may_cancel = np.unpackbits(cancellable_rows[rows], axis=1, count=len(columns))
-                is_small[:, columns] &= may_cancel.view(bool) | ~is_zero[:, columns]
-                row_limits[~is_small] = np.inf
-            check.add_rows(np.arange(rows.start, rows.stop), self._compute_bounds(rows), row_limits)
-        if not check.max_ratio:
-            return None
-        is_curable = (self._constant_bounds <= limits / 2).all() and (
-            tolerance is not None or check.max_ratio <= _MAX_RELIABLE_RATIO
+        if self._may_lack_only_spreads and (read_inputs := self._settings.read_inputs):
+            # Such scores are about 0, and the rounded product could not show their column's spread.
+            columns = np.flatnonzero(self._excess_bounds)
+            spreads = recompute_spreads(read_inputs(self._height), self._sample_rows, columns)
+            if (self._excess_bounds[columns] <= RELATIVE_LIMIT * spreads).all():
+                return None
+        is_curable = (
+            not self._settings.recomputes_any_score
+            and (self._constant_bounds <= self._apparent_limits / 2).all()
+            and (not self.needs_spreads or self._check.max_ratio <= _MAX_RELIABLE_RATIO)
         )
-        more_bits = self._settings.suggest_precision(4 * check.max_ratio) if is_curable else None
-        return check.create_refusal(float(max_bounds.max()), more_bits)
+        more_bits = self._settings.suggest_precision(4 * self._check.max_ratio) if is_curable else None
+        return self._check.create_refusal(float(self._max_bounds.max()), more_bits)
 
-    def _examine_zero_products(self, limits: Floats) -> tuple[Indexes, NDArray[np.uint8]]:
-        """Return the columns that have no spread and need `find_cancellable_rows`, and its result.
+    def _compute_bounds(self, rows: slice | Indexes) -> Floats:
+        return np.asarray(self._row_units[rows] * self._column_bounds + self._constant_bounds)
 
-        Rare codes may give no spread. No value is rounded to 0, so an integer product of 0 is exact
-        unless terms cancel, which only the features can show.
+    def _find_unproven(self, scores: Floats, bounds: Floats) -> NDArray[np.bool_]:
+        relative_limits = RELATIVE_LIMIT * np.abs(scores) if self.needs_spreads else 0.0
+        return np.asarray(bounds > np.maximum(self._limits, relative_limits))
+
+    def _check_scores(self, cursor: "_InputCursor", rows: slice, integers: Integers, scores: Floats) -> float:
+        """Replace the `scores` that may miss their limits, and record those that still may.
+
+        Returns the largest bound.
         """
-        columns, find_rows = np.empty(0, np.intp), self._settings.find_cancellable_rows
-        if self._checks_default and self._offsets is not None and not limits.all():
-            has_small_zero = np.zeros(len(limits), bool)
-            for rows, bitmaps in self._bitmaps:
-                is_small_zero = self._unpack_bitmaps(rows, bitmaps).all(axis=0)
-                has_small_zero |= (is_small_zero & (self._compute_bounds(rows) > 0)).any(axis=0)
-            is_offset_precise = self._constant_bounds <= RELATIVE_LIMIT * np.abs(self._offsets.values)
-            columns = np.flatnonzero((limits == 0) & has_small_zero & is_offset_precise)
-        if find_rows is None or not len(columns):
-            return columns[:0], np.empty((len(self._row_units), 0), np.uint8)
-        if len(cancellable_rows := find_rows(columns)) != len(self._row_units):
-            raise InvalidInputError("the features changed while they were read")
-        return columns, cancellable_rows
+        bounds = self._compute_bounds(rows)
+        is_unproven = self._find_unproven(scores, bounds)
+        is_selected = is_unproven & (self._settings.read_inputs is not None)
+        if not self._settings.recomputes_any_score:
+            is_selected &= self.needs_spreads & ((bounds <= self._apparent_limits) | (integers == 0))
+        self._may_lack_only_spreads &= not (is_unproven & ~is_selected).any()
+        if is_selected.any():
+            # A tight absolute tolerance would have every score summed in fractions.
+            fraction_limits = self._limits if self.needs_spreads else np.full_like(self._limits, np.inf)
+            recompute_scores(cursor.read_rows(rows), scores, bounds, is_selected, fraction_limits)
+            is_unproven = self._find_unproven(scores, bounds)
+        excess_bounds = bounds * is_unproven
+        self._excess_bounds = np.maximum(self._excess_bounds, excess_bounds.max(axis=0))
+        limits = np.where(bounds > self._apparent_limits, self._apparent_limits, self._limits)
+        self._check.add_rows(np.arange(rows.start, rows.stop), excess_bounds, limits)
+        return float(bounds.max())
 
-    def _unpack_bitmaps(self, rows: slice, bitmaps: NDArray[np.uint8]) -> NDArray[np.bool_]:
-        shape = 2, rows.stop - rows.start, len(self._column_units)
-        return np.unpackbits(bitmaps, count=math.prod(shape)).reshape(shape).view(bool)
 
-    def _convert_tile(self, integers: NDArray[np.int64], scores: Floats) -> None:
-        rows = slice(self._converted_row_count, self._converted_row_count + len(integers))
-        self._converted_row_count = rows.stop
-        np.multiply(integers, self._column_units, out=scores)
-        scores *= self._row_units[rows, None]
-        if self._checks_default:
-            first, stop = np.searchsorted(self._sample_rows, [rows.start, rows.stop])
-            self._samples.append(scores[self._sample_rows[first:stop] - rows.start])
-        if self._offsets is not None:
-            scores += self._offsets.values
-        if self.may_refuse:
-            is_small = self._compute_bounds(rows) >= RELATIVE_LIMIT * np.abs(scores)
-            self._bitmaps.append((rows, np.packbits([is_small, integers == 0])))
+class _InputCursor:
+    """Opens the inputs for the first block that needs them, and reads on from there."""
 
-    def _compute_bounds(self, rows: slice) -> Floats:
-        return np.asarray(np.outer(self._row_units[rows], self._column_bounds) + self._constant_bounds)
+    def __init__(self, settings: ScoreSettings, height: int) -> None:
+        self._blocks = settings.read_inputs(height) if settings.read_inputs else None
+        self._row_count = 0
+
+    def read_rows(self, rows: slice) -> Inputs:
+        for inputs in self._blocks or ():
+            self._row_count += len(inputs.features)
+            if self._row_count == rows.stop:
+                return inputs
+        raise InvalidInputError("the features changed while they were read")
+
+    def finish_pass(self) -> None:
+        """Only the end of a pass shows that it has read the same version as the upload."""
+        if self._blocks and self._row_count:
+            collections.deque(self._blocks, 0)
+
+    def close(self) -> None:
+        if self._blocks:
+            self._blocks.close()

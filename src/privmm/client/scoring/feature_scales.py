@@ -19,6 +19,7 @@ _MAX_FACTOR = 2.0**300
 _MIN_TERM_FRACTION = 2.0**-8
 _OUTLIER_RATIO = 64
 """To the median nonzero deviation. Heavy tails, such as troponin's, mostly stay below it."""
+_DISPUTE_RATIO = 64
 _MIN_TERM_VARIANCE = 4.0
 """In squared bits: that of normally distributed weights on standardised features."""
 _PRIOR_TERM_SQUARES = 16.0
@@ -36,6 +37,8 @@ class Offsets(NamedTuple):
 
     values: Floats
     error_bounds: Floats
+    parsing_bounds: Floats
+    """To be added unless float64 holds all the cohort's values, which its first rows do not show."""
 
 
 class CohortProfile(NamedTuple):
@@ -43,8 +46,6 @@ class CohortProfile(NamedTuple):
     """Medians, so the zeros of a sparse feature stay zeros."""
     spreads: Floats
     """The largest deviation that is no outlier, or 0 for a constant feature."""
-    is_exact: bool
-    """Whether float64 holds the centres exactly."""
 
 
 def compute_offsets(profiles: Sequence[CohortProfile], weights: Floats, is_exact: bool) -> list[Offsets]:
@@ -58,18 +59,18 @@ def compute_offsets(profiles: Sequence[CohortProfile], weights: Floats, is_exact
         terms = zip(centres[row].tolist(), weights[:, column].tolist(), strict=True)
         values[row, column] = sum(Fraction(centre) * Fraction(weight) for centre, weight in terms if weight)
         errors[row, column] = EPSILON * abs(values[row, column])
-    errors += 2 * EPSILON * term_sums * [[not (is_exact and profile.is_exact)] for profile in profiles]
-    return list(map(Offsets, values, errors))
+    parsing_bounds = 2 * EPSILON * term_sums
+    return list(map(Offsets, values, errors + parsing_bounds * (not is_exact), parsing_bounds * is_exact))
 
 
-def create_profile(rows: Floats, is_exact: bool) -> CohortProfile:
+def create_profile(rows: Floats) -> CohortProfile:
     rows = np.sort(rows[select_evenly(len(rows), SPREAD_ROW_COUNT)], axis=0)
     # If half of the rows hold a placeholder, the median that is nearer to 0 is the real value.
     lower, upper = rows[(len(rows) - 1) // 2], rows[len(rows) // 2]
     centres = np.where(np.abs(lower) <= np.abs(upper), lower, upper)
     deviations = np.abs(rows - centres)
     is_ordinary = deviations <= _OUTLIER_RATIO * compute_nonzero_medians(deviations)
-    return CohortProfile(centres, deviations.max(axis=0, where=is_ordinary, initial=0), is_exact)
+    return CohortProfile(centres, deviations.max(axis=0, where=is_ordinary, initial=0))
 
 
 def _compute_term_variances(
@@ -122,6 +123,13 @@ def estimate_spreads(profiles: Sequence[CohortProfile], weights: Floats) -> Floa
     return np.where(
         is_varying.any(axis=0) & (estimates >= lowest - _MAX_SURPRISE_BITS), np.exp2(estimates), 0
     )
+
+
+def is_disputed(profile: CohortProfile, spreads: Floats) -> bool:
+    """Return whether the shared `spreads` are far from the cohort's own, and so may cost it precision."""
+    default_spreads = np.maximum(np.abs(profile.centres), 1)
+    own, shared = (np.where(item > 0, item, default_spreads) for item in (profile.spreads, spreads))
+    return bool((np.maximum(own, shared) > _DISPUTE_RATIO * np.minimum(own, shared)).any())
 
 
 def choose_factors(spreads: Floats, models: Iterable[Floats]) -> Floats:

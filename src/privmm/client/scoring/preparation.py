@@ -8,11 +8,10 @@ import contextlib
 import functools
 import hashlib
 import threading
-from collections.abc import Callable, Iterator, Sequence
-from typing import Any, NamedTuple, TypeVar
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from typing import Any, NamedTuple, TypeVar, cast
 
 import msgspec
-import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.connection import Connection
@@ -20,11 +19,12 @@ from privmm.client.formats import MatrixSource
 from privmm.client.job import Job
 from privmm.client.labels import Labels
 from privmm.client.scoring.conversion import ScoreSettings
-from privmm.client.scoring.factors import Factor, iterate_blocks, read_values
+from privmm.client.scoring.factors import Factor, read_values
 from privmm.client.scoring.feature_scales import CohortProfile
 from privmm.client.scoring.models import align_weights
 from privmm.client.scoring.modes import Mode
-from privmm.client.scoring.options import ScoringOptions
+from privmm.client.scoring.options import DEFAULT_PRECISION_BITS, ScoringOptions
+from privmm.client.scoring.recomputation import Inputs
 from privmm.client.scoring.shared_scales import (
     Model,
     SharedScales,
@@ -41,9 +41,10 @@ from privmm.client.scoring.sources import (
 )
 from privmm.client.upload import UploadSource
 from privmm.errors import InvalidInputError
-from privmm.tolerance import Floats, Indexes
+from privmm.tolerance import Floats
 
 _MAX_CACHED_WEIGHT_BYTES = 256 << 20
+_MAX_CACHED_COHORT_BYTES = 256 << 20
 
 ResultT = TypeVar("ResultT")
 
@@ -82,6 +83,8 @@ class Preparer:
         self._cached_weights: dict[tuple[Factor, Layout], tuple[MatrixSource, NDArray[Any]]] = {}
         self._cached_bytes = 0
         self._lock = threading.RLock()
+        self._cached_cohort: dict[tuple[Factor, int], list[tuple[Floats, float]]] = {}
+        self._cohort_lock = threading.Lock()
 
     @property
     def mode(self) -> Mode:
@@ -108,12 +111,20 @@ class Preparer:
 
     def prepare_job(self, job: Job, features: Factor, weights: Factor) -> None:
         """Give `job` what the conversion of its product to scores needs."""
-        offsets = None
+        scoring, suggest_precision = (
+            self._scoring,
+            functools.partial(self.mode.suggest_precision, job.info.shape[1]),
+        )
+        job.score_settings = ScoreSettings(scoring.tolerance, suggest_precision=suggest_precision)
         if self.mode.scales_every_input:
-            offsets = self._get_scales(self.get_layout(features)).offsets.get((features, weights))
-        suggest_precision = functools.partial(self.mode.suggest_precision, job.info.shape[1])
-        find_rows = functools.partial(self._find_cancellable_rows, features, weights)
-        job.score_settings = ScoreSettings(self._scoring.tolerance, offsets, suggest_precision, find_rows)
+            scales = self._get_scales(self.get_layout(features))
+            # A user who saves primes must not move the whole product to the client unawares.
+            is_default = scoring.tolerance is None and scoring.precision_bits >= DEFAULT_PRECISION_BITS
+            job.score_settings = job.score_settings._replace(
+                offsets=scales.offsets.get((features, weights)),
+                read_inputs=functools.partial(self._read_inputs, features, weights, job.shape[0]),
+                recomputes_any_score=is_default or features in scales.disputed_cohorts,
+            )
 
     @contextlib.contextmanager
     def open_input(self, factor: Factor, features: Factor) -> Iterator[UploadSource]:
@@ -234,23 +245,27 @@ class Preparer:
     def _get_profile(self, features: Factor) -> CohortProfile:
         return self._memoize(("profile", features), lambda: read_profile(features, self._scoring.intercept))
 
-    def _find_cancellable_rows(
-        self, features: Factor, weights: Factor, columns: Indexes
-    ) -> NDArray[np.uint8]:
-        """Read the inputs again. See `ScoreSettings.find_cancellable_rows`."""
-        values = clear_intercept(self.read_weights(weights, self.get_layout(features))[1], self._scoring)
-        is_used = values[:, columns] != 0
-        used_indexes = np.flatnonzero(is_used.any(axis=1))
-        centres = self._get_profile(features).centres[used_indexes]
-        used_weights = is_used[used_indexes].astype(np.float32)
-        with features.open_source(as_float=True) as source:
-            bitmaps = [
-                np.packbits((block[:, used_indexes] != centres) @ used_weights > 1, axis=1)
-                for block in iterate_blocks(source)
-            ]
-        features.check_unchanged()
+    def _read_inputs(
+        self, features: Factor, weights: Factor, row_count: int, height: int
+    ) -> Generator[Inputs, None, None]:
+        """The last cohort is cached if it is small, because each of a pack's models may need it."""
+
+        def read_blocks() -> Generator[tuple[Floats, float], None, None]:
+            with features.open_source(as_float=True) as opened:
+                for block in FixedFeatures(opened, self._scoring.intercept).iterate_blocks(height):
+                    yield cast(Floats, block), opened.max_rounding_error
+            features.check_unchanged()
+
+        source, values = self.read_weights(weights, self.get_layout(features))
         weights.check_unchanged()
-        return np.concatenate(bitmaps)
+        blocks: Iterable[tuple[Floats, float]] = read_blocks()
+        if 8 * row_count * len(values) <= _MAX_CACHED_COHORT_BYTES:
+            with self._cohort_lock:
+                if (features, height) not in self._cached_cohort:
+                    self._cached_cohort = {(features, height): list(blocks)}
+                blocks = self._cached_cohort[features, height]
+        for block, rounding_error in blocks:
+            yield Inputs(block, values, not (rounding_error or source.max_rounding_error))
 
     def _get_factors(self, layout: Layout) -> Floats | None:
         """Return None if the features keep their units."""

@@ -14,6 +14,7 @@ from privmm.client.scoring.feature_scales import (
     compute_offsets,
     create_profile,
     estimate_spreads,
+    is_disputed,
 )
 from privmm.client.scoring.options import ScoringOptions
 from privmm.client.scoring.sources import FixedFeatures
@@ -34,6 +35,8 @@ class SharedScales(NamedTuple):
     factors: Floats
     offsets: dict[tuple[Factor, Factor], Offsets]
     """By features and weights."""
+    disputed_cohorts: set[Factor]
+    """Those for which other cohorts have set unsuitable factors."""
 
 
 def read_profile(features: Factor, intercept: str | None) -> CohortProfile:
@@ -42,7 +45,7 @@ def read_profile(features: Factor, intercept: str | None) -> CohortProfile:
         blocks = padded.iterate_blocks(1 + _SAMPLE_ENTRY_COUNT // max(1, source.column_count))
         rows = next(blocks, np.zeros((1, padded.column_count)))
     features.check_unchanged()
-    return create_profile(rows, not source.max_rounding_error)
+    return create_profile(rows)
 
 
 def clear_intercept(weights: Floats, scoring: ScoringOptions) -> Floats:
@@ -75,4 +78,6 @@ def choose_scales(
         samples += [weights[:, select_evenly(weights.shape[1], width)] for _, weights, _ in read_models()]
     spreads = estimate_spreads(usable_profiles, np.hstack(samples))
     factors = choose_factors(spreads, read_weights())
-    return SharedScales(choose_standardising_factors(spreads) if are_features_public else factors, offsets)
+    factors = choose_standardising_factors(spreads) if are_features_public else factors
+    disputed = {item for item in cohorts if len(usable_profiles) > 1 and is_disputed(cohorts[item], spreads)}
+    return SharedScales(factors, offsets, disputed)

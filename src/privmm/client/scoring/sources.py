@@ -26,6 +26,7 @@ class ScaledLabels(Labels, frozen=True, kw_only=True):
 
     exponents: bytes
     error_bounds: bytes | None = None
+    is_exact: bool = False
 
 
 def compute_scale_id(factors: Floats | None) -> str:
@@ -96,7 +97,11 @@ class ScaledFeatures(FixedFeatures):
             yield np.concatenate([integers for integers, _ in results])
 
     def get_labels(self) -> Labels:
-        return ScaledLabels(**msgspec.structs.asdict(super().get_labels()), exponents=bytes(self._exponents))
+        return ScaledLabels(
+            **msgspec.structs.asdict(super().get_labels()),
+            exponents=bytes(self._exponents),
+            is_exact=not self.source.max_rounding_error,
+        )
 
     def get_fields(self) -> dict[str, Any]:
         scaling = Scaling("rows", compute_scale_id(self._factors), self._limits.max_norm)

@@ -1,23 +1,32 @@
 """The check of a job's tolerance at submission, from a proven bound on the error of rounding its inputs.
 
-With known values a, b and true values a + e, b + f, entry (i, j) is off by at most
-
-    sum_k |a[i,k]| |f[k,j]|  +  sum_k |e[i,k]| (|b[k,j]| + |f[k,j]|).
-
-The coordinator computes that, and the scores, for a sample of rows. It bounds the other rows from the norms
-in a's record. All quantities are in units of the stored integers, unless a comment says otherwise.
+The coordinator computes the bounds, and the scores, for a sample of rows. It bounds the other rows from the
+norms in a's record. If that needs a spread that the sample does not prove, it computes every row. All
+quantities are in units of the stored integers, unless a comment says otherwise.
 """
 
 import asyncio
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractAsyncContextManager
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.chunks.scales import RESIDUAL_UNIT, Scales, read_scales
+from privmm.chunks.scales import read_scales
 from privmm.chunks.transfer import ChunkTransfer
+from privmm.coordinator.api.rounded_products import (
+    FLOAT_MARGIN,
+    Block,
+    Operand,
+    RowScan,
+    add_products,
+    get_norms,
+    read_entries,
+    run_scans,
+)
+from privmm.errors import InvalidInputError
 from privmm.metadata.records import MatrixRecord
 from privmm.protocol.api import (
     ENTRIES_PER_SAMPLED_SCORE,
@@ -33,17 +42,17 @@ from privmm.tolerance import (
     Indexes,
     LimitCheck,
     Refusal,
+    bound_spreads,
     compute_spreads,
     select_evenly,
 )
 
 INT64_MAX = 2**63 - 1
-_FLOAT_MARGIN = 1 + 2.0**-20
-"""Covers the float64 error of a sum of 2**31 non-negative terms."""
-_PARSING_ERROR = 2.0**-51
-"""Relative. A decimal text's rounding error is measured on the nearest float64."""
 _MAX_READ_ENTRY_COUNT = 4 * MAX_SAMPLE_ENTRY_COUNT
 """Of a left factor. A row of the sample costs the read of its whole chunks."""
+_MAX_SCAN_ENTRY_COUNT = MAX_SAMPLE_ENTRY_COUNT // 4
+"""Of the weights that scans hold."""
+_MAX_SCAN_MAC_COUNT = 1 << 38
 
 MatrixPair = tuple[MatrixRecord, MatrixRecord]
 
@@ -54,63 +63,34 @@ class Verdict(NamedTuple):
     refusal: Refusal | None = None
 
 
-def get_norms(matrix: MatrixRecord) -> tuple[int, int, int]:
-    """Return bounds on the largest magnitude, row sum and column sum."""
-    if (norms := matrix.statistics) is None:
-        magnitude = 1 << matrix.value_bits - 1
-        return magnitude, magnitude * matrix.shape[1], magnitude * matrix.shape[0]
-    return int(norms.max_magnitude), int(norms.max_row_sum), int(norms.max_column_sum)
-
-
 def compute_max_magnitude(a: MatrixRecord, b: MatrixRecord) -> int:
     """Bound a product's entries by Hölder's inequality, with the maximum norm on either side."""
     (a_magnitude, a_row_sum, _), (b_magnitude, _, b_column_sum) = get_norms(a), get_norms(b)
     return min(a_row_sum * b_magnitude, a_magnitude * b_column_sum)
 
 
-class _Block(NamedTuple):
-    values: Floats
-    """With their residuals."""
-    residuals: Floats | None
-    errors: Floats | None
-    """Bounds on what remains to the true values."""
-
-
-class _Operand:
-    def __init__(self, matrix: MatrixRecord, scales: Scales) -> None:
-        self.matrix, self.scales = matrix, scales
-        unit = 2.0**-matrix.fractional_bits
-        self.max_error = matrix.max_rounding_error / unit
-        self.underflow_sum = matrix.underflow.magnitude_sum / unit if matrix.underflow else math.inf
-        if matrix.scaling and matrix.max_rounding_error:
-            self.max_error, self.underflow_sum = 1.0, math.inf if self.underflow_sum else 0.0
-        self.underflow_sum = self.underflow_sum if self.max_error else 0.0
-
-    def get_unrefined_error(self) -> float:
-        return self.max_error and self.max_error + _PARSING_ERROR * get_norms(self.matrix)[0]
-
-    def create_block(self, integers: NDArray[Any], index: Any) -> _Block:
-        """`integers` are the matrix's entries at `index`."""
-        values, residuals, max_error = integers.astype(np.float64), None, self.max_error
-        if not max_error:
-            return _Block(values, None, None)
-        if self.scales.residuals is not None:
-            residuals = np.frombuffer(self.scales.residuals, np.int8).reshape(self.matrix.shape)[index]
-            residuals, max_error = residuals * RESIDUAL_UNIT, min(max_error, RESIDUAL_UNIT)
-            values += residuals
-        errors = np.where(values, max_error, min(max_error, self.underflow_sum))
-        return _Block(values, residuals, errors + _PARSING_ERROR * np.abs(values))
-
-
 class _Sample(NamedTuple):
-    a: _Operand
+    a: Operand
     rows: Indexes
-    block: _Block
+    block: Block
+    """One more row holds the features that are constant in the sample, which the other rows omit."""
 
 
-async def _read_operand(transfer: ChunkTransfer, matrix: MatrixRecord) -> _Operand:
+def _create_sample(a: Operand, rows: Indexes, integers: NDArray[Any]) -> _Sample:
+    """A constant feature, such as the intercept's, adds one error to all scores, and none to their spread."""
+    block = a.create_block(np.pad(integers, ((0, 1), (0, 0))), np.append(rows, 0))
+    for item in block:
+        if item is not None:
+            item[-1] = 0
+    values = block.values
+    values[-1] = values[0] * (values[:-1] == values[0]).all(axis=0) * (a.matrix.scaling is None)
+    values[:-1] -= values[-1]
+    return _Sample(a, rows, block)
+
+
+async def _read_operand(transfer: ChunkTransfer, matrix: MatrixRecord) -> Operand:
     has_scales = matrix.scaling or matrix.max_rounding_error
-    return _Operand(matrix, await read_scales(transfer, matrix.label_chunks if has_scales else ()))
+    return Operand(matrix, await read_scales(transfer, matrix.label_chunks if has_scales else ()))
 
 
 async def _read_sample(transfer: ChunkTransfer, a: MatrixRecord, row_count: int) -> _Sample:
@@ -119,26 +99,27 @@ async def _read_sample(transfer: ChunkTransfer, a: MatrixRecord, row_count: int)
     ]
     rows = np.concatenate([np.arange(*bounds) for bounds in ranges])
     rows = rows[select_evenly(len(rows), row_count)]
-    integers = np.empty((len(rows), a.shape[1]), np.int64)
-    for chunk in a.chunks:
-        selection = slice(*np.searchsorted(rows, chunk.rows))
-        if len(rows[selection]):
-            values = await transfer.read_region([chunk], chunk.rows, chunk.columns)
-            integers[selection, slice(*chunk.columns)] = values[rows[selection] - chunk.rows[0]]
-    operand = await _read_operand(transfer, a)
-    return _Sample(operand, rows, await asyncio.to_thread(operand.create_block, integers, rows))
+    integers = await read_entries(transfer, a, rows, np.arange(a.shape[1]))
+    return await asyncio.to_thread(_create_sample, await _read_operand(transfer, a), rows, integers)
+
+
+class _Finding(NamedTuple):
+    """The verdict of a sample. It stands once `scanned_columns` have passed in every row."""
+
+    verdict: Verdict
+    scanned_columns: Indexes
+    spreads: Floats
 
 
 class _Weights:
     """The norms of each column of `b`, and its products with samples of left factors."""
 
-    def __init__(self, b: _Operand, samples: list[_Sample]) -> None:
+    def __init__(self, b: Operand, samples: list[_Sample]) -> None:
         self._b, self._samples = b, samples
         column_count = b.matrix.shape[1]
         self._sums, self._nonzero_counts = np.zeros((2, column_count))
         self._minima = np.full(column_count, np.inf)
-        self._products = [np.zeros((3, len(sample.rows), column_count)) for sample in samples]
-        """For each sample: the scores, the part of them that the residuals give, and bounds on the rest."""
+        self._products = [np.zeros((3, len(sample.rows) + 1, column_count)) for sample in samples]
 
     def add_chunk(self, integers: NDArray[Any], rows: slice, columns: slice) -> None:
         magnitudes, b = np.abs(integers, dtype=np.float64), self._b.create_block(integers, (rows, columns))
@@ -147,57 +128,68 @@ class _Weights:
         minima = magnitudes.min(axis=0, where=integers != 0, initial=np.inf)
         self._minima[columns] = np.minimum(self._minima[columns], minima)
         for sample, products in zip(self._samples, self._products, strict=True):
-            (scores, shifts, bounds), a = products[:, :, columns], sample.block
-            scores += a.values[:, rows] @ b.values
-            if b.residuals is not None:
-                shifts += a.values[:, rows] @ b.residuals
-            if a.residuals is not None:
-                shifts += a.residuals[:, rows] @ integers.astype(np.float64)
-            if b.errors is not None:
-                bounds += np.abs(a.values[:, rows]) @ b.errors
-            if a.errors is not None:
-                bounds += a.errors[:, rows] @ (np.abs(b.values) + (0 if b.errors is None else b.errors))
+            add_products(products[:, :, columns], sample.block.select_columns(rows), b)
 
-    def check_sample(self, index: int, tolerance: float | None) -> Verdict:
-        (a, rows, _), b = self._samples[index], self._b
-        scores, shifts, bounds = self._products[index]
-        row_units = a.scales.get_units(a.matrix.shape[0]) * 2.0**-a.matrix.fractional_bits
-        column_units = b.scales.get_units(b.matrix.shape[1]) * 2.0**-b.matrix.fractional_bits
-        bounds = bounds + np.abs(shifts)
-        units = np.outer(row_units[rows], column_units)
-        scores = scores * units  # In real units, like the limits.
-        spreads = compute_spreads(scores[select_evenly(len(rows), SPREAD_ROW_COUNT)])
-        limits = RELATIVE_LIMIT * np.maximum(np.abs(scores), spreads)
+    def check_sample(self, index: int, tolerance: float | None) -> _Finding:
+        (a, rows, _), b, products = self._samples[index], self._b, self._products[index]
+        row_units, column_units = a.get_units(0), b.get_units(1)
+        units, spread_rows = (
+            np.outer(row_units[rows], column_units),
+            select_evenly(len(rows), SPREAD_ROW_COUNT),
+        )
+        is_exact = (self._nonzero_counts == 0) & bool(
+            b.matrix.underflow and not b.matrix.underflow.has_zeroed_column
+        )
+        scores, _, bounds = products[:, spread_rows] * units[spread_rows]  # In real units, like the limits.
+        spreads, apparent_spreads = bound_spreads(scores, FLOAT_MARGIN * bounds), compute_spreads(scores)
+        scores, shifts, bounds = products[:, :-1] + products[:, -1:]
+        bounds = FLOAT_MARGIN * (bounds + np.abs(shifts)) * units * ~is_exact
+        limits = RELATIVE_LIMIT * np.maximum(np.abs(scores * units), spreads)
+        is_scanned = np.zeros(len(spreads), bool)
         if len(rows) < a.matrix.shape[0]:
-            # Rare codes may give no spread. Then it must suffice that each term meets the tolerance.
+            other_units = row_units.max() * column_units
+            other_bounds = FLOAT_MARGIN * self._bound_any_row(a) * other_units * ~is_exact
+            # Rare codes may give no spread. A precise term needs none, but a sum of several may cancel.
             are_terms_precise = (b.get_unrefined_error() <= RELATIVE_LIMIT * self._minima) & (
                 a.max_error == b.underflow_sum == 0
             )
-            other_limits = np.where((spreads == 0) & are_terms_precise, np.inf, RELATIVE_LIMIT * spreads)
-            rows, limits = np.append(rows, -1), np.vstack([limits, other_limits])
-            bounds = np.vstack([bounds, self._bound_any_row(a)])
-            units = np.vstack([units, row_units.max() * column_units])
-        bounds *= _FLOAT_MARGIN * units
-        if b.matrix.underflow and not b.matrix.underflow.has_zeroed_column:
-            bounds[:, self._nonzero_counts == 0] = 0
+            is_one_term = (self._nonzero_counts <= 1) | (get_norms(a.matrix)[1] <= 1)
+            is_proven = (other_bounds <= RELATIVE_LIMIT * spreads) | (are_terms_precise & is_one_term)
+            may_pass = (other_bounds <= RELATIVE_LIMIT * apparent_spreads) | (
+                are_terms_precise & (spreads == 0)
+            )
+            is_scanned = may_pass & ~is_proven & (tolerance is None)
+            is_scanned &= self._is_scan_affordable(a, is_scanned)
+            limits = np.vstack([limits, np.where(is_proven | is_scanned, np.inf, RELATIVE_LIMIT * spreads)])
+            rows, bounds = np.append(rows, -1), np.vstack([bounds, other_bounds])
+            units = np.vstack([units, other_units])
         limits = limits if tolerance is None else np.full_like(bounds, tolerance)
         check, error_bound = LimitCheck(), float(bounds.max())
         check.add_rows(rows, bounds, limits)
         if not check.max_ratio:
-            return Verdict(error_bound)
+            return _Finding(Verdict(error_bound), np.flatnonzero(is_scanned), spreads[is_scanned])
+        # If most scores are equal, further bits give them no spread, and so a limit of 0 stays.
+        is_tied = (np.mean(scores == np.median(scores, axis=0), axis=0) >= 0.5) & (self._nonzero_counts > 0)
+        is_curable = tolerance != 0 and not (is_tied & (limits == 0) & (bounds > 0)).any()
         limits = np.where(limits > 0, limits, bounds * RELATIVE_LIMIT**2)
         limits = np.divide(limits, units, out=np.full_like(limits, np.inf), where=bounds > 0).min(axis=0)
-        more_bits = None if tolerance == 0 else self._suggest_bits(a, limits)
-        return Verdict(error_bound, check.create_refusal(error_bound, more_bits))
+        refusal = check.create_refusal(error_bound, self._suggest_bits(a, limits) if is_curable else None)
+        return _Finding(Verdict(error_bound, refusal), np.empty(0, np.intp), np.empty(0))
 
-    def _bound_any_row(self, a: _Operand) -> Floats:
+    def _is_scan_affordable(self, a: Operand, is_scanned: NDArray[np.bool_]) -> bool:
+        inner_count, column_count = self._b.matrix.shape[0], int(is_scanned.sum())
+        used_count = inner_count if self._b.underflow_sum else self._nonzero_counts[is_scanned].sum()
+        mac_count = a.matrix.shape[0] * min(inner_count, used_count) * column_count
+        return bool(inner_count * column_count <= MAX_SAMPLE_ENTRY_COUNT and mac_count <= _MAX_SCAN_MAC_COUNT)
+
+    def _bound_any_row(self, a: Operand) -> Floats:
         (magnitude, row_sum, _), inner_count = get_norms(a.matrix), a.matrix.shape[1]
         b_error = self._b.get_unrefined_error()
         error_sums = b_error * self._nonzero_counts + min(self._b.underflow_sum, b_error * inner_count)
         b_term = np.minimum(b_error * row_sum, float(magnitude) * error_sums)
         return np.asarray(b_term + a.get_unrefined_error() * (self._sums + error_sums))
 
-    def _suggest_bits(self, a: _Operand, limits: Floats) -> str | None:
+    def _suggest_bits(self, a: Operand, limits: Floats) -> str | None:
         """Give each rounded side a quarter of `limits`, with every one of its entries off by half a unit."""
         gains: tuple[Floats, float] = (
             self._sums + a.matrix.shape[1],
@@ -241,27 +233,83 @@ def _group_left_factors(pairs: Iterable[MatrixPair]) -> Iterator[list[tuple[Matr
     yield group
 
 
-async def check_rounding(
-    transfer: ChunkTransfer, pairs: Iterable[MatrixPair], tolerance: float | None
+async def _create_scan(transfer: ChunkTransfer, b: Operand, finding: _Finding) -> RowScan:
+    columns, inner_indexes = finding.scanned_columns, np.arange(b.matrix.shape[0])
+    integers = await read_entries(transfer, b.matrix, inner_indexes, columns)
+    if not b.underflow_sum:  # A stored 0 is exact.
+        inner_indexes = np.flatnonzero(integers.any(axis=1))
+    block = await asyncio.to_thread(b.create_block, integers[inner_indexes], np.ix_(inner_indexes, columns))
+    return RowScan(columns, finding.spreads, inner_indexes, block, b.get_units(1)[columns], LimitCheck())
+
+
+async def _check_group(
+    transfer: ChunkTransfer,
+    group: Iterable[tuple[MatrixRecord, int]],
+    pairs: dict[tuple[str, str], MatrixPair],
+    tolerance: float | None,
 ) -> dict[tuple[str, str], Verdict]:
-    """Return the verdict on each pair, by matrix IDs."""
+    samples_by_id = {a.id: await _read_sample(transfer, a, row_count) for a, row_count in group}
+    verdicts: dict[tuple[str, str], Verdict] = {}
+    scans: dict[str, dict[str, RowScan]] = {}
+    """By the IDs of a and b. They wait, so that many models share one read of a cohort."""
+
+    async def finish_scans() -> None:
+        while scans:
+            a_id, scans_by_b_id = scans.popitem()
+            await run_scans(transfer, samples_by_id[a_id].a, list(scans_by_b_id.values()))
+            for b_id, scan in scans_by_b_id.items():
+                if scan.check.max_ratio:
+                    error_bound = verdicts[a_id, b_id].error_bound or 0.0
+                    verdicts[a_id, b_id] = Verdict(error_bound, scan.check.create_refusal(error_bound, None))
+
+    for b in {b.id: b for a, b in pairs.values() if a.id in samples_by_id}.values():
+        a_ids = [a_id for a_id in samples_by_id if (a_id, b.id) in pairs]
+        operand = await _read_operand(transfer, b)
+        weights = _Weights(operand, [samples_by_id[a_id] for a_id in a_ids])
+        for chunk in b.chunks:
+            integers = await transfer.read_region([chunk], chunk.rows, chunk.columns)
+            await asyncio.to_thread(weights.add_chunk, integers, slice(*chunk.rows), slice(*chunk.columns))
+        for index, a_id in enumerate(a_ids):
+            finding = await asyncio.to_thread(weights.check_sample, index, tolerance)
+            verdicts[a_id, b.id] = finding.verdict
+            if len(finding.scanned_columns):
+                scans.setdefault(a_id, {})[b.id] = await _create_scan(transfer, operand, finding)
+                sizes = (scan.weights.values.size for items in scans.values() for scan in items.values())
+                if sum(sizes) > _MAX_SCAN_ENTRY_COUNT:
+                    await finish_scans()
+    await finish_scans()
+    return verdicts
+
+
+def _check_size(b: MatrixRecord) -> None:
+    """Even a sample of one row would exceed the memory of a check."""
+    if b.shape[0] + ENTRIES_PER_SAMPLED_SCORE * b.shape[1] > MAX_SAMPLE_ENTRY_COUNT:
+        raise InvalidInputError(
+            f"with rounded inputs, the rows of b plus {ENTRIES_PER_SAMPLED_SCORE} times its columns must be "
+            f"at most {MAX_SAMPLE_ENTRY_COUNT}, but its shape is {b.shape}: split the product"
+        )
+
+
+async def check_rounding(
+    transfer: ChunkTransfer,
+    pairs: Iterable[MatrixPair],
+    tolerance: float | None,
+    reserve_memory: Callable[[int], AbstractAsyncContextManager[None]],
+) -> dict[tuple[str, str], Verdict]:
+    """Return the verdict on each pair, by matrix IDs. `reserve_memory` gets a count of entries to be read."""
     verdicts: dict[tuple[str, str], Verdict] = {}
     rounded_pairs: dict[tuple[str, str], MatrixPair] = {}
     for a, b in pairs:
         is_centred = a.scaling is not None and a.scaling.feature_scale_id != ""
         verdicts[a.id, b.id] = Verdict(None) if is_centred else Verdict()
         if not is_centred and (a.max_rounding_error or b.max_rounding_error) and 0 not in a.shape + b.shape:
+            _check_size(b)
             rounded_pairs[a.id, b.id] = a, b
-    for group in _group_left_factors(rounded_pairs.values()):
-        samples_by_id = {a.id: await _read_sample(transfer, a, row_count) for a, row_count in group}
-        for b in {b.id: b for a, b in rounded_pairs.values() if a.id in samples_by_id}.values():
-            a_ids = [a_id for a_id in samples_by_id if (a_id, b.id) in rounded_pairs]
-            weights = _Weights(await _read_operand(transfer, b), [samples_by_id[a_id] for a_id in a_ids])
-            for chunk in b.chunks:
-                integers = await transfer.read_region([chunk], chunk.rows, chunk.columns)
-                await asyncio.to_thread(
-                    weights.add_chunk, integers, slice(*chunk.rows), slice(*chunk.columns)
-                )
-            for index, a_id in enumerate(a_ids):
-                verdicts[a_id, b.id] = await asyncio.to_thread(weights.check_sample, index, tolerance)
+    if rounded_pairs:
+        sizes = (
+            math.prod(a.shape) + (a.shape[0] + b.shape[0]) * b.shape[1] for a, b in rounded_pairs.values()
+        )
+        async with reserve_memory(sum(sizes)):
+            for group in _group_left_factors(rounded_pairs.values()):
+                verdicts |= await _check_group(transfer, group, rounded_pairs, tolerance)
     return verdicts

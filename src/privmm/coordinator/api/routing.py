@@ -12,6 +12,7 @@ from typing import Any, TypeVar, get_type_hints
 import msgspec
 from aiohttp import web
 
+from privmm.chunks.concurrency import FrameLimiter
 from privmm.coordinator.api.job_lookup import JobLookup
 from privmm.coordinator.api.monitoring.workload import WorkloadMeter
 from privmm.coordinator.context import Context
@@ -28,7 +29,7 @@ from privmm.metadata.transactions import (
     check_horizon,
     run_transaction,
 )
-from privmm.protocol.api import REQUEST_ID_HEADER, check_name
+from privmm.protocol.api import MAX_LARGE_CHECK_COUNT, REQUEST_ID_HEADER, check_name
 from privmm.protocol.authorization import IDENTITY_KEY, RequiredRole
 
 JSON = "application/json"
@@ -57,6 +58,8 @@ class ApiState:
         self.response_counts: Counter[int] = Counter()
         self.stream_slots = asyncio.Semaphore(MAX_STREAM_COUNT)
         """Bounds the memory of .npy transfers, which pass through this process."""
+        self.rounding_limiter = FrameLimiter(MAX_LARGE_CHECK_COUNT)
+        """Bounds the memory of the checks of rounded inputs. Small ones do not wait for large ones."""
 
 
 @dataclass(frozen=True)

@@ -5,11 +5,13 @@ import hashlib
 import secrets
 import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import asynccontextmanager
 from functools import partial
 
 import msgspec
 
+from privmm.coordinator.api.label_checks import check_one_sided_labels
 from privmm.coordinator.api.matrices import require_matrix
 from privmm.coordinator.api.queue_limits import check_job_limits, reserve_jobs
 from privmm.coordinator.api.rounding import (
@@ -122,16 +124,29 @@ class _Submission:
         check_job_limits(self._call.api, [job_id for job_id, _ in specifications])
         transaction, self._matrix_ids = Transaction(self._call.api.catalog), {}
         self.build_jobs(specifications, transaction)
-        pairs = [
-            self._get_pair(transaction, job)
-            for job in transaction.writes.values()
-            if isinstance(job, JobRecord)
-        ]
-        verdicts = await check_rounding(self._call.api.context.chunks, pairs, self._body.tolerance)
+        jobs = [job for job in transaction.writes.values() if isinstance(job, JobRecord)]
+        pairs = [self._get_pair(transaction, job) for job in jobs]
+        chunks, specifications_by_id = self._call.api.context.chunks, dict(specifications)
+        await check_one_sided_labels(
+            chunks,
+            [
+                (*pair, specifications_by_id[job.id].match_by_position)
+                for job, pair in zip(jobs, pairs, strict=True)
+            ],
+        )
+        verdicts = await check_rounding(chunks, pairs, self._body.tolerance, self._reserve_memory)
         for verdict in verdicts.values():
             if verdict.refusal and self._body.batch_id is None:
                 raise InvalidInputError(verdict.refusal.describe())
         self._verdicts = verdicts
+
+    @asynccontextmanager
+    async def _reserve_memory(self, entry_count: int) -> AsyncIterator[None]:
+        async with self._call.api.rounding_limiter.reserve(entry_count):
+            # A client that has left retries, so its earlier attempts must not lengthen the queue.
+            if self._call.request.transport is None:
+                raise ConnectionResetError
+            yield
 
     @staticmethod
     def _get_pair(transaction: Transaction, job: JobRecord) -> MatrixPair:
