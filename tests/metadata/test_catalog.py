@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import resource
 import signal
 
@@ -122,6 +123,27 @@ async def test_record_of_a_newer_format_is_an_error(store):
     await store.transact({}, [Write("counts/a", msgspec.msgpack.encode({"format_version": 2, "count": 1}))])
     with pytest.raises(PrivmmError, match="counts/a"):
         await Catalog(store).start()
+
+
+async def test_no_flipped_bit_changes_or_hides_a_record(catalog):
+    await catalog.transact({}, {(CountRecord, "a"): CountRecord(count=4)})
+    [entry], _ = await catalog.store.read_all()
+    stored, key_bytes = entry.key.encode() + entry.value, len(entry.key)
+    for bit in range(8 * len(stored)):
+        data = bytearray(stored)
+        data[bit // 8] ^= 1 << bit % 8
+        damaged = entry._replace(key=data[:key_bytes].decode(errors="replace"), value=bytes(data[key_bytes:]))
+        with contextlib.suppress(PrivmmError):
+            assert [item[2:] for item in catalog._decode_entries([damaged])] == [("a", CountRecord(count=4))]
+
+
+async def test_sqlite_file_with_a_corrupt_index_is_refused(tmp_path):
+    store = SqliteStore(path := tmp_path / "metadata.sqlite")
+    await store.transact({}, [Write("matrices/a", b"1")])
+    await store.close()
+    path.write_bytes(path.read_bytes().replace(b"matrices/a", b"matricer/a", 1))
+    with pytest.raises(PrivmmError, match="is corrupt"):
+        SqliteStore(path)
 
 
 async def test_sqlite_keeps_records_and_revisions_but_no_lease_across_a_restart(tmp_path):

@@ -4,14 +4,17 @@ import asyncio
 import contextlib
 import signal
 
+import msgspec
 import pytest
 
 from privmm.config import CoordinatorConfig, Endpoint, EtcdConfig
 from privmm.deploy.coordinator import open_store
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.etcd import store as etcd_store
 from privmm.metadata.etcd.gateway import Reply
 from privmm.metadata.records import RevocationRecord
+from privmm.metadata.store import Write
 from tests.metadata.etcd_cluster import TIMEOUT_S, EtcdCluster
 from tests.metadata.external_etcd import ExternalEtcd
 
@@ -104,6 +107,49 @@ async def test_restore_with_a_raised_and_compacted_revision_is_noticed(etcd, ope
             await other.store._router.post_with_retries("kv/put", {"key": b"other"}, Reply)
         await compact_history(other)
     await check_divergence(catalog)
+
+
+@pytest.mark.parametrize("is_lost_write_own", [True, False])
+async def test_restore_is_noticed_after_later_writes_and_a_compaction(etcd, open_catalog, is_lost_write_own):
+    catalog = await open_catalog()
+    writer = catalog if is_lost_write_own else await open_catalog()
+    await write_records(writer, "a")
+    etcd.save_disk()
+    await write_records(writer, "b")
+    await catalog.synchronize()
+    checkpoint = catalog.store.get_checkpoint()
+    with delay_new_watches(catalog):
+        etcd.restore_disk()
+        await write_records(other := await open_catalog(), "uvwxyz")
+        await compact_history(other)
+        with pytest.raises(ClusterUnavailableError, match="has lost writes"):
+            await write_records(catalog, "c")
+    await check_divergence(catalog)
+    assert not await other.store.includes_checkpoint(checkpoint)
+    assert await other.store.includes_checkpoint(other.store.get_checkpoint())
+
+
+async def test_deletion_of_all_keys_does_not_reach_the_mirror(open_catalog):
+    catalog = await open_catalog()
+    await write_records(catalog, "a")
+    await catalog.store._router.post_with_retries("kv/deleterange", etcd_store.ALL_KEYS, Reply)
+    await check_divergence(catalog)
+    assert set(catalog.get_all(RevocationRecord)) == {"a"}
+
+
+async def test_mirror_is_loaded_again_if_the_watch_skips_a_revision(open_catalog, monkeypatch):
+    catalog, parse_changes = await open_catalog(), etcd_store._parse_changes
+
+    def drop_revision(line, revision):
+        entries = parse_changes(line, revision)
+        skipped_revisions = {entry.revision for entry in entries if entry.key == "revocations/a"}
+        return [entry for entry in entries if entry.revision not in skipped_revisions]
+
+    monkeypatch.setattr(etcd_store, "_parse_changes", drop_revision)
+    value = msgspec.msgpack.encode(RevocationRecord(revoked_at=1.0))
+    await catalog.store.transact({}, [Write("revocations/a", value)])
+    await write_records(catalog, "b")
+    assert set(catalog.get_all(RevocationRecord)) == set("ab")
 
 
 async def test_nothing_is_written_to_a_restored_store(etcd, open_catalog):

@@ -13,6 +13,7 @@ from privmm.metadata.etcd.history import ROLLBACK_MESSAGE
 from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.sqlite import SqliteStore
 from privmm.metadata.store import MetadataStore
+from privmm.private_files import lock_directory
 from privmm.runtime import configure_logging, run_service, run_until_stopped
 
 _ROLLBACK_LOG_INTERVAL_S = 60.0
@@ -22,6 +23,8 @@ _logger = logging.getLogger(__name__)
 def run_coordinator(config: CoordinatorConfig) -> None:
     """Serve until SIGTERM."""
     configure_logging()
+    config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    lock_directory(config.data_directory)
     compile_kernels()
     run_service(lambda stop: run_until_stopped(stop, _serve(config)))
 
@@ -30,8 +33,8 @@ async def _serve(config: CoordinatorConfig) -> None:
     async with open_store(config) as store:
         has_diverged = store.history.has_diverged if isinstance(store, EtcdStore) else asyncio.Event()
         await run_until_stopped(has_diverged, serve_coordinator(config, store))
-        # After an exit, a service manager would restart the coordinator, which would then delete every chunk
-        # that the store does not list. An etcd that is empty by accident must not cause that.
+        # After an exit, a service manager would restart the coordinator, which would then serve the old or
+        # empty store. An operator must decide that.
         while has_diverged.is_set():
             _logger.error("metadata_rolled_back", extra={"error": ROLLBACK_MESSAGE})
             await asyncio.sleep(_ROLLBACK_LOG_INTERVAL_S)

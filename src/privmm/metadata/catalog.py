@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.metadata.checksums import encode_record, verify_record
 from privmm.metadata.records import Record
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS, Entry, MetadataStore, Write
 
@@ -117,7 +118,7 @@ class Catalog:
         revision = await self.store.transact(
             {record_type.PREFIX + name: revision for (record_type, name), revision in expected.items()},
             [
-                Write(record_type.PREFIX + name, _encode_record(record), lease_id)
+                _create_write(record_type.PREFIX + name, record, lease_id)
                 for (record_type, name), record in writes.items()
             ],
         )
@@ -192,6 +193,7 @@ class Catalog:
         self, entries: Sequence[Entry]
     ) -> Iterator[tuple[Entry, type[Record], str, Record | None]]:
         for entry in entries:
+            verify_record(entry.key, entry.value or b"")
             prefix, separator, name = entry.key.partition("/")
             record_type = self._types.get(prefix + separator)
             if record_type is None:
@@ -207,8 +209,8 @@ class Catalog:
             yield entry, record_type, name, record
 
 
-def _encode_record(record: Record | None) -> bytes | None:
-    return None if record is None else msgspec.msgpack.encode(record)
+def _create_write(key: str, record: Record | None, lease_id: int) -> Write:
+    return Write(key, None if record is None else encode_record(key, record), lease_id)
 
 
 def _find_record_types(base: type[Record]) -> Iterator[type[Record]]:

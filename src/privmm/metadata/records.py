@@ -259,6 +259,8 @@ class RetirementRecord(Record, frozen=True, kw_only=True):
 
     PREFIX = "retirements/"
     requested_at: float = 0.0
+    is_member_removed: bool = False
+    """Set before its etcd member is removed. It then never joins again."""
 
 
 class UploadRecord(Record, frozen=True, kw_only=True):
@@ -278,6 +280,10 @@ class InventoryRecord(Record, frozen=True, kw_only=True):
     """The revision of the CoordinatorRecord that this inventory is valid for."""
     missing_chunk_count: int
     """Chunks that list the coordinator as a holder and have no intact file on its disk."""
+    disk_error: str = ""
+    """Why the disk counts as failed, if it does."""
+    preserved_chunk_count: int = 0
+    """Files of another metadata store, which collection keeps."""
 
 
 class WorkerRecord(Record, frozen=True, kw_only=True):

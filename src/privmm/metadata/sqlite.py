@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from privmm.errors import ClusterUnavailableError, PrivmmError
-from privmm.metadata.store import Entry, Write
+from privmm.metadata.store import Checkpoint, Entry, Write
 
 FORMAT_VERSION = 1
 HISTORY_TRANSACTION_COUNT = 1024
@@ -26,6 +26,9 @@ CREATE INDEX IF NOT EXISTS leased_entries ON entries (lease_id) WHERE lease_id !
 CREATE TABLE IF NOT EXISTS counter (id INTEGER PRIMARY KEY, revision INTEGER NOT NULL);
 INSERT OR IGNORE INTO counter VALUES (0, 1);
 DELETE FROM entries WHERE lease_id != 0;
+CREATE TABLE IF NOT EXISTS writers (id TEXT PRIMARY KEY, last_revision INTEGER);
+UPDATE writers SET last_revision = (SELECT revision FROM counter) WHERE last_revision IS NULL;
+INSERT INTO writers VALUES (hex(randomblob(16)), NULL);
 PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
@@ -40,6 +43,9 @@ class SqliteStore:
         self._path = path
         self._connection = _open_database(path)
         self._revision: int = self._connection.execute("SELECT revision FROM counter").fetchone()[0]
+        [self._writer_id] = self._connection.execute(
+            "SELECT id FROM writers WHERE last_revision IS NULL"
+        ).fetchone()
         self._history: deque[list[Entry]] = deque(maxlen=HISTORY_TRANSACTION_COUNT)
         self._changed = asyncio.Event()
         self._lease_ids = itertools.count(1)
@@ -47,6 +53,13 @@ class SqliteStore:
         self._executor = ThreadPoolExecutor(1, "sqlite")
         self._loop = asyncio.get_running_loop()
         self._expiry_task = asyncio.create_task(self._expire_leases())
+
+    def get_checkpoint(self) -> Checkpoint:
+        return Checkpoint(self._writer_id, self._revision)
+
+    async def includes_checkpoint(self, checkpoint: Checkpoint) -> bool:
+        query = "SELECT 1 FROM writers, counter WHERE writers.id = ? AND ifnull(last_revision, revision) >= ?"
+        return bool(await self._run_in_thread(lambda: self._connection.execute(query, checkpoint).fetchall()))
 
     async def get_revision(self) -> int:
         return self._revision
@@ -169,6 +182,8 @@ def _open_database(path: Path) -> sqlite3.Connection:
         version = connection.execute("PRAGMA user_version").fetchone()[0]
         if version not in (0, FORMAT_VERSION):
             raise sqlite3.DatabaseError(f"its format version is {version}, expected {FORMAT_VERSION}")
+        if (outcome := connection.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
+            raise sqlite3.DatabaseError(f"it is corrupt ({outcome})")
         connection.executescript(_SCHEMA)
     except sqlite3.Error as error:
         connection.close()

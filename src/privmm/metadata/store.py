@@ -23,7 +23,20 @@ class Write(NamedTuple):
     lease_id: int = 0
 
 
+class Checkpoint(NamedTuple):
+    """One write. A store that holds it also holds every write before it."""
+
+    writer_id: str
+    revision: int
+
+
 class MetadataStore(Protocol):
+    def get_checkpoint(self) -> Checkpoint:
+        """Return a checkpoint that follows every record which a snapshot or a watch has delivered."""
+
+    async def includes_checkpoint(self, checkpoint: Checkpoint) -> bool:
+        """Return False if `checkpoint` is of another store, or if this one has gone back to before it."""
+
     async def get_revision(self) -> int:
         """Return a revision that includes every write acknowledged before the call."""
 

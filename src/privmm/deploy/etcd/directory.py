@@ -2,6 +2,8 @@
 
 data-<random>/        one etcd data directory for each join; the last is kept until the next has caught up
 data-<random>/voter   present once that member was promoted
+data-<random>/corrupt present once a record of that member's database has failed its checksum
+foreign-<random>/     a former data directory of another etcd cluster, which only an operator deletes
 members.json          every member that a recovery must wait for
 reserve               disk space that is released when a member starts, so that a full disk cannot stop it
 force-recovery        an operator's request to recover without the unreachable members
@@ -18,8 +20,8 @@ from typing import Literal
 
 import msgspec
 
-from privmm.config import CoordinatorConfig, Endpoint
-from privmm.deploy.etcd.log import LogPosition, read_log
+from privmm.config import MINIMUM_VOTER_COUNT_AFTER_RETIREMENT, CoordinatorConfig, Endpoint
+from privmm.deploy.etcd.log import LogPosition, read_cluster_id, read_log
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.metadata.etcd.gateway import Member, format_url
 from privmm.private_files import synchronize_directory, write_private_file
@@ -36,9 +38,18 @@ UNREADABLE_POSITION = LogPosition(0, 1)
 logger = logging.getLogger(__name__)
 
 
+class RecoveryRequest(msgspec.Struct, frozen=True):
+    requested_at: float
+    requester_name: str
+    reachable_names: frozenset[str]
+    """The operator has not given up their logs, so the recovery waits for them if they stop."""
+
+
 class _MemberList(msgspec.Struct):
     client_urls: dict[str, str]
     format_version: Literal[1] = 1
+    unconfirmed_names: set[str] = set()
+    """Configured, and never seen as members."""
 
 
 def get_client_url(endpoint: Endpoint) -> str:
@@ -60,30 +71,37 @@ class MemberDirectory:
         self._name = config.name
         configured_urls = {name: get_client_url(endpoint) for name, endpoint in members.items()}
         try:
-            stored_urls = msgspec.json.decode(
-                self._member_list_path.read_bytes(), type=_MemberList
-            ).client_urls
+            stored = msgspec.json.decode(self._member_list_path.read_bytes(), type=_MemberList)
         except FileNotFoundError:
-            stored_urls = configured_urls
+            stored = _MemberList(configured_urls, unconfirmed_names=set(configured_urls))
         except (OSError, msgspec.DecodeError) as error:
             raise PrivmmError(
                 f"cannot read {self._member_list_path} ({error}): delete it to use etcd.members"
             ) from error
-        self._client_urls = {name: configured_urls.get(name, url) for name, url in stored_urls.items()}
-        self._saved_urls: dict[str, str] = {}
+        self._client_urls = {name: configured_urls.get(name, url) for name, url in stored.client_urls.items()}
+        self._unconfirmed_names = stored.unconfirmed_names
+        self._saved_list: _MemberList | None = None
 
     @property
     def other_client_urls(self) -> dict[str, str]:
         return {name: url for name, url in self._client_urls.items() if name != self._name}
 
     def record_members(self, members: Sequence[Member], retired_names: Set[str]) -> None:
-        """Add `members` to the list. An absent member may be rejoining, so only a retired one is dropped."""
-        urls = {name: url for name, url in self._client_urls.items() if name not in retired_names}
+        """Add `members` to the list. An absent member may be rejoining, so only a retired one is dropped.
+
+        A configured coordinator may never start. Once enough others vote, it is listed only if it joins.
+        """
+        self._unconfirmed_names = self._unconfirmed_names - {member.name for member in members}
+        dropped_names = set(retired_names)
+        if sum(not member.is_learner for member in members) >= MINIMUM_VOTER_COUNT_AFTER_RETIREMENT:
+            dropped_names |= self._unconfirmed_names
+            self._unconfirmed_names = set()
+        urls = {name: url for name, url in self._client_urls.items() if name not in dropped_names}
         urls |= {member.name: member.client_urls[0] for member in members if member.client_urls}
         self._client_urls = urls
-        if urls != self._saved_urls:
-            _write_durably(self._member_list_path, msgspec.json.encode(_MemberList(urls)))
-            self._saved_urls = urls
+        if (member_list := _MemberList(urls, unconfirmed_names=self._unconfirmed_names)) != self._saved_list:
+            _write_durably(self._member_list_path, msgspec.json.encode(member_list))
+            self._saved_list = member_list
 
     def find_best_log(self) -> tuple[LogPosition, Path | None]:
         """Return the most advanced log of a voter. A learner's log took part in no acknowledgement."""
@@ -93,6 +111,10 @@ class MemberDirectory:
             position = UNREADABLE_POSITION if was_promoted else LogPosition()
             usable_path = None
             try:
+                if (path / "corrupt").exists():
+                    raise PrivmmError(f"the etcd database in {path} is corrupt")
+                if not os.access(path, os.W_OK):
+                    raise PrivmmError(f"{path} is read-only, so its etcd log cannot lead a recovery")
                 summary = read_log(path)
                 is_voter = was_promoted if summary.is_voter is None else summary.is_voter
                 if is_voter and summary.position > position:
@@ -142,19 +164,28 @@ class MemberDirectory:
         _write_durably(data_directory / "voter", b"")
 
     def delete_data_directories(self, kept_path: Path | None) -> None:
-        for path in self.path.glob("data-*"):
-            if path != kept_path:
+        """`kept_path` supersedes only the logs of its own cluster."""
+        for path in set(self.path.glob("data-*")) - {kept_path}:
+            if kept_path and read_cluster_id(path) not in (0, read_cluster_id(kept_path)):
+                new_path = path.rename(path.with_name(path.name.replace("data-", "foreign-")))
+                logger.warning("foreign_etcd_log_preserved", extra={"path": str(new_path)})
+            else:
                 shutil.rmtree(path)
 
-    def request_forced_recovery(self) -> None:
-        _write_durably(self._force_request_path, b"")
+    def mark_corrupt(self, data_directory: Path) -> None:
+        _write_durably(data_directory / "corrupt", b"")
 
-    def is_recovery_forced(self) -> bool:
+    def request_forced_recovery(self, reachable_names: Set[str]) -> None:
+        request = RecoveryRequest(time.time(), self._name, frozenset(reachable_names))
+        _write_durably(self._force_request_path, msgspec.json.encode(request))
+
+    def read_recovery_request(self) -> RecoveryRequest | None:
         """A request expires, so that one in a restored backup has no effect."""
         try:
-            return time.time() < self._force_request_path.stat().st_mtime + FORCE_REQUEST_LIFETIME_S
-        except FileNotFoundError:
-            return False
+            request = msgspec.json.decode(self._force_request_path.read_bytes(), type=RecoveryRequest)
+        except (FileNotFoundError, msgspec.DecodeError):
+            return None
+        return request if time.time() < request.requested_at + FORCE_REQUEST_LIFETIME_S else None
 
     def clear_forced_recovery(self) -> None:
         self._force_request_path.unlink(missing_ok=True)

@@ -4,6 +4,7 @@ etcd serves no request without a quorum, so only the files tell how advanced a l
 sequence of frames: a 64-bit length, a protobuf record, and padding. Each record holds a running CRC-32C.
 """
 
+import contextlib
 import os
 import time
 from collections.abc import Iterator
@@ -15,11 +16,13 @@ import google_crc32c
 
 from privmm.errors import PrivmmError
 
-_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CRC_RECORD, _SNAPSHOT_RECORD = range(1, 6)
+_RECORD_TYPES = range(1, 6)
+_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CRC_RECORD, _SNAPSHOT_RECORD = _RECORD_TYPES
 _CONFIGURATION_ENTRY = 1
 _ADD_VOTER_CHANGE, _UPDATE_CHANGE = 0, 2
 _VARINT_FIELD, _BYTES_FIELD = 0, 2
 _ALIGNMENT_BYTES = 8
+_SECTOR_BYTES = 512
 _MIN_TERM_INCREMENT = 1 << 20
 """More elections than the members that a recovery leaves out can have held."""
 
@@ -51,7 +54,7 @@ class LogSummary:
 
 
 def read_log(data_directory: Path) -> LogSummary:
-    """Summarize the records up to the first torn or corrupt one. Raise PrivmmError if later files exist."""
+    """Summarize the records up to a torn tail. Raise PrivmmError at a corrupt record."""
     paths = sorted((data_directory / "member" / "wal").glob("*.wal"))
     if not paths:
         raise PrivmmError(f"{data_directory} holds no etcd log")
@@ -60,13 +63,25 @@ def read_log(data_directory: Path) -> LogSummary:
         data = path.read_bytes()
         summary.end_offset = 0
         for record_type, crc, payload, end_offset in _split_records(data):
-            if record_type != _CRC_RECORD and crc != google_crc32c.extend(summary.crc, payload):
+            expected_crc = google_crc32c.extend(summary.crc, payload)
+            if crc != expected_crc and (record_type != _CRC_RECORD or payload):
                 break
             summary.crc, summary.end_offset = crc, end_offset
             _apply_record(summary, record_type, _parse_fields(payload))
-        if path != paths[-1] and any(data[summary.end_offset : summary.end_offset + _ALIGNMENT_BYTES]):
+        has_tail = any(data[summary.end_offset : summary.end_offset + _SECTOR_BYTES])
+        if has_tail and not (path == paths[-1] and _is_torn(data, summary.end_offset)):
             raise PrivmmError(f"the etcd log {path} is corrupt at offset {summary.end_offset}")
     return summary
+
+
+def read_cluster_id(data_directory: Path) -> int:
+    """Return the ID at the start of the log, which a recovery keeps, or 0 if there is no readable one."""
+    for path in (data_directory / "member" / "wal").glob("*.wal"):
+        with contextlib.suppress(OSError, IndexError, ValueError), path.open("rb") as file:
+            for record_type, _, payload, _ in _split_records(file.read(_SECTOR_BYTES)):
+                if record_type == _METADATA_RECORD:
+                    return int(_parse_fields(payload).get(2, 0))
+    return 0
 
 
 def commit_log(data_directory: Path) -> None:
@@ -94,6 +109,29 @@ def commit_log(data_directory: Path) -> None:
         os.fsync(file.fileno())
 
 
+def _is_torn(data: bytes, offset: int) -> bool:
+    """Whether an interrupted write explains the invalid frame at `offset`, which was then not acknowledged.
+
+    Such a write ends with the file, or leaves a whole sector as it was allocated: zeroed. A corrupt length
+    could reach one too, so the frame ends at the shorter of its own length and that of its record.
+    """
+    end_offset = offset + 8 + (int.from_bytes(data[offset : offset + 8], "little") & (1 << 56) - 1)
+    with contextlib.suppress(IndexError, ValueError):
+        position = offset + 8
+        for number in (1, 2, 3):
+            tag, position = _parse_varint(data, position)
+            value, position = _parse_varint(data, position)
+            if tag >> 3 != number:
+                end_offset = min(end_offset, position)
+                break
+        else:
+            end_offset = min(end_offset, position + value)
+    return end_offset + -end_offset % _ALIGNMENT_BYTES > len(data) or any(
+        not any(data[max(start, offset) : start + _SECTOR_BYTES])
+        for start in range(offset - offset % _SECTOR_BYTES, end_offset, _SECTOR_BYTES)
+    )
+
+
 def _split_records(data: bytes) -> Iterator[tuple[int, int, bytes, int]]:
     """Yield each record's type, CRC, payload and end offset."""
     offset = 0
@@ -106,7 +144,7 @@ def _split_records(data: bytes) -> Iterator[tuple[int, int, bytes, int]]:
             fields = _parse_fields(data[offset + 8 : record_end])
         except (IndexError, ValueError):
             return
-        if not isinstance(fields.get(3, b""), bytes):
+        if not isinstance(fields.get(3, b""), bytes) or fields.get(1) not in _RECORD_TYPES:
             return
         offset = frame_end
         yield fields.get(1, 0), fields.get(2, 0), fields.get(3, b""), offset

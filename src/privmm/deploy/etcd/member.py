@@ -6,11 +6,11 @@ import logging
 import secrets
 import shutil
 import time
-from collections.abc import AsyncIterator, Sequence, Set
+from collections.abc import AsyncIterator
+from pathlib import Path
 
 from privmm.config import CoordinatorConfig, EtcdConfig
 from privmm.deploy.etcd.directory import MemberDirectory, get_client_url, get_peer_url
-from privmm.deploy.etcd.log import commit_log
 from privmm.deploy.etcd.process import EtcdProcess, run_etcd
 from privmm.deploy.etcd.reconfiguration import LOCK_KEY, Reconfigurator
 from privmm.deploy.etcd.recovery import (
@@ -23,12 +23,13 @@ from privmm.deploy.etcd.recovery import (
     force_recovery,
     poll_peers,
 )
+from privmm.deploy.etcd.verification import verify_database
 from privmm.deploy.etcd.versions import check_external_versions, find_etcd
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
+from privmm.metadata.checksums import CorruptRecordError
 from privmm.metadata.etcd.gateway import (
     EtcdError,
     EtcdGateway,
-    Member,
     Quorum,
     StatusReply,
     cancel_tasks,
@@ -36,6 +37,7 @@ from privmm.metadata.etcd.gateway import (
 from privmm.metadata.etcd.router import EtcdRouter
 from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.records import RetirementRecord
+from privmm.runtime import run_until_stopped
 
 __all__ = ["find_etcd", "force_recovery", "open_etcd_store"]
 
@@ -48,6 +50,9 @@ IDLE_HEALTH_INTERVAL_S = 10.0
 """A healthy member is checked when a request fails over, or when a key in _MEMBERSHIP_PREFIXES changes."""
 _MEMBERSHIP_PREFIXES = (LOCK_KEY.decode(), RetirementRecord.PREFIX)
 ISOLATION_TIMEOUT_S = 30.0
+VERIFICATION_INTERVAL_S = 600.0
+STUCK_JOIN_DURATION_S = 10.0
+"""A learner that stays this long may have refused this member's database, which is then verified early."""
 MINIMUM_RESTART_DELAY_S = 0.05
 MAXIMUM_RESTART_DELAY_S = 5.0
 
@@ -68,6 +73,7 @@ async def open_etcd_store(config: CoordinatorConfig, etcd: EtcdConfig) -> AsyncI
         member, check_requested = None, asyncio.Event()
         if config.name in etcd.members:
             member = HostedMember(config, etcd, gateway, check_requested)
+            await member.check_uniqueness()
             urls += member.directory.other_client_urls.values()
             stack.push_async_callback(cancel_tasks, [asyncio.create_task(member.run())])
         local_url = member.client_url if member else None
@@ -110,35 +116,52 @@ class HostedMember:
         self.has_started = asyncio.Event()
         self._local = Reconfigurator(gateway, self.client_url)
         self._restart_delay_s = MINIMUM_RESTART_DELAY_S
+        self._has_learner = False
+
+    async def check_uniqueness(self) -> None:
+        """Raise if another process hosts this member, because a start removes the member of the same name."""
+        name = self._config.name
+        peer = (await poll_peers(self._gateway, {name: self.client_url}))[name]
+        with contextlib.suppress(EtcdError):
+            if peer == "running":
+                await self._gateway.post(self.client_url, "maintenance/status", {}, StatusReply)
+            if peer != "unreachable":
+                raise InvalidInputError(
+                    f"another process runs the etcd member of {name} at {self.client_url}: stop it first"
+                )
 
     async def run(self) -> None:
         """Keep a member running until cancelled, or until this coordinator's retired member is removed."""
+        delay_s = 0.0
         while True:
+            started_at = time.monotonic()
             try:
+                election = StartElection(self._config, self._etcd, self._gateway, self.directory)
+                start = await election.decide_start(delay_s)
                 self._program = await asyncio.to_thread(find_etcd)  # A package upgrade may have replaced it.
-                start = await StartElection(
-                    self._config, self._etcd, self._gateway, self.directory
-                ).decide_start()
                 self.directory.clear_forced_recovery()
                 async with contextlib.AsyncExitStack() as stack:
                     if isinstance(start, Seed):
-                        process = await self._start_seed(stack, start)
+                        process, path = await self._start_seed(stack, start)
                     elif (joined := await self._join_quorum(stack, start)) is not None:
-                        process = joined
+                        process, path = joined
                     else:
                         logger.info("etcd_member_removed")
                         self.has_started.set()
                         return
                     self.has_started.set()
-                    await self._supervise_voter(process)
+                    await run_until_stopped(
+                        asyncio.Event(), self._supervise_voter(process), self._scrub_database(path)
+                    )
             except (PrivmmError, OSError) as error:
                 logger.warning("etcd_member_stopped", extra={"error": str(error)})
             except Exception:
                 logger.exception("etcd_supervisor_failed")
-            await asyncio.sleep(self._restart_delay_s)
+            await asyncio.sleep(started_at + delay_s - time.monotonic())  # Unless the election has slept.
+            delay_s = self._restart_delay_s
             self._restart_delay_s = min(2 * self._restart_delay_s, MAXIMUM_RESTART_DELAY_S)
 
-    async def _start_seed(self, stack: contextlib.AsyncExitStack, seed: Seed) -> EtcdProcess:
+    async def _start_seed(self, stack: contextlib.AsyncExitStack, seed: Seed) -> tuple[EtcdProcess, Path]:
         """Start as the only voter. Clients stay away until a second member has joined."""
         options = [f"--initial-cluster={self._config.name}={self._peer_url}"]
         if seed.data_directory is None:
@@ -149,8 +172,6 @@ class HostedMember:
         else:
             logger.warning("etcd_recovery_started")
             path = seed.data_directory
-            await asyncio.to_thread(self.directory.release_reserve)
-            await asyncio.to_thread(commit_log, path)
             options.append("--force-new-cluster")
         process = await stack.enter_async_context(
             run_etcd(self._program, self._config, self._etcd, path, options)
@@ -159,16 +180,39 @@ class HostedMember:
         if seed.data_directory is not None:
             await self._local.delete_sharings()
             await self._update_peer_url(member_id)
+            await self._verify_voter(path)
         await asyncio.to_thread(self.directory.mark_voter, path)
         await asyncio.to_thread(self.directory.delete_data_directories, path)
-        return process
+        return process, path
+
+    async def _verify_voter(self, path: Path) -> None:
+        try:
+            await verify_database(self._gateway, self.client_url)
+        except CorruptRecordError:
+            await asyncio.to_thread(self.directory.mark_corrupt, path)
+            raise
+
+    async def _scrub_database(self, path: Path) -> None:
+        """Raise CorruptRecordError, so that the member starts again with a copy of another's database."""
+        verified_at = settled_at = time.monotonic()
+        while True:
+            await asyncio.sleep(STUCK_JOIN_DURATION_S / 5)
+            now = time.monotonic()
+            settled_at = settled_at if self._has_learner else now
+            is_join_stuck = now > settled_at + STUCK_JOIN_DURATION_S and verified_at <= settled_at
+            if is_join_stuck or now > verified_at + VERIFICATION_INTERVAL_S:
+                with contextlib.suppress(EtcdError):
+                    await self._verify_voter(path)
+                    verified_at = time.monotonic()
 
     async def _update_peer_url(self, member_id: str) -> None:
         for member in await self._gateway.list_members(self.client_url):
             if member.id == member_id and member.peer_urls != [self._peer_url]:
                 await self._local.change_member("update", ID=member_id, peerURLs=[self._peer_url])
 
-    async def _join_quorum(self, stack: contextlib.AsyncExitStack, quorum: Quorum) -> EtcdProcess | None:
+    async def _join_quorum(
+        self, stack: contextlib.AsyncExitStack, quorum: Quorum
+    ) -> tuple[EtcdProcess, Path] | None:
         """Replace this coordinator's old member. Return None if it is retired and no longer needed."""
         remote = Reconfigurator(self._gateway, quorum.url)
         path = await asyncio.to_thread(self.directory.create_data_directory)
@@ -186,9 +230,14 @@ class HostedMember:
                 ):
                     await remote.change_member("remove", ID=member.id)
             members, retired_names = await remote.read_membership()
-            if self._config.name in retired_names and await remote.can_remove_retired(members, retired_names):
-                await asyncio.to_thread(self.directory.delete_data_directories, None)
-                return None
+            if self._config.name in retired_names:
+                if await remote.can_remove_retired(members, retired_names):
+                    await remote.record_removal(self._config.name)
+                if self._config.name in await remote.read_removed_names():
+                    await asyncio.to_thread(self.directory.delete_data_directories, None)
+                    return None
+            if len(members) == 1:  # Clients come with the second voter, and the seed may have crashed.
+                await remote.delete_sharings()
             added = await remote.change_member("add", peerURLs=[self._peer_url], isLearner=True)
             initial_cluster = ",".join(
                 f"{self._config.name if member == added.member else member.name or member.id}={url}"
@@ -200,6 +249,7 @@ class HostedMember:
                 run_etcd(self._program, self._config, self._etcd, path, options)
             )
             member_id = await self._wait_until_serving(process, quorum.url)
+            await verify_database(self._gateway, self.client_url)
             await asyncio.to_thread(self.directory.record_members, members, retired_names)
             # From here the log may hold acknowledged writes, even if the promotion's reply is lost.
             learner_stack.pop_all()
@@ -207,7 +257,7 @@ class HostedMember:
         await asyncio.to_thread(self.directory.mark_voter, path)
         await asyncio.to_thread(self.directory.delete_data_directories, path)
         logger.info("etcd_member_joined")
-        return process
+        return process, path
 
     async def _wait_until_serving(self, process: EtcdProcess, quorum_url: str | None) -> str:
         """Return the member's ID. etcd serves clients once it has applied an entry that it proposed."""
@@ -264,23 +314,22 @@ class HostedMember:
     async def _maintain_membership(self) -> bool:
         """Return whether no join or retirement is in progress."""
         members, retired_names = await self._local.read_membership()
+        self._has_learner = any(member.is_learner for member in members)
         try:
             self.directory.clear_forced_recovery()
             await asyncio.to_thread(self.directory.record_members, members, retired_names)
             await asyncio.to_thread(self.directory.allocate_reserve)
         except OSError as error:
             logger.warning("etcd_directory_unwritable", extra={"error": str(error)})
+        pending_names = retired_names & {member.name for member in members}
+        if retired_names:
+            pending_names |= retired_names - await self._local.read_removed_names()
         if self._config.name in retired_names:
             await self._local.transfer_leadership(retired_names)
-        elif _find_retired(members, retired_names) and await self._local.can_remove_retired(
-            members, retired_names
-        ):
+        elif pending_names and await self._local.can_remove_retired(members, retired_names):
             async with self._local.hold_lock(self._config.name):
-                members, retired_names = await self._local.read_membership()
-                retired = _find_retired(members, retired_names)
-                if retired and await self._local.can_remove_retired(members, retired_names):
-                    await self._local.change_member("remove", ID=retired.id)
-        is_changing = any(member.is_learner or member.name in retired_names for member in members)
+                await self._local.remove_retired_member(min(pending_names))
+        is_changing = self._has_learner or pending_names
         return (
             not is_changing and {member.name for member in members} >= self.directory.other_client_urls.keys()
         )
@@ -290,7 +339,7 @@ class HostedMember:
         other_urls = self.directory.other_client_urls
         peers = await poll_peers(self._gateway, other_urls)
         waiting = {name: state for name, state in peers.items() if isinstance(state, WaitingState)}
-        if self.directory.is_recovery_forced() or any(state.is_forced for state in waiting.values()):
+        if self.directory.read_recovery_request() or any(item.recovery_request for item in waiting.values()):
             raise ClusterUnavailableError("an operator forced a recovery")
         with contextlib.suppress(EtcdError):
             members = await self._gateway.list_members(self.client_url)
@@ -302,7 +351,3 @@ class HostedMember:
             or await self._gateway.find_quorum(other_urls.values(), RETIREMENTS_READ, QUORUM_TIMEOUT_S)
         ):
             raise ClusterUnavailableError(f"the member did not answer for {ISOLATION_TIMEOUT_S:g} s")
-
-
-def _find_retired(members: Sequence[Member], retired_names: Set[str]) -> Member | None:
-    return next((member for member in members if member.name in retired_names), None)

@@ -4,8 +4,11 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Sequence, Set
 
+import msgspec
+
 from privmm.config import MINIMUM_VOTER_COUNT_AFTER_RETIREMENT
 from privmm.deploy.etcd.recovery import QUORUM_TIMEOUT_S, RETIREMENTS_READ
+from privmm.metadata.checksums import encode_record
 from privmm.metadata.etcd.gateway import (
     EtcdError,
     EtcdGateway,
@@ -19,7 +22,7 @@ from privmm.metadata.etcd.gateway import (
     TransactionReply,
     cancel_tasks,
 )
-from privmm.metadata.etcd.history import create_history_write
+from privmm.metadata.etcd.history import generate_history_key
 from privmm.metadata.records import RetirementRecord, SharingSetRecord
 
 LOCK_KEY = b"etcd/reconfiguration-lock"
@@ -31,6 +34,10 @@ TRANSFER_TIMEOUT_S = 0.5
 
 def get_retired_names(retirements: RangeReply) -> set[str]:
     return {item.key.decode().removeprefix(RetirementRecord.PREFIX) for item in retirements.kvs}
+
+
+def _decode_retirement(value: bytes) -> RetirementRecord:
+    return msgspec.msgpack.decode(value, type=RetirementRecord)
 
 
 class Reconfigurator:
@@ -64,6 +71,34 @@ class Reconfigurator:
         retirements = await self._gateway.post(self._url, "kv/range", RETIREMENTS_READ, RangeReply)
         return await self._gateway.list_members(self._url), get_retired_names(retirements)
 
+    async def read_removed_names(self) -> set[str]:
+        """Return the retired coordinators that must not join again."""
+        reply = await self._gateway.post(self._url, "kv/range", RETIREMENTS_READ, RangeReply)
+        removed = [item for item in reply.kvs if _decode_retirement(item.value).is_member_removed]
+        return get_retired_names(RangeReply(kvs=removed))
+
+    async def record_removal(self, name: str) -> bool:
+        """Return False if the retirement of `name` was cancelled."""
+        key = RetirementRecord.PREFIX + name
+        stored = await self._gateway.post(self._url, "kv/range", {"key": key.encode()}, RangeReply)
+        for item in stored.kvs:
+            record = msgspec.structs.replace(_decode_retirement(item.value), is_member_removed=True)
+            request = {
+                "compare": [{"key": item.key, "target": "MOD", "mod_revision": item.mod_revision}],
+                "success": [{"request_put": {"key": item.key, "value": encode_record(key, record)}}],
+            }
+            reply = await self._gateway.post(self._url, "kv/txn", request, TransactionReply, WRITE_TIMEOUT_S)
+            return reply.succeeded
+        return False
+
+    async def remove_retired_member(self, name: str) -> None:
+        """Call this under the lock. A coordinator without a member gets only the record."""
+        members, retired_names = await self.read_membership()
+        if await self.can_remove_retired(members, retired_names) and await self.record_removal(name):
+            for member in members:
+                if member.name == name:
+                    await self.change_member("remove", ID=member.id)
+
     async def change_member(self, action: str, **fields: object) -> MembersReply:
         path = f"cluster/member/{action}"
         return await self._gateway.post(self._url, path, fields, MembersReply, WRITE_TIMEOUT_S)
@@ -71,7 +106,8 @@ class Reconfigurator:
     async def delete_sharings(self) -> None:
         """A recovered log may be old, and so lack holders of its sharings."""
         with contextlib.suppress(EtcdError):  # Past its quota, etcd accepts only deletions.
-            await self._gateway.post(self._url, "kv/put", create_history_write(), Reply, WRITE_TIMEOUT_S)
+            history_write = {"key": generate_history_key()}
+            await self._gateway.post(self._url, "kv/put", history_write, Reply, WRITE_TIMEOUT_S)
         prefix = SharingSetRecord.PREFIX.encode()
         request = {"key": prefix, "range_end": prefix + b"\xff"}
         await self._gateway.post(self._url, "kv/deleterange", request, Reply, WRITE_TIMEOUT_S)

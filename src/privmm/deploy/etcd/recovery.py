@@ -10,6 +10,7 @@ import contextlib
 import logging
 import secrets
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -17,10 +18,11 @@ from typing import Literal, NamedTuple
 import aiohttp
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from privmm.config import CoordinatorConfig, EtcdConfig
-from privmm.deploy.etcd.directory import UNREADABLE_POSITION, MemberDirectory
-from privmm.deploy.etcd.log import LogPosition
+from privmm.deploy.etcd.directory import UNREADABLE_POSITION, MemberDirectory, RecoveryRequest, get_client_url
+from privmm.deploy.etcd.log import LogPosition, commit_log, read_cluster_id
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Quorum, cancel_tasks, create_prefix_range
 from privmm.metadata.records import RetirementRecord
@@ -33,8 +35,10 @@ DEFERRAL_S = 3.0
 """How long a member declines to be the seed after it heard of a more advanced log."""
 FORCED_SETTLING_S = 3.0
 """How long the reachable members must stay the same before a forced recovery."""
+DISAPPEARANCE_TIMEOUT_S = 30.0
+"""How long an election waits for an unlisted member that it no longer reaches, which may be starting etcd."""
 WARNING_INTERVAL_S = 5.0
-RETIREMENTS_READ = create_prefix_range(RetirementRecord.PREFIX.encode())
+RETIREMENTS_READ = create_prefix_range(RetirementRecord.PREFIX.encode()) | {"keys_only": False}
 _STATE_PATH = "privmm/waiting"
 
 logger = logging.getLogger(__name__)
@@ -43,14 +47,20 @@ logger = logging.getLogger(__name__)
 class WaitingState(msgspec.Struct, frozen=True):
     name: str
     position: LogPosition
-    is_forced: bool
+    recovery_request: RecoveryRequest | None
     nonce: str
     """Identifies one uninterrupted wait."""
     format_version: Literal[1] = 1
+    cluster_id: int = 0
+    client_url: str = ""
+    member_count: int = 0
+    caller_urls: dict[str, str] = {}
+    """The waiting members that poll this one. Lists of members can differ, so each polls these too."""
 
     @property
-    def rank(self) -> tuple[LogPosition, str]:
-        return self.position, self.name
+    def rank(self) -> tuple[LogPosition, int, str]:
+        """Among equal logs the shortest list leads: a longer one has later members, which may be absent."""
+        return self.position, -self.member_count, self.name
 
 
 PeerState = WaitingState | Literal["running", "unreachable"]
@@ -99,17 +109,45 @@ class StartElection:
         self._etcd = etcd
         self._gateway = gateway
         self._directory = directory
-        self._state = WaitingState(config.name, LogPosition(), False, secrets.token_hex(8))
+        self._state = WaitingState(
+            config.name,
+            LogPosition(),
+            None,
+            secrets.token_hex(8),
+            client_url=get_client_url(etcd.members[config.name]),
+            member_count=len(directory.other_client_urls) + 1,
+        )
+        self._is_waiting = False
+        """Only then is the state served. Before and after, peers count this member as running."""
         self._deferred_until = 0.0
         self._missing_names = list(directory.other_client_urls)
+        self._unlisted_urls: dict[str, str] = {}
+        self._reached_at: dict[str, float] = {}
+        self._request: RecoveryRequest | None = None
+        self._required_names: set[str] = set()
+        """Those that were reachable at any time since `_request`."""
 
-    async def decide_start(self) -> Quorum | Seed:
-        tasks = [asyncio.create_task(self._wait_for_quorum()), asyncio.create_task(self._wait_for_seed())]
-        try:
-            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            return (tasks[0] if tasks[0] in done else tasks[1]).result()
-        finally:
-            await cancel_tasks(tasks)
+    async def decide_start(self, delay_s: float = 0.0) -> Quorum | Seed:
+        """Return a quorum to join, or this member's committed log.
+
+        The port is open throughout, also during `delay_s`, because a forced recovery omits a closed one.
+        """
+        async with self._serve_state():
+            await asyncio.sleep(delay_s)
+            tasks = [asyncio.create_task(self._wait_for_quorum()), asyncio.create_task(self._wait_for_seed())]
+            try:
+                done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                start = (tasks[0] if tasks[0] in done else tasks[1]).result()
+            finally:
+                self._is_waiting = False
+                await cancel_tasks(tasks)
+            if isinstance(start, Seed) and start.data_directory is not None:
+                await asyncio.to_thread(self._directory.release_reserve)
+                await asyncio.to_thread(commit_log, start.data_directory)
+            return start
+
+    def _get_peer_urls(self) -> dict[str, str]:
+        return self._unlisted_urls | self._directory.other_client_urls
 
     async def _wait_for_quorum(self) -> Quorum | Seed:
         async def poll_member(url: str) -> Quorum:
@@ -117,50 +155,102 @@ class StartElection:
                 await asyncio.sleep(POLL_INTERVAL_S)
             return quorum
 
-        urls = self._directory.other_client_urls.values()
-        tasks = [asyncio.create_task(poll_member(url)) for url in urls]
+        tasks: dict[str, asyncio.Task[Quorum]] = {}
         try:
-            return await (next(asyncio.as_completed(tasks)) if tasks else asyncio.Future())
+            while True:
+                for url in self._get_peer_urls().values():
+                    tasks[url] = tasks.get(url) or asyncio.create_task(poll_member(url))
+                for task in filter(asyncio.Task.done, tasks.values()):
+                    return task.result()
+                await asyncio.sleep(POLL_INTERVAL_S / 5)
         finally:
-            await cancel_tasks(tasks)
+            await cancel_tasks(tasks.values())
 
     async def _wait_for_seed(self) -> Quorum | Seed:
         position, data_directory = await asyncio.to_thread(self._directory.find_best_log)
-        self._state = msgspec.structs.replace(self._state, position=position)
-        async with self._serve_state():
-            await self._wait_until_elected()
-        if position == UNREADABLE_POSITION:
+        cluster_id = await asyncio.to_thread(read_cluster_id, data_directory) if data_directory else 0
+        self._state = replace(self._state, position=position, cluster_id=cluster_id)
+        self._is_waiting = True
+        await self._wait_until_elected()
+        self._is_waiting = False
+        if self._state.position == UNREADABLE_POSITION:
             raise ClusterUnavailableError(f"no member has a readable etcd log; see {self._directory.path}")
         return Seed(data_directory)
 
     async def _wait_until_elected(self) -> None:
-        previous_peers: dict[str, PeerState] | None = None
+        previous_peers: dict[str, PeerState] = {}
         changed_at = warned_at = time.monotonic()
+        is_first_poll = True
         while True:
             started_at = time.monotonic()
-            self._state = msgspec.structs.replace(self._state, is_forced=self._directory.is_recovery_forced())
-            peers = await poll_peers(self._gateway, self._directory.other_client_urls, self._state)
+            self._state = replace(self._state, recovery_request=self._directory.read_recovery_request())
+            peers = await poll_peers(self._gateway, self._get_peer_urls(), self._state)
             waiting = [state for state in peers.values() if isinstance(state, WaitingState)]
+            requests = filter(None, (state.recovery_request for state in [self._state, *waiting]))
+            request = max(requests, key=lambda request: request.requested_at, default=None)
+            if request is not None and request != self._request:
+                self._request, self._required_names = request, set(request.reachable_names)
+            now, is_forced = time.monotonic(), request is not None
+            for name in (name for name, peer in peers.items() if peer != "unreachable"):
+                self._reached_at[name] = now
+                self._required_names.add(name)
+            self._yield_to_other_cluster(waiting, request)
             for state in waiting:
-                self._defer_to(state)
-            self._missing_names = [name for name, state in peers.items() if isinstance(state, str)]
-            now = time.monotonic()
+                self._observe_state(state)
+            self._missing_names = self._find_missing_names(peers, is_forced)
             # Two equal polls prove that at one instant between them all of these members were waiting.
-            if peers != previous_peers:
-                previous_peers, changed_at = peers, now
-            elif now > self._deferred_until and now < started_at + DEFERRAL_S:
-                is_forced = any(state.is_forced for state in [self._state, *waiting])
-                is_settled = "running" not in peers.values() and now > changed_at + FORCED_SETTLING_S
-                if not self._missing_names or (is_forced and is_settled and any(self._state.position)):
+            if is_first_poll or peers != previous_peers or peers.keys() != self._get_peer_urls().keys():
+                previous_peers, changed_at, is_first_poll = peers, now, False
+            elif self._deferred_until < now < started_at + DEFERRAL_S and not self._missing_names:
+                is_settled = now > changed_at + FORCED_SETTLING_S
+                if not is_forced or is_settled or "unreachable" not in peers.values():
                     return
             if now > warned_at + WARNING_INTERVAL_S:
                 warned_at = now
                 logger.warning("etcd_quorum_lost", extra={"missing_members": self._missing_names})
             await asyncio.sleep(POLL_INTERVAL_S)
 
-    def _defer_to(self, state: WaitingState) -> None:
+    def _find_missing_names(self, peers: Mapping[str, PeerState], is_forced: bool) -> list[str]:
+        """Return the members whose logs the election must still wait for."""
+        own_state, listed_names = self._state, self._directory.other_client_urls.keys()
+
+        def is_missing(name: str, peer: PeerState) -> bool:
+            if isinstance(peer, WaitingState):
+                return not is_forced and len({peer.cluster_id, own_state.cluster_id} - {0}) > 1
+            if peer == "running":
+                return True
+            if name not in listed_names:
+                return time.monotonic() < self._reached_at[name] + DISAPPEARANCE_TIMEOUT_S
+            return not (is_forced and any(own_state.position)) or name in self._required_names
+
+        names = [name for name, peer in peers.items() if is_missing(name, peer)]
+        # An unreadable log may hold acknowledged writes. Only a majority of logs is sure to hold them too.
+        states = [peer for peer in map(peers.get, listed_names) if isinstance(peer, WaitingState)]
+        readable_count = 1 + sum(state.position > UNREADABLE_POSITION for state in states)
+        has_majority = 2 * readable_count > own_state.member_count
+        if own_state.position > UNREADABLE_POSITION and not (has_majority or is_forced):
+            names += [state.name for state in states if state.position == UNREADABLE_POSITION]
+        return names
+
+    def _yield_to_other_cluster(self, waiting: list[WaitingState], request: RecoveryRequest | None) -> None:
+        """Withdraw this log if a majority, or else the member with `request`, has another cluster's.
+
+        Terms of two clusters do not compare. The later one may be a restore, or a start on unmounted disks.
+        """
+        states = [state for state in (self._state, *waiting) if state.cluster_id]
+        counts = Counter(state.cluster_id for state in states)
+        chosen_ids = [key for key, count in counts.items() if 2 * count > self._state.member_count] or [
+            state.cluster_id for state in states if request and state.name == request.requester_name
+        ]
+        if chosen_ids and self._state.cluster_id not in (0, *chosen_ids):
+            self._state = replace(self._state, position=UNREADABLE_POSITION, cluster_id=0)
+
+    def _observe_state(self, state: WaitingState) -> None:
         if state.rank > self._state.rank:
             self._deferred_until = time.monotonic() + DEFERRAL_S
+        for name, url in (state.caller_urls | {state.name: state.client_url}).items():
+            if url and name != self._config.name and name not in self._get_peer_urls():
+                self._unlisted_urls[name], self._reached_at[name] = url, time.monotonic()
 
     @contextlib.asynccontextmanager
     async def _serve_state(self) -> AsyncIterator[None]:
@@ -170,9 +260,11 @@ class StartElection:
             except msgspec.DecodeError as error:
                 return web.json_response({"message": str(error)}, status=400)
             # The caller may be a new member that is not in this member's list yet.
-            if state is not None:
-                self._defer_to(state)
-            if has_ended:
+            if state is not None and self._is_waiting:
+                self._observe_state(state)
+                caller_urls = self._state.caller_urls | {state.name: state.client_url}
+                self._state = replace(self._state, caller_urls=caller_urls)
+            if not self._is_waiting:
                 return await report_wait(request)
             return web.Response(body=msgspec.json.encode(self._state))
 
@@ -214,14 +306,16 @@ def force_recovery(config: CoordinatorConfig) -> None:
     if not any(directory.find_best_log()[0]):
         raise InvalidInputError(f"{directory.path} holds no etcd log: use a coordinator that has its disk")
 
-    async def find_quorum() -> Quorum | None:
+    async def find_reachable_names() -> set[str]:
+        urls = directory.other_client_urls
         gateway = EtcdGateway(etcd.credential_directory)
         try:
-            urls = directory.other_client_urls.values()
-            return await gateway.find_quorum(urls, RETIREMENTS_READ, QUORUM_TIMEOUT_S)
+            first_peers = await poll_peers(gateway, urls)
+            if quorum := await gateway.find_quorum(urls.values(), RETIREMENTS_READ, QUORUM_TIMEOUT_S):
+                raise InvalidInputError(f"etcd has a quorum at {quorum.url}, so no recovery is needed")
+            peers = [*first_peers.items(), *(await poll_peers(gateway, urls)).items()]
         finally:
             await gateway.close()
+        return {config.name, *(name for name, peer in peers if peer != "unreachable")}
 
-    if quorum := asyncio.run(find_quorum()):
-        raise InvalidInputError(f"etcd has a quorum at {quorum.url}, so no recovery is needed")
-    directory.request_forced_recovery()
+    directory.request_forced_recovery(asyncio.run(find_reachable_names()))

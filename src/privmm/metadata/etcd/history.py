@@ -1,9 +1,10 @@
 """Detects that etcd has lost writes which this process has seen, as after a restore or a forced recovery.
 
 A revision alone does not show that: later writes, or a restore's --bump-revision, raise it again. So every
-transaction that stores a record also stores a random ID under HISTORY_KEY. Two histories that have the same
-ID at a revision are equal up to that ID's write. Only linearizable replies are checked, so a member that lags
-raises no alarm.
+transaction that stores a record also writes a history key, which has a random name and one writer. Each write
+of that key requires the previous one. A store in which the key has reached a revision therefore holds the
+write at that revision and all before it, and no compaction removes that proof. Only linearizable replies are
+checked, so a member that lags raises no alarm.
 """
 
 import asyncio
@@ -15,23 +16,30 @@ from privmm.errors import ClusterUnavailableError
 from privmm.metadata.etcd.gateway import KeyValue, RangeReply
 from privmm.metadata.store import Entry
 
-HISTORY_KEY = b"etcd/history"
-HISTORY_READ = {"key": HISTORY_KEY}
+HISTORY_PREFIX = b"etcd/history"
+"""Version 0.2.0 used the prefix itself as the only history key."""
+LAST_WRITE_READ = {
+    "key": HISTORY_PREFIX,
+    "range_end": HISTORY_PREFIX + b"\xff",
+    "sort_target": "MOD",
+    "sort_order": "DESCEND",
+    "limit": 1,
+}
 ROLLBACK_MESSAGE = (
     "the metadata store has lost writes that this coordinator has seen, so it has stopped serving: "
     "check that etcd holds the intended data, and restart this coordinator"
 )
-_ABSENT_ID = KeyValue(HISTORY_KEY)
+_NO_WRITE = KeyValue(HISTORY_PREFIX)
 
 
-def create_history_write() -> dict[str, bytes]:
-    return {"key": HISTORY_KEY, "value": secrets.token_bytes(8)}
+def generate_history_key() -> bytes:
+    return HISTORY_PREFIX + b"/" + secrets.token_hex(8).encode()
 
 
 class Position(NamedTuple):
     revision: int = 0
-    history_id: KeyValue = _ABSENT_ID
-    """The last write of HISTORY_KEY up to `revision`."""
+    last_write: KeyValue = _NO_WRITE
+    """The last write of any history key up to `revision`."""
 
 
 class HistoryGuard:
@@ -44,20 +52,23 @@ class HistoryGuard:
     def observe_entries(self, entries: Sequence[Entry], start_revision: int, end_revision: int) -> None:
         """`entries` are all changes after `start_revision`, which is 0 for a snapshot."""
         if start_revision <= self.position.revision < end_revision:
-            history_id, key = self.position.history_id, HISTORY_KEY.decode()
+            last_write, prefix = self.position.last_write, HISTORY_PREFIX.decode()
             for entry in entries:
-                if entry.key == key:
-                    history_id = KeyValue(HISTORY_KEY, entry.value or b"", entry.revision)
-            self.position = Position(end_revision, history_id)
+                if entry.key.startswith(prefix) and entry.value is None:  # Someone has emptied the store.
+                    self.has_diverged.set()
+                    raise ClusterUnavailableError(ROLLBACK_MESSAGE)
+                if entry.key.startswith(prefix) and entry.revision > last_write.mod_revision:
+                    last_write = KeyValue(entry.key.encode(), entry.value or b"", entry.revision)
+            self.position = Position(end_revision, last_write)
 
     def check_reply(self, position: Position, revision: int, reply: RangeReply) -> None:
-        """Raise unless the store's history may include `position`, which was taken before the request.
+        """Raise unless the store's history includes `position`, which was taken before the request.
 
-        `reply` is that of HISTORY_READ at `revision`. An ID from after `position` proves nothing.
+        `reply` holds the key of `position.last_write`, as of `revision`.
         """
-        history_id = reply.kvs[0] if reply.kvs else _ABSENT_ID
-        is_later_id = history_id.mod_revision > position.revision
-        if revision < position.revision or not (is_later_id or history_id == position.history_id):
+        stored = reply.kvs[0] if reply.kvs else _NO_WRITE
+        is_later_write = stored.mod_revision > position.revision
+        if revision < position.revision or not (is_later_write or stored == position.last_write):
             self.has_diverged.set()
         if self.has_diverged.is_set():
             raise ClusterUnavailableError(ROLLBACK_MESSAGE)

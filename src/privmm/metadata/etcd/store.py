@@ -24,16 +24,16 @@ from privmm.metadata.etcd.gateway import (
     TransactionReply,
     decode_reply,
 )
-from privmm.metadata.etcd.history import HISTORY_KEY, HISTORY_READ, HistoryGuard, create_history_write
+from privmm.metadata.etcd.history import LAST_WRITE_READ, HistoryGuard, Position, generate_history_key
 from privmm.metadata.etcd.router import PROBE_READ, RETRY_DELAY_S, EtcdRouter, Route
-from privmm.metadata.store import Entry, Write
+from privmm.metadata.store import Checkpoint, Entry, Write
 
 PAGE_ENTRY_COUNT = 2000
 WATCH_LAG_TIMEOUT_S = 2.0
 MAX_CONCURRENT_TRANSACTIONS = 8
 """Each needs its own TLS connection. More handshakes at once make a busy member miss the router's probes."""
 EPOCH_KEY = b"etcd/epoch"
-_ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
+ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
 
 
 class _Event(msgspec.Struct):
@@ -67,13 +67,24 @@ class EtcdStore:
         self._on_change = on_change
         self._router = router
         self.history = HistoryGuard()
+        self._idle_history_keys: list[KeyValue] = []
+        """This process's keys with no write in flight. One whose write has an unknown outcome is dropped."""
         self._epoch = 0
         self._epoch_lock = asyncio.Lock()
         self._transaction_slots = asyncio.Semaphore(MAX_CONCURRENT_TRANSACTIONS)
 
+    def get_checkpoint(self) -> Checkpoint:
+        last_write = self.history.position.last_write
+        return Checkpoint(last_write.key.decode(), last_write.mod_revision)
+
+    async def includes_checkpoint(self, checkpoint: Checkpoint) -> bool:
+        request = {"key": checkpoint.writer_id.encode()}
+        reply = await self._router.post_with_retries("kv/range", request, RangeReply)
+        return sum(item.mod_revision for item in reply.kvs) >= checkpoint.revision
+
     async def get_revision(self) -> int:
         position = self.history.position
-        reply = await self._router.post_with_retries("kv/range", HISTORY_READ, RangeReply)
+        reply = await self._router.post_with_retries("kv/range", {"key": position.last_write.key}, RangeReply)
         self.history.check_reply(position, reply.header.revision, reply)
         return reply.header.revision
 
@@ -101,11 +112,11 @@ class EtcdStore:
 
     async def read_all(self) -> tuple[list[Entry], int]:
         revision = await self._verify_history()
-        request = {**_ALL_KEYS, "limit": PAGE_ENTRY_COUNT, "revision": revision}
+        request = {**ALL_KEYS, "limit": PAGE_ENTRY_COUNT, "revision": revision}
         entries: list[Entry] = []
         while True:
             page = await self._router.post_with_retries("kv/range", request, RangeReply)
-            entries += [Entry(_decode_key(item.key), item.value, item.mod_revision) for item in page.kvs]
+            entries += [Entry(decode_key(item.key), item.value, item.mod_revision) for item in page.kvs]
             if not page.more:
                 self.history.observe_entries(entries, 0, revision)
                 return entries, revision
@@ -116,19 +127,23 @@ class EtcdStore:
             _create_comparison(key.encode(), revision) for key, revision in expected_revisions.items()
         ]
         operations = [_create_operation(write) for write in writes]
-        if any(write.value is not None for write in writes):  # Past its quota, etcd accepts only deletions.
-            operations.append({"request_put": create_history_write()})
+        has_puts = any(write.value is not None for write in writes)  # Past its quota, etcd only deletes.
         async with self._router.limit_operation(), self._transaction_slots:
             while True:
-                epoch, position = self._epoch, self.history.position
+                epoch, position, idle_keys = self._epoch, self.history.position, self._idle_history_keys
+                own_write = idle_keys.pop() if idle_keys else KeyValue(generate_history_key())
+                last_write = position.last_write
                 request = {
                     "compare": [
                         _create_comparison(EPOCH_KEY, epoch),
-                        _create_comparison(HISTORY_KEY, position.history_id.mod_revision - 1, "GREATER"),
+                        _create_comparison(last_write.key, last_write.mod_revision - 1, "GREATER"),
+                        _create_comparison(own_write.key, own_write.mod_revision),
                         *comparisons,
                     ],
-                    "success": operations,
-                    "failure": [{"request_range": {"key": EPOCH_KEY}}, {"request_range": HISTORY_READ}],
+                    "success": operations + [{"request_put": {"key": own_write.key}}] * has_puts,
+                    "failure": [
+                        {"request_range": {"key": key}} for key in (EPOCH_KEY, last_write.key, own_write.key)
+                    ],
                 }
                 try:
                     reply = await self._router.post_once("kv/txn", request, TransactionReply)
@@ -137,10 +152,16 @@ class EtcdStore:
                         raise
                     await self._advance_epoch(epoch)
                     continue
+                revision = reply.header.revision
                 if reply.succeeded:
-                    return reply.header.revision
-                self.history.check_reply(position, reply.header.revision, reply.responses[1].response_range)
-                stored_epoch = sum(item.mod_revision for item in reply.responses[0].response_range.kvs)
+                    idle_keys.append(KeyValue(own_write.key, b"", revision) if has_puts else own_write)
+                    return revision
+                idle_keys.append(own_write)
+                epoch_reply, last_reply, own_reply = (item.response_range for item in reply.responses)
+                self.history.check_reply(position, revision, last_reply)
+                if own_write.mod_revision:
+                    self.history.check_reply(Position(own_write.mod_revision, own_write), revision, own_reply)
+                stored_epoch = sum(item.mod_revision for item in epoch_reply.kvs)
                 if stored_epoch == epoch:
                     return None
                 self._epoch = stored_epoch
@@ -187,11 +208,11 @@ class EtcdStore:
         """Return the revision. A rollback ends the watch, so each new watch or snapshot calls this first."""
         position = self.history.position
         revision = await self.get_revision()
-        request = {**HISTORY_READ, "revision": position.revision}
+        request = {**LAST_WRITE_READ, "revision": position.revision}
         try:
             reply = await self._router.post_with_retries("kv/range", request, RangeReply)
         except EtcdError as error:
-            if error.code != OUT_OF_RANGE_CODE:  # If that revision is compacted, a new snapshot follows.
+            if error.code != OUT_OF_RANGE_CODE:  # If it is compacted, a new snapshot follows.
                 raise
         else:
             self.history.check_reply(position, position.revision, reply)
@@ -200,7 +221,7 @@ class EtcdStore:
     async def _stream_changes(self, route: Route, revision: int) -> AsyncGenerator[list[Entry], None]:
         # The stream starts at `revision` itself: a compaction at exactly the start revision removes that
         # revision's deletions, and etcd reports no error for it.
-        request = {"create_request": {**_ALL_KEYS, "start_revision": revision}}
+        request = {"create_request": {**ALL_KEYS, "start_revision": revision}}
         async with self._router.guard_route(route):
             response = await self._router.gateway.open_response(route.url, "watch", request)
         with contextlib.closing(response):
@@ -228,6 +249,7 @@ class EtcdStore:
                 *lines, buffer = buffer.split(b"\n")
                 entries = [entry for line in lines for entry in _parse_changes(bytes(line), revision)]
                 if entries:
+                    _check_continuity(entries, revision)
                     self.history.observe_entries(entries, revision, entries[-1].revision)
                     revision = entries[-1].revision
                     yield entries
@@ -241,14 +263,20 @@ def _parse_changes(line: bytes, revision: int) -> list[Entry]:
         raise EtcdError("etcd cancelled the watch")
     return [
         Entry(
-            _decode_key(event.kv.key), event.kv.value if event.type == "PUT" else None, event.kv.mod_revision
+            decode_key(event.kv.key), event.kv.value if event.type == "PUT" else None, event.kv.mod_revision
         )
         for event in result.events
         if event.kv.mod_revision > revision
     ]
 
 
-def _decode_key(key: bytes) -> str:
+def _check_continuity(entries: Sequence[Entry], revision: int) -> None:
+    """Every revision changes a key. At a compaction, etcd can silently skip those of a slow watch."""
+    if len({entry.revision for entry in entries}) != entries[-1].revision - revision:
+        raise _CompactedError(f"the watch has skipped changes after revision {revision}")
+
+
+def decode_key(key: bytes) -> str:
     return key.decode(errors="replace")
 
 

@@ -1,0 +1,134 @@
+"""No hosted member copies a damaged or foreign database over its own, or expels a running member."""
+
+import asyncio
+import os
+
+import msgspec
+import pytest
+
+from privmm.deploy.coordinator import open_store
+from privmm.deploy.etcd.directory import UNREADABLE_POSITION, MemberDirectory
+from privmm.deploy.etcd.member import HostedMember
+from privmm.errors import InvalidInputError
+from privmm.metadata.checksums import CorruptRecordError
+from privmm.metadata.etcd.gateway import Quorum, RangeReply, Reply
+from privmm.metadata.records import ExclusionRecord, RetirementRecord
+from privmm.metadata.store import Write
+from tests.metadata.etcd_cluster import EtcdCluster
+from tests.waiting import wait_until_async
+
+RECORD = ExclusionRecord(worker_name="worker", excluded_at=1.0, evidence="original evidence")
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.start_nodes()
+        yield cluster
+
+
+def list_directories(node, pattern="data-*"):
+    return list((node.config.data_directory / "etcd").glob(pattern))
+
+
+async def join_quorum(cluster, node, peer):
+    """Run one join of the stopped `node` in this process."""
+    member = HostedMember(node.config, node.config.etcd, cluster.gateway, asyncio.Event())
+    return await member._join_quorum(cluster.stack, Quorum(peer.client_url, RangeReply()))
+
+
+async def test_member_with_a_corrupt_database_does_not_lead_a_cold_start(cluster):
+    catalog, (damaged, *intact) = await cluster.open_catalog(), cluster.nodes
+    paths = [list_directories(node, "data-*/member/snap/db")[0] for node in cluster.nodes]
+    await catalog.transact({}, {(ExclusionRecord, "worker"): RECORD})
+    await wait_until_async(lambda: all(b"original evidence" in path.read_bytes() for path in paths))
+    for node in intact:
+        node.save_disk()
+    await catalog.store.transact({}, [Write("data/later", b"x")])
+    await wait_until_async(lambda: b"data/later" in paths[0].read_bytes())
+    await asyncio.gather(*(node.kill() for node in cluster.nodes))
+    for node in intact:  # The damaged member then has the most advanced log.
+        node.restore_disk()
+    paths[0].write_bytes(paths[0].read_bytes().replace(b"original evidence", b"originam evidence"))
+    await cluster.start_nodes()
+    assert "fails its checksum" in damaged.log_path.read_text()
+    assert (await cluster.open_catalog("later")).get(ExclusionRecord, "worker") == RECORD
+
+
+async def test_joining_member_keeps_its_log_if_the_copy_is_corrupt(cluster):
+    peer, _, node = await cluster.sort_by_leadership()
+    catalog = await cluster.open_catalog()
+    await catalog.transact({}, {(ExclusionRecord, "worker"): RECORD})
+    [entry] = [entry for entry in (await catalog.store.read_all())[0] if entry.key == "exclusions/worker"]
+    await node.kill()
+    old_directories = list_directories(node)
+    await catalog.store.transact({}, [Write("exclusionr/worker", entry.value)])
+    with pytest.raises(CorruptRecordError, match="exclusionr/worker"):
+        await join_quorum(cluster, node, peer)
+    assert set(old_directories) <= set(list_directories(node))
+
+
+async def test_log_of_another_cluster_survives_a_join(cluster, tmp_path):
+    node = cluster.nodes[0]
+    await asyncio.gather(*(member.kill() for member in cluster.nodes))
+    node.config.data_directory.rename(tmp_path / "unmounted")
+    for other in cluster.nodes[1:]:
+        other.wipe_disk()
+    await cluster.start_nodes()
+    await node.kill()
+    node.wipe_disk()
+    (tmp_path / "unmounted").rename(node.config.data_directory)
+    await cluster.start_nodes([node])
+    await wait_until_async(lambda: list_directories(node, "foreign-*/member/wal/*.wal"))
+    await node.kill()
+    await cluster.start_nodes([node])
+    await wait_until_async(lambda: len(list_directories(node)) == 1)
+    assert len(list_directories(node, "foreign-*")) == 1
+
+
+async def test_log_on_a_read_only_disk_cannot_lead(tmp_path, monkeypatch):
+    async with EtcdCluster(tmp_path, member_count=1) as cluster:
+        await cluster.start_nodes()
+        await cluster.nodes[0].kill()
+        directory = MemberDirectory(cluster.nodes[0].config, cluster.members)
+        assert directory.find_best_log()[0] > UNREADABLE_POSITION
+        monkeypatch.setattr(os, "access", lambda *_: False)
+        assert directory.find_best_log() == (UNREADABLE_POSITION, None)
+
+
+async def test_second_process_leaves_the_running_member_alone(cluster, tmp_path):
+    node = cluster.nodes[0]
+    voter_ids = await cluster.get_voter_ids(node)
+    with pytest.raises(InvalidInputError, match="another process runs the etcd member of node-0"):
+        async with open_store(msgspec.structs.replace(node.config, data_directory=tmp_path / "copy")):
+            pass
+    assert await cluster.get_voter_ids(node) == voter_ids
+
+
+async def test_removed_member_does_not_rejoin_while_another_is_down(tmp_path):
+    async with EtcdCluster(tmp_path, member_count=4) as cluster:
+        await cluster.start_nodes()
+        peer, _, crashed, retired = await cluster.sort_by_leadership()
+        catalog = await cluster.open_catalog()
+        await retired.kill()
+        await catalog.transact({}, {(RetirementRecord, retired.name): RetirementRecord()})
+
+        async def is_removed():
+            return retired.name not in await cluster.get_voter_ids(peer)
+
+        await wait_until_async(is_removed)
+        await crashed.kill()
+        assert await join_quorum(cluster, retired, peer) is None
+        assert await is_removed()
+
+
+async def test_second_voter_deletes_the_sharings_that_the_seed_has_left(tmp_path):
+    async with EtcdCluster(tmp_path, member_count=2) as cluster:
+        seed, node = cluster.nodes
+        seed.config = cluster.create_config(seed.name, {seed.name: seed.config.endpoint})
+        await cluster.start_nodes([seed])
+        key = {"key": b"sharings/old"}
+        await cluster.gateway.post(seed.client_url, "kv/put", key, Reply)
+        node.config.data_directory.mkdir()
+        await join_quorum(cluster, node, seed)
+        assert not (await cluster.gateway.post(seed.client_url, "kv/range", key, RangeReply)).kvs
