@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
+from privmm.chunks.preservation import Preserver
 from privmm.chunks.replication import ChunkReplicator
 from privmm.chunks.server import create_data_application
 from privmm.client import Client
@@ -119,7 +120,7 @@ class Node:
             resources.push_async_callback(runner.cleanup)
             tls = create_server_context(self.config.credential_directory)
             await web.SockSite(runner, listener, ssl_context=tls).start()
-        for coroutine in (membership.run(), run_maintenance(context)):
+        for coroutine in (membership.run(), run_maintenance(context, Preserver(chunks.store, catalog))):
             task = asyncio.create_task(coroutine)
             resources.push_async_callback(asyncio.wait, [task])
             resources.callback(task.cancel)

@@ -11,6 +11,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
+from privmm.chunks.preservation import Preserver
 from privmm.chunks.replication import ChunkReplicator
 from privmm.chunks.server import create_data_application
 from privmm.chunks.transfer import ChunkTransfer
@@ -85,6 +86,8 @@ class Node:
         self.catalog = Catalog(self.cluster.store)
         await self.catalog.start()
         self.replicator = replicator = ChunkReplicator(self.config)
+        self.preserver = Preserver(replicator.store, self.catalog)
+        await self.preserver.load_state()
         coordinators = self.catalog.get_all(CoordinatorRecord)
         self.catalog.subscribe(lambda *_: replicator.set_coordinators(list(coordinators.values())))
         membership = Membership(msgspec.structs.replace(self.config, etcd=None), self.catalog)
@@ -106,7 +109,7 @@ class Node:
             self.start_maintenance()
 
     def start_maintenance(self):
-        self.tasks.append(asyncio.create_task(run_maintenance(self.context)))
+        self.tasks.append(asyncio.create_task(run_maintenance(self.context, self.preserver)))
 
     async def stop(self, wipe=False):
         if self.runner is not None:

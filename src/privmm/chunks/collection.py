@@ -14,7 +14,7 @@ Holder lists play no part: every copy of a referenced chunk is kept, so collecti
 import itertools
 import time
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Collection, Container
 
 from privmm.chunks.context import MaintenanceContext
 from privmm.chunks.format import get_owner_id
@@ -31,8 +31,9 @@ MAX_SWEEP_DUTY_CYCLE = 0.02
 
 
 class Collector:
-    def __init__(self, context: MaintenanceContext) -> None:
+    def __init__(self, context: MaintenanceContext, preserved_ids: Container[str] = ()) -> None:
         self._context = context
+        self._preserved_ids = preserved_ids
         self._catalog = context.catalog
         self._index = get_chunk_index(context.catalog)
         self._run_ids_by_job: dict[str, str] = {}
@@ -65,7 +66,9 @@ class Collector:
         if started_at < (self._earliest_sweep_at if self._is_sweep_requested else self._latest_sweep_at):
             return
         self._is_sweep_requested = False
-        orphan_ids = await self._context.chunks.store.list_chunks() - self._index.references.keys()
+        store = self._context.chunks.store
+        file_ids = await store.list_chunks() | await store.list_quarantined_chunks()
+        orphan_ids = file_ids - self._index.references.keys()
         duration_s = time.monotonic() - started_at
         self._earliest_sweep_at = started_at + max(MIN_SWEEP_INTERVAL_S, duration_s / MAX_SWEEP_DUTY_CYCLE)
         self._latest_sweep_at = started_at + SWEEP_INTERVAL_S
@@ -112,6 +115,7 @@ class Collector:
         owner_id = get_owner_id(chunk_id)
         return (
             chunk_id not in self._index.references
+            and chunk_id not in self._preserved_ids
             and self._catalog.get(UploadRecord, owner_id) is None
             and self._active_run_ids.isdisjoint(itertools.accumulate(owner_id.split("-"), "{}-{}".format))
         )

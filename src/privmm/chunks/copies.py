@@ -23,7 +23,7 @@ from privmm.chunks.http import check_response
 from privmm.chunks.replication import ChunkReplicator
 from privmm.chunks.routing import BUSY_HEDGE_DELAY_S, HEDGE_DELAY_S
 from privmm.chunks.server import RepairRequest
-from privmm.chunks.store import ChunkStore
+from privmm.chunks.store import OPERATION_TIMEOUT_S, ChunkStore
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.metadata.records import Chunk, CoordinatorRecord, InventoryRecord, UploadRecord
 from privmm.protocol.api import MAX_CHUNK_COUNT, MAX_UPLOAD_COUNT, Request
@@ -79,13 +79,16 @@ class _Survey:
 
     async def collect_answers(self, query: CopyQuery) -> None:
         """Wait for an unresponsive coordinator only while a chunk of `query.chunk_ids` lacks copies."""
-        self._add_answer(self._replicator.name, await list_local_copies(self._replicator.store, query))
+        local_task = asyncio.create_task(self._query_disk(query))
         tasks = {asyncio.create_task(self._query_peer(peer, query)) for peer in self._peers.values()}
+        tasks.add(local_task)
         started_at = time.monotonic()
         try:
             while tasks:
                 count = min((len(self.sizes[chunk_id]) for chunk_id in query.chunk_ids), default=0)
                 timeout_s = started_at + (HEDGE_DELAY_S if count else BUSY_HEDGE_DELAY_S) - time.monotonic()
+                if not count and not local_task.done():  # A slow disk may hold the only copy.
+                    timeout_s = started_at + OPERATION_TIMEOUT_S - time.monotonic()
                 if count >= self._replicator.copy_count or timeout_s <= 0:
                     return
                 _, tasks = await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
@@ -93,6 +96,10 @@ class _Survey:
             # A cancelled request closes its connection, and the next commit would pay for a handshake.
             for task in tasks:
                 asyncio.get_running_loop().call_later(HEDGE_DELAY_S, task.cancel)
+
+    async def _query_disk(self, query: CopyQuery) -> None:
+        with contextlib.suppress(OSError):
+            self._add_answer(self._replicator.name, await list_local_copies(self._replicator.store, query))
 
     async def _query_peer(self, peer: CoordinatorRecord, query: CopyQuery) -> None:
         url = URL.build(scheme="https", host=peer.endpoint.host, port=peer.endpoint.port, path=COPIES_PATH)

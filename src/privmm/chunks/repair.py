@@ -1,14 +1,14 @@
 """Restores lost copies of chunks. The main process decides and records; a shard moves the bytes.
 
-A holder repairs its own missing files. When a holder is absent or retiring, the first live holder
-copies the chunk to another coordinator.
+A holder repairs its own missing files, and hands on all its chunks if its disk has failed. When a holder is
+absent or retiring, the first live holder copies the chunk to another coordinator.
 """
 
 import asyncio
 import itertools
 import logging
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sized
 
 from privmm.chunks.concurrency import map_concurrently
 from privmm.chunks.context import MaintenanceContext
@@ -37,8 +37,8 @@ def _pop_batch(queue: dict[str, None]) -> list[str]:
 
 
 class Repairer:
-    def __init__(self, context: MaintenanceContext) -> None:
-        self.inventory = Inventory(context, self._enqueue_chunks)
+    def __init__(self, context: MaintenanceContext, preserved_ids: Sized = ()) -> None:
+        self.inventory = Inventory(context, self._enqueue_chunks, preserved_ids)
         self._context = context
         self._name = context.config.name
         self._coordinators = context.catalog.get_all(CoordinatorRecord)
@@ -111,7 +111,8 @@ class Repairer:
         self._queue.update(dict.fromkeys(filter(self._get_repairable_chunk, chunk_ids)))
 
     def _get_retained_holders(self, chunk: Chunk) -> tuple[str, ...]:
-        return tuple(name for name in dict.fromkeys(chunk.holders) if name not in self._unusable_holders)
+        unusable_names = self._unusable_holders | ({self._name} if self.inventory.disk_error else set())
+        return tuple(name for name in dict.fromkeys(chunk.holders) if name not in unusable_names)
 
     def _get_repairable_chunk(self, chunk_id: str) -> Chunk | None:
         """Return the chunk if it needs a repair that is possible, and that is this coordinator's task."""

@@ -1,7 +1,7 @@
 """A coordinator's access to chunks: its own disk first, and its peers for second copies and other chunks."""
 
+import asyncio
 import contextlib
-import errno
 import itertools
 import math
 from collections.abc import Collection
@@ -22,7 +22,7 @@ from privmm.chunks.format import (
 from privmm.chunks.http import TlsConnector, send_request
 from privmm.chunks.parts import PartQuery
 from privmm.chunks.routing import Attempt
-from privmm.chunks.store import ChunkStore
+from privmm.chunks.store import FULL_DISK_ERRORS, STALL_DURATION_S, ChunkStore
 from privmm.chunks.transfer import ChunkTransfer
 from privmm.config import CoordinatorConfig
 from privmm.errors import ClusterUnavailableError, PrivmmError
@@ -99,6 +99,7 @@ class ChunkReplicator(ChunkTransfer):
             self._peer_write_limiter.reserve(frame.size) if self.copy_count > 1 else contextlib.nullcontext()
         )
         async with limit:
+            self._suspect_stalled_disk()
             candidates = [
                 peer
                 for peer in self.router.order_peers([self.name])
@@ -113,29 +114,55 @@ class ChunkReplicator(ChunkTransfer):
         try:
             await self.store.write(chunk_id, frame)
         except OSError as error:
-            state = "is full" if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG) else "failed"
+            state = "is full" if error.errno in FULL_DISK_ERRORS else "failed"
             raise ClusterUnavailableError(f"the disk of {self.name} {state}: {error.strerror}") from error
 
     async def read_part(self, chunk: Chunk, rows: Interval, columns: Interval) -> tuple[Chunk, Frame]:
-        if (frame := await self._read_local_copy(chunk)) is not None:
-            return chunk, frame
         part = replace(chunk, rows=rows, columns=columns)
-        return part, await self._read_remote_copy(chunk, part)
+        is_local, frame = await self._read_any_copy(chunk, part)
+        return chunk if is_local else part, frame
 
     async def read_frame(self, chunk: Chunk) -> Frame:
         return (await self.read_part(chunk, chunk.rows, chunk.columns))[1]
 
     async def repair_chunk(self, chunk: Chunk, retained_holders: Collection[str]) -> tuple[str, ...]:
         """Restore `copy_count` copies and return their holders. Peers in `retained_holders` are counted."""
-        frame = await self._read_local_copy(chunk)
-        if frame is None:
-            frame = await self._read_remote_copy(chunk, chunk)
-            if self.name in retained_holders:
-                try:
-                    await self.write_local_copy(chunk.id, frame)
-                except ClusterUnavailableError:
-                    retained_holders = [name for name in retained_holders if name != self.name]
+        is_local, frame = await self._read_any_copy(chunk, chunk)
+        if not is_local and self.name in retained_holders:
+            try:
+                await asyncio.wait_for(self.write_local_copy(chunk.id, frame), STALL_DURATION_S)
+            except (ClusterUnavailableError, TimeoutError):
+                retained_holders = [name for name in retained_holders if name != self.name]
         return await self.write_frame(chunk.id, frame, retained_holders)
+
+    def _suspect_stalled_disk(self) -> None:
+        """Make this coordinator the last choice of requests."""
+        if self.store.is_stalled:
+            self.router.peers[self.name].record_failure()
+
+    async def _read_any_copy(self, chunk: Chunk, part: Chunk) -> tuple[bool, Frame]:
+        """Return True and the whole local copy, or False and `part` of another.
+
+        A slow disk may hold the only copy, so a stall starts a second read, and does not end the first.
+        """
+        if self.store.is_stalled and self.copy_count > 1:
+            self._suspect_stalled_disk()
+            with contextlib.suppress(ClusterUnavailableError):
+                return False, await self._read_remote_copy(chunk, part)
+        local_read = asyncio.create_task(self._read_local_copy(chunk))
+        try:
+            await asyncio.wait([local_read], timeout=STALL_DURATION_S if self.copy_count > 1 else None)
+            if local_read.done() and (frame := local_read.result()) is not None:
+                return True, frame
+            self._suspect_stalled_disk()
+            try:
+                return False, await self._read_remote_copy(chunk, part)
+            except ClusterUnavailableError:
+                if (frame := await local_read) is None:
+                    raise
+                return True, frame
+        finally:
+            local_read.cancel()
 
     async def _read_remote_copy(self, chunk: Chunk, part: Chunk) -> Frame:
         query = None if part == chunk else asdict(PartQuery.from_part(chunk, part))

@@ -4,9 +4,13 @@ import asyncio
 import contextlib
 import errno
 import fcntl
+import itertools
 import logging
+import math
 import os
 import secrets
+import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -35,6 +39,12 @@ MAX_RESERVED_BYTES = 512 << 20
 ETCD_RESERVED_BYTES = 256 << 20
 """The least that chunks leave free beside an etcd member, whose log grows by files of 64 MB."""
 TEMPORARY_FILE_LIFETIME_S = 600.0
+STALL_DURATION_S = 8.0
+"""After a read or a write has taken this long, other copies are preferred."""
+OPERATION_TIMEOUT_S = 60.0
+FULL_DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+_RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+"""They say nothing about the disk."""
 _THREAD_COUNT = 32
 
 logger = logging.getLogger(__name__)
@@ -81,6 +91,24 @@ def _get_version(status: os.stat_result) -> FileVersion:
     return status.st_ino, status.st_mtime_ns
 
 
+def _stat_files(
+    directory: Path, chunk_ids: Iterable[str], get_value: Callable[[os.stat_result], T]
+) -> dict[str, T]:
+    values = {}
+    for chunk_id in filter(is_chunk_id, chunk_ids):
+        with contextlib.suppress(FileNotFoundError):
+            values[chunk_id] = get_value(os.stat(directory / chunk_id))
+    return values
+
+
+def _list_chunk_ids(directory: Path) -> set[str]:
+    """`directory` is created when it is first needed."""
+    try:
+        return set(filter(is_chunk_id, os.listdir(directory)))
+    except FileNotFoundError:
+        return set()
+
+
 class ChunkStore:
     """Every method does its I/O on the store's own threads, so it never queues behind a kernel."""
 
@@ -88,6 +116,11 @@ class ChunkStore:
         self._min_reserved_bytes = ETCD_RESERVED_BYTES if hosts_etcd else 0
         self.directory = data_directory / "chunks"
         self._corrupt_directory = self.directory / "corrupt"
+        self._quarantine_directory = self.directory / "quarantine"
+        self._corrupt_ids: set[str] = set()
+        """Those that this process could not report through the disk."""
+        self._start_times: dict[int, float] = {}
+        """Of the running operations on one file, by thread."""
         for directory in (data_directory, self.directory, self._corrupt_directory):
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             synchronize_directory(directory.parent)
@@ -96,6 +129,10 @@ class ChunkStore:
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
 
+    @property
+    def is_stalled(self) -> bool:
+        return min(self._start_times.copy().values(), default=math.inf) < time.monotonic() - STALL_DURATION_S
+
     def get_path(self, chunk_id: str) -> Path:
         if not is_chunk_id(chunk_id):
             raise InvalidInputError("a chunk ID must be an owner ID, a period and 24 hexadecimal digits")
@@ -103,25 +140,31 @@ class ChunkStore:
 
     async def write(self, chunk_id: str, frame: Frame) -> None:
         """Store `frame`, which comes from `allocate_frame`, durably, or raise OSError."""
-        await self._run(self._write_file, self.get_path(chunk_id), frame)
+        await self._run_with_timeout(self._write_file, self.get_path(chunk_id), frame)
 
     async def read(self, chunk_id: str, use_page_cache: bool = False) -> Frame | None:
-        """Return the verified frame, or None if there is no intact copy. A corrupt copy is removed."""
-        return await self._run(self._read_file, self.get_path(chunk_id), use_page_cache)
+        """Return the verified frame, or None if there is no intact copy. A bad copy is reported."""
+        try:
+            return await self._run_with_timeout(self._read_file, self.get_path(chunk_id), use_page_cache)
+        except TimeoutError:
+            self._executor.submit(self._report_copy, chunk_id)
+            raise
 
     async def get_size(self, chunk_id: str) -> int:
         """Return the file's size in bytes, or 0 if there is no file."""
         try:
-            return await self._run(os.path.getsize, self.get_path(chunk_id))
+            return await self._run_with_timeout(os.path.getsize, self.get_path(chunk_id))
         except FileNotFoundError:
             return 0
 
     async def delete(self, versions: Mapping[str, FileVersion]) -> None:
         """Delete the file of each chunk in `versions`, unless it was written again since `get_versions`."""
 
+        directories = (self.directory, self._quarantine_directory)
+
         def delete_files() -> None:
-            for chunk_id, version in versions.items():
-                path = self.get_path(chunk_id)
+            for directory, (chunk_id, version) in itertools.product(directories, versions.items()):
+                path = directory / self.get_path(chunk_id).name
                 # The open file delays the release of its blocks, which is slow, until the lock is free.
                 with (
                     contextlib.suppress(FileNotFoundError),
@@ -134,33 +177,63 @@ class ChunkStore:
         await self._run(delete_files)
 
     async def get_versions(self, chunk_ids: Iterable[str]) -> dict[str, FileVersion]:
-        """Return the version of each chunk that has a file."""
-        return await self._run(self._stat_files, chunk_ids, _get_version)
+        """Return the version of each chunk that has a file, which may be quarantined."""
+        chunk_ids = set(chunk_ids)
+        quarantined_ids = chunk_ids & await self.list_quarantined_chunks()
+        versions = await self._run(_stat_files, self._quarantine_directory, quarantined_ids, _get_version)
+        return versions | await self._run(_stat_files, self.directory, chunk_ids, _get_version)
 
     async def get_sizes(self, chunk_ids: Iterable[str]) -> dict[str, int]:
         """Return the size in bytes of each chunk that has a file."""
-        return await self._run(self._stat_files, chunk_ids, lambda status: status.st_size)
+        return await self._run(_stat_files, self.directory, chunk_ids, lambda status: status.st_size)
 
     async def list_chunks(self) -> set[str]:
         """Return the ID of every chunk file, and delete the temporary files of crashed writers."""
         return await self._run(self._scan_directory)
 
+    async def list_quarantined_chunks(self) -> set[str]:
+        return await self._run(_list_chunk_ids, self._quarantine_directory)
+
     async def pop_corrupt_ids(self) -> list[str]:
         """Return the IDs of the copies that any process found corrupt or unreadable since the last call."""
-        chunk_ids = await self._run(os.listdir, self._corrupt_directory)
-        if chunk_ids:
+        if chunk_ids := await self._run(_list_chunk_ids, self._corrupt_directory):
             await self._run(self._delete_files, self._corrupt_directory, chunk_ids)
-        return chunk_ids
+        while self._corrupt_ids:
+            chunk_ids.add(self._corrupt_ids.pop())
+        return list(chunk_ids)
+
+    async def probe_disk(self) -> None:
+        """Raise OSError if the disk is absent, read-only, failing or stalled. A full disk passes."""
+
+        def write_file() -> None:
+            with tempfile.TemporaryFile(buffering=0, suffix=".tmp", dir=self.directory) as file:
+                file.write(b"probe")
+                os.fsync(file.fileno())
+
+        try:
+            await self._run_with_timeout(write_file)
+        except OSError as error:
+            if error.errno not in FULL_DISK_ERRORS + _RESOURCE_ERRORS:
+                raise
 
     async def _run(self, function: Callable[..., T], *arguments: object) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
 
-    def _stat_files(self, chunk_ids: Iterable[str], get_value: Callable[[os.stat_result], T]) -> dict[str, T]:
-        values = {}
-        for chunk_id in filter(is_chunk_id, chunk_ids):
-            with contextlib.suppress(FileNotFoundError):
-                values[chunk_id] = get_value(os.stat(self.directory / chunk_id))
-        return values
+    async def _run_with_timeout(self, function: Callable[..., T], *arguments: object) -> T:
+        """Run an operation on one file. After a timeout its thread stays blocked, and may still finish."""
+
+        def run_function() -> T:
+            self._start_times[threading.get_ident()] = time.monotonic()
+            try:
+                return function(*arguments)
+            finally:
+                del self._start_times[threading.get_ident()]
+
+        try:
+            async with asyncio.timeout(OPERATION_TIMEOUT_S):
+                return await self._run(run_function)
+        except TimeoutError:
+            raise OSError(errno.ETIMEDOUT, f"the disk did not answer for {OPERATION_TIMEOUT_S:g} s") from None
 
     @contextlib.contextmanager
     def _lock_directory(self, operation: int) -> Iterator[None]:
@@ -186,25 +259,46 @@ class ChunkStore:
         finally:
             os.close(descriptor)
         synchronize_directory(self.directory)
+        (self._quarantine_directory / path.name).unlink(missing_ok=True)
 
     def _read_file(self, path: Path, use_page_cache: bool) -> Frame | None:
+        """An error may be transient and this copy the last one, so it stays until a repair replaces it."""
         try:
             frame = _read_frame(path, use_page_cache)
             verify_frame(frame, path.name)
             return frame
         except FileNotFoundError:
-            return None
+            return self._read_quarantined_file(path)
         except CorruptChunkError as error:
             logger.warning("chunk_corrupt", extra={"chunk_id": path.name, "cause": str(error)})
-            with contextlib.suppress(FileNotFoundError):
-                path.rename(self._corrupt_directory / path.name)
+            with contextlib.suppress(OSError):
+                self._quarantine_directory.mkdir(mode=0o700, exist_ok=True)
+                path.rename(self._quarantine_directory / path.name)
         except OSError as error:
-            if error.errno != errno.EIO:
+            if error.errno in _RESOURCE_ERRORS:
                 raise
-            # The error may be transient and this copy the last one, so it stays until a repair replaces it.
             logger.warning("chunk_unreadable", extra={"chunk_id": path.name, "cause": str(error)})
-            (self._corrupt_directory / path.name).touch()
+        self._report_copy(path.name)
         return None
+
+    def _report_copy(self, chunk_id: str) -> None:
+        try:
+            self._corrupt_directory.mkdir(mode=0o700, exist_ok=True)
+            (self._corrupt_directory / chunk_id).touch(0o600)
+        except OSError:
+            self._corrupt_ids.add(chunk_id)
+
+    def _read_quarantined_file(self, path: Path) -> Frame | None:
+        """Move the copy back if it is intact after all."""
+        quarantined_path = self._quarantine_directory / path.name
+        try:
+            frame = _read_frame(quarantined_path, False)
+            verify_frame(frame, path.name)
+            with self._lock_directory(fcntl.LOCK_SH):
+                quarantined_path.rename(path)
+        except (OSError, CorruptChunkError):
+            return None
+        return frame
 
     def _scan_directory(self) -> set[str]:
         names = set(os.listdir(self.directory))

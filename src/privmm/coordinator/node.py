@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 
+from privmm.chunks.preservation import Preserver
 from privmm.chunks.replication import ChunkReplicator
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.api import JOBS_KEY, create_api_application
@@ -37,6 +38,8 @@ async def serve_coordinator(config: CoordinatorConfig, store: MetadataStore) -> 
         await retry_until_available(lambda: restore_access_state(config, catalog))
         await retry_until_available(lambda: admit_coordinator(config, catalog))
         await retry_until_available(lambda: delete_sharings_after_cold_start(config, catalog, chunks.session))
+        preserver = Preserver(chunks.store, catalog)
+        await retry_until_available(preserver.load_state)
         context = Context(
             config,
             catalog,
@@ -49,7 +52,7 @@ async def serve_coordinator(config: CoordinatorConfig, store: MetadataStore) -> 
         await run_until_stopped(
             asyncio.Event(),
             supervisor.run(),
-            _serve_cluster(context, supervisor),
+            _serve_cluster(context, supervisor, preserver),
             _monitor_external_etcd(config, store),
             wait_for_erasure_request(config, catalog),
         )
@@ -76,13 +79,13 @@ async def _monitor_external_etcd(config: CoordinatorConfig, store: MetadataStore
         await _check_external_etcd(config, store)
 
 
-async def _serve_cluster(context: Context, supervisor: Supervisor) -> None:
+async def _serve_cluster(context: Context, supervisor: Supervisor, preserver: Preserver) -> None:
     await supervisor.wait_until_ready()
     application = create_api_application(context)
     async with serve_application(application, context.config, context.config.endpoint.port):
         _logger.info("coordinator_ready", extra={"coordinator": context.config.name})
         services = (
             context.membership.run(lambda: not application[JOBS_KEY].unfinished_count),
-            run_maintenance(context),
+            run_maintenance(context, preserver),
         )
         await run_until_stopped(asyncio.Event(), *services)

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from privmm.chunks.collection import Collector
 from privmm.chunks.index import get_chunk_index
+from privmm.chunks.preservation import Preserver
 from privmm.chunks.repair import Repairer
 from privmm.coordinator.context import Context
 from privmm.errors import PrivmmError
@@ -54,19 +55,21 @@ def get_replication_status(context: Context) -> ReplicationInfo:
     )
 
 
-async def run_maintenance(context: Context) -> None:
+async def run_maintenance(context: Context, preserver: Preserver) -> None:
     """Run until cancelled. Each step has its own task, so a long repair does not delay collection."""
-    repairer, collector = Repairer(context), Collector(context)
+    repairer = Repairer(context, preserver.chunk_ids)
+    inventory, collector = repairer.inventory, Collector(context, preserver.chunk_ids)
 
     async with asyncio.TaskGroup() as tasks:
         # Shards report a corrupt copy through the file system, so check_disk has no event to wait for.
-        for step in (repairer.inventory.check_disk, repairer.inventory.scrub_disk):
+        for step in (inventory.check_disk, inventory.monitor_disk, inventory.scrub_disk):
             tasks.create_task(_repeat_step(step, None))
         for step in (
             repairer.repair_chunks,
             repairer.repair_uploads,
             collector.delete_files,
             collector.delete_records,
+            preserver.save_state,
         ):
             tasks.create_task(_repeat_step(step, _create_change_event(context)))
 

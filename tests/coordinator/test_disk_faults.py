@@ -1,0 +1,188 @@
+"""Chunks survive a failed or stalled disk, and a start on the wrong metadata store."""
+
+import asyncio
+import errno
+import os
+import shutil
+import threading
+
+import pytest
+
+from privmm.chunks import copies, repair_inventory, replication
+from privmm.chunks import store as chunk_store
+from privmm.chunks.format import CorruptChunkError
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import InventoryRecord, MatrixRecord
+from privmm.metadata.sqlite import SqliteStore
+from tests.chunks.chunk_cluster import ChunkCluster, wait_until_async
+from tests.coordinator.test_maintenance import (
+    check_matrix,
+    create_matrix,
+    list_owners,
+    wait_for_copies,
+    write_chunks,
+)
+
+
+@pytest.fixture
+async def cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr(repair_inventory, "PROBE_INTERVAL_S", 0.1)
+    async with ChunkCluster(tmp_path, with_maintenance=True) as chunk_cluster:
+        yield chunk_cluster
+
+
+@pytest.fixture
+def disk_resumed(monkeypatch):
+    monkeypatch.setattr(chunk_store, "STALL_DURATION_S", 0.2)
+    monkeypatch.setattr(replication, "STALL_DURATION_S", 0.2)
+    event = threading.Event()
+    yield event
+    event.set()
+
+
+def stall_method(store, name, resumed):
+    method = getattr(store, name)
+    setattr(store, name, lambda *arguments: resumed.wait() and method(*arguments))
+
+
+async def test_copies_on_a_detached_disk_are_replaced(cluster, tmp_path):
+    await create_matrix(cluster)
+    await wait_for_copies(cluster, cluster.nodes)
+    cluster.nodes[0].chunk_directory.rename(tmp_path / "detached")
+    await wait_for_copies(cluster, cluster.nodes[1:])
+    assert "No such file" in cluster.catalog.get(InventoryRecord, "c0").disk_error
+    (tmp_path / "detached").rename(cluster.nodes[0].chunk_directory)
+    await wait_until_async(lambda: not cluster.catalog.get(InventoryRecord, "c0").disk_error)
+
+
+async def test_bad_copy_is_reported_if_the_disk_takes_no_report(cluster, monkeypatch):
+    chunk = (await create_matrix(cluster))[0]
+    node = cluster.get_node(chunk.holders[0])
+    path = node.chunk_directory / chunk.id
+    expected = path.read_bytes()
+    for name in ("corrupt", "quarantine"):
+        monkeypatch.setattr(node.replicator.store, f"_{name}_directory", path.parent / "absent" / name)
+    node.flip_bit(chunk.id)
+    assert await node.replicator.store.read(chunk.id) is None
+    await wait_until_async(lambda: path.read_bytes() == expected)
+
+
+async def test_scrub_continues_after_an_error(tmp_path, monkeypatch):
+    monkeypatch.setattr(repair_inventory, "SCRUB_PASS_DELAY_S", 0)
+    async with ChunkCluster(tmp_path, 1) as cluster:
+        chunks, [node], read_ids = await create_matrix(cluster), cluster.nodes, set()
+
+        async def fail_read(chunk_id):
+            read_ids.add(chunk_id)
+            raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+
+        node.replicator.store.read = fail_read
+        node.start_maintenance()
+        await wait_until_async(lambda: read_ids == {chunk.id for chunk in chunks})
+
+
+async def test_last_copy_survives_a_read_that_fails_its_checksum(tmp_path, monkeypatch):
+    async with ChunkCluster(tmp_path, 1, with_maintenance=True) as cluster:
+        (chunk, deleted, *_), [node] = await create_matrix(cluster), cluster.nodes
+
+        def fail_checksum(*_):
+            raise CorruptChunkError("a bit has flipped in memory")
+
+        with monkeypatch.context() as patch:
+            patch.setattr(chunk_store, "verify_frame", fail_checksum)
+            assert await node.replicator.store.read(chunk.id) is None
+            await wait_until_async(
+                lambda: getattr(cluster.catalog.get(InventoryRecord, "c0"), "missing_chunk_count", 0)
+            )
+        await check_matrix(cluster, node)
+        node.flip_bit(deleted.id)
+        assert await node.replicator.store.read(deleted.id) is None
+        await cluster.write_record(MatrixRecord, "m", None)
+        await wait_until_async(lambda: not list(node.chunk_directory.rglob("m.*")))
+
+
+async def test_stalled_disk_blocks_no_read_and_no_commit(tmp_path, disk_resumed, monkeypatch):
+    async def query_peer(survey, peer, query):
+        store = cluster.get_node(peer.name).replicator.store
+        survey._add_answer(peer.name, await copies.list_local_copies(store, query))
+
+    monkeypatch.setattr(copies._Survey, "_query_peer", query_peer)  # These nodes have no API port.
+    async with ChunkCluster(tmp_path) as cluster:
+        node = cluster.nodes[0]
+        chunks = await create_matrix(cluster, writers=[node])
+        for name in ("_read_file", "_write_file"):
+            stall_method(node.replicator.store, name, disk_resumed)
+        node.replicator.store.get_sizes = lambda _: asyncio.Future()
+        async with asyncio.timeout(30):
+            await check_matrix(cluster, node)
+            [confirmed] = await copies.confirm_copies(node.context, chunks[:1])
+        assert set(confirmed.holders) == {"c1", "c2"}
+
+
+async def test_slow_disk_with_the_only_copy_is_awaited(tmp_path, disk_resumed):
+    async with ChunkCluster(tmp_path, 2) as cluster:
+        await create_matrix(cluster)
+        node, other = cluster.nodes
+        await other.stop()
+        stall_method(node.replicator.store, "_read_file", disk_resumed)
+        reading = asyncio.create_task(check_matrix(cluster, node))
+        await wait_until_async(lambda: node.replicator.router.peers["c0"].suspected_until)
+        disk_resumed.set()
+        await reading
+
+
+async def restart_on_store(cluster, directory):
+    """Start the coordinator on the SQLite file in `directory`, and return once it has collected a file."""
+    [node] = cluster.nodes
+    await wait_until_async(lambda: node.preserver._saved_checkpoint == cluster.store.get_checkpoint())
+    await node.stop()
+    await cluster.catalog.close()
+    await cluster.store.close()
+    directory.mkdir(exist_ok=True)
+    cluster.store = SqliteStore(directory / "metadata.sqlite")
+    cluster.catalog = Catalog(cluster.store)
+    await cluster.catalog.start()
+    await node.start(with_maintenance=False)
+    await write_chunks(cluster, "orphan")
+    node.start_maintenance()
+    await wait_until_async(lambda: "orphan" not in list_owners(cluster))
+
+
+@pytest.mark.parametrize("store", ["empty", "old", "empty after an upgrade"])
+async def test_start_on_another_store_deletes_no_chunk(tmp_path, store):
+    async with ChunkCluster(tmp_path, 1, with_maintenance=True) as cluster:
+        [node], other_directory = cluster.nodes, tmp_path / "other"
+        await create_matrix(cluster, "first")
+        other_directory.mkdir()
+        for path in tmp_path.glob("metadata.sqlite*") if store == "old" else ():
+            await cluster.store._run_in_thread(lambda path=path: shutil.copy(path, other_directory))
+        await create_matrix(cluster)
+        if store == "empty after an upgrade":
+            await wait_until_async(lambda: node.preserver._saved_checkpoint == cluster.store.get_checkpoint())
+            node.preserver._write_files = lambda checkpoint, _: setattr(
+                node.preserver, "_saved_checkpoint", checkpoint
+            )
+            shutil.rmtree(node.chunk_directory / "state")
+        for _ in range(2):
+            await restart_on_store(cluster, other_directory)
+            assert list_owners(cluster) == {"first", "m"}
+        await restart_on_store(cluster, tmp_path)
+        await check_matrix(cluster, node)
+        await cluster.write_record(MatrixRecord, "m", None)
+        await wait_until_async(lambda: list_owners(cluster) == {"first"})
+
+
+async def test_operator_releases_preserved_chunks(tmp_path, monkeypatch):
+    monkeypatch.setattr("privmm.chunks.collection.SWEEP_INTERVAL_S", 0.1)
+    async with ChunkCluster(tmp_path, 1, with_maintenance=True) as cluster:
+        chunks = await create_matrix(cluster)
+        await restart_on_store(cluster, tmp_path / "empty")
+        await wait_until_async(
+            lambda: (
+                getattr(cluster.catalog.get(InventoryRecord, "c0"), "preserved_chunk_count", 0) == len(chunks)
+            )
+        )
+        path = cluster.nodes[0].chunk_directory / "state" / "preserved.txt"
+        await wait_until_async(path.exists)
+        path.unlink()
+        await wait_until_async(lambda: not list_owners(cluster))
