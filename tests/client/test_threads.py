@@ -22,6 +22,8 @@ threading.Thread(target=score_cohort).start()
 """
 STATEMENTS = {
     "multiply": "print(client.multiply(features, weights, as_float=True).sum())",
+    "batch": "client.run_batch({'a': features}, {'b': weights}, 'out', as_float=True, format='csv'); "
+    "print(np.loadtxt('out/a__b.csv', delimiter=',').sum())",
 }
 
 

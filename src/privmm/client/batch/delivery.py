@@ -3,7 +3,7 @@
 import functools
 import tempfile
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import CancelledError, ThreadPoolExecutor, wait
+from concurrent.futures import CancelledError, wait
 from contextlib import closing, nullcontext, suppress
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -20,6 +20,7 @@ from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.suffixes import TEXT_SUFFIXES
 from privmm.client.job import Job
 from privmm.client.scoring.preparation import Preparer
+from privmm.client.threads import ThreadPool
 from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, JobFailedError
 from privmm.protocol.api import JobStatus
@@ -116,7 +117,7 @@ class Deliverer:
 def _map_without_limit(deliver: Callable[[Product], Delivery], products: Sequence[Product]) -> list[Delivery]:
     """A consumer may wait for another product, so a call that takes long keeps its thread and delays none."""
     futures = []
-    with ThreadPoolExecutor(len(products)) as executor:
+    with ThreadPool(len(products)) as executor:
         for product in products:
             futures.append(executor.submit(deliver, product))
             for future in wait(futures[-1:], _CONSUMER_DELAY_S).done:

@@ -5,7 +5,6 @@ import math
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from typing import TYPE_CHECKING
 
@@ -24,6 +23,7 @@ from privmm.client.batch.spool import TextFormatter, recover_spooled_products
 from privmm.client.batch.summary import BatchSummary, CpuMeter, measure_blas_speed
 from privmm.client.formats import OUTPUT_SUFFIXES
 from privmm.client.scoring.preparation import Preparer
+from privmm.client.threads import ThreadPool
 from privmm.client.transport import create_path
 from privmm.errors import ClusterUnavailableError, PrivmmError
 
@@ -98,7 +98,7 @@ class _Run:
 
         self._report_progress("")
         with (
-            ThreadPoolExecutor(1) as executor,
+            ThreadPool(1) as executor,
             meter.measure_cpu(status),
             reporter.hold_lease(),
             formatter.finish_outputs(),

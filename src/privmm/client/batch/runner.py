@@ -5,7 +5,7 @@ import itertools
 import threading
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from concurrent.futures import FIRST_EXCEPTION, CancelledError, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_EXCEPTION, CancelledError, Future, wait
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
@@ -22,6 +22,7 @@ from privmm.client.batch.stream import BlockStream
 from privmm.client.batch.streamed_job import StreamedJob
 from privmm.client.connection import CLEANUP_TIMEOUT_S
 from privmm.client.job import Job
+from privmm.client.threads import ThreadPool
 from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.protocol.api import Consumer
@@ -73,15 +74,15 @@ class BatchRunner:
         self._deliverer = Deliverer(client, plan, ledger, matrices.preparer, self._budget)
         self._consumer = Consumer(f"{ledger.id}-{plan.part_index}", result_limit_bytes)
         self._stream = BlockStream(client._connection, client.config, self._consumer.id)
-        self._streams = ThreadPoolExecutor(MAX_HELD_JOB_COUNT)
+        self._streams = ThreadPool(MAX_HELD_JOB_COUNT)
         """No job with a block waits for a thread, because that block can keep another from being computed."""
         self._report_delivery = report_delivery
         self._use_counts: Counter[Input] = Counter()
         """The products of each input that are not yet submitted, with those of the other parts."""
         self._slots: dict[Product, tuple[Slot, Slot]] = {}
         self._submission_lock = threading.Lock()
-        self._collections = ThreadPoolExecutor(MAX_HELD_JOB_COUNT)
-        self._downloads = ThreadPoolExecutor(plan.options.download_count)
+        self._collections = ThreadPool(MAX_HELD_JOB_COUNT)
+        self._downloads = ThreadPool(plan.options.download_count)
 
     def run(self, products: Sequence[Product]) -> None:
         adopted_jobs = self._recover_jobs(products)
@@ -91,7 +92,7 @@ class BatchRunner:
         products_by_features: dict[Input, list[Product]] = {}
         for product in products:
             products_by_features.setdefault(product.features, []).append(product)
-        groups, previous_turn, futures = ThreadPoolExecutor(self._plan.window), _Turn(), []
+        groups, previous_turn, futures = ThreadPool(self._plan.window), _Turn(), []
         previous_turn.end()
         lease = self._client._connection.start(self._stream.run())
         try:
@@ -200,7 +201,7 @@ class BatchRunner:
     ) -> list[Product]:
         """Return the products whose inputs are valid, and add those of an invalid pack to `unpacked`."""
         matrices = self._matrices
-        uploads = ThreadPoolExecutor(_UPLOAD_THREAD_COUNT)
+        uploads = ThreadPool(_UPLOAD_THREAD_COUNT)
 
         def store_all(slots: Iterable[Slot]) -> None:
             ordered = matrices.sort_uploads(dict.fromkeys(slots))

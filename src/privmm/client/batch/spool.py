@@ -8,7 +8,7 @@ its job, and is formatted later. A rerun formats what an interrupted run has sav
 import secrets
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import CancelledError, ThreadPoolExecutor
+from concurrent.futures import CancelledError
 from contextlib import closing, contextmanager
 from functools import partial
 from typing import Any, BinaryIO
@@ -24,6 +24,7 @@ from privmm.client.formats import write_matrix
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.source import READ_SIZE_BYTES
 from privmm.client.job import Job
+from privmm.client.threads import ThreadPool
 from privmm.errors import InvalidInputError
 
 _THREAD_COUNT = 2
@@ -113,7 +114,7 @@ class TextFormatter:
 
     def __init__(self, plan: BatchPlan, ledger: Ledger) -> None:
         self._plan, self._ledger = plan, ledger
-        self._executor = ThreadPoolExecutor(_THREAD_COUNT)
+        self._executor = ThreadPool(_THREAD_COUNT)
         self._error: BaseException | None = None
 
     def start_output(self, product: Product, spool: Spool, report_outcome: OutcomeReporter) -> None:
