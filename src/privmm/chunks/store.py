@@ -9,6 +9,7 @@ import logging
 import math
 import os
 import secrets
+import shutil
 import tempfile
 import threading
 import time
@@ -124,6 +125,7 @@ class ChunkStore:
         for directory in (data_directory, self.directory, self._corrupt_directory):
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             synchronize_directory(directory.parent)
+        self.device_id = self.directory.stat().st_dev
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "chunk-store")
 
     def close(self) -> None:
@@ -132,6 +134,13 @@ class ChunkStore:
     @property
     def is_stalled(self) -> bool:
         return min(self._start_times.copy().values(), default=math.inf) < time.monotonic() - STALL_DURATION_S
+
+    def measure_writable_bytes(self) -> int:
+        """Return the free space that chunks may take, or 0 if the disk has failed. This call blocks."""
+        try:
+            return max(0, self._measure_usable_bytes())
+        except OSError:
+            return 0
 
     def get_path(self, chunk_id: str) -> Path:
         if not is_chunk_id(chunk_id):
@@ -241,10 +250,12 @@ class ChunkStore:
             fcntl.flock(descriptor, operation)
             yield
 
+    def _measure_usable_bytes(self) -> int:
+        usage = shutil.disk_usage(self.directory)
+        return usage.free - max(min(MAX_RESERVED_BYTES, usage.total // 20), self._min_reserved_bytes)
+
     def _write_file(self, path: Path, frame: Frame) -> None:
-        usage = os.statvfs(self.directory)
-        reserved_bytes = min(MAX_RESERVED_BYTES, usage.f_blocks * usage.f_frsize // 20)
-        if usage.f_bavail * usage.f_frsize < max(reserved_bytes, self._min_reserved_bytes) + frame.size:
+        if self._measure_usable_bytes() < frame.size:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         temporary_path = f"{path}.{secrets.token_hex(4)}.tmp"
         descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
