@@ -4,6 +4,7 @@ import asyncio
 import errno
 import os
 import shutil
+import stat
 import threading
 
 import pytest
@@ -129,6 +130,29 @@ async def test_slow_disk_with_the_only_copy_is_awaited(tmp_path, disk_resumed):
         await wait_until_async(lambda: node.replicator.router.peers["c0"].suspected_until)
         disk_resumed.set()
         await reading
+
+
+async def test_write_is_confirmed_only_after_its_file_and_its_name_are_synced(tmp_path, monkeypatch):
+    """A power cut keeps a file's content as of its last fsync, and a directory's names as of its own."""
+    synced_sizes, synced_names, fsync = {}, {}, os.fsync
+
+    def record_fsync(descriptor):
+        status = os.fstat(descriptor)
+        if stat.S_ISDIR(status.st_mode):
+            synced_names[status.st_ino] = set(os.listdir(descriptor))
+        else:
+            synced_sizes[status.st_ino] = status.st_size
+        fsync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", record_fsync)
+    async with ChunkCluster(tmp_path) as cluster:
+        [chunk] = await write_chunks(cluster, "owner")
+        assert len(chunk.holders) == 2
+        for name in chunk.holders:
+            path = cluster.get_node(name).chunk_directory / chunk.id
+            assert synced_sizes[path.stat().st_ino] == path.stat().st_size
+            for entry in (path, *path.parents[:2]):
+                assert entry.name in synced_names[entry.parent.stat().st_ino]
 
 
 async def restart_on_store(cluster, directory):

@@ -37,7 +37,8 @@ async def join_quorum(cluster, node, peer):
     return await member._join_quorum(cluster.stack, Quorum(peer.client_url, RangeReply()))
 
 
-async def test_member_with_a_corrupt_database_does_not_lead_a_cold_start(cluster):
+@pytest.mark.parametrize(("damage", "message"), [("record", "fails its checksum"), ("header", "etcd ended")])
+async def test_member_with_a_corrupt_database_does_not_lead_a_cold_start(cluster, damage, message):
     catalog, (damaged, *intact) = await cluster.open_catalog(), cluster.nodes
     paths = [list_directories(node, "data-*/member/snap/db")[0] for node in cluster.nodes]
     await catalog.transact({}, {(ExclusionRecord, "worker"): RECORD})
@@ -49,9 +50,10 @@ async def test_member_with_a_corrupt_database_does_not_lead_a_cold_start(cluster
     await asyncio.gather(*(node.kill() for node in cluster.nodes))
     for node in intact:  # The damaged member then has the most advanced log.
         node.restore_disk()
-    paths[0].write_bytes(paths[0].read_bytes().replace(b"original evidence", b"originam evidence"))
+    content = paths[0].read_bytes().replace(b"original evidence", b"originam evidence")
+    paths[0].write_bytes(content if damage == "record" else b"x" * len(content))
     await cluster.start_nodes()
-    assert "fails its checksum" in damaged.log_path.read_text()
+    assert message in damaged.log_path.read_text()
     assert (await cluster.open_catalog("later")).get(ExclusionRecord, "worker") == RECORD
 
 

@@ -18,6 +18,7 @@ from privmm.runtime import wait_for_event
 MIN_STEP_INTERVAL_S = 0.25
 IDLE_STEP_INTERVAL_S = 1.0
 """A step runs after each change of a record. This interval serves only its own delays and expiry times."""
+WARNING_INTERVAL_S = 10.0
 
 logger = logging.getLogger(__name__)
 
@@ -81,11 +82,14 @@ def _create_change_event(context: Context) -> asyncio.Event:
 
 
 async def _repeat_step(step: Callable[[], Awaitable[None]], changed: asyncio.Event | None) -> None:
+    next_warning_at = 0.0
     while True:
         try:
             await step()
         except (PrivmmError, OSError) as error:
-            logger.warning("maintenance_step_failed", extra={"step": step.__name__, "error": str(error)})
+            if time.monotonic() >= next_warning_at:
+                next_warning_at = time.monotonic() + WARNING_INTERVAL_S
+                logger.warning("maintenance_step_failed", extra={"step": step.__name__, "error": str(error)})
         earliest_at = time.monotonic() + MIN_STEP_INTERVAL_S
         if changed is not None:
             await wait_for_event(changed, IDLE_STEP_INTERVAL_S)

@@ -53,6 +53,7 @@ ISOLATION_TIMEOUT_S = 30.0
 VERIFICATION_INTERVAL_S = 600.0
 STUCK_JOIN_DURATION_S = 10.0
 """A learner that stays this long may have refused this member's database, which is then verified early."""
+MAXIMUM_FAILED_SEED_COUNT = 3
 MINIMUM_RESTART_DELAY_S = 0.05
 MAXIMUM_RESTART_DELAY_S = 5.0
 
@@ -132,16 +133,23 @@ class HostedMember:
 
     async def run(self) -> None:
         """Keep a member running until cancelled, or until this coordinator's retired member is removed."""
-        delay_s = 0.0
+        delay_s, failed_seed_count = 0.0, 0
         while True:
             started_at = time.monotonic()
             try:
-                election = StartElection(self._config, self._etcd, self._gateway, self.directory)
+                election = StartElection(
+                    self._config,
+                    self._etcd,
+                    self._gateway,
+                    self.directory,
+                    failed_seed_count >= MAXIMUM_FAILED_SEED_COUNT,
+                )
                 start = await election.decide_start(delay_s)
                 self._program = await asyncio.to_thread(find_etcd)  # A package upgrade may have replaced it.
                 self.directory.clear_forced_recovery()
                 async with contextlib.AsyncExitStack() as stack:
                     if isinstance(start, Seed):
+                        failed_seed_count += start.data_directory is not None
                         process, path = await self._start_seed(stack, start)
                     elif (joined := await self._join_quorum(stack, start)) is not None:
                         process, path = joined
@@ -149,6 +157,7 @@ class HostedMember:
                         logger.info("etcd_member_removed")
                         self.has_started.set()
                         return
+                    failed_seed_count = 0
                     self.has_started.set()
                     await run_until_stopped(
                         asyncio.Event(), self._supervise_voter(process), self._scrub_database(path)

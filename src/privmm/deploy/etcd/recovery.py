@@ -103,8 +103,14 @@ class StartElection:
     """One wait of a stopped member."""
 
     def __init__(
-        self, config: CoordinatorConfig, etcd: EtcdConfig, gateway: EtcdGateway, directory: MemberDirectory
+        self,
+        config: CoordinatorConfig,
+        etcd: EtcdConfig,
+        gateway: EtcdGateway,
+        directory: MemberDirectory,
+        fails_as_seed: bool = False,
     ) -> None:
+        self._fails_as_seed = fails_as_seed
         self._config = config
         self._etcd = etcd
         self._gateway = gateway
@@ -194,7 +200,7 @@ class StartElection:
             for name in (name for name, peer in peers.items() if peer != "unreachable"):
                 self._reached_at[name] = now
                 self._required_names.add(name)
-            self._yield_to_other_cluster(waiting, request)
+            self._withdraw_unfit_log(waiting, request)
             for state in waiting:
                 self._observe_state(state)
             self._missing_names = self._find_missing_names(peers, is_forced)
@@ -232,8 +238,9 @@ class StartElection:
             names += [state.name for state in states if state.position == UNREADABLE_POSITION]
         return names
 
-    def _yield_to_other_cluster(self, waiting: list[WaitingState], request: RecoveryRequest | None) -> None:
-        """Withdraw this log if a majority, or else the member with `request`, has another cluster's.
+    def _withdraw_unfit_log(self, waiting: list[WaitingState], request: RecoveryRequest | None) -> None:
+        """Withdraw this log if a majority, or else the member with `request`, has another cluster's. Do the
+        same if etcd does not start on it, and a majority has readable logs.
 
         Terms of two clusters do not compare. The later one may be a restore, or a start on unmounted disks.
         """
@@ -242,7 +249,9 @@ class StartElection:
         chosen_ids = [key for key, count in counts.items() if 2 * count > self._state.member_count] or [
             state.cluster_id for state in states if request and state.name == request.requester_name
         ]
-        if chosen_ids and self._state.cluster_id not in (0, *chosen_ids):
+        is_foreign = chosen_ids and self._state.cluster_id not in (0, *chosen_ids)
+        readable_count = sum(state.position > UNREADABLE_POSITION for state in waiting)
+        if is_foreign or (self._fails_as_seed and 2 * readable_count > self._state.member_count):
             self._state = replace(self._state, position=UNREADABLE_POSITION, cluster_id=0)
 
     def _observe_state(self, state: WaitingState) -> None:
