@@ -44,6 +44,8 @@ STALE_DIRECTORIES = {
     "delta_root": (DELTA, "", LOG),
     "delta_partition": (DELTA, "s=a", LOG),
     "delta_subpartition": (DELTA, "s=a/y=1", LOG),
+    "delta_plain_directory": ({"_delta_log/0.json": b"{}", "north/2026/a.pq": CURRENT}, "north/2026", LOG),
+    "iceberg_plain_directory": ({"metadata/v2.metadata.json": b"{}", "data/x/a.pq": CURRENT}, "data/x", LOG),
     "hudi_partition": ({"2026/.hoodie_partition_metadata": b"", "2026/a.parquet": CURRENT}, "2026", LOG),
     "stream_partition": ({"_spark_metadata/0": b"v1", "s=a/a.parquet": CURRENT}, "s=a", LOG),
     "hive_acid": ({"base_0000002/000000_0": CURRENT, "delta_0000001_0000001/000000_0": DELETED}, "", LOG),
@@ -89,6 +91,8 @@ INCOMPLETE_TABLES = {
     "hidden_part": ({"_b.parquet": DELETED, "a.parquet": CURRENT}, "", "is hidden"),
     "hidden_directory": ({"_north/b.parquet": DELETED, "south/a.parquet": CURRENT}, "", "is hidden"),
     "numbered_part_lost": ({"a-00000-of-00003.pq": CURRENT, "a-00002-of-00003.pq": DELETED}, "", "2 of 3"),
+    "dask_part_lost": ({"part.0.parquet": CURRENT, "part.2.parquet": DELETED}, "", r"lacks part\.1"),
+    "arrow_part_lost": ({"part-0.parquet": CURRENT, "part-2.parquet": DELETED}, "", "lacks part-1"),
     "repartitioned": ({"a.parquet": DELETED, "s=a/a.parquet": CURRENT}, "", "different partition keys"),
 }
 
@@ -141,6 +145,8 @@ def test_partition_is_recognized_through_any_path(tmp_path, monkeypatch, path):
         },
         {"data/_metadata": encode_summary("s=a/0.pq"), "data/s=a/0.pq": CURRENT},
         {"data/a-00000-of-00002.pq": CURRENT[:1], "data/a-00001-of-00002.pq": CURRENT[1:]},
+        {"data/part-00000-a.parquet": CURRENT[:1], "data/part-00002-a.parquet": CURRENT[1:]},
+        {"data/s=a/part.0.parquet": CURRENT[:1], "data/s=a/part.2.parquet": CURRENT[1:]},
         {"data/a.pq": CURRENT, "metadata/columns.json": b"{}"},
         {
             "data/a.pq": CURRENT,
@@ -150,11 +156,29 @@ def test_partition_is_recognized_through_any_path(tmp_path, monkeypatch, path):
             "data/.ipynb_checkpoints/a-checkpoint.csv": b"1",
         },
     ],
-    ids=["vacuumed", "summary", "numbered", "unrelated_metadata", "hidden_files"],
+    ids=[
+        "vacuumed",
+        "summary",
+        "numbered",
+        "spark_gap",
+        "partition_gap",
+        "unrelated_metadata",
+        "hidden_files",
+    ],
 )
 def test_whole_table_needs_no_option(root, files):
     write_files(root, files)
     assert read_matrix(root / "data")[0] == [[54], [61]]
+
+
+def test_log_is_found_in_a_parent_that_may_not_be_listed(root, monkeypatch):
+    def refuse_listing(location):
+        raise PermissionError(str(location))
+
+    write_files(root, DELTA)
+    monkeypatch.setattr(type(root), "list_children", refuse_listing)
+    with pytest.raises(InvalidInputError, match=LOG):
+        read_matrix(root / "s=a/y=1")
 
 
 def test_part_that_appears_during_the_read_is_refused(root):

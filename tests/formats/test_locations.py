@@ -225,3 +225,28 @@ def test_http_and_file_urls(tmp_path, monkeypatch):
             assert "secret" not in str(error.value)
         finally:
             server.shutdown()
+
+
+def test_text_behind_a_signed_url(tmp_path):
+    class SignedHandler(http.server.SimpleHTTPRequestHandler):
+        def send_head(self):
+            return super().send_head() if self.path == "/a.csv?signature=a/b" else self.send_error(403)
+
+    FRAME.to_csv(tmp_path / "a.csv")
+    handler = functools.partial(SignedHandler, directory=tmp_path)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            rows, _ = read_matrix(f"http://127.0.0.1:{server.server_port}/a.csv?signature=a/b")
+        finally:
+            server.shutdown()
+    assert rows == VALUES.tolist()
+
+
+def test_key_with_a_version_replaces_no_other_object(s3, bucket_url):
+    s3.pipe_file(f"{bucket_url}/a", b"kept")
+    with pytest.raises(InvalidInputError, match=r"versionId.*not supported"):
+        write_matrix(f"{bucket_url}/a?versionId=1.npy", VALUES.shape, [VALUES])
+    with pytest.raises(OSError, match=r"versionId.*not supported"):
+        (parse_location(bucket_url) / "a?versionId=1.npy").write_bytes(b"new")
+    assert s3.cat_file(f"{bucket_url}/a") == b"kept"

@@ -159,3 +159,9 @@ def test_raw_values_ignores_attributes(tmp_path, attributes, message):
     with pytest.raises(InvalidInputError, match=message):
         read_matrix(tmp_path / "a.h5")
     assert read_matrix(tmp_path / "a.h5", raw_values=True)[0] == [[1, 9]]
+
+
+@pytest.mark.parametrize(("value", "message"), [("a=5,b=0,04", "NAME=VALUE"), ("a=5,b=1,a=6", "Duplicate")])
+def test_no_item_of_a_fill_list_is_dropped(value, message):
+    with pytest.raises(InvalidInputError, match=message):
+        read_matrix(FRAME, fill_missing=value)

@@ -280,3 +280,68 @@ def test_one_partition_that_holds_its_own_key(tmp_path):
     assert read_matrix(tmp_path / "b/age=54", partition_columns="age")[0] == ROWS[:1]
     pl.from_pandas(FRAME).write_parquet(tmp_path / "c", partition_by="patient_id")
     assert read_matrix(tmp_path / "c/patient_id=007")[1].row_ids == ["007"]
+
+
+@pytest.mark.parametrize("keys", [["site"], None])
+def test_unsaved_index_of_one_rewritten_part_is_refused(tmp_path, keys):
+    frame = VALUES.set_axis(pd.RangeIndex(100, 103, name="patient_id"))
+    table = pa.Table.from_pandas(frame.assign(site=1)).sort_by("age")
+    pq.write_to_dataset(table, tmp_path / "a", keys)
+    for path in (tmp_path / "a", *(tmp_path / "a").glob("site=1/*")):
+        with pytest.raises(InvalidInputError, match=r"index=True.*id_column=False"):
+            read_matrix(path)
+
+
+def test_slices_that_pandas_wrote_keep_their_ranges(tmp_path):
+    frame = VALUES.set_axis(pd.RangeIndex(100, 103, name="patient_id"))
+    frame[:2].to_parquet(tmp_path / "a.parquet")
+    frame[2:].to_parquet(tmp_path / "b.parquet")
+    assert read_matrix(tmp_path)[1].row_ids == ["100", "101", "102"]
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".csv"])
+def test_ids_of_two_types_are_refused(write_dataset, suffix):
+    parts = {"a": VALUES[:2].assign(patient_id=[11, 25]), "b": VALUES[2:].assign(patient_id=37.0)}
+    files = {name + suffix: encode_csv(part) if suffix == ".csv" else part for name, part in parts.items()}
+    with pytest.raises(InvalidInputError, match=r"integers in .*a\..* and floats in .*b\."):
+        read_matrix(write_dataset(files))
+
+
+@pytest.mark.parametrize("value", ["", "NULL"])
+def test_missing_key_is_not_a_row_id(write_dataset, value):
+    path = write_dataset({"patient_id=a/0.pq": VALUES[:1], f"patient_id={value}/0.pq": VALUES[1:2]})
+    with pytest.raises(InvalidInputError, match="missing row ID"):
+        read_matrix(path)
+
+
+def test_decimal_commas_of_one_part_make_the_dots_of_another_ambiguous(write_dataset):
+    path = write_dataset({"a.tsv": b"id\tcost\np1\t1.500\n", "b.tsv": b"id\tcost\np2\t0,5\n"})
+    with pytest.raises(InvalidInputError, match="thousands="):
+        read_matrix(path, fractional_bits=1)
+    assert read_matrix(path, fractional_bits=1, thousands=".")[0] == [[3000], [1]]
+
+
+def test_file_beside_numbered_parts_without_ids_is_refused(write_dataset):
+    path = write_dataset(
+        {"part.0.parquet": VALUES[:1], "part.1.parquet": VALUES[1:2], "z.parquet": VALUES[2:]}
+    )
+    with pytest.raises(InvalidInputError, match=r"'z\.parquet'.*allow_duplicate_ids"):
+        read_matrix(path)
+    assert read_matrix(path, allow_duplicate_ids=True)[0] == ROWS
+
+
+@pytest.mark.xfail(strict=True, reason="A part left by an earlier write cannot be told from an appended one.")
+def test_stale_last_part_without_ids_is_refused(tmp_path):
+    for part_count in (3, 2):
+        for index in range(part_count):
+            VALUES[index : index + 1].to_parquet(tmp_path / f"part.{index}.parquet", index=False)
+    with pytest.raises(InvalidInputError):
+        read_matrix(tmp_path)
+
+
+def test_row_of_missing_values_is_not_a_part_with_only_a_header(write_dataset):
+    path = write_dataset({"a.csv": b"p1,F,54\np2,M,61\n", "b.csv": b"p3,F,NA\n"})
+    options = {"ignore_columns": [1], "fill_missing": 9}
+    with pytest.raises(InvalidInputError, match="header=False"):
+        read_matrix(path, **options)
+    assert read_matrix(path, header=False, **options)[0] == [[54], [61], [9]]

@@ -32,6 +32,7 @@ _UNTYPED_OPTIONS = (
     "ignore_columns",
     "skip_rows",
     "skip_empty_rows",
+    "row_names",
     "raw_values",
     "column_names",
     "row_ids",

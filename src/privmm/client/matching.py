@@ -9,6 +9,9 @@ from privmm.errors import InvalidInputError
 
 _INTERCEPT_PATTERN = re.compile(r"[\W_]*(intercept|const(ant)?|cons|bias)[\W_]*", re.IGNORECASE)
 _NUMBER_PATTERN = re.compile(r"[-+]?[0-9.,]+")
+_POSITION_PATTERN = re.compile(r"[xXV]?([0-9]{1,10})")
+"""The labels that pandas, R and scikit-learn give to unnamed columns."""
+_PARTITION_ADVICE = "List a key of key=value directories in partition_columns to make it a feature"
 
 
 def get_feature_names(features: Labels, column_count: int) -> list[str] | None:
@@ -29,9 +32,16 @@ def get_row_order(
     names, row_ids = get_feature_names(features, column_count), weights.row_ids
     if names and row_ids and is_matched_by_name(names, row_ids):
         return _order_by_name(names, row_ids)
-    if not match_by_position and (problem := _find_position_problem(features, weights)):
+    problem = _find_position_problem(features, weights)
+    if problem and not match_by_position:
         raise InvalidInputError(f"{problem}, or set match_by_position=True if both have the same order.")
     return None
+
+
+def _are_unsorted_positions(labels: Sequence[str]) -> bool:
+    positions = [int(match[1]) for match in map(_POSITION_PATTERN.fullmatch, labels) if match]
+    is_complete = len(positions) == len(labels) and is_counter(list(map(str, sorted(positions))))
+    return is_complete and positions != sorted(positions)
 
 
 def _find_position_problem(features: Labels, weights: Labels) -> str | None:
@@ -44,6 +54,11 @@ def _find_position_problem(features: Labels, weights: Labels) -> str | None:
             return (
                 "The weights' row IDs are numbers, so the first row of the features may be a header. "
                 "If it is, set header=True for the features"
+            )
+        if is_headerless and row_ids and _are_unsorted_positions(row_ids):
+            return (
+                f"The weights' row IDs ({format_names(row_ids)}) are positions in another order, and the "
+                "features have no names. Sort the weights by position"
             )
         return None
     if row_ids is None and not weights.may_hide_ids:
@@ -61,7 +76,7 @@ def _find_position_problem(features: Labels, weights: Labels) -> str | None:
         )
     return (
         f"The feature names ({format_names(names)}) and the weights' row IDs ({format_names(row_ids)}) "
-        "have nothing in common. Use the same names in both"
+        f"have nothing in common. {_PARTITION_ADVICE}. Use the same names in both"
     )
 
 
@@ -85,4 +100,6 @@ def _order_by_name(names: Sequence[str], row_ids: Sequence[str]) -> list[int]:
         settings += ["missing_weights='zero' for a model of only some columns"] if missing_names else []
         advice += f". Or, in multiply or a batch, set {' and '.join(settings)}"
         advice += ". Name a column of row IDs in id_column" if missing_names else ""
+    else:
+        advice += f". {_PARTITION_ADVICE}"
     raise InvalidInputError(f"Feature names and weight row IDs differ; {'; '.join(problems)}. {advice}.")

@@ -102,7 +102,7 @@ class Transport:
         """Return the first definite answer. `wait_s` is the time that a healthy coordinator may take."""
         timeout_s = self.retry_timeout_s if timeout_s is None else timeout_s
         deadline = self.clock.get_time() + timeout_s + wait_s
-        payload = None if body is None else msgspec.json.encode(body)
+        payload = None if body is None else msgspec.json.encode(body, enc_hook=_encode_str_subclass)
         offset_s = self._clock_offset_s
         request_id = create_request_id(
             None if offset_s is None else time.time() + offset_s + timeout_s + wait_s
@@ -242,3 +242,10 @@ class Transport:
                 f"{self._expires_at:%Y-%m-%d %H:%M} UTC by this machine's clock, which reads "
                 f"{now:%Y-%m-%d %H:%M}: ask an operator to renew it"
             )
+
+
+def _encode_str_subclass(value: object) -> str:
+    """A name may be a numpy.str_, which msgspec does not encode."""
+    if not isinstance(value, str):
+        raise TypeError(f"cannot encode a {type(value).__name__}")
+    return str.__str__(value)

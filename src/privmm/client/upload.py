@@ -135,6 +135,7 @@ class UploadSource:
             row_id_name=source.row_id_name,
             column_names=source.column_names,
             may_hide_ids=source.may_hide_ids,
+            has_id_like_column=source.has_id_like_column,
         )
 
     def get_fields(self) -> dict[str, Any]:

@@ -231,7 +231,7 @@ class InputListing:
             if not (isinstance(name, str) and name.isprintable() and re.fullmatch(r"[^./][^/]*", name)):
                 raise InvalidInputError(f"a name in {self._side} must be a visible file's name, not {name!r}")
         inputs_by_id: dict[int, Input] = {}
-        for name, source in sorted(sources.items()):
+        for name, source in sorted((str(name), source) for name, source in sources.items()):
             if hasattr(source, "__next__"):
                 raise InvalidInputError(
                     f"{self._side}[{name!r}] can be read only once: pass a function that opens it"

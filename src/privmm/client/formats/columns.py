@@ -1,13 +1,14 @@
 """Selection of the row ID column and the value columns, shared by every table format."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass
 from numbers import Integral
 
-from privmm.client.formats.names import format_names
-from privmm.client.formats.options import PartitionKey, ReadSettings
+from privmm.client.formats.names import find_duplicates, format_names
+from privmm.client.formats.options import PartitionKey, ReadSettings, convert_to_list
 from privmm.client.formats.source import BlockReader, MatrixReader
+from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
 
 UNUSED_ADVICE = "With missing_weights='zero', a column of features that no model lists may hold anything."
@@ -17,8 +18,12 @@ _ID_NAME_PATTERN = re.compile(
 )
 _LEADING_ID_NAME_PATTERN = re.compile(
     r"index|key|name|row|row.?names?|patient|person|subject|sample|member|feature|feature.?name"
-    r"|variable|term|gene|snp|variant|code|(patient|subject|sample|member|record).?(no\.?|number|key)",
+    r"|variable|covariate|term|gene|snp|variant|code|icd.?(9|10)(.?code)?"
+    r"|(patient|subject|sample|member|record).?(no\.?|number|key)",
     re.IGNORECASE,
+)
+_PERSON_NAME_PATTERN = re.compile(
+    r"person|(patient|subject|sample|member)(.?(no\.?|number|key))?|record.?(no\.?|number|key)", re.IGNORECASE
 )
 _PLINK_NAMES = ["FID", "IID", "PAT", "MAT", "SEX", "PHENOTYPE"]
 """The columns that precede the genotypes in the .raw format."""
@@ -35,11 +40,23 @@ class ColumnSelection:
     unused_names: set[str]
     may_hide_ids: bool
     """Whether id_column is unset and no column with a name holds the row IDs, so a value column might."""
+    has_family_ids: bool
+    """Whether the row IDs are PLINK's IIDs, which need only be unique within a family."""
 
     def create_reader(
         self, description: str, row_count: int | None, dtype_bits: int, read_blocks: BlockReader
     ) -> MatrixReader:
-        reader = MatrixReader(description, row_count, len(self.value_indexes), dtype_bits, read_blocks)
+        def read_individuals(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
+            yield from read_blocks(converter, preferred_row_count)
+            if duplicates := find_duplicates(reader.row_ids or []):
+                raise InvalidInputError(
+                    f"{description} repeats the IID {format_names(duplicates)}, so the scores would not "
+                    "identify their individuals without the FID. Make each IID unique, or set "
+                    "allow_duplicate_ids=True and identify the scores by their order."
+                )
+
+        block_reader = read_individuals if self.has_family_ids else read_blocks
+        reader = MatrixReader(description, row_count, len(self.value_indexes), dtype_bits, block_reader)
         reader.column_names, reader.unused_names = self.value_names, self.unused_names
         reader.row_ids, reader.row_id_name = None if self.id_index is None else [], self.id_name
         reader.may_hide_ids = self.may_hide_ids
@@ -58,6 +75,7 @@ def select_columns(
     options: ReadSettings,
     index_columns: Sequence[int] = (),
     empty_columns: Sequence[int] = (),
+    has_only_text: Callable[[int], bool] | None = None,
 ) -> ColumnSelection:
     """Apply id_column and ignore_columns, or else the default rules of docs/formats.md.
 
@@ -65,12 +83,12 @@ def select_columns(
         has_text: Returns whether the column at an index holds labels rather than numbers.
         index_columns: The levels of a pandas index, which are never values.
         empty_columns: Columns with no name and no content.
+        has_only_text: Replaces has_text for a column that does not hold the row IDs.
     """
-    ignore_columns = options.get("ignore_columns") or ()
-    if isinstance(ignore_columns, str | int):
-        ignore_columns = [ignore_columns]
+    ignore_columns = convert_to_list(options.get("ignore_columns"))
     ignore_columns = [key for key in ignore_columns if not isinstance(key, PartitionKey) or key in names]
-    if not ignore_columns and list(names[: len(_PLINK_NAMES)]) == _PLINK_NAMES:
+    is_plink = list(names[: len(_PLINK_NAMES)]) == _PLINK_NAMES
+    if not ignore_columns and is_plink:
         ignore_columns = [name for name in _PLINK_NAMES if name != "IID"]
     ignored = {_find_column(description, names, "ignore_columns", key) for key in ignore_columns}
     levels = [index for index, name in enumerate(names) if _INDEX_LEVEL_PATTERN.fullmatch(name)]
@@ -83,15 +101,21 @@ def select_columns(
     if id_column is False or isinstance(id_column, PartitionKey):
         id_index = None
     elif id_column is None:
-        id_index = _detect_id_column(description, names, has_text, index_columns, candidates)
+        id_index = _detect_id_column(description, names, has_text, index_columns, candidates, options)
     else:
         id_index = _find_column(description, names, "id_column", id_column)
     is_named = id_index is not None and not _UNNAMED_PATTERN.fullmatch(names[id_index])
     id_name = names[id_index] if id_index is not None and is_named else None
     value_indexes = [index for index in candidates if index != id_index]
+    if (listed_columns := options.get("listed_columns")) is not None and is_id_name(id_name or ""):
+        is_text = has_only_text or has_text
+        value_indexes = [i for i in value_indexes if not is_text(i) or names[i] in listed_columns]
     value_names = [names[index] for index in value_indexes]
     unused_names, may_hide_ids = find_unused_names(value_names, options), id_column is None and not is_named
-    return ColumnSelection(id_index, id_name, value_indexes, value_names, unused_names, may_hide_ids)
+    has_family_ids = is_plink and id_name == "IID" and not options.get("allow_duplicate_ids")
+    return ColumnSelection(
+        id_index, id_name, value_indexes, value_names, unused_names, may_hide_ids, has_family_ids
+    )
 
 
 def find_unused_names(names: Sequence[str], options: ReadSettings) -> set[str]:
@@ -105,6 +129,7 @@ def _detect_id_column(
     has_text: Callable[[int], bool],
     index_columns: Sequence[int],
     candidates: Sequence[int],
+    options: ReadSettings,
 ) -> int | None:
     # An unnamed numeric index is a row number, so any other ID column takes precedence over it.
     matches = [i for i in index_columns if not _UNNAMED_PATTERN.fullmatch(names[i]) or has_text(i)]
@@ -114,6 +139,13 @@ def _detect_id_column(
             matches.append(first)
         if not matches:
             matches += [i for i in candidates if is_id_name(names[i]) and has_text(i)]
+        elif _may_be_other_label(names[matches[0]]):
+            matches += [
+                i
+                for i in candidates
+                if i not in matches and _PERSON_NAME_PATTERN.fullmatch(names[i])
+                if has_text(i) or find_unused_names([names[i]], options)
+            ]
         matches += [i for i in candidates if i not in matches and _ID_NAME_PATTERN.fullmatch(names[i])]
     matches = matches or list(index_columns)
     if len(matches) > 1:
@@ -122,6 +154,12 @@ def _detect_id_column(
             " Set id_column to one, and list any other that is not a feature in ignore_columns."
         )
     return matches[0] if matches else None
+
+
+def _may_be_other_label(name: str) -> bool:
+    """Return whether a first column with this name may hold a date, a site or row numbers."""
+    patterns = _ID_NAME_PATTERN, _PERSON_NAME_PATTERN, _UNNAMED_PATTERN
+    return not any(pattern.fullmatch(name) for pattern in patterns)
 
 
 def _find_column(description: str, names: Sequence[str], option_name: str, key: object) -> int:

@@ -2,8 +2,8 @@
 
 import posixpath
 import zipfile
-from collections.abc import Mapping, Sequence
-from contextlib import ExitStack
+from collections.abc import Mapping
+from contextlib import ExitStack, suppress
 from io import BufferedIOBase
 from typing import Any, BinaryIO, cast
 
@@ -11,12 +11,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.formats.arrays import NpyStream, create_slice_reader
-from privmm.client.formats.datasets import check_chunks, open_dataset
+from privmm.client.formats.columns import is_id_name
+from privmm.client.formats.datasets import open_dataset
 from privmm.client.formats.extras import import_extra
 from privmm.client.formats.locations import Location
-from privmm.client.formats.names import check_label_count, format_names, format_row_ids
-from privmm.client.formats.options import ReadOptions
+from privmm.client.formats.names import format_names
+from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.source import MatrixReader
+from privmm.client.formats.vectors import add_labels, get_shape
 from privmm.errors import InvalidInputError
 
 _DIMENSION_ATTRIBUTES = ("_ARRAY_DIMENSIONS", "DIMENSION_LABELS", "DIMENSION_LIST")
@@ -25,38 +27,83 @@ _NETCDF_PLACEHOLDER = "This is a netCDF dimension but not a netCDF variable"
 
 
 def open_hdf5(
-    description: str, source: str | BinaryIO, options: ReadOptions, resources: ExitStack
+    description: str, source: str | BinaryIO, options: ReadSettings, resources: ExitStack
 ) -> MatrixReader:
     h5py = import_extra("h5py", "hdf5")
-    file = resources.enter_context(h5py.File(source, "r"))
-    names: list[str] = []
-    file.visit(names.append)
-    members = {name: file[name] for name in names}
+    members = _list_hdf5_members(resources.enter_context(h5py.File(source, "r")))
     if any("pandas_type" in member.attrs for member in members.values()):
         raise InvalidInputError(
             f"{description} is a pandas HDFStore. Pass pandas.read_hdf(path), or use Parquet."
         )
-    return open_member(description, members[_select_dataset(description, members, options)], members, options)
+    return _open_member(description, _select_dataset(description, members, options), members, options)
 
 
-def open_zarr(location: Location, options: ReadOptions) -> MatrixReader:
+def _list_hdf5_members(file: Any) -> dict[str, Any]:
+    """Return the groups and the datasets by their paths. That of the root is empty."""
+    names: list[str] = []
+    file.visit(names.append)
+    return {"": file} | {name: file[name] for name in names}
+
+
+def open_zarr(location: Location, options: ReadSettings) -> MatrixReader:
     zarr = import_extra("zarr", "zarr")
     description = str(location)
     node = zarr.open(description, mode="r")
     if not isinstance(node, zarr.Group):
-        return open_member(description, node, {}, options)
-    members = dict(sorted(node.members(max_depth=None)))
-    return open_member(description, members[_select_dataset(description, members, options)], members, options)
+        return _open_member(description, "", {"": node}, options)
+    members = _list_zarr_members(node)
+    return _open_member(description, _select_dataset(description, members, options), members, options)
 
 
-def open_member(
-    description: str, array: Any, members: Mapping[str, Any], options: ReadOptions
+def _list_zarr_members(root: Any) -> dict[str, Any]:
+    """Consolidated metadata is a copy that a later write leaves stale, so each member's own is read."""
+    zarr = import_extra("zarr", "zarr")
+    arguments = {"store": root.store, "mode": "r", "zarr_format": root.metadata.zarr_format}
+    current_root = zarr.open_group(**arguments, use_consolidated=False)
+    members = {}
+    with suppress(FileNotFoundError, PermissionError):
+        members = dict(current_root.members(max_depth=None, use_consolidated_for_children=False))
+    if not members:  # A server need not list a directory.
+        members = {name: zarr.open(**arguments, path=name) for name, _ in root.members(max_depth=None)}
+    return {"": current_root} | dict(sorted(members.items()))
+
+
+def open_container_array(array: Any, options: ReadSettings) -> MatrixReader:
+    """Open an HDF5 dataset or a Zarr array with the labels that it has when its file is opened."""
+    path, members = (array.name or "").strip("/"), {}
+    if hasattr(array, "file"):
+        members = _list_hdf5_members(array.file)
+    elif path:
+        with suppress(FileNotFoundError):
+            members = _list_zarr_members(import_extra("zarr", "zarr").open_group(array.store, mode="r"))
+    return _open_member("The array", path, members | {path: array}, options)
+
+
+def _open_member(
+    description: str, path: str, members: Mapping[str, Any], options: ReadSettings
 ) -> MatrixReader:
-    """Open an HDF5 dataset or a Zarr array, with the labels in other members and in its attributes."""
+    """Open an array, with the labels in other members and in its own and the groups' attributes."""
+    array = members[path]
     reader = open_dataset(array, description, options)
-    attributes = {name: value for name, value in array.attrs.items() if name not in _DIMENSION_ATTRIBUTES}
-    vectors = {name: np.array(value, object) for name, value in attributes.items()} | dict(members)
-    _add_labels(reader, vectors, _get_coordinates(array, members), options)
+    attributes = {
+        posixpath.join(owner_path, name): np.array(value, object)
+        for owner_path, owner in members.items()
+        if owner_path == path or not hasattr(owner, "shape")
+        for name, value in owner.attrs.items()
+        if name not in _DIMENSION_ATTRIBUTES and isinstance(value, list | tuple | np.ndarray)
+    }
+    vectors = {name: value for name, value in attributes.items() if value.ndim == 1} | dict(members)
+    # An option may name the array's own attribute without the array's path.
+    paths = {
+        name: posixpath.join(path, value)
+        for name in ("row_ids", "column_names")
+        if isinstance(value := options.get(name), str) and value in array.attrs and value not in members
+    }
+    add_labels(reader, path, vectors, _get_coordinates(array, members), cast(Any, {**options, **paths}))
+    reader.vector_names = {
+        *reader.vector_names,
+        *(name for name in array.attrs if posixpath.join(path, name) in vectors),
+    }
     return reader
 
 
@@ -74,50 +121,7 @@ def _get_coordinates(array: Any, members: Mapping[str, Any]) -> list[Any]:
     ]
 
 
-def _add_labels(
-    reader: MatrixReader, members: Mapping[str, Any], coordinates: Sequence[Any], options: ReadOptions
-) -> None:
-    """Label each axis with the vector that an option names, its coordinate, or text of its length."""
-    vectors = {
-        name: member for name, member in members.items() if len(getattr(member, "shape", None) or ()) == 1
-    }
-    reader.vector_names = set(vectors)
-    choices = {"row_ids": options.get("row_ids"), "column_names": options.get("column_names")}
-    selected = [
-        coordinate if choice is None else vectors.get(choice) if isinstance(choice, str) else None
-        for choice, coordinate in zip(choices.values(), coordinates, strict=True)
-    ]
-    is_square = reader.row_count == reader.column_count
-    for axis, (option_name, length) in enumerate(
-        zip(choices, (reader.row_count, reader.column_count), strict=True)
-    ):
-        vector = selected[axis]
-        if vector is None and choices[option_name] is None:
-            names = [
-                name
-                for name, other in vectors.items()
-                if other.shape == (length,) and other.dtype.kind in "OSTU" and length
-                if not any(_is_same_vector(other, used) for used in selected)
-                and isinstance(other[:1].tolist()[0], str | bytes)
-            ]
-            if len(names) > 1 or (names and is_square):
-                raise InvalidInputError(
-                    f"{reader.description} holds text that may label axis {axis}: {format_names(names)}. "
-                    f"Set {option_name} to the name of its labels, or to False."
-                )
-            vector = vectors[names[0]] if names else None
-        if vector is not None:
-            check_chunks(vector, reader.description, options)
-            labels = format_row_ids(reader.description, vector[:].tolist())
-            check_label_count(reader.description, option_name, labels, length or 0)
-            setattr(reader, option_name, labels)
-
-
-def _is_same_vector(first: Any, second: Any) -> bool:
-    return first is second or getattr(first, "name", 0) == getattr(second, "name", 1)
-
-
-def open_npz(description: str, file: BinaryIO, options: ReadOptions, resources: ExitStack) -> MatrixReader:
+def open_npz(description: str, file: BinaryIO, options: ReadSettings, resources: ExitStack) -> MatrixReader:
     archive = resources.enter_context(zipfile.ZipFile(file))
     names = [name.removesuffix(".npy") for name in archive.namelist() if name.endswith(".npy")]
 
@@ -126,17 +130,20 @@ def open_npz(description: str, file: BinaryIO, options: ReadOptions, resources: 
         for name in names
     }
     if {"format", "shape", "data"} <= members.keys():
-        reader = _open_sparse_members(description, members)
+        path, reader = "data", _open_sparse_members(description, members)
     else:
-        reader = members[_select_dataset(description, members, options)].open_matrix(description)
+        path = _select_dataset(description, members, options)
+        reader = members[path].open_matrix(description)
     vectors = {
         name: member.read_array()
         for name, member in members.items()
         if len(member.shape) == 1
         if member.dtype.kind in "SU"
+        or (is_id_name(name) and name not in _SPARSE_COMPONENTS)
         or any(name == value for value in options.values() if isinstance(value, str))
     }
-    _add_labels(reader, vectors, [None, None], options)
+    matrices = {name: member for name, member in members.items() if len(member.shape) == 2}
+    add_labels(reader, path, vectors | matrices, [None, None], options)
     return reader
 
 
@@ -180,9 +187,7 @@ def _densify(rows: Any) -> NDArray[Any]:
 
 def _select_dataset(description: str, members: Mapping[str, Any], options: ReadOptions) -> str:
     dataset = options.get("dataset")
-    matrix_names = [
-        name for name, member in members.items() if len(getattr(member, "shape", None) or ()) == 2
-    ]
+    matrix_names = [name for name, member in members.items() if len(get_shape(member)) == 2]
     if not matrix_names:
         raise InvalidInputError(f"{description} holds no 2-dimensional array.")
     if dataset is None and len(matrix_names) == 1:

@@ -10,56 +10,83 @@ from numpy.typing import NDArray
 
 from privmm.client.formats.arrays import create_slice_reader
 from privmm.client.formats.extras import import_extra
-from privmm.client.formats.options import ReadOptions
+from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
+from privmm.client.formats.stored_chunks import check_storage
 from privmm.errors import InvalidInputError
 
 
-def open_dataset(array: Any, description: str, options: ReadOptions) -> MatrixReader:
+def open_dataset(array: Any, description: str, options: ReadSettings) -> MatrixReader:
     """Open an array whose attributes follow the CF conventions, as xarray and netCDF write them."""
     if getattr(array, "is_virtual", False):
         _check_virtual_sources(array, description)
     is_raw = options.get("raw_values")
-    check_chunks(array, description, options)
-    attributes = {} if is_raw else array.attrs
     categories = {} if is_raw else (array.dtype.metadata or {}).get("enum")
-    if categories or "_Unsigned" in attributes:
+    if categories or (not is_raw and "_Unsigned" in array.attrs):
         raise InvalidInputError(
             f"{description} stores its values as {'an enumeration' if categories else '_Unsigned'}. "
             "Save plain numbers, or set raw_values=True to read the stored integers."
         )
-    missing_values = [] if is_raw else _get_missing_values(array)
-    minimum, maximum = attributes.get(
-        "valid_range", (attributes.get("valid_min"), attributes.get("valid_max"))
+    decoder = _Decoder(array, description, options)
+    return create_slice_reader(
+        description, array.shape, decoder.dtype, decoder.read_rows, array.chunks and array.chunks[0]
     )
-    scale, offset = (
-        np.asarray(attributes.get(name, default), float).item()
-        for name, default in (("scale_factor", 1), ("add_offset", 0))
-    )
-    is_packed = (scale, offset) != (1, 0)
 
-    def read_rows(start: int, stop: int) -> NDArray[Any]:
-        stored = np.asarray(array[start:stop])
-        masks = [stored == value for value in missing_values]
-        masks += [] if minimum is None else [stored < minimum]
-        masks += [] if maximum is None else [stored > maximum]
-        values = stored.astype(float) * scale + offset if is_packed else stored
+
+def read_vector(vector: Any, description: str, options: ReadSettings) -> list[Any]:
+    """Return the labels in `vector`, unpacked, and with None for a missing one."""
+    if isinstance(vector, np.ndarray):
+        return list(vector.tolist())
+    return list(_Decoder(vector, description, options).read_rows(0, vector.shape[0]).tolist())
+
+
+class _Decoder:
+    """Unpacks the stored numbers of an array, and masks the missing ones."""
+
+    def __init__(self, array: Any, description: str, options: ReadSettings) -> None:
+        self._array, self._description = array, description
+        is_raw = options.get("raw_values") or array.dtype.kind not in "biuf"
+        attributes = {} if is_raw else array.attrs
+        self._missing_values = [] if is_raw else _get_missing_values(array)
+        self._minimum, self._maximum = attributes.get(
+            "valid_range", (attributes.get("valid_min"), attributes.get("valid_max"))
+        )
+        self._scale, self._offset = (
+            np.asarray(attributes.get(name, default), float).item()
+            for name, default in (("scale_factor", 1), ("add_offset", 0))
+        )
+        self._is_packed = (self._scale, self._offset) != (1, 0)
+        self.dtype = np.dtype(float) if self._is_packed else array.dtype
+        check_storage(array, description, self._missing_values, options)
+
+    def read_rows(self, start: int, stop: int) -> NDArray[Any]:
+        stored = np.asarray(self._array[start:stop])
+        values = stored.astype(float) * self._scale + self._offset if self._is_packed else stored
+        masks = [stored == value for value in self._missing_values]
+        limits = [np.asarray(limit) for limit in (self._minimum, self._maximum) if limit is not None]
+        if limits:
+            is_outside = self._find_outside(stored)
+            # CF gives the range in stored units, and in the stored type. Another type may mean real units.
+            if self._is_packed and limits[0].dtype.name != stored.dtype.name:
+                differs = is_outside != self._find_outside(values)
+                differs &= is_outside | (limits[0].dtype.kind == "f")
+                if (differs & ~np.logical_or.reduce(masks)).any():
+                    raise InvalidInputError(
+                        f"{self._description} is packed, and its valid_range ({self._minimum} to "
+                        f"{self._maximum}) may be in stored or in real units, which changes the cells that "
+                        f"are missing. Remove that attribute, save it as {stored.dtype.name} in stored "
+                        "units, or save the array without scale_factor and add_offset."
+                    )
+            masks.append(is_outside)
         return np.ma.array(values, mask=np.logical_or.reduce(masks)) if masks else values
 
-    dtype = np.dtype(float) if is_packed else array.dtype
-    return create_slice_reader(description, array.shape, dtype, read_rows, array.chunks and array.chunks[0])
-
-
-def check_chunks(array: Any, description: str, options: ReadOptions) -> None:
-    """Zarr 2 does not define an absent chunk if there is no fill value, but its library returns zeros."""
-    if getattr(array, "fill_value", 0) is not None or options.get("raw_values") or not array.size:
-        return
-    if absent_count := array.nchunks - array.nchunks_initialized:
-        raise InvalidInputError(
-            f"{description} has no fill value, and lacks {absent_count} of the {array.nchunks} chunks of "
-            f"{array.name!r}. They were lost, or held only zeros. Save it with write_empty_chunks=True, "
-            "or set raw_values=True to read the stored numbers, unscaled, with 0 for those chunks."
-        )
+    def _find_outside(self, values: NDArray[Any]) -> Any:
+        minimum = -np.inf if self._minimum is None else self._minimum
+        maximum = np.inf if self._maximum is None else self._maximum
+        if values.dtype.kind == "f":  # A float32 cell at a float64 limit is that limit, rounded.
+            with np.errstate(over="ignore"):
+                minimum, maximum = (np.asarray(limit, values.dtype) for limit in (minimum, maximum))
+        return (values < minimum) | (values > maximum)
 
 
 def _get_missing_values(array: Any) -> list[Any]:

@@ -1,5 +1,6 @@
 """The data files of a table that is a directory. It is read only if it is plainly whole and current."""
 
+import itertools
 import json
 import posixpath
 import re
@@ -13,7 +14,8 @@ from privmm.client.formats.locations import FileStatus, Location
 from privmm.client.formats.suffixes import PARQUET_SUFFIXES, TEXT_SUFFIXES, get_suffix
 from privmm.errors import InvalidInputError
 
-_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+_NULL_PARTITIONS = ("", "__HIVE_DEFAULT_PARTITION__")
+_LOG_DIRECTORIES = ("_delta_log", "_spark_metadata", ".hoodie")
 _UUID = r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 _TABLE_LOG_PATTERN = re.compile(
     r"_delta_log|_spark_metadata|\.hoodie.*"  # Delta Lake, Spark's streams and Hudi.
@@ -22,6 +24,8 @@ _TABLE_LOG_PATTERN = re.compile(
     r"|(base|(delete_)?delta_\d{7})_\d{7}(_v?\d+)*"  # Hive's transactional tables.
 )
 _UNFINISHED_PATTERN = re.compile(r"_temporary|\.(spark|hive)-staging.*|__magic.*|\..*\.inprogress.*")
+_NUMBERED_PART_PATTERN = re.compile(r"(part[.-])(0|[1-9][0-9]{0,8})(\.[a-z].*)")
+"""The names of Dask and Arrow, which skip no number. Spark pads its numbers, and skips empty parts."""
 _HIDDEN_PATTERN = re.compile(r"\..*|_[^=]*")
 _NON_DATA_PATTERN = re.compile(
     r".*\.crc|\._.*|\.git|\.ipynb_checkpoints|.*_\$folder\$|.*-metadata\.json|README(\.md|\.txt)?|Thumbs\.db"
@@ -53,7 +57,7 @@ def list_parts(directory: Location) -> list[Part]:
     for path in sorted(tree, key=_get_sort_key):
         if (status := tree[path]) and _holds_rows(path, status):
             pairs = [map(unquote, name.split("=", 1)) for name in path.split("/")[:-1] if "=" in name]
-            keys = {key: None if value == _NULL_PARTITION else value for key, value in pairs}
+            keys = {key: None if value in _NULL_PARTITIONS else value for key, value in pairs}
             parts.append(Part(status, keys))
     if not parts:
         raise InvalidInputError(f"{directory} is a directory with no Parquet or text file.")
@@ -63,7 +67,21 @@ def list_parts(directory: Location) -> list[Part]:
             "so they come from different writes. Write the table to an empty directory."
         )
     _check_part_count(directory, [part.status.location.name for part in parts])
+    _check_part_numbers(directory, names_by_parent[""])
     return parts
+
+
+def check_single_series(directory: Location, parts: list[Part]) -> None:
+    """Refuse a file beside a writer's numbered parts. It is for tables whose rows have no IDs to compare."""
+    names = [part.status.location.name for part in parts]
+    series = [match and (match[1], match[3]) for match in map(_NUMBERED_PART_PATTERN.fullmatch, names)]
+    if (first := next(filter(None, series), None)) and len(set(series)) > 1:
+        other_name = next(name for name, key in zip(names, series, strict=True) if key != first)
+        raise InvalidInputError(
+            f"{directory} holds {other_name!r} beside the files {first[0]}N{first[1]} of another write, and "
+            "has no row IDs that would show a stale file. Write the table to an empty directory, "
+            "or set allow_duplicate_ids=True if every file is current."
+        )
 
 
 def _get_sort_key(path: str) -> list[str | int]:
@@ -91,23 +109,33 @@ def _holds_rows(path: str, status: FileStatus) -> bool:
 
 
 def _check_ancestors(directory: Location) -> None:
-    """A table's markers are above its partitions, and above Iceberg's `data`."""
-    directory = directory.resolve()
-    with suppress(PermissionError):  # A credential may be limited to one directory.
-        while ("=" in directory.name or directory.name == "data") and directory.parent != directory:
-            directory = directory.parent
-            _check_entries(directory, _list_names(directory))
+    """A table's markers are above its partitions, and above Iceberg's `data`. Its log is at any height."""
+    directory, is_partition = directory.resolve(), True
+    while directory.parent != directory:
+        is_data = directory.name == "data"
+        is_partition &= is_data or "=" in directory.name
+        directory = directory.parent
+        if is_partition:
+            with suppress(PermissionError):  # A credential may be limited to one directory.
+                _check_entries(directory, _list_names(directory))
+        with suppress(PermissionError):  # These need no permission to list `directory`.
+            _check_log(directory, [name for name in _LOG_DIRECTORIES if (directory / name).is_directory()])
+            if is_data and (directory / "metadata").is_directory():
+                _check_log(directory, _list_names(directory / "metadata"))
+
+
+def _check_log(directory: Location, names: Collection[str]) -> None:
+    if marker := next(filter(_TABLE_LOG_PATTERN.fullmatch, names), None):
+        raise InvalidInputError(
+            f"{directory} belongs to a table whose log says which files are current ({marker!r}), so its "
+            "files may hold deleted rows. Query the table, and export that snapshot to an empty directory."
+        )
 
 
 def _check_entries(directory: Location, names: Collection[str]) -> None:
     """Refuse the evidence in one directory's `names` that its files are not the table's current ones."""
     is_iceberg_layout = "data" in names and "metadata" in names and (directory / "metadata").is_directory()
-    log_names = [*names, *_list_names(directory / "metadata")] if is_iceberg_layout else names
-    if marker := next(filter(_TABLE_LOG_PATTERN.fullmatch, log_names), None):
-        raise InvalidInputError(
-            f"{directory} belongs to a table whose log says which files are current ({marker!r}), so its "
-            "files may hold deleted rows. Query the table, and export that snapshot to an empty directory."
-        )
+    _check_log(directory, [*names, *_list_names(directory / "metadata")] if is_iceberg_layout else names)
     for name in names:
         is_uncommitted = name.startswith("_started_") and name.replace("started", "committed") not in names
         if is_uncommitted or _UNFINISHED_PATTERN.fullmatch(name):
@@ -170,4 +198,20 @@ def _check_part_count(directory: Location, names: list[str]) -> None:
         if file_count < int(total):
             raise InvalidInputError(
                 f"{directory} holds {file_count} of {int(total)} files {prefix}-*-of-{total}. Add the others."
+            )
+
+
+def _check_part_numbers(directory: Location, names: list[str]) -> None:
+    """Below a key=value directory, Dask skips the number of each part that has no rows for it."""
+    if "=" in directory.resolve().name:
+        return
+    numbers_by_series = defaultdict[str, set[int]](set)
+    for match in filter(None, map(_NUMBERED_PART_PATTERN.fullmatch, names)):
+        numbers_by_series[match[1]].add(int(match[2]))
+    for prefix, numbers in numbers_by_series.items():
+        absent_number = next(number for number in itertools.count(min(numbers)) if number not in numbers)
+        if absent_number < max(numbers):
+            raise InvalidInputError(
+                f"{directory} lacks {prefix}{absent_number}, but holds {prefix}{max(numbers)}. "
+                "Add the missing file, or number the files consecutively if the table is whole."
             )

@@ -4,7 +4,7 @@ import math
 import os
 import shutil
 import tempfile
-from collections.abc import Generator
+from collections.abc import Generator, Mapping
 from contextlib import ExitStack, suppress
 from io import BufferedIOBase
 from typing import Any, BinaryIO, Unpack, cast
@@ -14,11 +14,12 @@ import numpy as np
 from privmm.client.arguments import check_bit_count, check_flag
 from privmm.client.formats.arrays import NpyStream, open_array, open_sequence
 from privmm.client.formats.columns import find_unused_names
-from privmm.client.formats.containers import open_hdf5, open_member, open_npz, open_sparse, open_zarr
+from privmm.client.formats.containers import open_container_array, open_hdf5, open_npz, open_sparse, open_zarr
+from privmm.client.formats.data_arrays import open_xarray
 from privmm.client.formats.extras import import_extra
 from privmm.client.formats.locations import FileStatus, Location, parse_location
 from privmm.client.formats.missing import parse_fill_value
-from privmm.client.formats.names import DefaultNames, check_label_count, format_row_ids
+from privmm.client.formats.names import DefaultNames, check_label_count
 from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.partitions import PartitionedTable
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader, MatrixSource, translate_read_errors
@@ -30,6 +31,7 @@ from privmm.client.formats.suffixes import (
     get_suffix,
 )
 from privmm.client.formats.values import MAX_FRACTIONAL_BITS, MAX_VALUE_BITS, IntegerBlock, ValueConverter
+from privmm.client.formats.vectors import format_axis_labels
 from privmm.errors import InvalidInputError
 
 _LABEL_ATTRIBUTES = ("columns", "column_names", "colnames", "var_names", "coords", "to_pandas")
@@ -58,7 +60,7 @@ def open_source(
         raise InvalidInputError(
             f"Unknown reader option {unknown_names[0]!r}. Use {', '.join(ReadOptions.__annotations__)}."
         )
-    for name in ("header", "skip_empty_rows", "raw_values", "allow_duplicate_ids"):
+    for name in ("header", "row_names", "skip_empty_rows", "raw_values", "allow_duplicate_ids"):
         check_flag(name, options.get(name))
     fill_value = parse_fill_value(options.get("fill_missing"))
     if fractional_bits:
@@ -94,7 +96,12 @@ def _apply_label_options(reader: MatrixReader, options: ReadSettings) -> None:
                 value = parse_location(value).read_bytes().decode("utf-8-sig").strip().splitlines()
             elif isinstance(value, set | frozenset):
                 raise TypeError("a set has no order.")
-            labels = format_row_ids(name, value)
+            elif isinstance(value, Mapping):
+                raise TypeError("the order of a mapping's keys need not be that of the matrix.")
+            is_vector, value = len(getattr(value, "shape", (0,))) == 1, list(value)
+            if not is_vector or any(isinstance(label, list | np.ndarray) for label in value):
+                raise TypeError("it does not have 1 dimension.")
+            labels = format_axis_labels(name, name, value, options)
         if has_labels and sorted(labels) == sorted(own_labels):
             continue
         if has_labels or count is None:
@@ -110,7 +117,7 @@ def _open_object(source: Any, options: ReadSettings) -> MatrixReader:
     classes = {(base.__module__.partition(".")[0], base.__name__) for base in type(source).__mro__}
     library_names = {library_name for library_name, _ in classes}
     if "xarray" in library_names:
-        return _open_object(source.to_pandas(), options)
+        return open_xarray(source, options)
     if ("pandas", "NDFrame") in classes:
         import pandas
 
@@ -122,7 +129,7 @@ def _open_object(source: Any, options: ReadSettings) -> MatrixReader:
 
         return open_arrow_stream(source, options)
     if library_names & {"h5py", "zarr"} and hasattr(source, "dtype"):
-        return open_member("The array", source, {}, options)
+        return open_container_array(source, options)
     if any(hasattr(type(source), name) for name in _LABEL_ATTRIBUTES) or hasattr(source, "columns"):
         raise InvalidInputError(
             f"The {type(source).__name__} has labels that privmm cannot read. "

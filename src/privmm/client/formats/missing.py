@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.client.formats.names import check_unique_names
 from privmm.errors import InvalidInputError
 
 FillValue = int | float | dict[str, int | float] | None
@@ -22,13 +23,20 @@ def parse_fill_value(value: Any) -> FillValue:
     from privmm.client.formats.values import FloatConverter
 
     if isinstance(value, str | os.PathLike) and get_suffix(value):
-        with open_source(value, converter=FloatConverter()) as table:
+        with open_source(value, converter=FloatConverter(), is_weights=True) as table:
             rows = [row for block in table.iterate_blocks(1024) for row in block.tolist()]
         if table.row_ids is None or table.column_count != 1:
             raise InvalidInputError(f"fill_missing needs a column of names and one of numbers in {value}.")
+        check_unique_names(table.row_ids, "name in fill_missing")
         value = {name: number for name, [number] in zip(table.row_ids, rows, strict=True)}
     elif isinstance(value, str) and "=" in value:
-        value = dict(item.rpartition("=")[::2] for item in value.split(","))
+        pairs = [item.rpartition("=")[::2] for item in value.split(",")]
+        if not all(name for name, _ in pairs):
+            raise InvalidInputError(
+                f"fill_missing must be a list of NAME=VALUE with decimal points, not {value!r}."
+            )
+        check_unique_names([name for name, _ in pairs], "name in fill_missing")
+        value = dict(pairs)
     if hasattr(value, "items"):
         return {str(name): _parse_number(number, f" for {name!r}") for name, number in value.items()}
     return None if value is None else _parse_number(value)

@@ -1,11 +1,18 @@
 """Row IDs and column names: their conversion to text, their checks and their listing in errors."""
 
+import re
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
+from privmm.client.formats.options import ReadSettings
 from privmm.errors import InvalidInputError
 
 _MAX_LISTED_NAME_COUNT = 10
+_MISSING_IDS = frozenset(
+    {"NA", "N/A", "n/a", "<NA>", "NULL", "null", r"\N", "None", "nan", "NaN", ".", "#N/A", "#REF!", "#VALUE!"}
+)
+"""What R, pandas, SQL, SAS and spreadsheets write for a null. The case matters: Na is sodium."""
+FEATURE_ID_NAME_PATTERN = re.compile(r"(feature|variable|covariate)(.?(name|id))?", re.IGNORECASE)
 
 
 class DefaultNames(list[str]):
@@ -26,12 +33,33 @@ def format_label(label: object) -> str:
 def format_row_ids(description: str, ids: Iterable[object], first_row: int = 0) -> list[str]:
     labels: list[str] = []
     for label in ids:
-        if label is None or label != label:
+        if label is None or label != label or (isinstance(label, str | bytes) and not label.strip()):
             raise InvalidInputError(
                 f"{description}, row {first_row + len(labels)}: missing row ID. Fill it in or remove the row."
             )
         labels.append(label if type(label) is str else format_label(label))
     return labels
+
+
+def format_column_names(description: str, names: Iterable[object]) -> list[str]:
+    labels = list(names)
+    if any(label is None or label != label for label in labels):
+        raise InvalidInputError(f"{description} has a missing column name. Fill it in.")
+    return list(map(format_label, labels))
+
+
+def check_text_ids(
+    ids: Sequence[str], id_name: str | None, options: ReadSettings, locate: Callable[[int], str]
+) -> None:
+    """Refuse the spelling of a null among IDs whose format has no null. A feature may have such a name."""
+    holds_features = options.get("is_weights") or FEATURE_ID_NAME_PATTERN.fullmatch(id_name or "")
+    if holds_features or options.get("raw_values") or _MISSING_IDS.isdisjoint(ids):
+        return
+    row = next(row for row, row_id in enumerate(ids) if row_id in _MISSING_IDS)
+    raise InvalidInputError(
+        f"{locate(row)}: missing row ID ({ids[row]!r}). Fill it in or remove the row, "
+        "or set raw_values=True if that text is the ID."
+    )
 
 
 def check_label_count(description: str, option_name: str, labels: Sequence[str], count: int) -> None:
@@ -44,8 +72,12 @@ def is_counter(labels: Sequence[str], starts: Sequence[int] = (0, 1)) -> bool:
     return any(all(label == str(number) for number, label in enumerate(labels, start)) for start in starts)
 
 
+def find_duplicates(names: Sequence[str]) -> list[str]:
+    return [name for name, count in Counter(names).items() if count > 1]
+
+
 def check_unique_names(names: Sequence[str], description: str) -> None:
-    if duplicates := [name for name, count in Counter(names).items() if count > 1]:
+    if duplicates := find_duplicates(names):
         raise InvalidInputError(f"Duplicate {description}: {format_names(duplicates)}. Make each unique.")
 
 

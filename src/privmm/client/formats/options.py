@@ -1,7 +1,7 @@
 """Reader options."""
 
 from collections.abc import Container, Iterable, Mapping, Sequence
-from typing import Literal, TypedDict
+from typing import Any, Literal, TypedDict
 
 
 class PartitionKey(str):
@@ -15,6 +15,7 @@ class ReadOptions(TypedDict, total=False):
         header: Whether the first row holds column names (CSV, TSV).
         id_column: Name or zero-based index of the row ID column, or False for none (tables).
         ignore_columns: Names or zero-based indexes of columns to leave out (tables).
+        row_names: Whether each row starts with a cell that the header does not name, as in R (CSV, TSV).
         skip_rows: Number of lines above the table (CSV, TSV).
         skip_empty_rows: Whether rows of empty cells are left out of a table without row IDs (CSV, TSV).
         delimiter: Field delimiter (CSV, TSV).
@@ -29,12 +30,14 @@ class ReadOptions(TypedDict, total=False):
         allow_duplicate_ids: Whether a row ID may occur in two files of a directory.
         fill_missing: The number that replaces each missing value, or one for each column name: a mapping,
             "NAME=VALUE,NAME=VALUE", or the path of a table.
-        raw_values: Whether to read the stored numbers, whatever scale or missing value the file declares.
+        raw_values: Whether to read the stored numbers, whatever scale or missing value the file declares,
+            and row IDs such as NA as text.
     """
 
     header: bool | None
     id_column: str | int | None
     ignore_columns: Sequence[str | int] | None
+    row_names: bool | None
     skip_rows: int | None
     skip_empty_rows: bool | None
     delimiter: str | None
@@ -55,9 +58,20 @@ class ReadSettings(ReadOptions, total=False):
 
     Attributes:
         expects_decimals: Whether the values are meant to be decimals, so that `1,3` may be one number.
+        is_weights: Whether the row IDs are names of features, which the alignment checks.
+        is_only_part: Whether the file is the only one of a directory.
         used_columns: Any other named column may hold anything, and is read as 0. It is not left out,
             because workers see the shape.
+        listed_columns: Any other column of text is left out, if a column with an ID's name holds the row IDs.
     """
 
     expects_decimals: bool
+    is_weights: bool
+    is_only_part: bool
     used_columns: Container[str] | None
+    listed_columns: Container[str] | None
+
+
+def convert_to_list(value: Any) -> list[Any]:
+    """Return the columns of an option that takes one column or several."""
+    return [value] if isinstance(value, str | int) else list(value or ())

@@ -6,6 +6,7 @@ from collections.abc import Generator, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
+from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
@@ -77,6 +78,13 @@ def _choose_band_width(status: FileStatus, metadata: Any, value_count: int, fiel
     return min(_BAND_WIDTH, math.ceil(field_count / band_count)) if band_count > 1 else 0
 
 
+def _lacks_partition_key(path: str, schema: Any) -> bool:
+    """Return whether a column of the pandas frame was moved from the file to a key=value directory."""
+    keys = {unquote(name.partition("=")[0]) for name in path.split("/")[:-1] if "=" in name}
+    frame_columns = (schema.pandas_metadata or {}).get("columns", []) if keys else []
+    return any(column["field_name"] in keys for column in frame_columns) and not keys <= set(schema.names)
+
+
 def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:
     try:
         readers = _ReaderPool(status, resources)
@@ -86,7 +94,8 @@ def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack
             "Write it again as Parquet, or give it the suffix .csv or .tsv if it is text."
         ) from error
     metadata, schema = readers.footer.metadata, readers.footer.schema_arrow
-    layout = ArrowLayout(str(status.location), schema, metadata.num_rows, options)
+    is_rewritten = options.get("is_only_part") or _lacks_partition_key(str(status.location), schema)
+    layout = ArrowLayout(str(status.location), schema, metadata.num_rows, options, is_rewritten)
     band_width = _choose_band_width(status, metadata, len(layout.value_indexes), len(schema))
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:

@@ -2,25 +2,27 @@
 
 import itertools
 import math
+import re
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from decimal import Decimal, InvalidOperation
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from privmm.client.formats.columns import is_id_name
-from privmm.client.formats.directories import Part, list_parts
+from privmm.client.formats.directories import Part, check_single_series, list_parts
 from privmm.client.formats.locations import FileStatus, Location
 from privmm.client.formats.missing import get_column_fill
-from privmm.client.formats.names import check_unique_names, format_names, format_row_ids
-from privmm.client.formats.options import PartitionKey, ReadSettings
+from privmm.client.formats.names import check_text_ids, check_unique_names, format_names, format_row_ids
+from privmm.client.formats.options import PartitionKey, ReadSettings, convert_to_list
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader, translate_read_errors
 from privmm.client.formats.values import MAX_VALUE_BITS, FloatConverter, IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
 
 TableOpener = Callable[[FileStatus, ReadSettings, ExitStack], MatrixReader]
+_ID_TYPE_PATTERNS = {"integers": re.compile(r"-?\d+"), "floats": re.compile(r"-?\d+\.0+|-?\d(\.\d+)?e\+\d+")}
 
 
 class _OpenPart(NamedTuple):
@@ -36,8 +38,8 @@ class PartitionedTable:
         self._directory, self._options, self._open_table = directory, options, open_table
         self._parts = list_parts(directory)
         keys, id_column = list(self._parts[0].keys), options.get("id_column")
-        value_keys = _convert_to_list(options.get("partition_columns"))
-        ignore_columns = _convert_to_list(options.get("ignore_columns"))
+        value_keys = convert_to_list(options.get("partition_columns"))
+        ignore_columns = convert_to_list(options.get("ignore_columns"))
         # Polars also stores each key as a column of the files, and `directory` may itself be a partition.
         own_key, separator, _ = directory.name.partition("=")
         is_own_key_unused = separator and own_key != id_column and not is_id_name(own_key)
@@ -45,6 +47,7 @@ class PartitionedTable:
         self._id_key = id_column if isinstance(id_column, str) and id_column in keys else None
         self._part_options: ReadSettings = {
             **options,
+            "is_only_part": len(self._parts) == 1,
             "id_column": PartitionKey(self._id_key) if self._id_key else id_column,
             "ignore_columns": [column for column in ignore_columns if column not in keys]
             + [PartitionKey(key) for key in stored_keys if key not in value_keys],
@@ -53,6 +56,8 @@ class PartitionedTable:
         if id_column is None:
             unused_keys = [key for key in keys if key not in (*value_keys, *ignore_columns)]
             self._id_key = self._detect_id_key(unused_keys, has_one_row)
+        if self._first.row_ids is None and not self._id_key and not options.get("allow_duplicate_ids"):
+            check_single_series(directory, self._parts)
         if value_keys and self._first.column_names is None:
             raise InvalidInputError(
                 f"partition_columns needs files with a header, but {self._first.description} has none."
@@ -139,6 +144,8 @@ class PartitionedTable:
                 return _OpenPart(table, resources.enter_context(closing(blocks)), resources.pop_all())
 
         paths_by_id: dict[str, str] = {}
+        paths_by_id_type: dict[str, str] = {}
+        paths_by_mark: dict[str, str] = {}
         open_parts = map_in_threads(start_part, self._parts)
         for part, (table, blocks, resources) in zip(self._parts, open_parts, strict=True):
             row_count = 0
@@ -146,8 +153,11 @@ class PartitionedTable:
                 for block in blocks:
                     row_count += len(block)
                     yield block
+            _record_number_marks(paths_by_mark, table)
             if self._reader.row_ids is not None:
                 row_ids = self._get_row_ids(part, table, row_count)
+                if not self._options.get("is_weights"):  # Codes such as 486 and 428.0 are matched by name.
+                    _record_id_type(paths_by_id_type, row_ids, table.description)
                 if not self._options.get("allow_duplicate_ids"):
                     _record_row_ids(paths_by_id, row_ids, table.description)
                 self._reader.row_ids += row_ids
@@ -162,12 +172,19 @@ class PartitionedTable:
                 f"{table.description} has {row_count} rows, so its key {self._id_key!r} may name a group. "
                 f"Set id_column={self._id_key!r} if it is the ID of each row, or else id_column=False."
             )
-        return format_row_ids(table.description, [part.keys[self._id_key]] * row_count)
+        row_ids = format_row_ids(table.description, [part.keys[self._id_key]] * row_count)
+        check_text_ids(row_ids, self._id_key, self._options, lambda row: table.description)
+        return row_ids
 
     def _read_part(
         self, part: Part, table: MatrixReader, converter: ValueConverter, preferred_row_count: int
     ) -> Generator[IntegerBlock]:
         """Yield the blocks of `table` with the columns of the first file, followed by the keys' values."""
+        if table.column_names is not None and self._first.column_names is None:
+            raise InvalidInputError(
+                f"The first line of {table.description} was read as a header, but {self._first.description} "
+                "has none. Set header=False if no file has one."
+            )
         cells = [
             get_column_fill(table.fill_value, key)
             if (text := part.keys[key]) is None
@@ -185,10 +202,6 @@ class PartitionedTable:
                 yield np.hstack([block, constants.repeat(len(block), axis=0)]) if cells else block
 
 
-def _convert_to_list(value: Any) -> list[Any]:
-    return [value] if isinstance(value, str | int) else list(value or ())
-
-
 def _record_row_ids(paths_by_id: dict[str, str], row_ids: list[str], path: str) -> None:
     for row_id in row_ids:
         if paths_by_id.setdefault(row_id, path) != path:
@@ -197,6 +210,26 @@ def _record_row_ids(paths_by_id: dict[str, str], row_ids: list[str], path: str) 
                 "Write the table to an empty directory, set id_column if these are not its row IDs, "
                 "or set allow_duplicate_ids=True if an ID has several rows."
             )
+
+
+def _record_id_type(paths_by_type: dict[str, str], row_ids: list[str], path: str) -> None:
+    for type_name, pattern in _ID_TYPE_PATTERNS.items():
+        if row_ids and all(map(pattern.fullmatch, row_ids)):
+            paths_by_type.setdefault(type_name, path)
+    if len(paths_by_type) > 1:
+        raise InvalidInputError(
+            f"The row IDs are integers in {paths_by_type['integers']} and floats in "
+            f"{paths_by_type['floats']}, so one ID has two spellings. Use one type in every file."
+        )
+
+
+def _record_number_marks(paths_by_mark: dict[str, str], table: MatrixReader) -> None:
+    paths_by_mark.update(dict.fromkeys(table.number_marks, table.description))
+    if len(paths_by_mark) > 1:
+        raise InvalidInputError(
+            f"{paths_by_mark[',']} has decimal commas, so the '.' in {paths_by_mark['.']} is either a "
+            "decimal mark or a thousands separator. Set decimal='.' or thousands='.'."
+        )
 
 
 def _parse_key_value(text: str) -> object:

@@ -31,6 +31,7 @@ def parse_url(text: str) -> Location:
             "or start a local path with ./"
         )
     url = ("s3" if scheme in ("s3a", "s3n") else scheme) + text[len(scheme) :]
+    _check_key(url, InvalidInputError)
     try:
         file_system, path = fsspec.core.url_to_fs(url)
     except (ImportError, ValueError) as error:
@@ -38,6 +39,14 @@ def parse_url(text: str) -> Location:
         raise InvalidInputError(f"Cannot open {scheme}:// URLs: {error}.{hint}") from error
     url = re.sub(r"(?<=://)([^/:@]*):[^/]*@", r"\1@", url)
     return RemoteLocation(file_system, path, url.partition("?")[0] if scheme.startswith("http") else url)
+
+
+def _check_key(url: str, error_type: type[Exception]) -> None:
+    """s3fs cuts a key at `?versionId=`, and would read or replace the object of the shorter key."""
+    if url.startswith("s3:") and "?versionId=" in url:
+        raise error_type(
+            f"{url} contains '?versionId=', which is not supported. Copy the object to a plain key."
+        )
 
 
 class RemoteLocation(Location):
@@ -57,7 +66,8 @@ class RemoteLocation(Location):
     def parent(self) -> Location:
         if "/" not in self.path:  # A bucket is a root.
             return self
-        return RemoteLocation(self.file_system, posixpath.dirname(self.path), posixpath.dirname(self._url))
+        path = self.path.partition("?")[0] if self._url.startswith("http") else self.path
+        return RemoteLocation(self.file_system, posixpath.dirname(path), posixpath.dirname(self._url))
 
     def __truediv__(self, name: str) -> Location:
         return RemoteLocation(self.file_system, f"{self.path}/{name}", f"{self._url}/{name}")
@@ -154,13 +164,15 @@ class RemoteLocation(Location):
 
     @contextmanager
     def make_request(self) -> Iterator[None]:
+        _check_key(self._url, OSError)
         self.file_system.invalidate_cache()
         try:
             yield
         except (FileNotFoundError, PermissionError) as error:
             raise type(error)(f"{self}: {_QUERY_PATTERN.sub('', str(error))}") from error
         except Exception as error:
-            raise OSError(f"{self}: {_QUERY_PATTERN.sub('', str(error))}") from error
+            error_type = PermissionError if getattr(error, "status", None) in (401, 403) else OSError  # HTTP.
+            raise error_type(f"{self}: {_QUERY_PATTERN.sub('', str(error))}") from error
 
 
 class _InputFile(fsspec.spec.AbstractBufferedFile):  # type: ignore[misc]

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any, Self
 
@@ -10,12 +10,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.formats.missing import FillValue, Substitutes
+from privmm.client.formats.names import is_counter
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError, PrivmmError
 
 READ_SIZE_BYTES = 32 << 20
 """Target size of the unconverted rows that a reader holds."""
+_MAX_COMPARED_ROW_COUNT = 1 << 16
+_MIN_CODE = 100
 BlockReader = Callable[[ValueConverter, int], Generator[IntegerBlock, None, None]]
 PassChecker = Callable[["MatrixSource", Iterator[IntegerBlock]], Iterator[IntegerBlock]]
 """Yields the blocks of a pass unchanged. It may raise after the last, so that the pass does not complete."""
@@ -43,6 +46,8 @@ class MatrixReader:
     unused_names: Collection[str] = ()
     vector_names: Collection[str] = ()
     """The vectors of a container, which column_names and row_ids may name."""
+    number_marks: set[str] = field(default_factory=set)
+    """After the pass over text: "," if it has decimal commas, and "." if its dots may group thousands."""
 
     @cached_property
     def substitutes(self) -> Substitutes | None:
@@ -72,7 +77,10 @@ class MatrixReader:
 
 
 class MatrixSource:
-    """A matrix that is read once. row_count, row_ids and max_rounding_error are final after the pass."""
+    """A matrix that is read once.
+
+    row_count, row_ids, has_id_like_column and max_rounding_error are final after the pass.
+    """
 
     def __init__(self, reader: MatrixReader, converter: ValueConverter, resources: ExitStack) -> None:
         self.description = reader.description
@@ -82,6 +90,8 @@ class MatrixSource:
         self.row_id_name = reader.row_id_name
         self.row_ids = reader.row_ids
         self.may_hide_ids = reader.may_hide_ids
+        self.has_id_like_column = False
+        """Whether the first named column of values may hold row IDs that the default rules missed."""
         self.value_bits = converter.value_bits
         self.fractional_bits = converter.fractional_bits
         self.dtype = converter.dtype
@@ -108,11 +118,18 @@ class MatrixSource:
         blocks = self._resources.enter_context(closing(self._read_blocks(self.converter, row_count)))
         self._read_blocks = None
         total_row_count = 0
+        has_names = self.column_names is not None and not is_counter(self.column_names, [0])
+        may_hold_ids = self.may_hide_ids and has_names and self.column_count > 1
+        first_cells = []
         with translate_read_errors(self.description):
             for block in self.check_pass(self, regroup_rows(blocks, row_count)):
+                if may_hold_ids and total_row_count < _MAX_COMPARED_ROW_COUNT:
+                    first_cells.append(block[:, :2].copy())
                 total_row_count += len(block)
                 yield block
         self.row_count = total_row_count
+        if first_cells and total_row_count > 1 and all(map(str.isdecimal, self.row_ids or ())):
+            self.has_id_like_column = _may_hold_ids(np.concatenate(first_cells) * 2.0**-self.fractional_bits)
 
     def close(self) -> None:
         self._read_blocks = None
@@ -123,6 +140,13 @@ class MatrixSource:
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+
+def _may_hold_ids(columns: NDArray[Any]) -> bool:
+    """Return whether the first of two columns holds distinct whole numbers, or codes such as 401.9."""
+    ids, values = columns.T
+    are_codes = ids.min() >= _MIN_CODE and np.abs(values).max() < _MIN_CODE
+    return bool(ids.min() >= 0 and len(np.unique(ids)) == len(ids) and (are_codes or not (ids % 1).any()))
 
 
 def regroup_rows(blocks: Iterable[IntegerBlock], row_count: int) -> Iterator[IntegerBlock]:

@@ -89,7 +89,10 @@ class TableLayout:
 class ArrowLayout(TableLayout):
     """The layout of an Arrow schema, with what pandas and privmm record in its metadata."""
 
-    def __init__(self, description: str, schema: Any, row_count: int, options: ReadSettings) -> None:
+    def __init__(
+        self, description: str, schema: Any, row_count: int, options: ReadSettings, is_rewritten: bool = False
+    ) -> None:
+        """With `is_rewritten`, a dataset writer may have reordered the rows and kept the metadata."""
         names, types, metadata = schema.names, schema.types, schema.metadata or {}
         check_unscaled(description, int(metadata.get(FRACTIONAL_BITS_KEY.encode(), 0)), options)
         pandas_index = (schema.pandas_metadata or {}).get("index_columns", [])
@@ -106,12 +109,13 @@ class ArrowLayout(TableLayout):
         selection = select_columns(
             description, names, lambda index: get_arrow_dtype(types[index]) is None, options, index_columns
         )
-        has_lost_index = not is_default_index and row_count not in (0, len(range_ids))
+        has_lost_index = not is_default_index and row_count and (is_rewritten or row_count != len(range_ids))
         is_id_expected = range_index.get("name") is not None or selection.id_index is None
         if has_lost_index and is_id_expected and options.get("id_column") is None:
             raise InvalidInputError(
                 f"{description} has {row_count} of the {len(range_ids)} rows of a pandas frame, whose index "
-                "was not saved. Write the frame with index=True, or set id_column=False to read no row IDs."
+                "was not saved, and their order is unknown. Write the frame with index=True, "
+                "or set id_column=False to read no row IDs."
             )
         super().__init__(description, names, selection, lambda index: get_arrow_dtype(types[index]))
         self._range_ids = range_ids if selection.id_index == len(schema) else None

@@ -35,6 +35,7 @@ class Factor:
         self.options = options
         self.has_as_float = False
         self.used_columns: Container[str] | None = None
+        self.listed_columns: Container[str] | None = None
         self.read_error: str | None = None
         """Once set, every read fails with it."""
         self._first_observations: dict[str, object] = {}
@@ -50,6 +51,7 @@ class Factor:
         options = {name: value for name, value in self.options.items() if name != "public"}
         expects_decimals = self.has_as_float and self.side == "weights"
         options |= {"expects_decimals": expects_decimals, "used_columns": self.used_columns}
+        options |= {"is_weights": self.side == "weights", "listed_columns": self.listed_columns}
         source = self.source() if callable(self.source) else self.source
         opened = open_source(source, converter=FloatConverter() if as_float else None, **options)
         opened.converter.advises_as_float = not self.has_as_float

@@ -79,6 +79,7 @@ class ScoringOptions:
             raise InvalidInputError(f"intercept must be the ID of a weight row, not {self.intercept!r}")
         if self.missing_weights not in (None, "zero"):
             raise InvalidInputError(f"missing_weights must be 'zero' or None, not {self.missing_weights!r}")
+        self.intercept = None if self.intercept is None else str(self.intercept)  # Not a numpy.str_.
         self.changes_model = self.intercept is not None or self.missing_weights is not None
         self.allows_scaling = self.as_float and all(
             options["fractional_bits"] is None for options in (self.features_options, self.weights_options)
@@ -129,7 +130,9 @@ def _get_upload_options(side: str, keywords: Mapping[str, Any]) -> dict[str, Any
         if name == "fill_missing":
             reader_options[name] = parse_fill_value(value)
         # Keys are made from the options' text, which NumPy and pandas would abbreviate.
-        elif isinstance(value, Iterable) and not isinstance(value, str | list | tuple | set | frozenset):
+        elif isinstance(value, Iterable) and not isinstance(
+            value, str | list | tuple | set | frozenset | Mapping
+        ):
             reader_options[name] = [item.item() if isinstance(item, np.generic) else item for item in value]
     if check_flag("allow_duplicate_ids", keywords.get("allow_duplicate_ids")):
         reader_options["allow_duplicate_ids"] = True

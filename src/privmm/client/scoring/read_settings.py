@@ -53,3 +53,7 @@ def apply_read_settings(
         used_columns = UsedColumns(weights, scoring.intercept)
         for factor in features:
             factor.used_columns = used_columns
+    elif not (scoring.missing_weights or scoring.match_by_position):
+        listed_columns = UsedColumns(weights, scoring.intercept)
+        for factor in features:
+            factor.listed_columns = listed_columns

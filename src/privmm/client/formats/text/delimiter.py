@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.text.numbers import is_label
+from privmm.client.formats.text.quoting import collapse_quoted_lines, create_parser
 from privmm.errors import InvalidInputError
 
 _DELIMITERS = "\t;|, "  # In order of precedence: a later one may be part of a number or a name.
@@ -16,15 +17,15 @@ _QUARTERS_PATTERN = re.compile(r"-?\d+,[27]?5")
 
 
 def detect_delimiter(lines: Sequence[str], options: ReadSettings) -> str:
-    """Return the delimiter that splits off a value in the most lines. The header breaks a tie."""
+    """Return the delimiter that splits off a value in the most records. The header breaks a tie."""
     marks = {options.get("decimal"), options.get("thousands")}
-    lines = [line.strip(" \n") for line in lines if line.strip()]
+    lines = [line.strip(" \n") for line in collapse_quoted_lines("".join(lines)).split("\n") if line.strip()]
 
     def split_line(line: str, delimiter: str) -> list[str]:
         if delimiter in marks and _NUMBER_PATTERN.fullmatch(line):
             return []
         try:
-            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True, strict=True))
+            cells = next(create_parser([line], delimiter))
         except csv.Error:
             return []
         return cells if len(cells) > 1 else []

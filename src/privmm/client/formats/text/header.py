@@ -4,13 +4,17 @@ import re
 from itertools import pairwise
 from typing import NamedTuple
 
-from privmm.client.formats.columns import is_id_name
-from privmm.client.formats.names import format_names, is_counter
-from privmm.client.formats.options import ReadOptions
+from privmm.client.formats.columns import find_unused_names, is_id_name
+from privmm.client.formats.names import FEATURE_ID_NAME_PATTERN, format_names, is_counter
+from privmm.client.formats.options import ReadSettings, convert_to_list
 from privmm.client.formats.text.numbers import QUANTITY_PATTERN, ZERO_PADDED_PATTERN, is_label
 from privmm.errors import InvalidInputError
 
 _COMMENT_PATTERN = re.compile(r"#(\s|#|$)")
+_YEAR_PATTERN = re.compile(r"(19|20)[0-9]{2}")
+_WEIGHT_PATTERN = re.compile(r"[-+\u2212].*|0?[.,][0-9]+")
+_SODIUM = "Na"
+"""A name, although other spellings of it are missing values."""
 _SPLIT_NUMBER_PATTERN = re.compile(r"(.*\s)?[-+]?\d+,\d+|[-+]?\d{1,3} \d{3}([.,]\d+)?")
 
 
@@ -24,14 +28,15 @@ class Record(NamedTuple):
 
 
 def split_header(
-    description: str, records: list[Record], delimiter: str, options: ReadOptions
+    description: str, records: list[Record], delimiter: str, options: ReadSettings
 ) -> tuple[list[str] | None, list[Record]]:
     """Return the column names, if any, and the data records."""
     if not any(cell for record in records for cell in record.cells):
         raise InvalidInputError(f"{description} holds no table. Export it again, or correct skip_rows.")
     has_header = options.get("header")
+    all_records = records
     if has_header is not False and options.get("skip_rows") is None:
-        records = records[_count_title_records(records) :]
+        records = records[_count_title_records(records, bool(has_header)) :]
     first, rows = records[0], [row for row in records[1:] if any(row.cells)]
     omits_id_name = bool(rows) and _omits_id_name(first.cells, rows, delimiter)
     if has_header is None:
@@ -44,14 +49,78 @@ def split_header(
         ):
             raise _create_header_error(description, first)
         has_r_names = _has_r_names(first, rows, delimiter, omits_id_name)
-        has_header = has_r_names or _is_header(description, first, rows)
+        has_header = has_r_names or _is_header(description, first, rows, options)
         omits_id_name &= has_r_names or len(first.cells) > 1 or delimiter.isspace()
+        if not has_header and options.get("skip_rows") is None:
+            _check_titles(description, all_records, first, options)
     if not has_header:
         return None, records
+    if (row_names := options.get("row_names")) is not None:
+        omits_id_name = row_names
+    elif rows and not all(row.cells[-1] for row in rows):
+        omits_id_name = _detect_row_names(description, first, rows, delimiter, options)
     return [""] * omits_id_name + [first.cells[0].removeprefix("#").strip(), *first.cells[1:]], records[1:]
 
 
-def _count_title_records(records: list[Record]) -> int:
+def _check_titles(description: str, records: list[Record], first: Record, options: ReadSettings) -> None:
+    """Without a header, a line such as `p1,,` is a title or a row of missing values."""
+    is_filled = options.get("fill_missing") is not None
+    for record in records[: records.index(first) + is_filled]:
+        has_only_label = is_label(record.get_cell(0)) and not any(record.cells[1:])
+        is_comment = _COMMENT_PATTERN.match(record.get_cell(0))
+        if has_only_label and not is_comment and 1 < len(record.cells) == len(first.cells):
+            raise _create_header_error(description, record)
+
+
+def _detect_row_names(
+    description: str, header: Record, rows: list[Record], delimiter: str, options: ReadSettings
+) -> bool:
+    """Return whether rows of one cell more than the header, some ending in an empty one, start with names.
+
+    R writes them if its last column has missing values. Other writers end each row with a delimiter.
+    """
+    names, first_cells = header.cells, [row.cells[0] for row in rows]
+    if any(len(row.cells) != len(names) + 1 for row in rows) or len(set(first_cells)) < len(rows):
+        return False
+    is_quoted = _is_quoted(header, delimiter) and all(row.first_line.startswith('"') for row in rows)
+    has_last_cells, has_row_numbers = any(row.cells[-1] for row in rows), is_counter(first_cells, [1])
+    if is_quoted and (has_last_cells or has_row_numbers):
+        return True
+    is_increasing = all(map(str.isdecimal, first_cells)) and first_cells == sorted(first_cells, key=int)
+    may_be_empty = options.get("fill_missing") is not None or options.get("ignore_columns")
+    if (
+        is_quoted
+        or has_last_cells
+        or has_row_numbers
+        or (names[0] and not is_id_name(names[0]) and all(map(_is_id, first_cells)))
+        or (is_increasing and (may_be_empty or find_unused_names(names[-1:], options)))
+    ):
+        raise InvalidInputError(
+            f"{description}, line {rows[0].line_number} has {len(names) + 1} fields, but the header has "
+            f"{len(names)}. Set row_names=True if each row starts with its name, as R's write.table writes "
+            "it, or row_names=False if each ends with a delimiter."
+        )
+    return False
+
+
+def _is_quoted(record: Record, delimiter: str) -> bool:
+    return record.first_line == delimiter.join(f'"{cell}"' for cell in record.cells)
+
+
+def _is_data_row(record: Record, rows: list[Record]) -> bool:
+    """Return whether `record` has a number or a missing value, and no name above a number of `rows`."""
+    corner = record.get_cell(0)
+    if _COMMENT_PATTERN.match(corner) or _is_id_header(corner) or all(map(is_label, record.cells)):
+        return False
+    return not any(
+        QUANTITY_PATTERN.fullmatch(row.get_cell(index))
+        for index, cell in enumerate(record.cells)
+        if _is_name(cell)
+        for row in rows
+    )
+
+
+def _count_title_records(records: list[Record], has_header: bool) -> int:
     """Count the leading comments, and the titles (at most one filled cell) above a row of names."""
     comment_count = 0
     for index, (record, following) in enumerate(pairwise([*records, Record(0, [], "")])):
@@ -60,7 +129,10 @@ def _count_title_records(records: list[Record]) -> int:
             map(QUANTITY_PATTERN.fullmatch, following.cells[-1:])
         )
         # NumPy writes its header as a comment.
-        if _COMMENT_PATTERN.match(record.get_cell(0)) and not (precedes_data and len(record.cells) > 1):
+        if _COMMENT_PATTERN.match(record.get_cell(0)):
+            is_table_row = len(following.cells) == len(record.cells) and (has_header or len(record.cells) > 1)
+            if is_table_row and (precedes_data or _is_data_row(following, records[index + 2 :])):
+                return index
             comment_count = index + 1
         elif filled_cells and (precedes_data or any(record.cells[1:]) or not is_label(filled_cells[0])):
             has_names = _is_name(filled_cells[-1]) or _is_id_header(filled_cells[0])
@@ -72,7 +144,7 @@ def _count_title_records(records: list[Record]) -> int:
 
 def _has_r_names(first: Record, rows: list[Record], delimiter: str, omits_id_name: bool) -> bool:
     """R's names may all be numbers, but it quotes them, or writes none above the IDs."""
-    if first.first_line == delimiter.join(f'"{cell}"' for cell in first.cells):
+    if _is_quoted(first, delimiter):
         return bool(rows) and not rows[0].first_line.endswith('"') and "," not in first.cells[-1]
     is_short_row = _is_id(first.cells[0]) and not is_label(first.cells[-1])
     return omits_id_name and _is_id(rows[0].cells[0]) and not is_short_row
@@ -90,27 +162,47 @@ def _omits_id_name(names: list[str], rows: list[Record], delimiter: str) -> bool
     )
 
 
-def _is_header(description: str, first: Record, rows: list[Record]) -> bool:
+def _is_header(description: str, first: Record, rows: list[Record], options: ReadSettings) -> bool:
     corner, next_id = first.cells[0], rows[0].cells[0] if rows else ""
-    # Text above a column of text may be data.
+    number_count = sum(QUANTITY_PATTERN.fullmatch(cell) is not None for cell in first.cells)
+    is_only_row = number_count > 0 and not rows
+    ignored_indexes = set(map(str, convert_to_list(options.get("ignore_columns"))))
+    # Text above a column of text may be data, and so may that of an ignored column in the only row.
     name_count = sum(
         _is_name(cell) and not (rows and all(is_label(row.get_cell(index)) for row in rows))
         for index, cell in enumerate(first.cells)
+        if not (is_only_row and str(index) in ignored_indexes)
     )
-    number_count = sum(QUANTITY_PATTERN.fullmatch(cell) is not None for cell in first.cells)
     if not corner:
         has_default_names = number_count and is_counter(first.cells[1:], [0])
         is_header = name_count or has_default_names or (number_count and _is_id(next_id))
         is_data = not number_count
+    elif corner == _SODIUM and not number_count:
+        is_header, is_data = True, False
     elif is_label(corner):
-        is_header = name_count > number_count or (_is_id_header(corner) and not _is_id_header(next_id))
+        names_ids = (
+            _is_id_header(corner) and not _is_id_header(next_id) and not _may_be_weight(first, options)
+        )
+        is_header = (name_count > number_count and not is_only_row) or names_ids
         has_id = any(map(str.isdigit, corner)) and (not rows or is_label(next_id))
         is_data = has_id and name_count <= (0 if rows else 1)  # In a single row, the ID counted as a name.
     else:
         is_header, is_data = False, not name_count and not is_counter(first.cells, [0])
+        is_data &= first.cells not in (["NA"], ["na"])  # Sodium, or a missing value.
     if not is_header and not is_data:
         raise _create_header_error(description, first)
     return bool(is_header)
+
+
+def _may_be_weight(first: Record, options: ReadSettings) -> bool:
+    """Return whether a first row such as `term,-1.25` may be that of a feature which is named like an ID."""
+    corner, cells = first.cells[0], first.cells[1:]
+    is_no_feature = FEATURE_ID_NAME_PATTERN.fullmatch(corner) or corner.lower() in ("id", "rsid")
+    if is_no_feature or _COMMENT_PATTERN.match(corner) or not all(map(QUANTITY_PATTERN.fullmatch, cells)):
+        return False
+    if options.get("is_weights"):
+        return not is_counter(cells, [0]) and not all(map(_YEAR_PATTERN.fullmatch, cells))
+    return any(map(_WEIGHT_PATTERN.fullmatch, cells))
 
 
 def _create_header_error(description: str, first: Record) -> InvalidInputError:

@@ -1,6 +1,6 @@
 """Recognition of a text table's delimiter, header, row IDs and number format from its first lines."""
 
-import csv
+import io
 import re
 from collections import Counter
 from collections.abc import Sequence
@@ -18,7 +18,8 @@ from privmm.client.formats.text.numbers import (
     detect_number_format,
     is_label,
 )
-from privmm.client.formats.text.numeric_labels import check_first_column, check_first_row
+from privmm.client.formats.text.numeric_labels import check_first_column, check_first_row, check_short_labels
+from privmm.client.formats.text.quoting import convert_escapes, create_parser
 from privmm.errors import InvalidInputError
 
 _SAMPLE_COLUMN_COUNT = 200
@@ -37,6 +38,10 @@ class TextLayout:
     number_format: NumberFormat
     skips_empty_rows: bool
     """Without row IDs, a row of empty cells may be a row of missing values."""
+    keeps_blank_lines: bool
+    """Whether blank lines at the end are rows, as the missing values of a single column are."""
+    allows_extra_delimiters: bool
+    """False if the last column has empty cells, so that an extra one may mean that a row is shifted."""
 
 
 def detect_layout(
@@ -61,6 +66,7 @@ def detect_layout(
         lambda index: _has_labels(description, filled_rows, index),
         options if names else {**options, "used_columns": None},
         empty_columns=empty_columns,
+        has_only_text=lambda index: _has_only_text(filled_rows, index),
     )
     indexes = selection.value_indexes[:_SAMPLE_COLUMN_COUNT]
     values = [[row.get_cell(index) for index in indexes] for row in filled_rows]
@@ -75,8 +81,14 @@ def detect_layout(
     if len(values) > 1 and len(indexes) >= (2 if names else 1) and options.get("header") is None:
         location = description, filled_rows[0].line_number
         check_first_row(*location, values, names is not None, selection.id_index is not None)
+        if not names and not options.get("is_weights"):  # A row too many in weights fails the alignment.
+            check_short_labels(*location, values)
     used_indexes = [i for i in selection.value_indexes if not names or names[i] not in selection.unused_names]
     cells = ((row.line_number, row.get_cell(i)) for row in rows for i in used_indexes[:_SAMPLE_COLUMN_COUNT])
+    read_indexes = {*used_indexes, selection.id_index}
+    other_indexes = [index for index in range(field_count) if index not in read_indexes]
+    other_cells = (row.get_cell(index) for row in rows for index in other_indexes)
+    is_regular = all(len(row.cells) == field_count for row in filled_rows[:1])
     return TextLayout(
         delimiter,
         rows[0].line_number if rows else first_line + len(lines),
@@ -85,14 +97,20 @@ def detect_layout(
         selection,
         [index for index in empty_columns if index != selection.id_index],
         indexes[0] if may_hide_ids and indexes[0] in used_indexes[:1] else None,
-        detect_number_format(description, cells, delimiter, options),
+        detect_number_format(description, cells, other_cells, delimiter, options),
         selection.id_index is not None or bool(options.get("skip_empty_rows")),
+        field_count == 1 and options.get("fill_missing") is not None and not options.get("skip_empty_rows"),
+        not is_regular
+        or field_count - 1 in empty_columns
+        or all(row.get_cell(field_count - 1) for row in filled_rows),
     )
 
 
 def _parse_records(lines: Sequence[str], first_line: int, delimiter: str) -> list[Record]:
     """Return the records that follow any leading blank lines."""
-    parser = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
+    parser = create_parser(
+        io.StringIO(convert_escapes("".join(lines), delimiter)), delimiter, is_strict=False
+    )
     records: list[Record] = []
     line_number = first_line
     for cells in parser:
@@ -113,6 +131,11 @@ def _check_single_header(description: str, value_names: list[str], skip_count: i
             f"header of two rows does. Set skip_rows={skip_count} for a title, and also header=True if the "
             "next row holds the names. Or set only header=True to keep these names."
         )
+
+
+def _has_only_text(rows: list[Record], index: int) -> bool:
+    has_number = any(QUANTITY_PATTERN.fullmatch(row.get_cell(index)) for row in rows)
+    return not has_number and any(is_label(row.get_cell(index)) for row in rows)
 
 
 def _has_labels(description: str, rows: list[Record], index: int) -> bool:

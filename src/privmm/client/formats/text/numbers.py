@@ -26,7 +26,9 @@ QUANTITY_PATTERN = re.compile(
 ZERO_PADDED_PATTERN = re.compile(r"^\s*0[0-9]+\s*$")
 _GROUPED_PATTERN = re.compile(r"[-+\u2212]?[1-9]\d{0,2}([.,'\s])\d{3}(?:\1\d{3})*(?:(?!\1)([.,])\d+)?")
 _DECIMAL_PATTERN = re.compile(r"[-+\u2212]?\d*([.,])\d+(e[-+]?\d+)?", re.IGNORECASE)
+_DECIMAL_COMMA_PATTERN = re.compile(r"[-+\u2212]?\d[\d.]*,\d+([eE][-+]?\d+)?\s*[%€]?")
 _DOT_GROUPED_PATTERN = r"^\s*[^0-9.]?[1-9][0-9]{0,2}\.[0-9]{3}\s*$"
+_HUNDREDS_PATTERN = r"^\s*[^0-9.]?[1-9][0-9]{2}\s*$"
 _NUMBER_PATTERN = r"^[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]{1,9})?$"
 _MANY_DIGITS_PATTERN = r"^[^eE]*[1-9](\.?[0-9]){14,}\.?[1-9]"
 _MAX_EXACT_FLOAT = 2.0**52  # From here on, a float64 cannot represent a tie.
@@ -38,6 +40,10 @@ class NumberFormat:
     thousands: str | None
     is_dot_ambiguous: bool = False
     """Whether nothing has shown yet that the dot of a cell such as 2.000 is a decimal mark."""
+    is_decimal_assumed: bool = False
+    """Whether neither an option nor a value of the sample gave the decimal mark."""
+    has_decimal_commas: bool = False
+    """Whether a cell of the sample has one, in any column. It is False if an option gave the mark."""
 
 
 def is_label(cell: str) -> bool:
@@ -45,9 +51,17 @@ def is_label(cell: str) -> bool:
 
 
 def detect_number_format(
-    description: str, cells: Iterable[tuple[int, str]], delimiter: str, options: ReadOptions
+    description: str,
+    cells: Iterable[tuple[int, str]],
+    other_cells: Iterable[str],
+    delimiter: str,
+    options: ReadOptions,
 ) -> NumberFormat:
-    """`cells` is a sample of the values, each with its line number."""
+    """`cells` is a sample of the values, each with its line number.
+
+    `other_cells` are those of the columns that are not read. They may hold anything, such as the list `1,5`,
+    so they make a dot ambiguous, but never decide the format.
+    """
     decimal, thousands = options.get("decimal"), options.get("thousands")
     if decimal or thousands:
         return NumberFormat(decimal or ("," if thousands == "." else "."), thousands)
@@ -58,11 +72,39 @@ def detect_number_format(
             decimal = decimal or match[2]
         elif match := _DECIMAL_PATTERN.fullmatch(cell):
             decimal = decimal or match[1]
+    has_commas = decimal == "," or (decimal is None and any(map(_has_decimal_comma, other_cells)))
+    is_dot_ambiguous = decimal is None and (delimiter == ";" or has_commas)
     for separator, (line_number, cell) in separators.items():
-        if decimal is None and (separator == "," or (separator == "." and delimiter == ";")):
+        if (separator == "," and decimal is None) or (separator == "." and is_dot_ambiguous):
             raise _create_mark_error(f"{description}, line {line_number}", cell, separator)
     thousands = next((separator for separator in separators if separator != (decimal or ".")), None)
-    return NumberFormat(decimal or ".", thousands, decimal is None and delimiter == ";")
+    return NumberFormat(decimal or ".", thousands, is_dot_ambiguous, decimal is None, has_commas)
+
+
+def _has_decimal_comma(cell: str) -> bool:
+    return "," in cell and _DECIMAL_COMMA_PATTERN.fullmatch(cell) is not None
+
+
+def check_dots(cells: Any, column_count: int, number_format: NumberFormat, locate: CellLocator) -> bool:
+    """Return whether every dot in `cells` may group thousands, and refuse one given evidence of that."""
+    if not number_format.is_decimal_assumed or not len(cells):
+        return False
+    if not (np.frombuffer(cells.buffers()[2], np.uint8) == ord(".")).any():
+        return False
+    indexes = np.flatnonzero(pc.match_substring(cells, "."))
+    is_grouped = np.asarray(pc.match_substring_regex(cells.take(indexes), _DOT_GROUPED_PATTERN))
+    may_group = bool(len(indexes) and is_grouped.all())
+    if number_format.is_dot_ambiguous:
+        indexes = indexes[is_grouped]
+    elif may_group:  # 987 beside 1.234.
+        is_hundreds = np.asarray(pc.match_substring_regex(cells, _HUNDREDS_PATTERN)).reshape(-1, column_count)
+        indexes = indexes[np.isin(indexes % column_count, np.flatnonzero(is_hundreds.any(axis=0)))]
+    else:
+        return False
+    if len(indexes):
+        index = int(indexes[0])
+        raise _create_mark_error(locate(*divmod(index, column_count)), cells[index].as_py(), ".")
+    return may_group
 
 
 def _create_mark_error(location: str, cell: str, mark: str) -> InvalidInputError:
@@ -79,6 +121,7 @@ class CellReplacer:
         texts = [None if number is None else f"{Decimal(number):f}" for number in substitutes.numbers]
         self._texts = pc.replace_substring(pa.array(texts, pa.string()), ".", decimal)
         self._is_unused = substitutes.is_unused
+        self._fills_zero = np.array([number == 0 for number in substitutes.numbers], bool)
         self._fills_used_column = len(texts) - texts.count(None) > self._is_unused.sum()
 
     def replace_cells(self, cells: Any, row_count: int) -> Any:
@@ -86,7 +129,11 @@ class CellReplacer:
         is_replaced = self._is_unused[columns]
         if self._fills_used_column:  # The search costs as much as parsing the cells.
             pattern = rf"^\s*({MISSING_PATTERN.pattern})\s*$"
-            is_replaced = pc.or_(is_replaced, pc.match_substring_regex(cells, pattern, ignore_case=True))
+            is_missing = np.array(pc.match_substring_regex(cells, pattern, ignore_case=True))
+            # A spreadsheet's accounting format writes 0 as a dash with padding.
+            is_dash = np.asarray(pc.match_substring(cells.filter(is_missing), "- "))
+            is_missing[is_missing] = ~is_dash | self._fills_zero[columns[is_missing]]
+            is_replaced |= is_missing
         return pc.coalesce(pc.if_else(is_replaced, self._texts.take(columns), None), cells)
 
 
@@ -100,10 +147,6 @@ def parse_cells(
     """Convert a row-major Arrow array of strings."""
     if len(cells) == 0:
         return np.empty(shape, converter.dtype)
-    if number_format.is_dot_ambiguous and (np.frombuffer(cells.buffers()[2], np.uint8) == ord(".")).any():
-        index = pc.index(pc.match_substring_regex(cells, _DOT_GROUPED_PATTERN), True).as_py()
-        if index >= 0:
-            raise _create_mark_error(locate(*divmod(index, shape[1])), cells[index].as_py(), ".")
     numbers = _normalize_marks(cells, number_format)
     try:
         values = _cast_cells(numbers)
@@ -115,7 +158,7 @@ def parse_cells(
         invalid_index = pc.index(pc.match_substring_regex(numbers, _NUMBER_PATTERN), False).as_py()
         if invalid_index >= 0:
             location = locate(*divmod(invalid_index, shape[1]))
-            raise _create_cell_error(location, cells[invalid_index].as_py().strip()) from None
+            raise _create_cell_error(location, cells[invalid_index].as_py()) from None
         values = _cast_cells(numbers)
     if values.dtype.kind == "i":
         return converter.convert_block(values.reshape(shape), locate)
@@ -127,6 +170,7 @@ def parse_cells(
     values = values.copy()
     values[inexact_indexes] = 0
     block = converter.convert_block(values.reshape(shape), locate)
+    index: Any
     for index, text in zip(inexact_indexes.tolist(), numbers.take(inexact_indexes).to_pylist(), strict=True):
         row, column = divmod(index, shape[1])
         block[row, column] = converter.convert_scalar(Decimal(text), locate, row, column)
@@ -136,6 +180,13 @@ def parse_cells(
         and not _is_parsed_exactly(numbers, values)
     ):
         converter.record_rounding_error(max(np.abs(values).max() * 2.0**-53, sys.float_info.min))
+    if converter.dtype.kind != "f" and not converter.allows_rounding:  # A float64 may lose a fraction.
+        long_indexes = np.flatnonzero(pc.greater(pc.binary_length(numbers), 15))
+        has_many_digits = np.asarray(
+            pc.match_substring_regex(numbers.take(long_indexes), _MANY_DIGITS_PATTERN)
+        )
+        for index in long_indexes[has_many_digits]:
+            converter.convert_scalar(Decimal(numbers[index].as_py()), locate, *divmod(int(index), shape[1]))
     # With many fractional bits, every float may be on the grid although its text is not.
     if converter.allows_rounding and not converter.max_rounding_error:
         for index in np.flatnonzero((values != np.floor(values)) & (values != values.astype(np.float32))):
@@ -168,7 +219,7 @@ def _normalize_marks(cells: Any, number_format: NumberFormat) -> Any:
     """Rewrite cells with a decimal point and no grouping. A misplaced mark leaves the cell invalid."""
     decimal, thousands = number_format.decimal, number_format.thousands
     if thousands:
-        pattern = rf"^[^0-9.,]?[0-9]{{1,3}}(\x{{{ord(thousands):x}}}[0-9]{{3}})+([{decimal}][0-9]*)?$"
+        pattern = rf"^[^0-9.,]?[1-9][0-9]{{0,2}}(\x{{{ord(thousands):x}}}[0-9]{{3}})+([{decimal}][0-9]*)?$"
         is_grouped = pc.match_substring_regex(cells, pattern)
         cells = pc.if_else(is_grouped, pc.replace_substring(cells, thousands, ""), cells)
     if decimal != ".":
@@ -177,7 +228,12 @@ def _normalize_marks(cells: Any, number_format: NumberFormat) -> Any:
 
 
 def _create_cell_error(location: str, text: str) -> InvalidInputError:
-    if MISSING_PATTERN.fullmatch(text):
+    if text.strip() == "-" and "- " in text:
+        return InvalidInputError(
+            f"{location}: {text!r} is 0 in an accounting format, or a missing value. Save the column in a "
+            "plain number format, or set fill_missing to 0 for it if the dash is 0."
+        )
+    if MISSING_PATTERN.fullmatch(text := text.strip()):
         return create_missing_value_error(location)
     if re.fullmatch(r"[+-]?\d+([.,'\s]\d+)+", text):
         fix = "Set decimal, thousands or delimiter to match the file, or save it without digit grouping."

@@ -7,14 +7,18 @@ import itertools
 import re
 from collections.abc import Sequence
 
+import numpy as np
+
 from privmm.errors import InvalidInputError
 
 _MIN_CONSECUTIVE_COUNT = 5
 _MIN_INCREASING_COUNT = 8
 _MIN_LONG_ID_COUNT = 5
+_MIN_COMPARED_COUNT = 20
 _MIN_CODE = 100
 """Years and codes start here. Smaller numbers are often consecutive by chance."""
 _INTEGER_PATTERN = re.compile(r"[0-9]{1,40}")
+_PLAIN_NUMBER_PATTERN = re.compile(r"[-+]?[0-9]{1,40}([.,][0-9]*)?([eE][-+]?[0-9]{1,2})?")
 _CODE_PATTERN = re.compile(r"[0-9]{3,}([.,][0-9]+)?")
 _YEAR_PATTERN = re.compile(r"(19|20)[0-9]{2}")
 _LONG_ID_PATTERN = re.compile(r"[0-9]{5,}")
@@ -49,6 +53,28 @@ def check_first_row(
             f"header=True{skip_advice} if they are the column names, or header={has_header} if they are data."
             " If they are neither, remove the line."
         )
+
+
+def check_short_labels(description: str, line_number: int, values: list[list[str]]) -> None:
+    """Refuse a first line of distinct integers that differs in kind from the lines below it."""
+    first, others = values[0], values[1:]
+    if not 1 < len(set(first)) == len(first) or not all(map(_INTEGER_PATTERN.fullmatch, first)):
+        return
+    numbers = sorted(map(int, first))
+    other_numbers = np.array([[_parse_number(cell) for cell in row] for row in others])
+    is_above_fractions = len(others) > 1 and ((other_numbers % 1 != 0).mean(axis=0) > 0.5).all()
+    is_largest = other_numbers.size >= _MIN_COMPARED_COUNT and numbers[0] > np.abs(other_numbers).max()
+    has_positions = len(first) > 2 and numbers == list(range(1, len(first) + 1)) and len(others) > 1
+    is_only_sequence = has_positions and not (np.diff(np.sort(other_numbers)) == 1).all(axis=1).any()
+    if is_above_fractions or is_largest or is_only_sequence:
+        raise InvalidInputError(
+            f"{description}: the numbers of line {line_number} differ in kind from the others, as a header "
+            "does. Set header=True if they are the column names, or header=False if they are data."
+        )
+
+
+def _parse_number(cell: str) -> float:
+    return float(cell.replace(",", ".")) if _PLAIN_NUMBER_PATTERN.fullmatch(cell) else 0
 
 
 def _counts_up(cells: Sequence[str], next_cells: Sequence[str] = ()) -> bool:

@@ -6,7 +6,7 @@ grow with the column count. The csv module splits the lines that need its quotin
 
 import csv
 import io
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import ExitStack
 from functools import partial
 from typing import Any, TextIO
@@ -16,18 +16,25 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from privmm.client.formats.locations import FileStatus, LocalLocation
+from privmm.client.formats.names import check_text_ids
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.provenance import read_fractional_bits
 from privmm.client.formats.source import MatrixReader, check_unscaled
 from privmm.client.formats.suffixes import get_codec, get_suffix
 from privmm.client.formats.text.layout import TextLayout, detect_layout
-from privmm.client.formats.text.numbers import ZERO_PADDED_PATTERN, CellReplacer, parse_cells
+from privmm.client.formats.text.numbers import (
+    ZERO_PADDED_PATTERN,
+    CellReplacer,
+    check_dots,
+    is_label,
+    parse_cells,
+)
+from privmm.client.formats.text.quoting import MAX_LINE_LENGTH, convert_escapes, create_parser
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
 
 _SEGMENT_LENGTH = 1 << 20
-_MAX_LINE_LENGTH = 64 << 20
 _TOTAL_ROW_IDS = ("total", "totals", "total:", "grand total", "sum")
 _MIN_SAMPLE_LINE_COUNT = 12
 _MAX_SAMPLE_LINE_COUNT = 200
@@ -37,8 +44,6 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     description, suffix = str(status.location), get_suffix(status.location)
     check_unscaled(description, read_fractional_bits(status.location), options)
     options = _check_options(options)
-    if ".tsv" in suffix and not options.get("delimiter"):
-        options = {**options, "delimiter": "\t"}
     is_remote = not isinstance(status.location, LocalLocation)
     source = resources.enter_context(status.location.open_input(status)) if is_remote else description
     stream = resources.enter_context(pa.input_stream(source, get_codec(status.location)))
@@ -54,6 +59,12 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
         sample_length += len(line)
         if len(sample) >= _MIN_SAMPLE_LINE_COUNT and sample_length > _SEGMENT_LENGTH:
             break
+    quote_count, max_length = sum(line.count('"') for line in sample), sample_length + _SEGMENT_LENGTH
+    while quote_count % 2 and sample_length < max_length and (line := _read_line(file)):
+        sample.append(line)  # The sample ends with a whole record.
+        quote_count, sample_length = quote_count + line.count('"'), sample_length + len(line)
+    if ".tsv" in suffix and not options.get("delimiter") and not _has_other_delimiter(sample):
+        options = {**options, "delimiter": "\t"}
     layout = detect_layout(description, sample, first_line, options)
     selection = layout.selection
 
@@ -72,9 +83,18 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
             )
 
     reader = selection.create_reader(description, None, 64, read_blocks)
+    if layout.number_format.has_decimal_commas:
+        reader.number_marks.add(",")
     if layout.names is None:
         reader.column_names = reader.row_id_name = None
     return reader
+
+
+def _has_other_delimiter(lines: Sequence[str]) -> bool:
+    """Return whether `lines` have no tab, and are not one column below a name."""
+    rows = [line for line in lines if line.strip() and not line.startswith("#")]
+    has_tab = any("\t" in line for line in lines)
+    return bool(rows) and not has_tab and any(all(mark in row for row in rows) for mark in ",;|")
 
 
 def _check_options(options: ReadSettings) -> ReadSettings:
@@ -92,9 +112,9 @@ def _check_options(options: ReadSettings) -> ReadSettings:
 
 
 def _read_line(file: TextIO) -> str:
-    line = file.readline(_MAX_LINE_LENGTH)
-    if len(line) == _MAX_LINE_LENGTH:
-        raise ValueError(f"a line exceeds {_MAX_LINE_LENGTH} characters. Use .npy or Parquet.")
+    line = file.readline(MAX_LINE_LENGTH)
+    if len(line) == MAX_LINE_LENGTH:
+        raise ValueError(f"a line exceeds {MAX_LINE_LENGTH} characters. Use .npy or Parquet.")
     return line
 
 
@@ -107,7 +127,7 @@ def _read_segments(file: TextIO, prefix: str, layout: TextLayout) -> Iterator[tu
         quote_count = text.count('"') if '"' in text else 0
         line = text[text.rfind("\n", 0, -1) + 1 :]
         # An unpaired quote inside an unquoted cell never closes, so its search has the lower limit.
-        while length < (_MAX_LINE_LENGTH if not line.strip(blank_characters) else 0) or (
+        while length < (MAX_LINE_LENGTH if not line.strip(blank_characters) else 0) or (
             quote_count % 2 and length < len(text) + _SEGMENT_LENGTH
         ):
             if not (line := _read_line(file)):
@@ -117,8 +137,9 @@ def _read_segments(file: TextIO, prefix: str, layout: TextLayout) -> Iterator[tu
             length += len(line)
         text = "".join(lines)
         end = text.find("\n", len(text.rstrip(blank_characters)))
-        text = text.removesuffix("\n") if line or end < 0 else text[:end]
-        if line or text.strip(blank_characters):
+        is_kept = bool(line) or layout.keeps_blank_lines
+        text = text.removesuffix("\n") if is_kept or end < 0 else text[:end]
+        if is_kept or text.strip(blank_characters):
             yield line_number, text
         line_number += text.count("\n") + 1
 
@@ -130,14 +151,20 @@ class _SegmentParser:
         self, reader: MatrixReader, layout: TextLayout, converter: ValueConverter, options: ReadSettings
     ) -> None:
         self._replacer = reader.substitutes and CellReplacer(reader.substitutes, layout.number_format.decimal)
-        self._fills_cells = reader.fill_value is not None
         # Empty rows may be a spreadsheet's padding, so fill_missing alone does not make them data.
-        self._fills_empty_rows = self._fills_cells and options.get("skip_empty_rows") is False
+        self._fills_empty_rows = reader.fill_value is not None and options.get("skip_empty_rows") is False
         self._description = reader.description
+        self._number_marks = reader.number_marks
+        self._options = options
         self._layout = layout
         self._converter = converter
         self._is_value = np.zeros(layout.field_count, bool)
         self._is_value[layout.selection.value_indexes] = True
+        self._used_indexes = [
+            index
+            for index, name in zip(layout.selection.value_indexes, layout.selection.value_names, strict=True)
+            if name not in reader.unused_names
+        ]
 
     def parse_segment(self, segment: tuple[int, str]) -> tuple[IntegerBlock, list[str]]:
         layout, selection = self._layout, self._layout.selection
@@ -149,9 +176,8 @@ class _SegmentParser:
 
         row_ids = [] if selection.id_index is None else get_column(selection.id_index).to_pylist()
         locate = partial(self._locate_cell, line_numbers, row_ids)
-        if selection.id_index is not None and "" in row_ids:
-            location = locate(row_ids.index(""), selection.id_index)
-            raise InvalidInputError(f"{location}: missing row ID. Fill it in or remove the row.")
+        if selection.id_index is not None:
+            self._check_row_ids(cells, row_ids, partial(locate, index=selection.id_index))
         for index in layout.empty_columns:
             if (row := pc.index(pc.equal(get_column(index), ""), False).as_py()) >= 0:
                 raise InvalidInputError(f"{locate(row, index)}: the column has no name. Name or clear it.")
@@ -167,14 +193,25 @@ class _SegmentParser:
             cells = cells.filter(np.tile(self._is_value, len(line_numbers)))
         if self._replacer:
             cells = self._replacer.replace_cells(cells, len(line_numbers))
-        block = parse_cells(
-            cells,
-            (len(line_numbers), len(selection.value_indexes)),
-            layout.number_format,
-            self._converter,
-            lambda row, column: locate(row, selection.value_indexes[column]),
-        )
-        return block, row_ids
+
+        def locate_value(row: int, column: int) -> str:
+            return locate(row, selection.value_indexes[column])
+
+        shape = len(line_numbers), len(selection.value_indexes)
+        if check_dots(cells, shape[1], layout.number_format, locate_value):
+            self._number_marks.add(".")
+        return parse_cells(cells, shape, layout.number_format, self._converter, locate_value), row_ids
+
+    def _check_row_ids(self, cells: Any, row_ids: list[str], locate: Callable[[int], str]) -> None:
+        names, id_name = self._layout.names, self._layout.selection.id_name
+        if "" in row_ids:
+            location = locate(row_ids.index(""))
+            raise InvalidInputError(f"{location}: missing row ID. Fill it in or remove the row.")
+        check_text_ids(row_ids, id_name, self._options, locate)
+        if names and id_name in row_ids:
+            row = row_ids.index(id_name)
+            if [cell.strip() for cell in cells.slice(row * len(names), len(names)).to_pylist()] == names:
+                raise InvalidInputError(f"{locate(row)}: the line repeats the header. Remove it.")
 
     def _locate_cell(self, line_numbers: Sequence[int], row_ids: list[str], row: int, index: int) -> str:
         names = self._layout.names
@@ -203,15 +240,16 @@ class _SegmentParser:
     def _split_records(self, first_line: int, text: str) -> tuple[Any, Sequence[int]]:
         layout = self._layout
         field_count = layout.field_count
-        parser = csv.reader(
-            io.StringIO(f"{text}\n"), delimiter=layout.delimiter, skipinitialspace=True, strict=True
-        )
+        lines = io.StringIO(convert_escapes(f"{text}\n", layout.delimiter)).readlines()
+        parser = create_parser(lines, layout.delimiter)
         cells: list[str] = []
         line_numbers = []
         next_line = first_line
         try:
             for record in parser:
                 line_number, next_line = next_line, first_line + parser.line_num
+                if next_line > line_number + 1:
+                    self._check_quoted_lines(lines[line_number - first_line : parser.line_num], line_number)
                 if not any(map(str.strip, record)):
                     if layout.skips_empty_rows or len(record) < 2 <= field_count:
                         continue
@@ -232,14 +270,32 @@ class _SegmentParser:
             ) from error
         return pa.array(cells, pa.string()), line_numbers
 
-    def _resize_record(self, record: list[str], line_number: int) -> list[str]:
-        """Add or remove empty cells at the end. An added value cell is reported later as missing."""
-        field_count = self._layout.field_count
-        is_truncated = self._fills_cells and self._is_value[len(record) :].any()
-        if is_truncated or any(map(str.strip, record[field_count:])):
+    def _check_quoted_lines(self, lines: list[str], line_number: int) -> None:
+        """Refuse a record whose lines are each a whole row. Two stray quotes of unquoted text make one."""
+        rows = [line.split(self._layout.delimiter) for line in lines if line.strip()]
+        if len(rows) > 1 and all(
+            len(row) >= self._layout.field_count
+            and not any(is_label(row[index].strip()) for index in self._used_indexes)
+            and any(row[index].strip() for index in self._used_indexes)
+            for row in rows
+        ):
             raise InvalidInputError(
-                f"{self._description}, line {line_number} has {len(record)} fields, but the first row has "
-                f"{field_count} (delimiter {self._layout.delimiter!r}). "
-                "Correct it, or set delimiter, header or skip_rows."
+                f"{self._description}, line {line_number}: a quote that closes on line "
+                f"{line_number + len(lines) - 1} joins lines that are each a whole row. "
+                "Remove the stray quotes, or save the file with quoting."
             )
+
+    def _resize_record(self, record: list[str], line_number: int) -> list[str]:
+        """Add or remove delimiters at the end. Any other difference may have cut or shifted a used value."""
+        layout, field_count = self._layout, self._layout.field_count
+        problem = (
+            f"line {line_number} has {len(record)} fields, but the first row has {field_count} (delimiter "
+            f"{layout.delimiter!r}). Correct it, or set delimiter, header or skip_rows."
+        )
+        if len(record) > field_count:
+            if not layout.allows_extra_delimiters or any(map(str.strip, record[field_count:])):
+                raise InvalidInputError(f"{self._description}, {problem}")
+        elif not record[-1].strip() or not set(range(len(record), field_count)) <= set(layout.empty_columns):
+            location = self._locate_cell([line_number], [], 0, len(record))
+            raise InvalidInputError(f"{location}: missing cell, because {problem}")
         return record[:field_count] + [""] * (field_count - len(record))

@@ -1,0 +1,68 @@
+"""Reader of xarray objects."""
+
+from typing import Any
+
+from privmm.client.formats.columns import is_id_name
+from privmm.client.formats.names import format_names
+from privmm.client.formats.options import ReadSettings
+from privmm.client.formats.source import MatrixReader
+from privmm.errors import InvalidInputError
+
+_ENCODING_ATTRIBUTES = {"scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned"}
+
+
+def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
+    """`to_pandas` drops the attributes, and a DataArray's coordinates that are not named like a dimension."""
+    import pandas
+    import xarray
+
+    from privmm.client.formats.frames import open_frame
+
+    is_array = isinstance(source, xarray.DataArray)
+    source = source if options.get("raw_values") else _decode_values(source, is_array)
+    frame = pandas.DataFrame(source.to_pandas())
+    vector_names = set[str]()
+    for axis, dimension in enumerate(source.dims if is_array else ()):
+        coordinates = {
+            str(name): pandas.Index(coordinate.values, name=name)
+            for name, coordinate in source.coords.items()
+            if coordinate.dims == (dimension,)
+        }
+        vector_names.update(coordinates)
+        option_name = ("row_ids", "column_names")[axis]
+        choice, labels = options.get(option_name), frame.axes[axis]
+        if choice is None and labels.equals(pandas.RangeIndex(len(labels))):
+            choice = _find_coordinate(coordinates, option_name)
+        if isinstance(choice, str) and choice in coordinates:
+            frame = frame.set_axis(coordinates[choice], axis=axis)
+    reader = open_frame(frame, options)
+    reader.vector_names = vector_names
+    return reader
+
+
+def _decode_values(source: Any, is_array: bool) -> Any:
+    """Unpack an object that was opened with mask_and_scale=False."""
+    import xarray
+
+    dataset = source.to_dataset(name="__values__") if is_array else source
+    if all(_ENCODING_ATTRIBUTES.isdisjoint(variable.attrs) for variable in dataset.variables.values()):
+        return source
+    dataset = xarray.decode_cf(dataset, concat_characters=False, decode_times=False, decode_timedelta=False)
+    return dataset["__values__"].rename(source.name) if is_array else dataset
+
+
+def _find_coordinate(coordinates: dict[str, Any], option_name: str) -> str | None:
+    """Return the one coordinate that holds distinct text, or that has an ID's name."""
+    distinct_text = [
+        name
+        for name, labels in coordinates.items()
+        if labels.inferred_type in ("string", "bytes") and labels.is_unique
+    ]
+    id_names = list(filter(is_id_name, coordinates))
+    names = list(dict.fromkeys(distinct_text + id_names))
+    if len(names) > 1:
+        raise InvalidInputError(
+            f"The DataArray has several coordinates that may hold its {option_name}: {format_names(names)}. "
+            f"Set {option_name} to the name of one, or to False."
+        )
+    return names[0] if names else None

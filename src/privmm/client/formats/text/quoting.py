@@ -1,0 +1,42 @@
+"""The csv module's parser, and the quoted cells that it does not read as their writers meant them."""
+
+import csv
+import io
+import math
+import re
+from collections.abc import Iterable
+from typing import Any
+
+MAX_LINE_LENGTH = 64 << 20
+_ESCAPE_PATTERN = re.compile(r'\\([\\"])')
+_QUOTED_CELL_PATTERN = re.compile(r'(?<![^\t;|, \n])"[^"]*+(?:""[^"]*+)*+(?:"|\Z)')
+
+csv.field_size_limit(max(csv.field_size_limit(), MAX_LINE_LENGTH))  # The module has no limit per parser.
+
+
+def create_parser(lines: Iterable[str], delimiter: str, *, is_strict: bool = True) -> Any:
+    return csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=is_strict)
+
+
+def collapse_quoted_lines(text: str) -> str:
+    """Replace each quoted cell of several lines with a word, so that every line is a record."""
+    text = _double_escaped_quotes(text)
+    return _QUOTED_CELL_PATTERN.sub(lambda match: '"text"' if "\n" in match[0] else match[0], text)
+
+
+def convert_escapes(text: str, delimiter: str) -> str:
+    """Spark and R escape a quote with a backslash. Double it instead, if only that gives a regular table."""
+    if '\\"' not in text:
+        return text
+    return min(text, _double_escaped_quotes(text), key=lambda version: _count_widths(version, delimiter))
+
+
+def _double_escaped_quotes(text: str) -> str:
+    return _ESCAPE_PATTERN.sub(lambda match: '""' if match[1] == '"' else match[0], text)
+
+
+def _count_widths(text: str, delimiter: str) -> float:
+    try:
+        return len(set(map(len, create_parser(io.StringIO(text), delimiter))))
+    except csv.Error:
+        return math.inf

@@ -1,0 +1,121 @@
+"""The vectors of a container that label the axes of one of its matrices."""
+
+import posixpath
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import PurePosixPath
+from typing import Any
+
+from privmm.client.formats.columns import is_id_name
+from privmm.client.formats.datasets import read_vector
+from privmm.client.formats.names import (
+    check_label_count,
+    check_text_ids,
+    format_column_names,
+    format_names,
+    format_row_ids,
+)
+from privmm.client.formats.options import ReadSettings
+from privmm.client.formats.source import MatrixReader
+from privmm.errors import InvalidInputError
+
+
+def get_shape(member: Any) -> tuple[int, ...]:
+    return tuple(getattr(member, "shape", None) or ())
+
+
+def format_axis_labels(
+    description: str, option_name: str, labels: Iterable[object], options: ReadSettings
+) -> list[str]:
+    if option_name == "column_names":
+        return format_column_names(description, labels)
+    row_ids = format_row_ids(description, labels)
+    check_text_ids(row_ids, None, options, lambda row: f"{description}, row {row}")
+    return row_ids
+
+
+def add_labels(
+    reader: MatrixReader,
+    path: str,
+    members: Mapping[str, Any],
+    coordinates: Sequence[Any],
+    options: ReadSettings,
+) -> None:
+    """Label each axis of the matrix at `path` with the vector that an option names, its coordinate, or text.
+
+    `members` are the container's arrays and attributes, by their paths.
+    """
+    vectors = {name: member for name, member in members.items() if len(get_shape(member)) == 1}
+    reader.vector_names = set(vectors)
+    choices = {"row_ids": options.get("row_ids"), "column_names": options.get("column_names")}
+    selected = [
+        coordinate if choice is None else vectors.get(choice) if isinstance(choice, str) else None
+        for choice, coordinate in zip(choices.values(), coordinates, strict=True)
+    ]
+    free_vectors = {
+        name: vector
+        for name, vector in vectors.items()
+        if not any(_is_same_vector(vector, used) for used in selected)
+    }
+    shapes = {name: shape for name, member in members.items() if len(shape := get_shape(member)) == 2}
+    shapes[path] = (reader.row_count or 0, reader.column_count)
+    for axis, option_name in enumerate(choices):
+        vector = selected[axis]
+        if vector is None and choices[option_name] is None:
+            names, is_ambiguous = _find_candidates(path, axis, free_vectors, shapes)
+            if is_ambiguous:
+                raise InvalidInputError(
+                    f"{reader.description} holds text that may label axis {axis}: {format_names(names)}. "
+                    f"Set {option_name} to the name of its labels, or to False."
+                )
+            vector = vectors[names[0]] if names else None
+        if vector is not None:
+            values = read_vector(vector, reader.description, options)
+            labels = format_axis_labels(reader.description, option_name, values, options)
+            check_label_count(reader.description, option_name, labels, shapes[path][axis])
+            setattr(reader, option_name, labels)
+
+
+def _find_candidates(
+    path: str, axis: int, vectors: Mapping[str, Any], shapes: Mapping[str, tuple[int, ...]]
+) -> tuple[list[str], bool]:
+    """Return the vectors that may label `axis` of the matrix at `path`, and whether that is ambiguous."""
+    shape = shapes[path]
+    owners = {
+        name: _find_owners(name, shape[axis], shapes)
+        for name, vector in vectors.items()
+        if vector.shape == (shape[axis],) and shape[axis]
+    }
+    text_names = [name for name in owners if _holds_text(vectors[name])]
+    names = [name for name in text_names if path in owners[name]]
+    if not names:
+        return text_names, bool(text_names)  # Another group's labels may be shared, or not.
+    first_labels = list(vectors[names[0]][:]) if len(names) > 1 else None
+    if any(list(vectors[name][:]) != first_labels for name in names[1:]) or shape[0] == shape[1]:
+        return names, True
+    if axis == 1:
+        return names, False
+    if not is_id_name(posixpath.basename(names[0])):
+        id_names = [name for name in owners if path in owners[name] and is_id_name(posixpath.basename(name))]
+        if numeric_names := [name for name in id_names if name not in names]:
+            return names + numeric_names, True
+    # Cohorts of one shape share their column names, but not their patients.
+    return names, any(other != path and shapes[other] == shape for other in owners[names[0]])
+
+
+def _find_owners(name: str, length: int, shapes: Mapping[str, tuple[int, ...]]) -> list[str]:
+    """Return the matrices with an axis of `length` in the innermost group around `name` that has any."""
+    for group in PurePosixPath(name).parents:
+        paths = [
+            path for path in shapes if length in shapes[path] and PurePosixPath(path).is_relative_to(group)
+        ]
+        if paths:
+            return paths
+    return []
+
+
+def _holds_text(vector: Any) -> bool:
+    return vector.dtype.kind in "OSTU" and isinstance(vector[:1].tolist()[0], str | bytes)
+
+
+def _is_same_vector(first: Any, second: Any) -> bool:
+    return first is second or getattr(first, "name", 0) == getattr(second, "name", 1)

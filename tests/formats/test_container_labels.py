@@ -1,0 +1,236 @@
+"""An array gets its own labels and values from its container, or is refused."""
+
+import h5py
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+from privmm.errors import InvalidInputError
+from tests.formats.reading import read_matrix
+
+VALUES = np.array([[54, 120], [61, 135], [47, 110]])
+NAMES, IDS = ["age", "sbp"], ["p3", "p1", "p2"]
+
+
+@pytest.fixture(params=["a.h5", "a.zarr"])
+def save_container(request, tmp_path):
+    """A name with `@` is an attribute of the member before it."""
+
+    def save(members):
+        path = tmp_path / request.param
+        root = h5py.File(path, "w") if path.suffix == ".h5" else zarr.open_group(path, mode="w")
+        for name, value in members.items():
+            owner, is_attribute, attribute = name.partition("@")
+            if is_attribute:
+                (root[owner] if owner else root).attrs[attribute] = value
+            elif path.suffix == ".h5":
+                root[name] = value
+            else:
+                is_text = isinstance(value[0], str)
+                root.create_array(name, data=np.array(value, "T" if is_text else None))
+        if path.suffix == ".h5":
+            root.close()
+        return path
+
+    return save
+
+
+def read_labels(source, **options):
+    matrix = read_matrix(source, **options)[1]
+    return matrix.row_ids, matrix.column_names
+
+
+@pytest.mark.parametrize("owner", ["", "cohort", "cohort/x"])
+def test_attributes_of_groups_are_labels(save_container, owner):
+    path = save_container({"cohort/x": VALUES, f"{owner}@names": NAMES, f"{owner}@ids": IDS})
+    assert read_labels(path) == (IDS, NAMES)
+
+
+def test_option_names_an_attribute(save_container):
+    path = save_container({"x": VALUES, "x@names": NAMES, "@units": ["y", "mmHg"]})
+    with pytest.raises(InvalidInputError, match="column_names"):
+        read_labels(path)
+    assert read_labels(path, column_names="names") == (None, NAMES)
+    assert read_labels(path, column_names="units") == (None, ["y", "mmHg"])
+
+
+def test_open_array_has_the_labels_of_its_file(save_container):
+    path = save_container({"x": VALUES, "names": NAMES, "ids": IDS})
+    root = h5py.File(path) if path.suffix == ".h5" else zarr.open_group(path)
+    assert read_labels(root["x"]) == (IDS, NAMES)
+
+
+def test_each_group_has_its_own_row_ids(save_container):
+    members = {"names": NAMES, "a/x": VALUES, "a/ids": IDS, "b/x": VALUES, "b/ids": ["q1", "q2", "q3"]}
+    assert read_labels(save_container(members), dataset="b/x") == (["q1", "q2", "q3"], NAMES)
+
+
+@pytest.mark.parametrize(
+    "members",
+    [
+        {"a/x": VALUES, "a/ids": IDS, "b/x": VALUES, "b/ids": [7, 8, 9]},
+        {"a/x": VALUES, "ids": IDS, "b/x": VALUES},
+        {"b/x": VALUES, "obs/sex": ["F", "M", "F"], "obs/patient_id": [7, 8, 9]},
+    ],
+    ids=["other_group", "two_cohorts", "numeric_ids"],
+)
+def test_text_that_may_not_be_the_row_ids_is_refused(save_container, members):
+    path = save_container(members)
+    with pytest.raises(InvalidInputError, match="Set row_ids"):
+        read_labels(path, dataset="b/x")
+    assert read_labels(path, dataset="b/x", row_ids=False) == (None, None)
+
+
+def test_two_cohorts_of_an_npz_do_not_share_row_ids(tmp_path):
+    np.savez(tmp_path / "a.npz", cases=VALUES, controls=VALUES, case_ids=IDS)
+    with pytest.raises(InvalidInputError, match="Set row_ids"):
+        read_labels(tmp_path / "a.npz", dataset="controls")
+
+
+@pytest.mark.parametrize("row_id", ["", "nan"])
+def test_missing_row_id_is_refused(save_container, row_id):
+    ids = ["p1", row_id, "p3"]
+    for source, options in ((save_container({"x": VALUES, "ids": ids}), {}), (VALUES, {"row_ids": ids})):
+        with pytest.raises(InvalidInputError, match="row 1: missing row ID"):
+            read_labels(source, **options)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"column_names": {"sbp": 1, "age": 0}},
+        {"row_ids": np.array([IDS]).T},
+        {"row_ids": [[row_id] for row_id in IDS]},
+    ],
+    ids=["mapping", "matrix", "nested_list"],
+)
+def test_labels_must_be_a_flat_sequence(options):
+    with pytest.raises(InvalidInputError, match="must be a sequence"):
+        read_labels(VALUES, **options)
+
+
+def create_data_array(**coordinates):
+    coordinates = {"patient_id": ("rows", [7, 8, 9]), "label": ("columns", NAMES)} | coordinates
+    return xr.DataArray(VALUES, coordinates, ("rows", "columns"), "x")
+
+
+@pytest.mark.parametrize(
+    "array",
+    [
+        create_data_array(),
+        create_data_array().set_xindex("label"),
+        create_data_array(sex=("rows", list("FMF")), columns=[0, 1]),
+    ],
+    ids=["plain", "indexed", "others"],
+)
+def test_coordinates_of_any_name_are_labels(array):
+    assert read_labels(array) == (["7", "8", "9"], NAMES)
+
+
+def test_two_coordinates_need_an_option():
+    array = create_data_array(unit=("columns", ["y", "mmHg"]))
+    with pytest.raises(InvalidInputError, match=r"'label', 'unit'.*column_names"):
+        read_labels(array)
+    assert read_labels(array, column_names="label")[1] == NAMES
+
+
+def test_undecoded_data_array_is_unpacked():
+    assert read_matrix(create_data_array().assign_attrs(scale_factor=2))[0] == (2 * VALUES).tolist()
+
+
+@pytest.mark.parametrize(
+    "limits", [{"valid_range": [0.0, 200.0]}, {"valid_max": 200.0}, {"valid_range": [0, 200]}], ids=str
+)
+def test_range_in_real_units_hides_no_packed_value(save_container, limits):
+    members = {"x": np.int16(2 * VALUES), "x@scale_factor": 0.5} | {f"x@{key}": limits[key] for key in limits}
+    with pytest.raises(InvalidInputError, match="stored or in real units"):
+        read_matrix(save_container(members), fill_missing=1)
+
+
+def test_range_in_the_stored_type_is_in_stored_units(tmp_path):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file["x"] = np.int16([[100, 300]])
+        file["x"].attrs.update(scale_factor=0.5, valid_range=np.int16([0, 200]))
+    assert read_matrix(tmp_path / "a.h5", fill_missing=1)[0] == [[50, 1]]
+
+
+def test_packed_coordinate_is_unpacked(tmp_path):
+    array = xr.DataArray(VALUES, {"patient": [1007, 1008, 1009], "feature": NAMES}, name="x")
+    encoding = {"patient": {"dtype": "int8", "add_offset": 1000}}
+    array.to_netcdf(tmp_path / "a.h5", engine="h5netcdf", encoding=encoding)
+    assert list(map(float, read_labels(tmp_path / "a.h5")[0])) == [1007, 1008, 1009]
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_stale_consolidated_metadata_hides_nothing(tmp_path, zarr_format):
+    path = tmp_path / "a.zarr"
+    zarr.open_group(path, zarr_format=zarr_format).create_array("cohort/x", data=VALUES[:1])
+    zarr.consolidate_metadata(path)
+    array = zarr.open_array(path / "cohort/x")
+    array.append(VALUES[1:])
+    array.attrs["names"] = NAMES
+    rows, matrix = read_matrix(path)
+    assert (rows, matrix.column_names) == (VALUES.tolist(), NAMES)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"fill_value": -9999}, {"fill_value": np.nan}, {"shards": (10, 2), "chunks": (5, 1)}],
+    ids=str,
+)
+def test_lost_zarr_chunk_is_refused(tmp_path, options):
+    values = np.arange(1.0, 61).reshape(30, 2)
+    zarr.create_array(tmp_path / "a.zarr", data=values, **{"chunks": (10, 2)} | options)
+    assert read_matrix(tmp_path / "a.zarr")[0] == values.tolist()
+    (tmp_path / "a.zarr/c/1/0").unlink()
+    with pytest.raises(InvalidInputError, match=r"lacks 1 of the 3 chunks.*raw_values"):
+        read_matrix(tmp_path / "a.zarr", fill_missing=1)
+
+
+def save_indicators(path):
+    values = np.zeros((30, 2), int)
+    values[[0, 1, 12], [0, 1, 1]] = 1
+    zarr.create_array(path, data=values, chunks=(10, 2))
+    return values.tolist()
+
+
+def test_omitted_chunk_of_a_sparse_zarr_array_is_zeros(tmp_path):
+    expected = save_indicators(tmp_path / "a.zarr")
+    assert not (tmp_path / "a.zarr/c/2/0").exists()
+    assert read_matrix(tmp_path / "a.zarr")[0] == expected
+
+
+@pytest.mark.xfail(strict=True, reason="A lost chunk among zeros cannot be told from one that Zarr omitted.")
+def test_lost_chunk_of_a_sparse_zarr_array_is_refused(tmp_path):
+    save_indicators(tmp_path / "a.zarr")
+    (tmp_path / "a.zarr/c/1/0").unlink()
+    with pytest.raises(InvalidInputError, match="lacks"):
+        read_matrix(tmp_path / "a.zarr")
+
+
+@pytest.mark.parametrize("chunks", [None, (1, 2)])
+def test_hdf5_storage_that_was_never_written_is_refused(tmp_path, chunks):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        for name, fill_value in (("unfinished", None), ("sparse", 0)):
+            dataset = file.create_dataset(name, (2, 2), int, chunks=chunks, fillvalue=fill_value)
+            if chunks:
+                dataset[0] = 5
+    with pytest.raises(InvalidInputError, match="never written"):
+        read_matrix(tmp_path / "a.h5", dataset="unfinished")
+    assert read_matrix(tmp_path / "a.h5", dataset="sparse")[0][1] == [0, 0]
+
+
+def test_truncated_external_file_is_refused(tmp_path):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.create_dataset("x", data=VALUES, external=tmp_path / "values.bin")
+    assert read_matrix(tmp_path / "a.h5")[0] == VALUES.tolist()
+    (tmp_path / "values.bin").write_bytes(VALUES[:2].tobytes())
+    with pytest.raises(InvalidInputError, match="truncated"):
+        read_matrix(tmp_path / "a.h5")
+
+
+def test_float32_cell_at_a_float64_limit_is_valid(save_container):
+    path = save_container({"x": np.float32([[0.7, 7.4, 7.5]]), "x@valid_range": [0.7, 7.4]})
+    assert read_matrix(path, fill_missing=0, fractional_bits=0)[0] == [[1, 7, 0]]

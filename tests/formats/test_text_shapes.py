@@ -1,0 +1,234 @@
+"""Text whose cells could be cut, shifted or taken for the wrong row gives the right table or a refusal."""
+
+import csv
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from privmm.errors import InvalidInputError
+from tests.formats import test_text
+
+read_text = test_text.read_text
+USED = {"used_columns": {"age", "sbp"}}
+ROWS = [[54, 120, 0], [61, 135, 0], [47, 110, 0]]
+
+
+@pytest.mark.parametrize("options", [USED, {"ignore_columns": ["pulse"]}], ids=["unused", "ignored"])
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id,age,sbp,pulse\np1,54,120,70\np2,61,1",
+        "id,age,sbp,pulse\np1,54,120,70\np2,135,72\np3,47,110,60\n",
+        "id,age,sbp,pulse,\np1,54,120,70,\np2,135,72,\n",
+        "id,age,sbp,pulse\np1,54,120,\np2,61,5,135,\n",
+    ],
+    ids=["truncated", "short", "short_with_final_delimiter", "long"],
+)
+def test_line_of_another_length_is_refused(read_text, content, options):
+    with pytest.raises(InvalidInputError, match=r"line 3 has \d fields"):
+        read_text(content, **options)
+
+
+@pytest.mark.parametrize(
+    "content", ["id,a,b,\nx,1,2,\ny,3,4\n", "id,a,b\nx,1,2\ny,3,4,\n", "id,a,b\nx,1,2,\ny,3,4,\n"]
+)
+def test_final_delimiter_is_optional(read_text, content):
+    assert read_text(content)[0] == [[1, 2], [3, 4]]
+
+
+def format_r_table(row_names, last_cells, delimiter="\t", quote='"'):
+    lines = [[f"{quote}{name}{quote}" for name in ("patient_id", "age", "sbp", "died")]]
+    for name, patient_id, row, last_cell in zip(row_names, (907, 311, 640), ROWS, last_cells, strict=True):
+        lines.append([f"{quote}{name}{quote}", str(patient_id), str(row[0]), str(row[1]), last_cell])
+    return "".join(delimiter.join(line) + "\n" for line in lines)
+
+
+@pytest.mark.parametrize("delimiter", "\t,; ")
+@pytest.mark.parametrize("last_cells", [["", "", ""], ["", "2026-01-02", ""]], ids=["empty", "partly_empty"])
+def test_r_table_with_missing_last_cells(read_text, delimiter, last_cells):
+    rows, matrix = read_text(format_r_table("123", last_cells, delimiter), **USED)
+    assert (rows, matrix.row_ids) == (ROWS, ["907", "311", "640"])
+
+
+@pytest.mark.parametrize(("row_names", "quote"), [("123", ""), ("258", ""), ("825", '"')])
+def test_row_names_or_a_final_delimiter_need_an_option(read_text, row_names, quote):
+    content = format_r_table(row_names, ["", "", ""], quote=quote)
+    with pytest.raises(InvalidInputError, match=r"row_names=True.*row_names=False"):
+        read_text(content, **USED)
+    assert read_text(content, row_names=True, **USED)[0] == ROWS
+    assert read_text(content, row_names=False)[1].row_ids == list(row_names)
+
+
+@pytest.mark.parametrize("options", [USED, {"ignore_columns": ["bmi"]}], ids=["unused", "ignored"])
+@pytest.mark.parametrize("delimiter", "\t|,")
+@pytest.mark.parametrize("plain_row_count", [0, 300])
+def test_decimal_commas_of_an_unread_column_make_a_dot_ambiguous(
+    read_text, options, delimiter, plain_row_count
+):
+    content = "id:age:bmi:sbp\n" + 'p0:5:"20,1":7\n' * plain_row_count + 'p1:54:"20,1":150.811\n'
+    content = content.replace(":", delimiter)
+    with pytest.raises(InvalidInputError, match=r"'150\.811'.*thousands="):
+        read_text(content, fractional_bits=0, **options)
+    assert read_text(content, thousands=".", **options)[0][-1][-1] == 150811
+
+
+def test_dot_among_hundreds_is_ambiguous(read_text):
+    with pytest.raises(InvalidInputError, match=r"'1\.234'.*thousands="):
+        read_text("id\tcost\np1\t987\np2\t1.234\n", fractional_bits=0)
+    assert read_text("id\tcost\np1\t987\np2\t1.25\np3\t1.234\n", fractional_bits=2)[0] == [[3948], [5], [5]]
+
+
+@pytest.mark.parametrize("delimiter", ", ")
+@pytest.mark.parametrize("first_row", [[54, 120, np.nan], [np.nan] * 3], ids=["last", "all"])
+def test_numpy_header_above_missing_values(read_text, tmp_path, delimiter, first_row):
+    header = delimiter.join(["age", "sbp", "bmi"])
+    np.savetxt(tmp_path / "saved", [first_row, [61, 135, 27]], delimiter=delimiter, header=header)
+    rows, matrix = read_text((tmp_path / "saved").read_text(), fill_missing=9)
+    assert (rows, matrix.column_names) == (
+        [np.nan_to_num(first_row, nan=9).tolist(), [61, 135, 27]],
+        header.split(delimiter),
+    )
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "expected_names", "expected_rows"),
+    [
+        ("# age,sbp,ward\n54,120,north\n", USED, ["age", "sbp", "ward"], [[54, 120, 0]]),
+        ("# one,two\nage,Na\n54,140\n", {}, ["age", "Na"], [[54, 140]]),
+        ("# age\n54\n61\n", {"header": True}, ["age"], [[54], [61]]),
+        ("Na\n140\nNA\n", {"fill_missing": 9}, ["Na"], [[140], [9]]),
+        ("Na,K\n140,4\n", {}, ["Na", "K"], [[140, 4]]),
+        ("Na,3\nK,4\n", {}, None, [[3], [4]]),
+        ("term,2020\nage,4\n", {"is_weights": True}, ["2020"], [[4]]),
+        ("feature,0.5\nage,4\n", {"is_weights": True}, ["0.5"], [[4]]),
+        ("icd10,risk\n401.9,4\n", {}, ["risk"], [[4]]),
+        ("age,sbp\n54,120\n", {"name": "a.tsv"}, ["age", "sbp"], [[54, 120]]),
+        ("risk\n0,5\n", {"name": "a.tsv", "fractional_bits": 1}, ["risk"], [[1]]),
+    ],
+)
+def test_first_line_is_classified(read_text, content, options, expected_names, expected_rows):
+    rows, matrix = read_text(content, **options)
+    assert (matrix.column_names, rows) == (expected_names, expected_rows)
+
+
+@pytest.mark.parametrize(
+    ("content", "options"),
+    [
+        ("term,-1.25\nage,0.5\n", {}),
+        ("site_id,0.25\nage,0.5\n", {}),
+        ("member,2\nage,1\n", {"is_weights": True}),
+        ("NA\n140\n", {"fill_missing": 9}),
+        ("7,3\n0.5,1.25\n2.5,0.75\n", {"delimiter": ","}),
+        ("7,3\n" + "1,0\n2,1\n" * 5, {"delimiter": ","}),
+        ("3,1,2\n54,2,0\n61,0,7\n", {}),
+    ],
+)
+def test_ambiguous_first_line_needs_header(read_text, content, options):
+    with pytest.raises(InvalidInputError, match=r"line 1.*header=True.*header=False"):
+        read_text(content, fractional_bits=2, **options)
+    assert len(read_text(content, fractional_bits=2, header=False, **options)[0]) == content.count("\n")
+
+
+@pytest.mark.xfail(strict=True, reason="The header 7,3 has the bytes of a first row of small integers.")
+def test_header_of_small_numbers_is_not_a_row(read_text):
+    with pytest.raises(InvalidInputError, match="header="):
+        read_text("7,3\n1,0\n2,5\n4,1\n")
+
+
+def test_repeated_header_is_not_a_row(read_text):
+    with pytest.raises(InvalidInputError, match=r"line 3.*repeats the header"):
+        read_text("id,2020,2021\np1,5,7\nid,2020,2021\np2,1,0\n")
+
+
+@pytest.mark.parametrize("spelling", ["NA", "#N/A", "NULL", "nan", "None", "<NA>", "\\N", "."])
+@pytest.mark.parametrize("options", [{}, {"id_column": "patient_id"}], ids=["detected", "given"])
+def test_spelling_of_a_null_is_a_missing_row_id(read_text, spelling, options):
+    content = f"patient_id,age\np1,54\n{spelling},61\n"
+    with pytest.raises(InvalidInputError, match=r"line 3.*missing row ID.*raw_values"):
+        read_text(content, **options)
+    assert read_text(content, raw_values=True)[1].row_ids == ["p1", spelling]
+
+
+def test_sodium_is_a_row_id(read_text):
+    assert read_text(",risk\nK,1\nNa,2\n")[1].row_ids == ["K", "Na"]
+    assert read_text("feature,risk\nK,1\nNA,2\n")[1].row_ids == ["K", "NA"]
+
+
+def test_stray_quotes_do_not_merge_rows(read_text):
+    content = 'id\tage\tsbp\tnote\np1\t54\t120\t"tall\np2\t61\t135\tok\np3\t47\t110\t6 ft 2"\n'
+    with pytest.raises(InvalidInputError, match=r"line 2.*line 4.*stray quotes"):
+        read_text(content, "a.tsv", **USED)
+
+
+def test_blank_lines_that_end_one_column_are_not_dropped_from_a_fill(read_text):
+    content = "age\n54\n\n\n"
+    with pytest.raises(InvalidInputError, match=r"line 3.*skip_empty_rows"):
+        read_text(content, fill_missing=9)
+    assert read_text(content, fill_missing=9, skip_empty_rows=False)[0] == [[54], [9], [9]]
+    assert read_text(content, fill_missing=9, skip_empty_rows=True)[0] == read_text(content)[0] == [[54]]
+
+
+def test_accounting_dash_is_not_filled(read_text):
+    content = "id,cost,age\np1, 12 ,-\np2, -   ,61\n"
+    with pytest.raises(InvalidInputError, match=r"line 3.*accounting"):
+        read_text(content, fill_missing=9)
+    assert read_text(content, fill_missing={"cost": 0, "age": 9})[0] == [[12, 9], [0, 61]]
+
+
+def test_plink_individuals_of_two_families_need_distinct_ids(read_text):
+    content = "FID IID PAT MAT SEX PHENOTYPE rs1_A\nF1 1 0 0 1 -9 0\nF2 1 0 0 1 -9 2\n"
+    with pytest.raises(InvalidInputError, match=r"repeats the IID '1'.*allow_duplicate_ids"):
+        read_text(content, "a.raw")
+    assert read_text(content, "a.raw", allow_duplicate_ids=True)[0] == [[0], [2]]
+
+
+@pytest.mark.parametrize(
+    ("note", "options"),
+    [
+        ("seen 2 times\nrate 70 bpm\nback in 3 days", {}),
+        ("1; 2\n3; 4\n5; 6", {}),
+        ("word " * 30_000, {}),
+        (
+            'said "no, thanks" twice',
+            {"doublequote": False, "escapechar": "\\", "quoting": csv.QUOTE_NONNUMERIC},
+        ),
+        ('C:\\notes\\", and "more"', {}),
+    ],
+    ids=["lines", "semicolons", "long", "backslash_escape", "backslash"],
+)
+def test_free_text_in_an_unused_column(tmp_path, note, options):
+    frame = pd.DataFrame(ROWS, ["p1", "p2", "p3"], ["age", "sbp", "note"]).assign(note=note)
+    frame.to_csv(tmp_path / "a.csv", **options)
+    rows, matrix = test_text.read_matrix(tmp_path / "a.csv", **USED)
+    assert (rows, matrix.row_ids) == (ROWS, ["p1", "p2", "p3"])
+
+
+@pytest.mark.parametrize(
+    "content", ["a;b\n22,5;0.875\n31,2;1.125\n", "a;b\n22,5;-0.875\n31,2;1.125\n", "a\tb\n1,234.5\t0,875\n"]
+)
+def test_leading_zero_is_no_group_of_thousands(read_text, content):
+    with pytest.raises(InvalidInputError, match=r"line 2.*875' is not a number"):
+        read_text(content, fractional_bits=3)
+
+
+def test_only_row_is_not_a_header(read_text):
+    rows, matrix = read_text("p3,F,south,33,140\n", ignore_columns=[1, 2])
+    assert (rows, matrix.row_ids) == ([[33, 140]], ["p3"])
+
+
+@pytest.mark.parametrize(
+    ("content", "options"),
+    [("p1,,\np2,60,M\np3,33,F\n", {"ignore_columns": [2]}), ("p1,\np2,60\np3,33\n", {})],
+)
+def test_label_above_a_table_without_a_header_is_ambiguous(read_text, content, options):
+    with pytest.raises(InvalidInputError, match=r"line 1.*header=False.*skip_rows"):
+        read_text(content, fill_missing=9, **options)
+    assert read_text(content, fill_missing=9, header=False, **options)[0] == [[9], [60], [33]]
+    assert read_text(content, fill_missing=9, skip_rows=1, **options)[0] == [[60], [33]]
+
+
+def test_fraction_beyond_float64_is_not_a_whole_number(read_text):
+    with pytest.raises(InvalidInputError, match="not a whole number"):
+        read_text("a\n1.00000000000000000001\n")
+    assert read_text("a\n1.000000000000000000e+00\n")[0] == [[1]]
