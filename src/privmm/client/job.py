@@ -185,9 +185,11 @@ class Job:
             integers: Iterable[NDArray[Any]] = resources.enter_context(
                 closing(self._iterate_blocks(manifest))
             )
-            if converter and converter.needs_spreads:  # A streamed product can be read only once.
+            # A streamed product can be read only once, and its pace must not show which rows are recomputed.
+            if converter and (converter.needs_spreads or converter.may_recompute):
                 read_integers = _hold_blocks(integers, resources, directory)
-                converter.measure_spreads(read_integers())
+                if converter.needs_spreads:
+                    converter.measure_spreads(read_integers())
                 integers = read_integers()
             blocks = resources.enter_context(closing(self._convert_blocks(manifest, integers, converter)))
             may_refuse = self.info.refusal or (converter and converter.may_refuse)

@@ -41,7 +41,7 @@ class TemporaryJob(NamedTuple):
 
 def _create_factor(source: object, side: str, scoring: ScoringOptions) -> Factor:
     if isinstance(source, Matrix):
-        scoring.check_stored_input(side)
+        scoring.check_stored_input(source, side)
     if hasattr(source, "__arrow_c_stream__") and not hasattr(source, "shape"):
         import pyarrow
 

@@ -103,8 +103,8 @@ class BatchPlan:
         used_weights = {product.weights for product in all_products}
         self.weights = list(dict.fromkeys(item for _, item in listings[1].inputs if item in used_weights))
         for item in (*self.features, *self.weights):
-            if isinstance(item.source, Matrix) and scoring.changes_model:
-                scoring.check_stored_input(item.side)
+            if isinstance(item.source, Matrix):
+                scoring.check_stored_input(item.source, item.side, has_other_inputs=True)
         apply_read_settings(scoring, self.features, self.weights)
         own_weights = set(self.weights[self.part_index :: self.part_count])
         self.products = [product for product in all_products if product.weights in own_weights]

@@ -93,6 +93,10 @@ class ScoreConverter:
     def may_refuse(self) -> bool:
         return bool((self._max_bounds > self._limits).any())
 
+    @property
+    def may_recompute(self) -> bool:
+        return self.may_refuse and (self.needs_spreads or self._settings.recomputes_any_score)
+
     def measure_spreads(self, blocks: Iterable[Integers]) -> None:
         """If `needs_spreads`, call it first, with a pass of its own over the product."""
         rows, samples, start = self._sample_rows, [np.empty((0, len(self._limits)), np.int64)], 0

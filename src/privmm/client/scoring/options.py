@@ -5,6 +5,7 @@ from typing import Any, Literal, TypedDict, Unpack
 
 import numpy as np
 
+from privmm.chunks.manifests import Matrix
 from privmm.client.arguments import check_bit_count, check_flag, check_result_bits, check_tolerance
 from privmm.client.formats import ReadOptions
 from privmm.client.formats.missing import parse_fill_value
@@ -92,10 +93,18 @@ class ScoringOptions:
         if self.has_precision_bits and not self.allows_scaling:
             raise InvalidInputError("precision_bits needs as_float, and no fractional_bits on either side")
 
-    def check_stored_input(self, side: str) -> None:
-        """Refuse the options that cannot apply to a Matrix."""
+    def check_stored_input(self, matrix: Matrix, side: str, has_other_inputs: bool = False) -> None:
+        """Refuse the options that cannot apply to `matrix`.
+
+        With `has_other_inputs`, an option may be meant for those, unless the scores of `matrix` need it.
+        """
         options = self.features_options if side == "features" else self.weights_options
         names = [name for name in ("fractional_bits", "fill_missing") if options.get(name) is not None]
+        if has_other_inputs:
+            has_other_unit = options["fractional_bits"] not in (None, matrix.fractional_bits)
+            names = ["fractional_bits"] if has_other_unit and not self.as_float else []
+        for name, digest in (("column_names", matrix.column_labels), ("row_ids", matrix.row_labels)):
+            names += [name] if digest is None and options.get(name) not in (None, False) else []
         names += ["intercept"] if self.intercept is not None else []
         names += ["missing_weights"] if self.missing_weights is not None and side == "weights" else []
         if names:
