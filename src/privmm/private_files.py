@@ -35,7 +35,11 @@ def write_private_file(path: Path, content: bytes | memoryview, *, synchronize: 
 
 
 def synchronize_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    synchronize_path(directory, os.O_DIRECTORY)
+
+
+def synchronize_path(path: Path, flags: int = 0) -> None:
+    descriptor = os.open(path, os.O_RDONLY | flags)
     try:
         os.fsync(descriptor)
     finally:

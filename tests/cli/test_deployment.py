@@ -112,7 +112,19 @@ def test_relocated_nodes_form_a_cluster_that_grows_and_shrinks(run_cli, start_cl
 def test_external_etcd_credential_is_copied_to_each_coordinator(run_cli, addresses):
     CertificateAuthority.create(Path("etcd-ca")).issue(Path("etcd-client"), "etcd", "privmm")
     options = ["--etcd-url", "https://127.0.0.1:2379", "--etcd-credential", "etcd-client"]
-    run_cli("cluster", "init", "-d", "cluster", "-T", 1, "--address", addresses[0], *options)
+    run_cli(
+        "cluster",
+        "init",
+        "-d",
+        "cluster",
+        "-T",
+        1,
+        "--address",
+        addresses[0],
+        "--address",
+        addresses[2],
+        *options,
+    )
     directory = Path(run_cli("coordinator", "add", "-d", "cluster", addresses[1]).stdout.strip())
     etcd = load_config(directory / "coordinator.toml", CoordinatorConfig).etcd
     assert (etcd.members, etcd.external_urls) == ({}, ["https://127.0.0.1:2379"])
@@ -128,7 +140,10 @@ def test_external_etcd_credential_is_copied_to_each_coordinator(run_cli, address
         ("-T 1 --address localhost:65534", "lower port"),
         ("-T 1 --address localhost --shard-memory 0", "shard_memory_bytes"),
         ("-T 1 --address localhost --etcd-url http://db1 --etcd-credential .", "https://"),
-        ("-T 1 --address localhost --etcd-url https://db1 --etcd-credential .", "ca.pem"),
+        (
+            "-T 1 --address localhost --address localhost:7800 --etcd-url https://db1 --etcd-credential .",
+            "ca.pem",
+        ),
         ("-T 30 --workers 60", "at least 61 workers"),
     ],
 )

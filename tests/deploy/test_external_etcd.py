@@ -30,9 +30,19 @@ def test_an_etcd_with_anonymous_reads_is_refused(run_cli, start_cli, open_scheme
         """.split()
             + ["--client-cert-auth", "--trusted-ca-file=server/ca.pem"] * (open_scheme == "http")
         )
-        address = f"--address=127.0.0.1:{ports.reserve_ports(16)}"
+        addresses = [f"--address=127.0.0.1:{ports.reserve_ports(16)}" for _ in range(2)]
         run_cli(
-            "cluster", "init", "-d", "c", "-T", 1, address, "--etcd-url", url, "--etcd-credential", "client"
+            "cluster",
+            "init",
+            "-d",
+            "c",
+            "-T",
+            1,
+            *addresses,
+            "--etcd-url",
+            url,
+            "--etcd-credential",
+            "client",
         )
         with subprocess.Popen([find_etcd(), *options], preexec_fn=die_with_parent) as etcd:
             try:

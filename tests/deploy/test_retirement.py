@@ -2,6 +2,8 @@
 
 import contextlib
 import http.client
+import itertools
+import json
 import shutil
 import ssl
 
@@ -10,6 +12,7 @@ import pytest
 
 import privmm
 from privmm.protocol.identity import create_client_context
+from tests.api.harness import Harness
 from tests.deploy.helpers import create_factors, send_request
 from tests.waiting import wait_until
 
@@ -63,3 +66,42 @@ def test_retire_tells_the_truth(run_cli, tmp_path, is_alive):
         with pytest.raises(privmm.InvalidInputError, match="is final"):
             client.cancel_retirement(retired.name)
         cluster.wait_until_ready()
+
+
+def test_retire_ends_when_the_retirement_is_cancelled(run_cli, tmp_path, monkeypatch):
+    get_status, call_counter = privmm.Client.get_retirement_status, itertools.count()
+
+    def get_status_after_cancellation(client, name):
+        assert next(call_counter) < 3, "the command keeps waiting"
+        client.cancel_retirement(name)
+        return get_status(client, name)
+
+    monkeypatch.setattr(privmm.Client, "get_retirement_status", get_status_after_cancellation)
+    with Harness(tmp_path, 3) as harness:
+        address = f"127.0.0.1:{harness.nodes[0].config.endpoint.port}"
+        options = "--address", address, "--credential-directory", harness.credential_directory
+        assert "was cancelled" in run_cli("coordinator", "retire", "c2", *options, exit_code=1).stderr
+
+
+def test_erasure_of_both_holders_loses_no_chunk_of_an_open_upload(run_cli):
+    with privmm.LocalCluster(0, 1, 4, shards_per_coordinator=1) as cluster:
+        nodes = [cluster.coordinators[3], cluster.add_coordinator()]
+        client, port = cluster.connect(), cluster.coordinators[0].config.endpoint.port
+        connection, credential = client._connection, client.config.credential_directory
+        matrix_id = json.loads(send_request(credential, port, "POST", "/v1/uploads")[1])["matrix_id"]
+        connection.run(connection.transport.refresh_coordinators())
+        [chunk] = connection.run(connection.transport.chunks.upload_bytes(matrix_id, b"abc"))
+        paths = list(cluster.data_directory.glob(f"coordinators/*/data/chunks/{chunk.id}"))
+        content = paths[0].read_bytes()
+        for path in paths:
+            path.unlink()
+        for node in nodes:
+            (node.directory / "data/chunks" / chunk.id).write_bytes(content)
+        for node in nodes:
+            client.retire_coordinator(node.name)
+        for node in nodes:
+            assert (
+                "holds no data"
+                in run_cli("coordinator", "retire", node.name, "-d", cluster.data_directory).stdout
+            )
+        assert connection.run(connection.transport.chunks.read_bytes([chunk])) == b"abc"

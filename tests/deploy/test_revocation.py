@@ -159,3 +159,24 @@ async def test_only_the_revocations_of_expired_workers_lapse(catalog, run_cli, t
     for day_count, expected in ((31, {"short", "long"}), (33, {"long"}), (400, set())):
         await delete_lapsed_records(catalog, time.time() + day_count * DAY_S)
         assert {item.name for item in list_revocations(catalog)} == expected | {"operator", ""}
+
+
+def test_a_revoked_coordinator_leaves_the_cluster(run_cli):
+    with privmm.LocalCluster(0, 1, 3, shards_per_coordinator=1) as cluster:
+        client, status = cluster.connect(), cluster.connect().get_cluster_status()
+        [leader] = [
+            node
+            for node, info in zip(cluster.coordinators, status.coordinators, strict=True)
+            if info.is_leader
+        ]
+        run_cli("credential", "revoke", "coordinator", leader.name, "-d", cluster.data_directory)
+        assert leader.wait_for_exit(60) == 1 and "is revoked" in leader.log_path.read_text()
+        cluster.wait_until_ready()
+        client.upload([[1]])
+        assert f"coordinator {leader.name} is unreachable" in client.get_cluster_status().problems
+
+
+def test_the_only_coordinator_is_not_revoked(run_cli):
+    with privmm.LocalCluster(0, 1, shards_per_coordinator=1) as cluster:
+        arguments = "credential", "revoke", "coordinator", "coordinator-0", "-d", cluster.data_directory
+        assert "only coordinator" in run_cli(*arguments, exit_code=1).stderr

@@ -3,6 +3,7 @@
 import http.client
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import msgspec
@@ -20,6 +21,7 @@ from tests.metadata.external_etcd import ExternalEtcd
 from tests.waiting import wait_until
 
 HOLDER_RATIO = 1.4
+MAX_CONTACT_GAP_S = 10
 
 
 def stop_nodes(nodes):
@@ -132,6 +134,33 @@ def test_exclusions_and_reinstatements_survive(loss):
         assert "the second reason" in {worker.evidence for worker in workers}
 
 
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_workers_return_what_images_of_all_coordinators_lack(run_cli, tmp_path, coordinator_count):
+    with start_cluster(7, 1, coordinators=coordinator_count) as cluster:
+        product, nodes = ReusedProduct(cluster, tmp_path), cluster.coordinators
+        client, alice = product.client, enroll_node(run_cli, cluster, "client", "alice")
+        stop_nodes(nodes)
+        save_disks(nodes)
+        start_nodes(cluster, nodes)
+        client.exclude_worker("worker-1", "after the image")
+        client.set_policy(collusion_threshold=2)
+        client.revoke_certificates([Revocation(load_identity(alice / "credential").serial)])
+        wait_until(
+            lambda: any(
+                item["revocation_count"] for node in nodes for item in list_events(node, "access_replicated")
+            )
+        )
+        product.compute()  # Its tasks follow the replica on each worker's connection.
+        stop_nodes(nodes)
+        restore_disks(nodes, ".")
+        for node in nodes:
+            node.start()
+        assert product.compute().collusion_threshold == 2
+        [excluded] = [worker for worker in client.list_workers() if worker.state == "excluded"]
+        assert (excluded.name, excluded.evidence) == ("worker-1", "after the image")
+        wait_until(lambda: [get_statuses(node, alice) for node in nodes] == [(403, 403)] * len(nodes))
+
+
 def test_restart_of_one_coordinator_keeps_the_sharings_and_repeats_no_ended_exclusion(tmp_path):
     with start_cluster(4, 1, coordinators=3) as cluster:
         product, node = ReusedProduct(cluster, tmp_path), cluster.coordinators[0]
@@ -181,10 +210,10 @@ def external_etcd(tmp_path):
 
 
 @pytest.fixture
-def external_cluster(external_etcd, tmp_path):
-    directory = tmp_path / "cluster"
+def external_cluster(external_etcd, tmp_path, request):
+    directory, coordinator_count = tmp_path / "cluster", getattr(request, "param", 2)
     settings = LocalOptions(
-        workers=3, coordinators=2, max_holder_ratio=HOLDER_RATIO, shards_per_coordinator=1
+        workers=3, coordinators=coordinator_count, max_holder_ratio=HOLDER_RATIO, shards_per_coordinator=1
     ).resolve_settings(directory)
     settings = msgspec.structs.replace(settings, etcd_members=[], etcd_urls=[external_etcd.url])
     Deployment.create(directory, settings, external_etcd.credential_directory)
@@ -213,6 +242,34 @@ def test_restored_external_etcd_forgets_no_holder_or_revocation(
     start_nodes(cluster, nodes)
     assert [get_statuses(node, alice) for node in nodes] == [(403, 403)] * 2
     assert product.client.get_policy().max_holder_ratio == 1.35
+    product.compute_with_newcomer(3)
+    assert count_most_holders(tmp_path) == 4
+
+
+@pytest.mark.parametrize("external_cluster", [3], indirect=True)
+def test_coordinator_that_was_cut_off_across_a_restore_keeps_no_sharing(
+    external_etcd, external_cluster, tmp_path
+):
+    cluster, (*others, cut_off) = external_cluster, external_cluster.coordinators
+    product = ReusedProduct(cluster, tmp_path)
+    product.compute()
+    cut_off.pause()
+    paused_at = time.monotonic()
+    external_etcd.save_disk()
+    assert product.compute_with_newcomer(0).plan.holder_count == 4
+    stop_nodes([cluster.workers[3], *others])
+    wait_until(lambda: time.monotonic() > paused_at + MAX_CONTACT_GAP_S)
+    external_etcd.restore_disk()
+    cut_off.resume()
+    wait_until(
+        lambda: (
+            get_statuses(cut_off, cluster.profile_path.parent)[0] == 200
+            or list_events(cut_off, "metadata_rolled_back")
+        )
+    )
+    if list_events(cut_off, "metadata_rolled_back"):  # It has read a lost write from its socket's buffer.
+        cut_off.restart()
+    start_nodes(cluster, others)
     product.compute_with_newcomer(3)
     assert count_most_holders(tmp_path) == 4
 

@@ -123,15 +123,17 @@ def initialize_cluster(
 @add_option("--foreground", is_flag=True, help="Run until Ctrl-C, in place of returning.")
 def start_cluster(directory: Path, foreground: bool, **fields: Any) -> None:
     """Start a local cluster, and create it if necessary."""
-    from privmm.deploy.deployment import get_profile_path
+    from privmm.deploy.deployment import Deployment, get_profile_path
     from privmm.deploy.local.background import is_cluster_running, serve_cluster, start_background_cluster
+    from privmm.deploy.local.identities import find_operator_profile
     from privmm.deploy.local.settings import LocalOptions
 
     options = LocalOptions(**fields)
     _check_local_fleet(directory, options)
 
     def report_ready() -> None:
-        print_line(f"The cluster is running. Its client profile is {get_profile_path(directory)}.")
+        path = find_operator_profile(Deployment.load(directory)) or get_profile_path(directory)
+        print_line(f"The cluster is running. Its client profile is {path}.")
 
     if is_cluster_running(directory) and not foreground:
         if options != LocalOptions():
@@ -221,12 +223,15 @@ def create_backup(client: "Client", output_directory: Path) -> None:
 @pass_target
 def restore_backup(target: Target, backup_directory: Path) -> None:
     """Load a backup into a running, empty cluster. Revocations since the backup stay in force."""
+    from privmm.deploy.fleet import restore_renewals
+
     with target.connect() as client:
         if deployment := target.find_deployment(client):
             client.revoke_certificates(deployment.list_revocations())
         summary = client.restore_backup(backup_directory)
         if deployment:
             deployment.save_policy(client.get_policy())
+            restore_renewals(deployment, client)
     print_line(f"Restored {_describe_backup(summary)}.")
 
 

@@ -19,6 +19,7 @@ from privmm.cli.options import (
     load_node_config,
 )
 from privmm.cli.output import print_line
+from privmm.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from privmm.client import Client
@@ -89,8 +90,7 @@ def retire_coordinator(target: Target, name: str, cancel: bool) -> None:
             print_line(f"{name} takes work again.")
             return
         client.retire_coordinator(name)
-        _wait_until_drained(client, name)
-        client.erase_coordinator(name)
+        _request_erasure(client, name)
         status = _wait_until_erased(client, name)
         if deployment := target.find_deployment(client):
             revoke_identities(deployment, client, "coordinator", [name])
@@ -109,11 +109,22 @@ def retire_coordinator(target: Target, name: str, cancel: bool) -> None:
         print_line(f"In the cluster directory, run `privmm credential revoke coordinator {name}`.")
 
 
+def _request_erasure(client: "Client", name: str) -> None:
+    while True:
+        _wait_until_drained(client, name)
+        try:
+            return client.erase_coordinator(name)
+        except InvalidInputError:  # A block or an upload has named the coordinator since the last status.
+            time.sleep(_DRAIN_POLL_INTERVAL_S)
+
+
 def _wait_until_erased(client: "Client", name: str) -> "RetirementStatus":
     """Give up on a coordinator that does not start, or does not finish, its erasure."""
     started_at = time.monotonic()
     while True:
         status = client.get_retirement_status(name)
+        if status.erasure_state == "requested" and not status.can_stop:  # It copies its last files.
+            started_at = time.monotonic()
         if time.monotonic() - started_at >= _ERASURE_TIMEOUTS_S.get(status.erasure_state, 0):
             return status
         time.sleep(_ERASURE_POLL_INTERVAL_S)
@@ -122,6 +133,8 @@ def _wait_until_erased(client: "Client", name: str) -> "RetirementStatus":
 def _wait_until_drained(client: "Client", name: str) -> None:
     reported_message = ""
     while not (status := client.get_retirement_status(name)).can_stop:
+        if not status.is_retiring:
+            raise click.ClickException(f"the retirement of {name} was cancelled, so it must keep running")
         if status.lacks_etcd_replacement:
             raise click.ClickException(
                 f"{name} is retiring, but must keep running: it hosts an etcd member, and fewer than three "

@@ -42,7 +42,13 @@ def create_enroll_command(role: Literal["worker", "client"]) -> click.Command:
             raise click.UsageError("one name is one identity: omit NAME to use --count")
         deployment = Deployment.load(directory)
         names = deployment.register_identities(role, [name] * count)
-        paths = deployment.enroll_nodes(role, {item: output and output / item for item in names}, **options)
+        try:
+            paths = deployment.enroll_nodes(
+                role, {item: output and output / item for item in names}, **options
+            )
+        except BaseException:
+            deployment.authority.release_names(role, names)
+            raise
         if as_json:
             print_json([{"name": item, "directory": path} for item, path in paths.items()])
         else:
@@ -123,7 +129,12 @@ def revoke_credential(target: Target, role: str, name: str) -> None:
                 f"this command runs as {name}: enroll another client with --role operator, "
                 "and set --profile to it"
             )
-        serials = revoke_identities(target.load_deployment(client), client, role, [name])
+        deployment = target.load_deployment(client)
+        if role == "coordinator" and list(deployment.settings.coordinators) == [name]:
+            raise InvalidInputError(
+                f"{name} is the only coordinator: back the cluster up, and restore it into a new one"
+            )
+        serials = revoke_identities(deployment, client, role, [name])
     print_line(f"Revoked every certificate of {name}: {', '.join(serials)}.")
 
 

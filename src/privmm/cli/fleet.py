@@ -128,11 +128,12 @@ def reconcile_workers(
         )
     with target.connect() as client:
         deployment = target.load_deployment(client)
-        plan = fleet.plan_reconciliation(deployment, client, names, grace_s)
+        plan = fleet.classify_listed_names(deployment, names)
         if not dry_run:  # Also for a list that is then refused, so that no listed worker expires.
             fleet.renew_workers(deployment, client, plan.renewed, lifetime_days * _DAY_S)
+        plan, workers = fleet.plan_revocations(deployment, client, plan, grace_s)
         if names and not allow_connected:
-            fleet.check_list_is_complete(client, plan)
+            fleet.check_list_is_complete(workers, plan)
         if not dry_run:
             fleet.revoke_identities(deployment, client, "worker", plan.revoked)
     if as_json:

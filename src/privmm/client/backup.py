@@ -8,6 +8,7 @@ chunk-files/<ID>     One copy of each chunk that they list, as a coordinator sto
 import asyncio
 import contextlib
 import gzip
+import itertools
 import os
 import secrets
 import time
@@ -32,6 +33,7 @@ from privmm.chunks.index import CHUNK_FIELDS, replace_holders
 from privmm.chunks.routing import Attempt
 from privmm.client.transport import Transport, create_path
 from privmm.errors import InvalidInputError, PrivmmError
+from privmm.metadata.access_records import ReinstatementRecord
 from privmm.metadata.backup_records import decode_entry, get_backup_types
 from privmm.metadata.records import Chunk, JobRecord, MatrixRecord, Record
 from privmm.private_files import create_private_directory, lock_file, write_private_file
@@ -171,7 +173,12 @@ async def restore_backup(transport: Transport, directory: Path) -> BackupSummary
     async def fill_cluster(hold_id: str) -> None:
         await map_concurrently(restore_chunk, list(contents.chunks.values()), _CONCURRENT_CHUNK_COUNT)
         await transport.request("PUT", path, None, RestoreRequest(hold_id))
-        for batch in _split_entries(map(encode_entry, contents.backup.entries, contents.records)):
+        # An ended exclusion that the cluster holds would keep out the backup's later one of that worker.
+        pairs = sorted(
+            zip(contents.backup.entries, contents.records, strict=True),
+            key=lambda pair: not isinstance(pair[1], ReinstatementRecord),
+        )
+        for batch in _split_entries(itertools.starmap(encode_entry, pairs)):
             await transport.request("POST", f"{path}/records", None, RestoreEntries(batch))
         await transport.request("POST", f"{path}/finish", None)
 

@@ -62,6 +62,14 @@ class ClusterOperations:
     def list_workers(self) -> list[WorkerInfo]:
         return self._connection.request("GET", create_path("workers"), list[WorkerInfo])
 
+    def _list_settled_workers(self) -> list[WorkerInfo]:
+        """Like `list_workers`, but not during a failover, in which running workers seem offline."""
+        return self._connection.run(
+            self._connection.transport.request(
+                "GET", create_path("workers"), list[WorkerInfo], query={"settled": "true"}
+            )
+        )
+
     def exclude_worker(self, name: str, reason: str = "excluded by an operator") -> None:
         path = create_path("workers", check_name("name", name), "exclude")
         self._connection.request("POST", path, None, ExcludeRequest(reason))

@@ -20,3 +20,5 @@ class Context:
     get_telemetry: Callable[[], Telemetry]
     get_streams: Callable[[], StreamDirectory | None] = lambda: None
     """Returns None unless this coordinator leads."""
+    check_witness: Callable[[], None] = lambda: None
+    """Raises ClusterUnavailableError while this coordinator may have missed a rollback of the store."""

@@ -17,7 +17,7 @@ from privmm.metadata.records import Chunk, CoordinatorRecord, ExclusionRecord, S
 from privmm.protocol.commands import Message, ShardCommand
 from privmm.protocol.connection import Connection
 from privmm.protocol.counters import Counters
-from privmm.protocol.messages import Heartbeat, Probe
+from privmm.protocol.messages import AccessReplica, Heartbeat, Probe
 from privmm.protocol.specs import JobSpec, Run, SegmentSpec
 from privmm.scheduling.fleet import Pace
 
@@ -229,6 +229,7 @@ class SchedulerHeartbeat(Message, frozen=True):
 MainMessage = (
     ClusterView
     | ViewConfirmed
+    | AccessReplica
     | SetsDeleted
     | Heartbeat
     | OperandReply
@@ -246,6 +247,7 @@ ChildMessage = (
     | Heartbeat
     | SchedulerIsolated
     | SetsReported
+    | AccessReplica
     | SchedulerReport
 )
 ShardEvent = (

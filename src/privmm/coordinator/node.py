@@ -9,11 +9,17 @@ from privmm.chunks.replication import ChunkReplicator
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.api import JOBS_KEY, create_api_application
 from privmm.coordinator.context import Context
-from privmm.coordinator.control.erasure import erase_coordinator, wait_for_erasure_request
-from privmm.coordinator.control.holders import delete_sharings_after_cold_start
+from privmm.coordinator.control.erasure import (
+    check_not_revoked,
+    erase_coordinator,
+    wait_for_erasure_request,
+    wait_for_revocation,
+)
+from privmm.coordinator.control.evacuation import Evacuator
+from privmm.coordinator.control.holders import HistoryWitness
 from privmm.coordinator.control.maintenance import run_maintenance
 from privmm.coordinator.control.membership import Membership
-from privmm.coordinator.control.policy import admit_coordinator
+from privmm.coordinator.control.policy import admit_coordinator, wait_for_founders
 from privmm.coordinator.control.revocations import restore_access_state
 from privmm.coordinator.control.supervisor import Supervisor, retry_until_available
 from privmm.coordinator.serving import serve_application
@@ -36,8 +42,11 @@ async def serve_coordinator(config: CoordinatorConfig, store: MetadataStore) -> 
         await retry_until_available(catalog.start)
         await _check_external_etcd(config, store)
         await retry_until_available(lambda: restore_access_state(config, catalog))
+        check_not_revoked(config, catalog)
         await retry_until_available(lambda: admit_coordinator(config, catalog))
-        await retry_until_available(lambda: delete_sharings_after_cold_start(config, catalog, chunks.session))
+        await wait_for_founders(config, catalog)
+        witness = HistoryWitness(config, catalog, chunks.session)
+        await retry_until_available(witness.confirm_history)
         preserver = Preserver(chunks.store, catalog)
         await retry_until_available(preserver.load_state)
         context = Context(
@@ -47,17 +56,22 @@ async def serve_coordinator(config: CoordinatorConfig, store: MetadataStore) -> 
             chunks,
             lambda: supervisor.get_telemetry(),
             lambda: supervisor.get_streams(),
+            witness.check_contact,
         )
         supervisor: Supervisor = Supervisor(context)
+        evacuator = Evacuator(catalog, chunks)
         await run_until_stopped(
             asyncio.Event(),
             supervisor.run(),
             _serve_cluster(context, supervisor, preserver),
             _monitor_external_etcd(config, store),
-            wait_for_erasure_request(config, catalog),
+            witness.run(),
+            wait_for_erasure_request(config, catalog, evacuator),
+            wait_for_revocation(config, catalog),
         )
+        check_not_revoked(config, catalog)
         if catalog.get(ErasureRecord, config.name):
-            await retry_until_available(lambda: erase_coordinator(config, catalog))
+            await retry_until_available(lambda: erase_coordinator(config, catalog, evacuator))
             await asyncio.Event().wait()  # A service manager would restart a process that exits.
     finally:
         await catalog.close()

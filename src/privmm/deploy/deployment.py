@@ -41,6 +41,7 @@ from privmm.deploy.credentials.registry import IssuedCertificate
 from privmm.deploy.credentials.tokens import JoinToken
 from privmm.deploy.ports import LOOPBACK_HOST
 from privmm.errors import InvalidInputError
+from privmm.metadata.access_state import load_latest_policy, load_revocations
 from privmm.private_files import create_private_directory, lock_directory, write_private_file
 from privmm.protocol.certificates import is_signed_by
 from privmm.protocol.identity import (
@@ -326,6 +327,21 @@ class Deployment:
         with self.lock_settings() as settings:  # Otherwise an older list could overwrite a newer one.
             self.write_revocations(settings.coordinators)
         return serials
+
+    def load_saved_policy(self) -> Policy | None:
+        """Return the latest policy in the files of coordinators that run from this directory."""
+        return load_latest_policy(self._list_coordinator_credentials())
+
+    def find_revoked_serials(self) -> set[str]:
+        """Include those that only the coordinators know, if they run from this directory."""
+        saved = (item for path in self._list_coordinator_credentials() for item in load_revocations(path))
+        return {item.serial for item in (*saved, *self.list_revocations())}
+
+    def _list_coordinator_credentials(self) -> list[Path]:
+        return [
+            get_node_directory(self.directory, "coordinator", name) / CREDENTIAL_DIRECTORY
+            for name in self.settings.coordinators
+        ]
 
     def list_revocations(self) -> list[Revocation]:
         return revocations.list_revocations(self.list_authorities())

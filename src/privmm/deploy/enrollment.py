@@ -18,7 +18,7 @@ from privmm.config import Endpoint, WorkerConfig, save_config
 from privmm.deploy.credentials.tokens import JoinToken
 from privmm.deploy.deployment import CREDENTIAL_DIRECTORY, create_worker_config, get_config_path
 from privmm.errors import ClusterUnavailableError, InvalidInputError
-from privmm.private_files import create_private_directory, write_private_file
+from privmm.private_files import create_private_directory, synchronize_path, write_private_file
 from privmm.protocol.api import ErrorReply
 from privmm.protocol.certificates import PEM, format_expiry, generate_key, serialize_key
 from privmm.protocol.enrollment_api import JOIN_PATH, RENEWAL_PATH, CertificateReply, CertificateRequest
@@ -74,14 +74,20 @@ def join_cluster(token: JoinToken, directory: Path, addresses: Sequence[Endpoint
                 _logger.warning("join_delayed", extra={"error": (last_error := str(error))})
             time.sleep(_JOIN_RETRY_DELAY_S * random.uniform(0.5, 1.5))
     config = create_worker_config(coordinators, memory_bytes=token.memory_bytes, disk_bytes=token.disk_bytes)
-    save_config(get_config_path(directory, "worker"), config)
+    # The certificate marks a finished join, so all else must be durable before it.
+    save_config(config_path := get_config_path(directory, "worker"), config)
+    for path in (config_path, directory, directory.absolute().parent):
+        synchronize_path(path)
     write_private_file(credential_directory / CA_FILE_NAME, token.authority.public_bytes(PEM))
     write_private_file(credential_directory / CERTIFICATE_FILE_NAME, certificate.encode())
     _logger.info("worker_joined", extra={"worker": token.identity.name})
 
 
-def fetch_renewals(config: WorkerConfig) -> InvalidInputError:
-    """Install each renewal of this worker's certificate. Return the cause once that has expired."""
+def fetch_renewals(config: WorkerConfig, learned_endpoints: Sequence[Endpoint] = ()) -> InvalidInputError:
+    """Install each renewal of this worker's certificate. Return the cause once that has expired.
+
+    Another thread keeps `learned_endpoints` current.
+    """
     directory, last_error = config.credential_directory, ""
     identity = load_identity(directory)
     expires_at = identity.expires_at
@@ -89,7 +95,8 @@ def fetch_renewals(config: WorkerConfig) -> InvalidInputError:
         try:
             if remaining_s < _POLLING_PERIOD_S:
                 context = create_client_context(directory)
-                if certificate := _request_certificate(context, config.coordinators, RENEWAL_PATH, directory):
+                endpoints = list({*config.coordinators, *learned_endpoints})
+                if certificate := _request_certificate(context, endpoints, RENEWAL_PATH, directory):
                     write_private_file(directory / CERTIFICATE_FILE_NAME, certificate.encode())
                     _logger.info("certificate_renewed")
         except (ClusterUnavailableError, InvalidInputError, OSError) as error:

@@ -1,14 +1,19 @@
 """Operations that change both the registry and the running cluster. The registry always changes first."""
 
+import math
 import time
+from collections import defaultdict
 from collections.abc import Collection
 
 import msgspec
+from msgspec.structs import replace
 
 from privmm.client import Client
 from privmm.deploy.credentials.registry import IssuedCertificate
 from privmm.deploy.deployment import Deployment
 from privmm.errors import InvalidInputError
+from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
+from privmm.protocol.operations_api import WorkerInfo
 
 _MAX_UNLISTED_FRACTION = 0.1
 """Of the connected workers. A few may be unlisted because they are shutting down, or were stolen."""
@@ -39,46 +44,82 @@ def renew_workers(deployment: Deployment, client: Client, names: Collection[str]
     client.renew_workers(list(names), lifetime_s)
 
 
-def plan_reconciliation(
-    deployment: Deployment, client: Client, listed_names: Collection[str], grace_s: float
-) -> Reconciliation:
-    now, states = time.time(), {worker.name: worker.state for worker in client.list_workers()}
+def restore_renewals(deployment: Deployment, client: Client) -> None:
+    """Repeat the renewals that the registry records, since a backup holds none.
+
+    For an enrolled worker that was never renewed, this permits nothing beyond its own certificate.
+    """
+    names_by_expiry = defaultdict[float, list[str]](list)
+    for item in deployment.authority.list_certificates():
+        initial_expiry = item.token_expires_at + WORKER_LIFETIME_S if item.token_expires_at else 0
+        if item.role == "worker" and not item.is_revoked and item.expires_at > initial_expiry:
+            names_by_expiry[item.expires_at].append(item.name)
+    for expires_at, names in names_by_expiry.items():
+        if 0 < (lifetime_s := expires_at - time.time()) <= MAX_RENEWAL_S:
+            client.renew_workers(names, lifetime_s)
+
+
+def classify_listed_names(deployment: Deployment, listed_names: Collection[str]) -> Reconciliation:
+    """Return the part of a plan that needs no worker's state. It revokes nothing."""
     workers = [item for item in deployment.authority.list_certificates() if item.role == "worker"]
     if listed_names and not any(item.name in listed_names for item in workers):
         raise InvalidInputError(
             f"none of the {len(listed_names)} listed names, such as {min(listed_names)!r}, is a worker of "
             "this cluster: list the names that were given to `privmm worker token` or `enroll`"
         )
-    newest_certificates = {item.name: item for item in workers if not item.is_revoked}
-    joined_at = {
-        item.subject: item.recorded_at for item in client.list_audit_events() if item.action == "join"
-    }
-
-    def is_newcomer(item: IssuedCertificate) -> bool:
-        has_unused_token = now < (item.token_expires_at or 0) and joined_at.get(item.name, 0) < item.issued_at
-        is_recent = now < max(item.issued_at, joined_at.get(item.name, 0)) + grace_s
-        return has_unused_token or (is_recent and states.get(item.name) != "offline")
-
-    valid_names = {item.name for item in workers if not item.is_revoked and item.expires_at > now}
-    unlisted_names = set(newest_certificates).difference(listed_names)
-    pending_names = {name for name in unlisted_names if is_newcomer(newest_certificates[name])}
+    valid_names = {item.name for item in workers if not item.is_revoked and item.expires_at > time.time()}
     return Reconciliation(
         renewed=sorted(valid_names.intersection(listed_names)),
-        revoked=sorted(unlisted_names - pending_names),
-        pending=sorted(pending_names),
+        revoked=[],
+        pending=[],
         unusable=sorted(set(listed_names) - valid_names),
     )
 
 
-def check_list_is_complete(client: Client, plan: Reconciliation) -> None:
-    """A reclaimed machine is offline, so a list that omits many connected workers is truncated or old."""
+def plan_revocations(
+    deployment: Deployment, client: Client, plan: Reconciliation, grace_s: float
+) -> tuple[Reconciliation, list[WorkerInfo]]:
+    """Add the unlisted workers to `plan`. Also return the states on which that rests."""
+    unlisted = {
+        item.name: item
+        for item in deployment.authority.list_certificates()
+        if item.role == "worker" and not item.is_revoked
+    }
+    for name in plan.renewed + plan.unusable:
+        unlisted.pop(name, None)
     workers = client.list_workers()
+    if any(worker.state == "offline" and worker.name in unlisted for worker in workers):
+        workers = client._list_settled_workers()
+    # If no worker is connected, the leader may be the one that is cut off.
+    has_active_worker = any(worker.state == "active" for worker in workers)
+    offline_serials = {worker.serial for worker in workers if worker.state == "offline" and has_active_worker}
+    joined_at = {
+        item.subject: item.recorded_at for item in client.list_audit_events() if item.action == "join"
+    }
+    now = time.time()
+
+    def is_newcomer(item: IssuedCertificate) -> bool:
+        last_join_at = joined_at.get(item.name, -math.inf)
+        has_unused_token = now < (item.token_expires_at or 0) and last_join_at < item.issued_at
+        # A registry of build 21fe8c3 has no time of issue, but the default lifetime implies one.
+        issued_at = item.issued_at or item.expires_at - WORKER_LIFETIME_S
+        is_recent = now < max(issued_at if item.issued_at or issued_at < now else 0, last_join_at) + grace_s
+        return has_unused_token or (is_recent and item.serial not in offline_serials)
+
+    pending_names = {name for name, item in unlisted.items() if is_newcomer(item)}
+    revoked_names = unlisted.keys() - pending_names
+    return replace(plan, revoked=sorted(revoked_names), pending=sorted(pending_names)), workers
+
+
+def check_list_is_complete(workers: Collection[WorkerInfo], plan: Reconciliation) -> None:
+    """A reclaimed machine is offline, so a list that omits many connected workers is truncated or old."""
     active_names = {worker.name for worker in workers if worker.state == "active"}
-    omitted_names = active_names.intersection(plan.revoked + plan.pending)
+    unlisted_names = {*plan.revoked, *plan.pending}
+    omitted_names = active_names & unlisted_names
     if len(omitted_names) > max(1, _MAX_UNLISTED_FRACTION * len(active_names)):
         cause = f"it omits {len(omitted_names)} of {len(active_names)} connected workers"
-    elif not active_names and sum(worker.name in plan.revoked for worker in workers) > 1:
-        cause = "no worker is connected to compare it with, as during a failover"
+    elif not active_names and sum(worker.name in unlisted_names for worker in workers) > 1:
+        cause = "no worker is connected to compare it with"
     else:
         return
     raise InvalidInputError(

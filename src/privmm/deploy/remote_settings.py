@@ -21,6 +21,11 @@ def create_remote_settings(
     """`fields` are further fields of ClusterSettings."""
     if not all(url.startswith("https://") for url in etcd_urls):
         raise InvalidInputError("each --etcd-url must start with https://, because etcd stores mask keys")
+    if etcd_urls and len(endpoints) < 2:
+        raise InvalidInputError(
+            "with --etcd-url, each chunk has two copies: give --address for at least two coordinators, "
+            "or omit --etcd-url for one coordinator with SQLite"
+        )
     coordinators = {f"coordinator-{index}": endpoint for index, endpoint in enumerate(endpoints)}
     settings = ClusterSettings(
         coordinators=coordinators,

@@ -14,6 +14,7 @@ from privmm.errors import InvalidInputError
 from privmm.machine import raise_file_limit
 from privmm.private_files import lock_directory
 from privmm.protocol.identity import create_client_context
+from privmm.protocol.messages import Peers
 from privmm.runtime import configure_logging
 
 
@@ -47,15 +48,21 @@ def run_worker(config: WorkerConfig) -> None:
     create_client_context(config.credential_directory)  # Reports an expired or unreadable credential.
     expiry: concurrent.futures.Future[InvalidInputError] = concurrent.futures.Future()
 
+    learned_endpoints: list[Endpoint] = []
+
+    def learn_endpoints(peers: Peers) -> None:
+        if peers.api_addresses:
+            learned_endpoints[:] = [Endpoint(*address) for address in peers.api_addresses]
+
     def stop_at_expiry() -> None:
-        expiry.set_result(fetch_renewals(config))
+        expiry.set_result(fetch_renewals(config, learned_endpoints))
         os.kill(os.getpid(), signal.SIGTERM)
 
     configure_logging()
     raise_file_limit()
     threading.Thread(target=stop_at_expiry, name="privmm-renewal", daemon=True).start()
     try:
-        node.run_worker(config)
+        node.run_worker(config, learn_endpoints)
     finally:
         if expiry.done():
             raise expiry.result()

@@ -18,6 +18,13 @@ class PolicyRecord(Record, frozen=True, kw_only=True):
     """Coordinators that predate this record. The first start of each may make `policy` stricter."""
     changed_at: float = 0.0
     """When an operator last changed `policy`. It grows with every change."""
+    combined_at: float = 0.0
+    """When `policy` was last taken from a configuration or a backup, whose age may be unknown. A change
+    from before then can only make it stricter."""
+
+    @property
+    def dated_at(self) -> float:
+        return max(self.changed_at, self.combined_at)
 
 
 class AdmissionRecord(Record, frozen=True, kw_only=True):

@@ -1,10 +1,11 @@
-"""Revocations, exclusions and the policy, in files beside a coordinator's certificate.
+"""Revocations, exclusions, used tokens and the policy, in files beside a coordinator's certificate.
 
 A data directory can be emptied or replaced by an old copy, and the metadata store with it. These files
 outlast that, and a coordinator writes them back to the store before it serves.
 """
 
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
 
@@ -12,7 +13,7 @@ import msgspec
 
 from privmm.config import Policy
 from privmm.errors import InvalidInputError
-from privmm.metadata.access_records import PolicyRecord
+from privmm.metadata.access_records import JoinRecord, PolicyRecord
 from privmm.metadata.records import ExclusionRecord
 from privmm.private_files import write_private_file
 from privmm.protocol.operations_api import Revocation
@@ -29,6 +30,8 @@ class AccessState(msgspec.Struct, frozen=True, kw_only=True):
     exclusions: list[ExclusionRecord] = []
     reinstatements: list[str] = []
     """The names of the ReinstatementRecords."""
+    joins: dict[str, JoinRecord] = {}
+    """The used tokens that have not expired, by serial."""
     policy_record: PolicyRecord | None = None
     admitted_policy: Policy | None = None
 
@@ -47,6 +50,13 @@ def load_access_state(path: Path) -> AccessState:
 
 def save_access_state(path: Path, state: AccessState) -> None:
     write_private_file(path, msgspec.json.encode(state))
+
+
+def load_latest_policy(credential_directories: Iterable[Path]) -> Policy | None:
+    """Return the policy that these coordinators last saved, or None if none has run."""
+    states = (load_access_state(directory / COORDINATOR_FILE_NAME) for directory in credential_directories)
+    records = [state.policy_record for state in states if state.policy_record]
+    return max(records, key=lambda record: record.dated_at).policy if records else None
 
 
 def load_revocations(credential_directory: Path) -> list[Revocation]:

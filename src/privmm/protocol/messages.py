@@ -10,7 +10,7 @@ import msgspec
 from privmm.protocol.commands import Message, WorkerCommand
 from privmm.protocol.specs import Rate, ShareSpec, WorkerStatus
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 STATUS_INTERVAL_S = 3.0
 IDLE_STATUS_INTERVAL_S = 5.0
 MAX_SHARE_COUNT = 4096
@@ -18,6 +18,7 @@ MAX_SHARE_COUNT = 4096
 MIN_GRANTED_BYTES = 1 << 18
 """A smaller piece is sent without an Offer."""
 LINK_PROBE_BYTES = 1 << 15
+MAX_ACCESS_REPLICA_BYTES = 1 << 17
 ECHO_FILLER = memoryview(bytes(1 << 18))
 
 Address = tuple[str, int]
@@ -45,6 +46,12 @@ class Refusal(Message, frozen=True):
 
 
 # On the control connection.
+
+
+class AccessReplica(Message, frozen=True):
+    """The coordinators' encrypted access state. A worker returns the last one before each Register."""
+
+    data: Annotated[bytes, msgspec.Meta(max_length=MAX_ACCESS_REPLICA_BYTES)]
 
 
 class Register(Message, frozen=True):
@@ -98,6 +105,8 @@ class Peers(Message, frozen=True):
     epoch: int
     scheduler: Address | None
     shards: list[Address]
+    api_addresses: list[Address] = msgspec.field(default_factory=list)
+    """Of the registered coordinators, which renew the worker's certificate."""
 
 
 class LinkProbe(Message, frozen=True):
@@ -133,6 +142,8 @@ class Piece(Message, frozen=True):
     cell_id: int
 
 
-ControlReport = Hello | Heartbeat | Register | StatusReport | ShareHeld | ShareLost | PieceHeld | Release
+ControlReport = (
+    Hello | Heartbeat | AccessReplica | Register | StatusReport | ShareHeld | ShareLost | PieceHeld | Release
+)
 DataReport = Hello | Heartbeat | LinkProbe | Echo | Offer | Piece
-CoordinatorMessage = WorkerCommand | Refusal | Probe | Peers | LinkProbe | Echo | Tile | Grant
+CoordinatorMessage = WorkerCommand | AccessReplica | Refusal | Probe | Peers | LinkProbe | Echo | Tile | Grant

@@ -94,6 +94,13 @@ class WorkerInfo(Reply, frozen=True, kw_only=True):
     """Whether it takes tasks. An active worker does not while it shuts down, or cannot reach a shard."""
     certificate_expires_at: float | None = None
     """Known while the worker is connected."""
+    serial: str = ""
+    """Of the certificate with which it last connected."""
+
+
+class WorkerQuery(Request, frozen=True):
+    settled: bool = False
+    """Answer 503 while "offline" may only mean that no leader answers, or that the worker is reconnecting."""
 
 
 class UploadInfo(Reply, frozen=True, kw_only=True):
@@ -154,6 +161,8 @@ class RetirementStatus(Reply, frozen=True, kw_only=True):
     """What the cluster still needs a retiring coordinator for."""
 
     can_stop: bool
+    is_retiring: bool = True
+    """False before a retirement, and after its cancellation."""
     chunk_count: int
     is_etcd_member: bool
     lacks_etcd_replacement: bool

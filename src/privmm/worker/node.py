@@ -6,6 +6,7 @@ import logging
 import threading
 import time
 import timeit
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -53,6 +54,8 @@ class Worker:
         self._is_draining = self._has_probed_link = False
         self._is_refused = asyncio.Event()
         self._refusal = ""
+        self._access_replica: messages.AccessReplica | None = None
+        self.on_peers: Callable[[messages.Peers], None] = lambda _: None
 
     async def run(self, stop: asyncio.Event) -> None:
         self._state.record_speed_probe(self.measure_speed())
@@ -134,6 +137,8 @@ class Worker:
     def add_connection(self, connection: CoordinatorConnection) -> None:
         self.connector.add_connection(connection)
         if connection.is_control:
+            if self._access_replica:
+                connection.send_message(self._access_replica)
             self._state.register()
         elif not self._has_probed_link:
             self._has_probed_link = True
@@ -158,6 +163,9 @@ class Worker:
                 self._state.receive_grant(cell_id)
             case messages.Peers():
                 self.connector.update_peers(connection, message)
+                self.on_peers(message)
+            case messages.AccessReplica():
+                self._access_replica = message
             case messages.Probe(shard):
                 for peer in filter(None, (connection, self.connector.shards.get(shard or ""))):
                     peer.send_message(messages.Heartbeat())
@@ -184,8 +192,14 @@ class Worker:
             self._state.report_status()
 
 
-def run_worker(config: WorkerConfig) -> None:
+def run_worker(config: WorkerConfig, on_peers: Callable[[messages.Peers], None] = lambda _: None) -> None:
     """Serve until SIGTERM, then finish the assigned tasks and return."""
+
+    async def serve(stop: asyncio.Event) -> None:
+        worker = Worker(config)
+        worker.on_peers = on_peers
+        await worker.run(stop)
+
     configure_logging()
     compile_kernels()
-    run_service(lambda stop: Worker(config).run(stop))
+    run_service(serve)

@@ -7,10 +7,11 @@ import msgspec
 
 from privmm.coordinator.api.matrices import list_visible_matrices
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
-from privmm.coordinator.control.exclusions import add_exclusion, append_audit_record
-from privmm.coordinator.control.policy import combine_policies, describe_changes
+from privmm.coordinator.control.exclusions import append_audit_record
+from privmm.coordinator.control.policy import combine_policies, store_policy_record
+from privmm.coordinator.control.revocations import store_exclusions
 from privmm.errors import InvalidInputError
-from privmm.metadata.access_records import POLICY_NAME, PolicyRecord
+from privmm.metadata.access_records import POLICY_NAME, PolicyRecord, ReinstatementRecord
 from privmm.metadata.backup_records import (
     RESTORE_NAME,
     HoldRecord,
@@ -19,7 +20,7 @@ from privmm.metadata.backup_records import (
     get_backup_types,
     is_restoring,
 )
-from privmm.metadata.records import ExclusionRecord, JobRecord
+from privmm.metadata.records import ExclusionRecord, JobRecord, WorkerRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.operations_api import HOLD_LIFETIME_S, BackupEntry, RestoreEntries, RestoreRequest
 
@@ -127,25 +128,31 @@ async def restore_records(call: Call, backup_id: str, body: RestoreEntries) -> N
         for (_, name), record in records.items():
             if isinstance(record, PolicyRecord):
                 _merge_policy(transaction, record, call.actor)
-            elif isinstance(record, ExclusionRecord):
-                add_exclusion(transaction, record)
-            else:  # Also over an equal record: the new revision stops a deletion that is in flight.
+            elif isinstance(record, WorkerRecord):
+                if transaction.get(WorkerRecord, name) is None:  # The backup's may be of another authority.
+                    transaction.put(name, record)
+            elif not isinstance(record, ExclusionRecord | ReinstatementRecord):
+                # Also over an equal record: the new revision stops a deletion that is in flight.
                 transaction.put(name, record)
 
     await run_transaction(call.api.catalog, build)
+    await store_exclusions(
+        call.api.catalog,
+        [record for record in records.values() if isinstance(record, ExclusionRecord)],
+        [name for (_, name), record in records.items() if isinstance(record, ReinstatementRecord)],
+    )
 
 
 def _merge_policy(transaction: Transaction, restored: PolicyRecord, actor: str) -> None:
     stored = transaction.get(PolicyRecord, POLICY_NAME)
     if stored is None:
         raise InvalidInputError("the metadata store holds no policy: restart this coordinator")
-    if (policy := combine_policies(stored.policy, restored.policy)) != stored.policy:
-        transaction.put(
-            POLICY_NAME, PolicyRecord(policy=policy, changed_at=max(time.time(), stored.changed_at + 1))
-        )
-        append_audit_record(
-            transaction, "set_policy", POLICY_NAME, actor, describe_changes(stored.policy, policy)
-        )
+    record = PolicyRecord(
+        policy=combine_policies(stored.policy, restored.policy),
+        changed_at=max(stored.changed_at, restored.changed_at),
+        combined_at=max(time.time(), stored.combined_at),
+    )
+    store_policy_record(transaction, record, actor)
 
 
 @routes.add("POST", "/v1/restores/{backup_id}/finish")

@@ -77,9 +77,9 @@ async def join_worker(call: Call, body: CertificateRequest) -> CertificateReply:
             )
         return record
 
-    return signing.create_reply(
-        (await run_transaction(call.api.catalog, build)).joined_at + WORKER_LIFETIME_S
-    )
+    join = await run_transaction(call.api.catalog, build)
+    await call.api.access_state.save_state()  # The token stays used after the loss of the metadata store.
+    return signing.create_reply(join.joined_at + WORKER_LIFETIME_S)
 
 
 @routes.add("POST", RENEWAL_PATH, role="worker")

@@ -217,7 +217,7 @@ def find_committed_matrix(call: Call) -> MatrixRecord | None:
     return find_matrix(Transaction(catalog), request.matrix_id) if request else None
 
 
-@routes.add("POST", COPIES_PATH)
+@routes.add("POST", COPIES_PATH, role="coordinator")
 async def list_copies(call: Call, body: CopyQuery) -> dict[str, int]:
     """Report the sizes of chunk files on this coordinator's own disk. Coordinators call it."""
     return await list_local_copies(call.api.context.chunks.store, body)

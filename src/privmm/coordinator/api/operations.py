@@ -14,6 +14,9 @@ from privmm.coordinator.api.monitoring.cluster_status import (
 )
 from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteTable, project_record
 from privmm.coordinator.control import exclusions
+from privmm.coordinator.reports import NodeReport
+from privmm.errors import ClusterUnavailableError
+from privmm.metadata.access_records import get_exclusion_id
 from privmm.metadata.audit_records import DataAuditRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
@@ -32,9 +35,12 @@ from privmm.protocol.operations_api import (
     ReinstateRequest,
     UploadInfo,
     WorkerInfo,
+    WorkerQuery,
 )
 
-_FORGET_BATCH_SIZE = 60
+RECONNECTION_PERIOD_S = 10.0
+"""From the start of an epoch until every running worker has reached its leader. Workers retry within 3 s."""
+_FORGET_BATCH_SIZE = 40
 
 routes = RouteTable()
 
@@ -44,6 +50,16 @@ async def _require_worker(api: ApiState, name: str) -> WorkerInfo:
         if worker.name == name:
             return worker
     raise NotFoundError(f"no worker named {name!r} has connected: use a name from the worker list")
+
+
+def _require_settled_fleet(api: ApiState, reports: list[NodeReport]) -> None:
+    """Raise unless a worker that the reports lack is known to be offline."""
+    if not any(report.coordinator.is_leader for report in reports):
+        raise ClusterUnavailableError("no leader answers, so the workers' states are unknown")
+    if time.monotonic() < api.context.membership.epoch_observed_at + RECONNECTION_PERIOD_S:
+        raise ClusterUnavailableError(
+            f"the leader has changed in the last {RECONNECTION_PERIOD_S:g} s, so workers may be reconnecting"
+        )
 
 
 def get_audit_events(catalog: Catalog, record_type: type[Record], max_count: int = 0) -> list[AuditEvent]:
@@ -66,9 +82,12 @@ async def list_coordinators(call: Call) -> list[CoordinatorRecord]:
 
 
 @routes.add("GET", "/v1/workers", role="analyst")
-async def list_workers(call: Call) -> list[WorkerInfo]:
+async def list_workers(call: Call, query: WorkerQuery) -> list[WorkerInfo]:
     """List the workers that are connected, excluded or were seen in the last 7 days."""
-    workers = describe_workers(call.api.catalog, await read_reports(call.api))
+    reports = await read_reports(call.api)
+    if query.settled:
+        _require_settled_fleet(call.api, reports)
+    workers = describe_workers(call.api.catalog, reports)
     await call.api.access_state.save_state()  # A listed exclusion survives the loss of the metadata store.
     return workers
 
@@ -116,13 +135,15 @@ async def forget_workers(call: Call, body: ForgetRequest) -> list[str]:
         elif body.names is not None:
             remedy = "stop it" if state == "active" else "revoke it"
             raise ConflictError(f"worker {name!r} is {state}: {remedy} before you forget it")
+    if any(workers[name].state == "offline" for name in names):
+        _require_settled_fleet(call.api, reports)
 
     def build(batch: list[str], transaction: Transaction) -> None:
         for name in batch:
             if transaction.get(WorkerRecord, name):
                 transaction.delete(WorkerRecord, name)
-            if name in revoked_names and transaction.get(ExclusionRecord, name):
-                transaction.delete(ExclusionRecord, name)
+            if name in revoked_names and (exclusion := transaction.get(ExclusionRecord, name)):
+                exclusions.add_reinstatement(transaction, get_exclusion_id(exclusion))
         if transaction.writes:
             subject = f"{len(batch)} workers"
             exclusions.append_audit_record(transaction, "forget", subject, call.actor, ", ".join(batch))

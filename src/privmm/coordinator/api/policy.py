@@ -6,9 +6,8 @@ import msgspec
 
 from privmm.config import Policy
 from privmm.coordinator.api.routing import Call, RouteTable
-from privmm.coordinator.control.exclusions import append_audit_record
-from privmm.coordinator.control.holders import delete_sharings
-from privmm.coordinator.control.policy import combine_policies, describe_changes
+from privmm.coordinator.control.holders import WITNESS_PATH, delete_sharings
+from privmm.coordinator.control.policy import combine_policies, describe_changes, store_policy_record
 from privmm.metadata import access_records
 from privmm.metadata.access_records import POLICY_NAME, PolicyRecord, is_below_policy
 from privmm.metadata.transactions import ConflictError, Transaction
@@ -22,6 +21,13 @@ async def get_policy(call: Call) -> Policy:
     """Return the collusion threshold, the entropy device and the holder ratio."""
     await call.api.catalog.synchronize()
     return access_records.get_policy(call.api.catalog)
+
+
+@routes.add("GET", WITNESS_PATH)
+async def confirm_history(call: Call) -> None:
+    """Succeed if this coordinator would have noticed a rollback of the store. Coordinators call it."""
+    await call.api.catalog.synchronize()
+    call.api.context.check_witness()
 
 
 @routes.add("PATCH", "/v1/policy")
@@ -44,11 +50,8 @@ async def set_policy(call: Call, body: PolicyChange) -> Policy:
                 "confirm it with allow_weaker (--allow-weaker)"
             )
         if new != old:
-            changed_at = max(time.time(), stored.changed_at + 1 if stored else 0)
-            transaction.put(POLICY_NAME, PolicyRecord(policy=new, changed_at=changed_at))
-            append_audit_record(
-                transaction, "set_policy", POLICY_NAME, call.actor, describe_changes(old, new)
-            )
+            changed_at = max(time.time(), stored.dated_at + 1 if stored else 0)
+            store_policy_record(transaction, PolicyRecord(policy=new, changed_at=changed_at), call.actor)
         return new
 
     policy = await call.commit(build)

@@ -43,8 +43,10 @@ async def get_retirement_status(call: Call, name: str) -> RetirementStatus:
     )
     is_member = name in voter_names or lacks_replacement
     erasure = call.api.catalog.get(ErasureRecord, name)
+    is_evacuating = erasure == ErasureRecord() and call.api.catalog.get(CoordinatorRecord, name) is not None
     return RetirementStatus(
-        can_stop=not (chunk_count or is_busy or is_member),
+        can_stop=not (chunk_count or is_busy or is_member or is_evacuating),
+        is_retiring=name in retired_names,
         chunk_count=chunk_count,
         is_etcd_member=is_member,
         lacks_etcd_replacement=lacks_replacement,

@@ -1,13 +1,18 @@
-"""The last step of a retirement: the drained coordinator deletes its data and keys, and revokes itself."""
+"""The end of a coordinator: its revocation, or the erasure of its data and keys once it is drained."""
 
 import asyncio
 import logging
 import shutil
+from collections.abc import Awaitable, Callable, Iterable
 
 from privmm.config import CoordinatorConfig
+from privmm.coordinator.control.evacuation import Evacuator
 from privmm.coordinator.control.revocations import add_revocations
+from privmm.coordinator.control.supervisor import retry_until_available
+from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import ErasureRecord
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import RevocationRecord
 from privmm.metadata.transactions import Transaction, run_transaction
 from privmm.protocol.identity import ISSUER_KEY_FILE_NAME, KEY_FILE_NAME, load_certificate
 from privmm.protocol.operations_api import Revocation
@@ -16,11 +21,47 @@ _DATA_DIRECTORY_NAMES = ("chunks", "etcd")
 _logger = logging.getLogger(__name__)
 
 
-async def wait_for_erasure_request(config: CoordinatorConfig, catalog: Catalog) -> None:
+async def wait_for_erasure_request(config: CoordinatorConfig, catalog: Catalog, evacuator: Evacuator) -> None:
+    """Return once the erasure is requested, and the shards and services may stop."""
     await catalog.wait_until(lambda: catalog.get(ErasureRecord, config.name), None)
+    await _evacuate(config, catalog, evacuator.finish_drain)
 
 
-async def erase_coordinator(config: CoordinatorConfig, catalog: Catalog) -> None:
+async def _evacuate(config: CoordinatorConfig, catalog: Catalog, step: Callable[[], Awaitable[None]]) -> None:
+    """Retry `step` until it succeeds. A disk that cannot be read has nothing to give."""
+
+    async def run_step() -> None:
+        # Peers refuse a revoked coordinator. The operator was then told to erase its disk.
+        if not _is_any_revoked(_list_own_certificates(config), catalog):
+            await step()
+
+    try:
+        await retry_until_available(run_step, "evacuation_delayed")
+    except OSError as error:
+        _logger.error("evacuation_failed", extra={"error": str(error)})
+
+
+async def wait_for_revocation(config: CoordinatorConfig, catalog: Catalog) -> None:
+    """Return once a certificate of this coordinator is revoked. A sole one has no cluster to leave."""
+    revocations = _list_own_certificates(config) if config.etcd else []
+    await catalog.wait_until(lambda: _is_any_revoked(revocations, catalog), None)
+
+
+def check_not_revoked(config: CoordinatorConfig, catalog: Catalog) -> None:
+    """An erasure goes first, because it deletes the plaintext and revokes the certificates itself."""
+    is_exempt = config.etcd is None or catalog.get(ErasureRecord, config.name)
+    if not is_exempt and _is_any_revoked(_list_own_certificates(config), catalog):
+        raise InvalidInputError(
+            f"the certificate of {config.name} is revoked, so it serves no more: run "
+            f"`privmm coordinator retire {config.name}`, and erase this machine's disk"
+        )
+
+
+def _is_any_revoked(revocations: Iterable[Revocation], catalog: Catalog) -> bool:
+    return any(catalog.get(RevocationRecord, item.serial) for item in revocations)
+
+
+async def erase_coordinator(config: CoordinatorConfig, catalog: Catalog, evacuator: Evacuator) -> None:
     """Call this once the shards and services have stopped."""
     revocations = _list_own_certificates(config)
 
@@ -34,6 +75,7 @@ async def erase_coordinator(config: CoordinatorConfig, catalog: Catalog) -> None
         await run_transaction(catalog, build)
 
     await store_record(ErasureRecord(state="started"))
+    await _evacuate(config, catalog, evacuator.copy_files)
     try:
         await asyncio.to_thread(_delete_files, config)
     except OSError as error:

@@ -25,7 +25,7 @@ def append_audit_record(
 
 def add_exclusion(transaction: Transaction, record: ExclusionRecord) -> bool:
     """Store `record`, unless its worker is excluded or an operator has ended it. Return whether it is new."""
-    is_ended = transaction.catalog.get(ReinstatementRecord, get_exclusion_id(record)) is not None
+    is_ended = transaction.get(ReinstatementRecord, get_exclusion_id(record)) is not None
     if is_ended or transaction.get(ExclusionRecord, record.worker_name):
         return False
     transaction.put(record.worker_name, record)

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import logging
+import math
+import time
 from collections.abc import Callable, Collection
 
 import aiohttp
@@ -11,11 +13,15 @@ from yarl import URL
 
 from privmm.config import CoordinatorConfig, Endpoint
 from privmm.coordinator.messages import HOLDER_ID_BYTES, split_holder_ids
+from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import CoordinatorRecord, SharingSetRecord
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import Transaction, run_transaction
 
+MAX_CONTACT_GAP_S = 10.0
+"""A snapshot of etcd, a sharing's new holder and the snapshot's restore take longer than this."""
+WITNESS_PATH = "/v1/witness"
 _PEER_TIMEOUT_S = 5.0
 _logger = logging.getLogger(__name__)
 
@@ -53,28 +59,53 @@ async def delete_sharings(catalog: Catalog, is_selected: Callable[[SharingSetRec
         )
 
 
-async def delete_sharings_after_cold_start(
-    config: CoordinatorConfig, catalog: Catalog, session: aiohttp.ClientSession
-) -> None:
-    """Delete all sharing sets, unless another coordinator serves from this store.
+class HistoryWitness:
+    """Deletes all sharing sets if the store may have gone back unnoticed, since an old copy lacks holders.
 
-    Only a running coordinator can notice that the store was replaced by an old copy, which lacks holders.
-    Hosted etcd needs no such test: it can go back only in a recovery, which deletes the sets itself.
+    A coordinator notices the loss only of writes that it has seen. So after its start, and after a gap in its
+    contact with an external etcd, it needs a peer that has had no such gap. Hosted etcd needs no witness: it
+    can go back only in a recovery, which deletes the sets itself.
     """
 
-    async def is_serving(endpoint: Endpoint) -> bool:
-        """The peer answers this route after a linearizable read, which checks the store's history."""
-        url = URL.build(scheme="https", host=endpoint.host, port=endpoint.port, path="/v1/policy")
+    def __init__(self, config: CoordinatorConfig, catalog: Catalog, session: aiohttp.ClientSession) -> None:
+        self._config, self._catalog, self._session = config, catalog, session
+        self._is_external = config.etcd is not None and not config.etcd.members
+        self._confirmed_at = -math.inf
+        """The start of the last linearizable read, which checks the store's history."""
+
+    def check_contact(self) -> None:
+        if self._is_external and self._has_gap():
+            raise ClusterUnavailableError(
+                f"{self._config.name} has had no contact with etcd for over {MAX_CONTACT_GAP_S:g} s"
+            )
+
+    async def run(self) -> None:
+        while self._is_external:
+            await asyncio.sleep(MAX_CONTACT_GAP_S / 10)
+            with contextlib.suppress(ClusterUnavailableError):
+                await self.confirm_history()
+        await asyncio.Event().wait()
+
+    async def confirm_history(self) -> None:
+        if self._config.etcd is not None and not self._is_external:
+            return
+        started_at = time.monotonic()
+        await self._catalog.synchronize()
+        set_ids = set(self._catalog.get_all(SharingSetRecord)) if self._has_gap() else set()
+        if set_ids:
+            peers = self._catalog.get_all(CoordinatorRecord).values()
+            answers = [self._ask_peer(peer.endpoint) for peer in peers if peer.name != self._config.name]
+            if not any(await asyncio.gather(*answers)):
+                await delete_sharings(self._catalog, lambda record: record.id in set_ids)
+                _logger.info("sharings_deleted", extra={"set_count": len(set_ids)})
+        self._confirmed_at = started_at
+
+    def _has_gap(self) -> bool:
+        return time.monotonic() > self._confirmed_at + MAX_CONTACT_GAP_S
+
+    async def _ask_peer(self, endpoint: Endpoint) -> bool:
+        url = URL.build(scheme="https", host=endpoint.host, port=endpoint.port, path=WITNESS_PATH)
         with contextlib.suppress(aiohttp.ClientError, OSError):
-            async with asyncio.timeout(_PEER_TIMEOUT_S), session.get(url) as response:
+            async with asyncio.timeout(_PEER_TIMEOUT_S), self._session.get(url) as response:
                 return response.ok
         return False
-
-    set_ids = set(catalog.get_all(SharingSetRecord))
-    if not set_ids or (config.etcd is not None and config.etcd.members):
-        return
-    for peer in list(catalog.get_all(CoordinatorRecord).values()):
-        if peer.name != config.name and await is_serving(peer.endpoint):
-            return
-    await delete_sharings(catalog, lambda record: record.id in set_ids)
-    _logger.info("sharings_deleted", extra={"set_count": len(set_ids)})

@@ -8,9 +8,9 @@ from collections.abc import Callable, Mapping
 
 from privmm.config import CoordinatorConfig, Endpoint
 from privmm.errors import ClusterUnavailableError
-from privmm.metadata.backup_records import is_restoring
+from privmm.metadata.backup_records import RestoreRecord, is_restoring
 from privmm.metadata.catalog import Catalog, RecordKey
-from privmm.metadata.records import CoordinatorRecord, RetirementRecord
+from privmm.metadata.records import CoordinatorRecord, Record, RetirementRecord
 
 LEASE_TTL_S = 4
 RENEWAL_INTERVAL_S = 0.5
@@ -45,6 +45,10 @@ class Membership:
         self._revision = UNREGISTERED_REVISION
         self._lease_id = 0
         self._lease_expires_at = 0.0
+        self._epoch = find_leader(catalog)[1]
+        self.epoch_observed_at = time.monotonic()
+        """When this process first saw the current epoch."""
+        catalog.subscribe(self._observe_epoch)
 
     @property
     def fence(self) -> Mapping[RecordKey, int]:
@@ -83,6 +87,11 @@ class Membership:
                 with contextlib.suppress(ClusterUnavailableError, TimeoutError):
                     async with asyncio.timeout(REVOCATION_TIMEOUT_S):
                         await self._catalog.store.revoke_lease(self._lease_id)
+
+    def _observe_epoch(self, record_type: type[Record], name: str, record: Record | None) -> None:
+        is_relevant = record_type in (CoordinatorRecord, RestoreRecord)
+        if is_relevant and (epoch := find_leader(self._catalog)[1]) != self._epoch:
+            self._epoch, self.epoch_observed_at = epoch, time.monotonic()
 
     def _build_record(self) -> CoordinatorRecord:
         return CoordinatorRecord(

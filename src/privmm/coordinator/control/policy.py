@@ -2,6 +2,7 @@
 
 import itertools
 import logging
+import time
 
 from msgspec.structs import asdict, replace
 
@@ -15,9 +16,16 @@ from privmm.metadata.access_records import (
     get_policy,
 )
 from privmm.metadata.catalog import Catalog
-from privmm.metadata.records import CoordinatorRecord, InventoryRecord, JobRecord, SharingSetRecord
+from privmm.metadata.records import (
+    CoordinatorRecord,
+    InventoryRecord,
+    JobRecord,
+    RetirementRecord,
+    SharingSetRecord,
+)
 from privmm.metadata.transactions import Transaction, run_transaction
 
+FOUNDER_TIMEOUT_S = 30.0
 _logger = logging.getLogger(__name__)
 
 
@@ -36,6 +44,49 @@ def combine_policies(first: Policy, second: Policy) -> Policy:
         entropy_device=first.entropy_device or second.entropy_device,
         max_holder_ratio=min(first.max_holder_ratio, second.max_holder_ratio),
     )
+
+
+def merge_policy_records(stored: PolicyRecord, saved: PolicyRecord) -> PolicyRecord:
+    """Return the record that is known to be later, or else the stricter value of each setting."""
+    if saved.changed_at > stored.dated_at:
+        return replace(saved, founder_names=stored.founder_names)
+    if stored.changed_at > saved.dated_at:
+        return stored
+    return replace(
+        stored,
+        policy=combine_policies(stored.policy, saved.policy),
+        changed_at=max(stored.changed_at, saved.changed_at),
+        combined_at=max(stored.combined_at, saved.combined_at),
+    )
+
+
+def store_policy_record(transaction: Transaction, record: PolicyRecord, actor: str) -> None:
+    """Store `record`, with an audit entry if it changes the stored policy."""
+    stored = transaction.get(PolicyRecord, POLICY_NAME)
+    if record != stored:
+        transaction.put(POLICY_NAME, record)
+    if stored is not None and (changes := describe_changes(stored.policy, record.policy)):
+        append_audit_record(transaction, "set_policy", POLICY_NAME, actor, changes)
+
+
+async def wait_for_founders(config: CoordinatorConfig, catalog: Catalog) -> None:
+    """Let the other hosts of etcd add their files to a new store, since one may hold a stricter policy.
+
+    All of them were running when the store was created. The timeout covers one that has crashed since.
+    """
+
+    def find_absent_names() -> list[str]:
+        record = catalog.get(PolicyRecord, POLICY_NAME)
+        return [
+            name
+            for name in (record.founder_names if record else ())
+            if config.etcd
+            and name in config.etcd.members
+            and not (catalog.get(AdmissionRecord, name) or catalog.get(RetirementRecord, name))
+        ]
+
+    if not await catalog.wait_until(lambda: not find_absent_names(), FOUNDER_TIMEOUT_S):
+        _logger.warning("founders_absent", extra={"coordinators": find_absent_names()})
 
 
 async def admit_coordinator(config: CoordinatorConfig, catalog: Catalog) -> None:
@@ -64,11 +115,7 @@ async def admit_coordinator(config: CoordinatorConfig, catalog: Catalog) -> None
                 f"in coordinator.toml, change {describe_changes(configured, record.policy)}. "
                 "To change the policy itself, run `privmm cluster set-policy`"
             )
-        if record != stored:
-            transaction.put(POLICY_NAME, record)
-        if stored is not None and record != stored:
-            changes = describe_changes(stored.policy, record.policy)
-            append_audit_record(transaction, "set_policy", POLICY_NAME, config.name, changes)
+        store_policy_record(transaction, record, config.name)
         transaction.put(config.name, AdmissionRecord(policy=configured))
 
     await run_transaction(catalog, build)
@@ -87,4 +134,5 @@ def _create_record(config: CoordinatorConfig, catalog: Catalog) -> PolicyRecord:
     return PolicyRecord(
         policy=replace(config.policy, collusion_threshold=max(mask_count, config.collusion_threshold)),
         founder_names=tuple(sorted(names.union(config.etcd.members if config.etcd else ()))),
+        combined_at=time.time(),
     )

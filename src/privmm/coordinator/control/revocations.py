@@ -12,13 +12,15 @@ from msgspec.structs import replace
 
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.control.exclusions import add_exclusion, add_reinstatement, append_audit_record
-from privmm.coordinator.control.policy import combine_policies
+from privmm.coordinator.control.policy import merge_policy_records, store_policy_record
 from privmm.metadata.access_records import (
     POLICY_NAME,
     AdmissionRecord,
+    JoinRecord,
     PolicyRecord,
     ReinstatementRecord,
     RevokedIdentityRecord,
+    get_exclusion_id,
 )
 from privmm.metadata.access_state import (
     COORDINATOR_FILE_NAME,
@@ -37,7 +39,7 @@ from privmm.runtime import wait_for_event
 _BATCH_SIZE = 40
 """A revocation takes up to three of a transaction's 128 writes."""
 _RETRY_DELAY_S = 5.0
-_SAVED_TYPES = (RevocationRecord, RevokedIdentityRecord, ExclusionRecord, ReinstatementRecord, PolicyRecord)
+SAVED_TYPES = (RevocationRecord, RevokedIdentityRecord, ExclusionRecord, ReinstatementRecord, PolicyRecord)
 _logger = logging.getLogger(__name__)
 
 ItemT = TypeVar("ItemT")
@@ -80,19 +82,62 @@ async def restore_access_state(config: CoordinatorConfig, catalog: Catalog) -> N
     """Store what this coordinator's files hold and the metadata store lacks."""
     await store_revocations(catalog, load_revocations(config.credential_directory), config.name)
     state = load_access_state(config.credential_directory / COORDINATOR_FILE_NAME)
-    await _add_in_batches(catalog, add_reinstatement, state.reinstatements)
-    await _add_in_batches(catalog, add_exclusion, state.exclusions)
+    await store_exclusions(catalog, state.exclusions, state.reinstatements)
+    await _add_in_batches(catalog, _add_join, list(state.joins.items()))
 
     def build(transaction: Transaction) -> None:
-        stored, seen = transaction.get(PolicyRecord, POLICY_NAME), state.policy_record
-        if seen and stored and seen.changed_at == stored.changed_at:  # Only founders can have changed either.
-            seen = replace(stored, policy=combine_policies(stored.policy, seen.policy))
-        if seen and seen != stored and (stored is None or seen.changed_at >= stored.changed_at):
-            transaction.put(POLICY_NAME, seen)
-        if state.admitted_policy and transaction.get(AdmissionRecord, config.name) is None:
+        stored, saved = transaction.get(PolicyRecord, POLICY_NAME), state.policy_record
+        if saved and stored:
+            store_policy_record(transaction, merge_policy_records(stored, saved), config.name)
+        elif saved:  # The other hosts of etcd may know a stricter policy only from their configurations.
+            founder_names = tuple(sorted(config.etcd.members if config.etcd else saved.founder_names))
+            transaction.put(POLICY_NAME, replace(saved, founder_names=founder_names))
+        admission = transaction.get(AdmissionRecord, config.name)
+        if saved and saved.policy == config.policy:  # A copy of a policy that was in force is no edit.
+            if admission != AdmissionRecord(policy=config.policy):
+                transaction.put(config.name, AdmissionRecord(policy=config.policy))
+        elif state.admitted_policy and admission is None:
             transaction.put(config.name, AdmissionRecord(policy=state.admitted_policy))
 
     await run_transaction(catalog, build)
+
+
+def _add_join(transaction: Transaction, item: tuple[str, JoinRecord]) -> None:
+    serial, record = item
+    if record.expires_at > time.time() and transaction.get(JoinRecord, serial) is None:
+        transaction.put(serial, record)
+
+
+async def store_exclusions(
+    catalog: Catalog, exclusions: Sequence[ExclusionRecord], reinstatements: Sequence[str]
+) -> None:
+    """The reinstatements go first: an ended exclusion would keep out a later one of its worker."""
+    await _add_in_batches(catalog, add_reinstatement, reinstatements)
+    await _add_in_batches(catalog, add_exclusion, exclusions)
+
+
+def get_access_state(catalog: Catalog) -> AccessState:
+    return AccessState(
+        revocations=list_revocations(catalog),
+        exclusions=list(catalog.get_all(ExclusionRecord).values()),
+        reinstatements=list(catalog.get_all(ReinstatementRecord)),
+        joins=dict(catalog.get_all(JoinRecord)),
+        policy_record=catalog.get(PolicyRecord, POLICY_NAME),
+    )
+
+
+def _keep_missing_entries(state: AccessState, previous: AccessState) -> AccessState:
+    """Only a lapse or a reinstatement ends an entry. One that is merely absent was lost by the store."""
+    now, reinstatements = time.time(), dict.fromkeys(previous.reinstatements + state.reinstatements)
+    revocations = [item for item in previous.revocations if not item.has_lapsed(now)] + state.revocations
+    exclusions = [item for item in previous.exclusions if get_exclusion_id(item) not in reinstatements]
+    return AccessState(
+        revocations=list({item.serial: item for item in revocations}.values()),
+        exclusions=list({item.worker_name: item for item in exclusions + state.exclusions}.values()),
+        reinstatements=list(reinstatements),
+        joins={key: join for key, join in (previous.joins | state.joins).items() if join.expires_at > now},
+        policy_record=state.policy_record or previous.policy_record,
+    )
 
 
 async def _add_in_batches(
@@ -113,6 +158,7 @@ class AccessStateWriter:
         self.error: OSError | None = None
         """That of the last write."""
         self._config, self._catalog = config, catalog
+        self._state = load_access_state(config.credential_directory / COORDINATOR_FILE_NAME)
         self._change_count, self._saved_change_count = 1, 0
         self._lock = asyncio.Lock()
         self._changed = asyncio.Event()
@@ -128,13 +174,8 @@ class AccessStateWriter:
         async with self._lock:
             if (change_count := self._change_count) == self._saved_change_count:
                 return
-            state = AccessState(
-                revocations=list_revocations(self._catalog),
-                exclusions=list(self._catalog.get_all(ExclusionRecord).values()),
-                reinstatements=list(self._catalog.get_all(ReinstatementRecord)),
-                policy_record=self._catalog.get(PolicyRecord, POLICY_NAME),
-                admitted_policy=self._config.policy,
-            )
+            self._state = _keep_missing_entries(get_access_state(self._catalog), self._state)
+            state = replace(self._state, admitted_policy=self._config.policy)
             try:
                 await asyncio.to_thread(self._write_files, state)
             except OSError as error:
@@ -153,6 +194,6 @@ class AccessStateWriter:
             save_access_state(config.credential_directory / COORDINATOR_FILE_NAME, state)
 
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
-        if record_type in _SAVED_TYPES:
+        if record_type in SAVED_TYPES or record_type is JoinRecord:
             self._change_count += 1
             self._changed.set()

@@ -5,11 +5,13 @@ import contextlib
 import functools
 import logging
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable
 
 from privmm.coordinator import messages
 from privmm.coordinator.context import Context
 from privmm.coordinator.control import job_records
+from privmm.coordinator.control.access_replicas import AccessReplicator
 from privmm.coordinator.control.children import Child
 from privmm.coordinator.control.dispatcher import Dispatcher
 from privmm.coordinator.control.exclusions import exclude_worker
@@ -19,6 +21,7 @@ from privmm.coordinator.control.streams import Streams
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError
+from privmm.metadata.access_state import AccessState
 from privmm.metadata.backup_records import RestoreRecord
 from privmm.metadata.records import (
     CoordinatorRecord,
@@ -31,7 +34,7 @@ from privmm.metadata.records import (
 from privmm.protocol.commands import Message
 from privmm.protocol.counters import sum_counters
 from privmm.protocol.identity import create_transport_context
-from privmm.protocol.messages import Heartbeat
+from privmm.protocol.messages import AccessReplica, Heartbeat
 from privmm.protocol.tls_sockets import open_tls_connection
 from privmm.runtime import run_until_stopped, wait_for_event
 
@@ -48,6 +51,9 @@ class Supervisor:
         self._shards = [Child(config, "shard", index) for index in range(config.shard_count)]
         self._reports: dict[Child, messages.ShardReport] = {}
         self._deleted_set_ids: list[str] = []
+        self._access_replicator = AccessReplicator(config, context.catalog)
+        self._delayed_reports = deque[AccessState | messages.SchedulerReport]()
+        """Empty unless a worker's replica is being merged."""
         self._tasks: set[asyncio.Task[None]] = set()
         self._epoch = self._deposed_epoch = 0
         """The epoch that this coordinator leads or 0, and the last that it has tried to end."""
@@ -92,7 +98,8 @@ class Supervisor:
         while True:
             await wait_for_event(self._has_epoch_changed, None)
             if self.dispatcher:
-                await run_until_stopped(self._has_epoch_changed, self.dispatcher.run())
+                publication = self._access_replicator.publish_replicas(self._scheduler.send_message)
+                await run_until_stopped(self._has_epoch_changed, self.dispatcher.run(), publication)
 
     async def _confirm_view(self) -> None:
         while True:
@@ -178,12 +185,32 @@ class Supervisor:
                 self._start_task(lambda: exclude_worker(catalog, exclusion))
             case messages.PlanFailed():
                 self._start_task(lambda: job_records.record_plan_failure(catalog, message))
-            case _ if (
-                isinstance(message, messages.SchedulerReport)
-                and self.dispatcher
-                and message.epoch == self._epoch
-            ):
-                self.dispatcher.receive_report(message)
+            case AccessReplica() if state := self._access_replicator.find_missing_state(message):
+                if not self._delayed_reports:
+                    self._start_task(self._process_delayed_reports)
+                self._delayed_reports.append(state)
+            case _ if isinstance(message, messages.SchedulerReport):
+                if self._delayed_reports:
+                    self._delayed_reports.append(message)
+                else:
+                    self._dispatch_report(message)
+
+    def _dispatch_report(self, report: messages.SchedulerReport) -> None:
+        if self.dispatcher and report.epoch == self._epoch:
+            self.dispatcher.receive_report(report)
+
+    async def _process_delayed_reports(self) -> None:
+        """In order, so that no plan counts a worker before the policy and exclusions of its replica apply."""
+        while self._delayed_reports:
+            if isinstance(item := self._delayed_reports[0], AccessState):
+                await self._access_replicator.merge_state(item)
+            else:
+                try:
+                    self._dispatch_report(item)
+                except Exception:  # A new epoch rebuilds the dispatcher's state.
+                    _logger.exception("dispatch_failed")
+                    self._depose_leader(self._epoch, "its dispatcher failed")
+            self._delayed_reports.popleft()
 
     async def _report_deleted_sets(self, set_ids: set[str]) -> None:
         """A worker may have been offline during their deletion."""
@@ -221,6 +248,7 @@ class Supervisor:
         if not await catalog.wait_until(lambda: catalog.get(SharingSetRecord, request.set_id), 0.05):
             await catalog.synchronize()
         if request.holder_ids:
+            self._context.check_witness()
             await add_holders(catalog, request.set_id, request.holder_ids)
         sharing_set = catalog.get(SharingSetRecord, request.set_id)
         matrix = catalog.get(MatrixRecord, sharing_set.matrix_id) if sharing_set else None

@@ -13,6 +13,7 @@ from privmm.coordinator.scheduler.workers import WorkerLinks
 from privmm.coordinator.sessions import WorkerSession
 from privmm.protocol.commands import CloseBlock, Message, ShardCommand, WorkerCommand
 from privmm.protocol.identity import Identity
+from privmm.protocol.messages import AccessReplica
 from privmm.protocol.specs import Run
 from privmm.scheduling.scheduler import Scheduler
 from privmm.scheduling.worker_set import NO_WORKERS
@@ -86,6 +87,8 @@ class Term:
                 for connection in list(self._shards.connections.values()):
                     if connection.identity.serial in message.revoked_serials:
                         self._shards.remove_connection(connection)
+            case AccessReplica():
+                self._workers.set_access_replica(message)
             case messages.StartJob(spec):
                 scheduler.add_job(spec)
             case messages.PromoteJob(run_id, size_class, group):

@@ -23,6 +23,11 @@ class WorkerLinks:
     ) -> None:
         self._scheduler, self._on_event, self._send_to_main = scheduler, on_event, send_to_main
         self.table = SessionTable(self, messages.ControlReport)
+        self._access_replica: messages.AccessReplica | None = None
+
+    def set_access_replica(self, replica: messages.AccessReplica) -> None:
+        self._access_replica = replica
+        self.send_message(list(self._scheduler.fleet.workers), replica)
 
     def send_message(self, keys: Sequence[str], message: Message) -> None:
         frame = encode_frame(message) if keys else b""
@@ -93,7 +98,11 @@ class WorkerLinks:
                 scheduler.release_task(key, cell_id)
             case messages.StatusReport(status) if worker and status != worker.status:
                 scheduler.update_worker(key, status, time.monotonic())
+            case messages.AccessReplica() if not worker:
+                self._send_to_main(message)
             case messages.Register(status, sharing_ids) if not worker:
+                if self._access_replica:
+                    session.send_message(self._access_replica)
                 _logger.info("worker_connected", extra={"worker": session.identity.name})
                 scheduler.add_worker(key, status, sharing_ids)
                 self._send_to_main(SetsReported(set(map(get_set_id, sharing_ids))))

@@ -207,7 +207,9 @@ class Shard:
             view.epoch, None if is_retiring and leader and not leader.is_retiring else address
         )
         addresses = [(endpoint.host, endpoint.get_worker_port(index)) for endpoint, index in shards.values()]
-        if (peers := worker_messages.Peers(self._name, view.epoch, address, addresses)) != self._peers:
+        api_addresses = [(record.endpoint.host, record.endpoint.port) for record in view.coordinators]
+        peers = worker_messages.Peers(self._name, view.epoch, address, addresses, api_addresses)
+        if peers != self._peers:
             self._peers, frame = peers, encode_frame(peers)
             for session in self._sessions.active.values():
                 session.send_frame(frame)

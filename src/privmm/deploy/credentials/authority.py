@@ -127,6 +127,13 @@ class CertificateAuthority:
                 registered.append(name)
         return registered
 
+    def release_names(self, role: str, names: Collection[str]) -> None:
+        """Undo `register_identities` for those of `names` that have got no certificate."""
+        with lock_registry(self._registry_path) as registry:
+            for name in names:
+                if not registry.list_identity_certificates(role, name):
+                    registry.delete_identity(role, name)
+
     def issue_batch(
         self,
         output_directories: Mapping[str, Path],

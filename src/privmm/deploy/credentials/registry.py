@@ -88,6 +88,12 @@ class Registry:
         self._connection.execute("INSERT INTO identities VALUES (?, ?, ?)", (role, name, point))
         return point
 
+    def delete_identity(self, role: str, name: str) -> None:
+        self._connection.execute(
+            "UPDATE points SET holder_count = holder_count - 1 WHERE point = ?", (self.get_point(role, name),)
+        )
+        self._connection.execute("DELETE FROM identities WHERE role = ? AND name = ?", (role, name))
+
     def generate_name(self, role: str, prefix: str) -> str:
         """Return an unused name of the form "<prefix>-<index>"."""
         index = self._connection.execute(

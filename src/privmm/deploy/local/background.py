@@ -18,22 +18,33 @@ from privmm.private_files import is_locked
 
 _PID_FILE_NAME = "cluster.pid"
 _READY_LINE = "ready\n"
+_STARTING_LINE = "starting\n"
+"""Follows the process ID in the PID file until the cluster is ready."""
 _SLEEP_S = 1.0
+_POLL_INTERVAL_S = 0.05
+PID_FILE_TIMEOUT_S = 10.0
+"""For the time between the lock of a cluster's directory and that of its PID file."""
 
 
 def serve_cluster(directory: Path, options: LocalOptions, report_ready: Callable[[], None]) -> None:
     """Run a cluster until SIGTERM or SIGINT. The PID file is valid only while it is locked."""
     from privmm.deploy.local.cluster import LocalCluster
 
+    pid_path, pid_line = directory / _PID_FILE_NAME, f"{os.getpid()}\n"
+
+    class StoppableCluster(LocalCluster):
+        def _announce_start(self) -> None:
+            # Only the kernel closes this descriptor, so the lock outlasts every node and this process.
+            descriptor = os.open(pid_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
+            os.write(descriptor, (pid_line + _STARTING_LINE).encode())
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with (
         contextlib.suppress(KeyboardInterrupt),
-        LocalCluster(data_directory=directory, **msgspec.structs.asdict(options)),
+        StoppableCluster(data_directory=directory, **msgspec.structs.asdict(options)),
     ):
-        # Only the kernel closes this descriptor, so the lock outlasts every node and this process.
-        descriptor = os.open(directory / _PID_FILE_NAME, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
-        os.write(descriptor, f"{os.getpid()}\n".encode())
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        os.truncate(pid_path, len(pid_line))
         report_ready()
         while True:
             time.sleep(_SLEEP_S)
@@ -57,21 +68,35 @@ def start_background_cluster(directory: Path, options: LocalOptions) -> None:
         process.terminate()
         raise
     if not output.endswith(_READY_LINE):
-        raise ClusterUnavailableError(output.strip() or f"the cluster ended with status {process.wait()}")
+        raise ClusterUnavailableError(
+            output.strip() or f"the cluster ended before it was ready, with status {process.wait()}"
+        )
 
 
 def is_cluster_running(directory: Path) -> bool:
+    return _has_process(directory) and _STARTING_LINE not in (directory / _PID_FILE_NAME).read_text()
+
+
+def _has_process(directory: Path) -> bool:
     path = directory / _PID_FILE_NAME
     return path.exists() and is_locked(path)
 
 
 def stop_background_cluster(directory: Path) -> bool:
     """Return once every process has ended, or return False if no cluster ran."""
-    if not is_cluster_running(directory):
-        return False
+    deadline = time.monotonic() + PID_FILE_TIMEOUT_S
+    while not _has_process(directory):
+        if not (directory.is_dir() and is_locked(directory)):
+            return False
+        if time.monotonic() > deadline:
+            raise ClusterUnavailableError(
+                f"a process that `privmm cluster up` did not start uses {directory}, such as a LocalCluster: "
+                "end that process"
+            )
+        time.sleep(_POLL_INTERVAL_S)
     with (directory / _PID_FILE_NAME).open() as pid_file:
         with contextlib.suppress(ProcessLookupError):
-            os.kill(int(pid_file.read()), signal.SIGTERM)
+            os.kill(int(pid_file.readline()), signal.SIGTERM)
         fcntl.flock(pid_file, fcntl.LOCK_SH)
     return True
 

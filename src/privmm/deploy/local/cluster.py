@@ -15,8 +15,9 @@ from typing import Self
 
 from privmm import machine
 from privmm.client import Client
-from privmm.deploy.deployment import DEFAULT_CLIENT_NAME, ClusterSettings, get_profile_path
+from privmm.deploy.deployment import ClusterSettings
 from privmm.deploy.etcd.member import find_etcd
+from privmm.deploy.local.identities import is_disabled, prepare_operator_profile
 from privmm.deploy.local.nodes import LOG_DIRECTORY, CoordinatorNode, Node, WorkerNode, check_profile
 from privmm.deploy.local.readiness import find_unready_cause, is_listening
 from privmm.deploy.local.renewal import keep_certificates_valid
@@ -148,10 +149,13 @@ class LocalCluster:
         return coordinator
 
     def wait_until_ready(self, timeout_s: float = READY_TIMEOUT_S) -> None:
-        """Wait until every shard sees every worker, apart from stopped, paused and excluded nodes."""
-        deadline = time.monotonic() + timeout_s
+        """Wait until every shard sees every worker, except stopped, paused, excluded and revoked nodes."""
+        deadline, revoked_serials = time.monotonic() + timeout_s, self._deployment.find_revoked_serials()
+        for node in (*self.coordinators, *self.workers):
+            if node.should_serve and is_disabled(node.directory, revoked_serials):
+                node.should_serve = False
         with Client.from_file(self.profile_path, retry_timeout_s=_STATUS_TIMEOUT_S) as client:
-            while cause := find_unready_cause(client, self.coordinators, self.workers, self._deployment):
+            while cause := find_unready_cause(client, self.coordinators, self.workers):
                 self._wait_for_next_poll(deadline, cause)
 
     def _start_cluster(
@@ -168,8 +172,8 @@ class LocalCluster:
         self._resources.callback(self._ports.close)
         self._deployment = open_local_deployment(self.data_directory, options, self._ports)
         settings = self._deployment.settings
-        self.profile_path = get_profile_path(self.data_directory)
-        self._deployment.write_config("client", DEFAULT_CLIENT_NAME, self.profile_path.parent)
+        self._announce_start()
+        self.profile_path = prepare_operator_profile(self._deployment)
         create_private_directory(self.data_directory / LOG_DIRECTORY)
         self._supervisor = Supervisor(
             self.data_directory / LOG_DIRECTORY / "fork-server.log",
@@ -181,20 +185,28 @@ class LocalCluster:
             self._create_coordinator(name)
         self._create_workers(worker_profiles)
         self._resources.enter_context(keep_certificates_valid(self._deployment, self._list_node_directories))
-        for coordinator in self.coordinators:
+        revoked_serials = self._deployment.find_revoked_serials()
+        coordinators = [
+            node for node in self.coordinators if not is_disabled(node.directory, revoked_serials)
+        ]
+        for coordinator in coordinators:
             coordinator.start()
         # Workers that found no shard would back off, and so delay the start.
         deadline = time.monotonic() + READY_TIMEOUT_S
-        for coordinator in self.coordinators:
+        for coordinator in coordinators:
             while not is_listening(coordinator.config):
                 self._wait_for_next_poll(deadline, f"{coordinator.name} does not listen")
         with Client.from_file(self.profile_path, retry_timeout_s=READY_TIMEOUT_S) as client:
-            policy = client.set_policy(allow_weaker=True, **options.get_policy_changes())
+            policy = client.set_policy(**options.get_policy_changes())
         self._deployment.save_policy(policy)
         self.collusion_threshold = policy.collusion_threshold
         for worker in self.workers:
-            worker.start()
+            if not is_disabled(worker.directory, revoked_serials):
+                worker.start()
         self.wait_until_ready()
+
+    def _announce_start(self) -> None:
+        """Called once the directory is locked and holds a cluster, before any node starts."""
 
     def _list_node_directories(self) -> list[Path]:
         return [self.profile_path.parent, *(node.directory for node in (*self.coordinators, *self.workers))]
@@ -224,7 +236,8 @@ class LocalCluster:
         self._deployment.write_config(
             "coordinator", name, coordinator.directory, shard_memory_bytes=memory_bytes
         )
-        self._deployment.authority.copy_worker_issuer(coordinator.config.credential_directory)
+        if not is_disabled(coordinator.directory, ()):
+            self._deployment.authority.copy_worker_issuer(coordinator.config.credential_directory)
         self.coordinators.append(coordinator)
         return coordinator
 

@@ -43,7 +43,7 @@ class Node:
         self.pid = 0
         """The root of the node's process tree, and the ID of its process group."""
         self.should_serve = False
-        """False once this handle has stopped or paused the node."""
+        """False once this handle has stopped or paused the node, or the cluster has found it revoked."""
         self._profile_path = self.log_path.with_suffix(".profile")
         self._supervisor = supervisor
         self._lock = threading.RLock()

@@ -5,7 +5,6 @@ from collections.abc import Sequence
 
 from privmm.client import Client
 from privmm.config import CoordinatorConfig
-from privmm.deploy.deployment import Deployment
 from privmm.deploy.local.nodes import Node
 from privmm.errors import ClusterUnavailableError
 
@@ -21,9 +20,7 @@ def is_listening(config: CoordinatorConfig) -> bool:
     return True
 
 
-def find_unready_cause(
-    client: Client, coordinators: Sequence[Node], workers: Sequence[Node], deployment: Deployment
-) -> str | None:
+def find_unready_cause(client: Client, coordinators: Sequence[Node], workers: Sequence[Node]) -> str | None:
     """Return what the cluster still waits for, or None."""
     try:
         status = client.get_cluster_status()
@@ -31,18 +28,11 @@ def find_unready_cause(
     except ClusterUnavailableError as error:
         return str(error)
     reports = {info.name: info for info in status.coordinators if info.is_reachable}
-    revoked_names = {
-        (item.role, item.name) for item in deployment.authority.list_certificates() if item.is_revoked
-    }
     expected_names = [
-        worker.name
-        for worker in workers
-        if worker.should_serve
-        and ("worker", worker.name) not in revoked_names
-        and states.get(worker.name) != "excluded"
+        worker.name for worker in workers if worker.should_serve and states.get(worker.name) != "excluded"
     ]
     for coordinator in coordinators:
-        if not coordinator.should_serve or ("coordinator", coordinator.name) in revoked_names:
+        if not coordinator.should_serve:
             continue
         if coordinator.name not in reports:
             return f"{coordinator.name} is not registered"

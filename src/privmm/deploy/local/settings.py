@@ -8,8 +8,15 @@ from typing import Any
 import msgspec
 
 from privmm import machine
-from privmm.config import MAX_HOLDER_RATIO, Endpoint, count_ports
-from privmm.deploy.deployment import SETTINGS_FILE_NAME, ClusterSettings, Deployment, choose_etcd_members
+from privmm.config import DEFAULT_MAX_HOLDER_RATIO, MAX_HOLDER_RATIO, Endpoint, count_ports
+from privmm.deploy.deployment import (
+    SETTINGS_FILE_NAME,
+    ClusterSettings,
+    Deployment,
+    choose_etcd_members,
+    get_node_directory,
+)
+from privmm.deploy.local.identities import is_disabled
 from privmm.deploy.ports import LOOPBACK_HOST, PortReserver
 from privmm.errors import InvalidInputError
 from privmm.private_files import is_locked
@@ -110,11 +117,21 @@ class LocalOptions(msgspec.Struct, kw_only=True):
         )
 
     def _load_settings(self, directory: Path) -> ClusterSettings:
-        settings = Deployment.load(directory).settings
+        deployment = Deployment.load(directory)
+        settings = deployment.settings
         if settings.local_worker_count is None:
             raise InvalidInputError(
                 f"{directory} holds a cluster for separate machines: start its nodes with "
                 "`privmm coordinator run` and `privmm worker run`, or choose another directory"
+            )
+        if policy := deployment.load_saved_policy():  # A client's change does not reach the settings.
+            settings = msgspec.structs.replace(settings, **msgspec.structs.asdict(policy))
+        stored_ratio = settings.max_holder_ratio or DEFAULT_MAX_HOLDER_RATIO
+        if (self.max_holder_ratio or 0) > stored_ratio:
+            raise InvalidInputError(
+                f"{directory} holds a cluster with max_holder_ratio={stored_ratio:g}, and "
+                f"{self.max_holder_ratio:g} weakens privacy: omit the setting, or change it with "
+                "`privmm cluster set-policy --allow-weaker`"
             )
         for name, stored_value in (
             ("collusion_threshold", settings.collusion_threshold),
@@ -152,7 +169,14 @@ def open_local_deployment(directory: Path, options: LocalOptions, ports: PortRes
         return Deployment.create(directory, assign_ports(options.resolve_settings(directory), ports))
     deployment = Deployment.load(directory)
     with deployment.lock_settings():
-        deployment.save_settings(assign_ports(options.resolve_settings(directory), ports))
+        settings = assign_ports(options.resolve_settings(directory), ports)
+        # An erased coordinator has left etcd, and a cold start must not wait for it.
+        etcd_members = [
+            name
+            for name in settings.etcd_members
+            if not is_disabled(get_node_directory(directory, "coordinator", name), ())
+        ]
+        deployment.save_settings(settings, etcd_members=etcd_members)
     return deployment
 
 

@@ -29,6 +29,7 @@ from privmm.metadata.access_records import RenewalRecord, RevokedIdentityRecord,
 from privmm.metadata.backup_records import is_restoring
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
+    CoordinatorRecord,
     ExclusionRecord,
     ResultRecord,
     RetirementRecord,
@@ -51,9 +52,16 @@ _ENDED_BATCH_COUNT = 5
 
 
 def find_revoked_workers(catalog: Catalog) -> set[str]:
-    """Return those that are revoked by name. One that is revoked by serial may have other certificates."""
+    """Return those that are revoked by name. One that is revoked by serial may have other certificates.
+
+    A backup of another cluster can hold a revoked worker with the name of a valid one of this cluster.
+    """
     revocations = (record.revocation for record in catalog.get_all(RevokedIdentityRecord).values())
-    return {item.name for item in revocations if item.role == "worker"}
+    return {item.name for item in revocations if item.role == "worker"} - {
+        name
+        for name, worker in catalog.get_all(WorkerRecord).items()
+        if worker.serial and catalog.get(RevocationRecord, worker.serial) is None
+    }
 
 
 def describe_workers(catalog: Catalog, reports: Sequence[NodeReport]) -> list[WorkerInfo]:
@@ -79,6 +87,7 @@ def describe_workers(catalog: Catalog, reports: Sequence[NodeReport]) -> list[Wo
                 evidence=exclusion.evidence if exclusion else None,
                 job_id=exclusion.job_id if exclusion else None,
                 is_revoked=name in revoked_names,
+                serial=seen[name].serial if name in seen else "",
                 is_usable=not exclusion and any(sample.is_usable for sample in samples),
                 certificate_expires_at=max(expires_at, renewal.certified_until if renewal else 0.0)
                 if expires_at
@@ -141,7 +150,7 @@ def describe_cluster(
     )
 
 
-def find_outage(status: ClusterStatus) -> str | None:
+def find_outage(status: ClusterStatus, api: ApiState) -> str | None:
     """Return why no private job could run now, if none could."""
     if status.metadata_error:
         return status.metadata_error
@@ -149,6 +158,9 @@ def find_outage(status: ClusterStatus) -> str | None:
         return "a restore is unfinished, so no job runs: if `privmm cluster restore` has ended, repeat it"
     if not any(node.is_leader for node in status.coordinators):
         return "no leader answers, so no job starts and the workers' states are unknown"
+    count = sum(not record.is_retiring for record in api.catalog.get_all(CoordinatorRecord).values())
+    if count < (copy_count := api.context.chunks.copy_count):
+        return f"{count} coordinators can store chunks, and each upload and product needs {copy_count}"
     active_count, required_count = status.worker_counts["active"], 2 * status.collusion_threshold + 1
     if status.usable_worker_count >= required_count:
         return None
@@ -236,7 +248,10 @@ async def read_cluster_status(
     status = describe_cluster(api, reports, metadata_error)
     is_healthy = status.replication.is_healthy and not member_names
     replication = replace(status.replication, is_healthy=is_healthy, unavailable_etcd_members=member_names)
-    status, outage = replace(status, replication=replication), find_outage(status)
+    status, outage = (
+        replace(status, replication=replication),
+        find_outage(status, api),
+    )
     if outage:  # The recent rates then predict nothing.
         estimates = {key: BatchEstimate(item.progress) for key, item in workload.batches.items()}
         workload = replace(workload, macs_per_second=None, batches=estimates)

@@ -112,7 +112,7 @@ class _ApiCollector(Collector):
         yield _create_state_gauge("batches", {state: state_counts[state] for state in get_args(BatchState)})
         failed_at = max((batch.updated_at for batch in batches if batch.failed_count), default=0.0)
         gauges = [
-            ("can_run_jobs", "Whether a private job could run", float(find_outage(cluster) is None)),
+            ("can_run_jobs", "Whether a private job could run", float(not find_outage(cluster, self._api))),
             ("backlog_seconds", "The unfinished work at the present speed", workload.backlog_s),
             ("backlog_macs", "Multiply-adds of the unfinished work", workload.backlog_macs),
             ("speed_macs_per_second", "The present speed, or 0 if unknown", workload.macs_per_second or 0.0),

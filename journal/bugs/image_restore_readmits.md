@@ -1,0 +1,20 @@
+# Images of all coordinators readmitted liars and revoked clients
+
+**Found by** reading the code, by a model.
+
+**Symptom.** After an image of a single coordinator was restored, a later exclusion, a revocation and a raised T were lost.
+
+**Cause.** `access-state.json` outlasts the data directory, but an image restores both.
+
+**Fix.** Only the workers outlast such a restore. The leader gives each an encrypted, padded copy of the revocations,
+exclusions and policy, which a worker returns before it registers. The scheduler's reports wait for its merge, so no plan
+uses the old T. A dishonest worker can return any old copy, so a copy holds no reinstatement and never weakens the policy.
+The operator's registry was rejected, since it holds only revocations, and so was a signed epoch, which cannot repair.
+
+**Cost.** The worker protocol is 4. A change sends up to 128 KiB to each worker, at most once a second.
+
+**Limit.** A revoked client is served until the first worker reconnects. If every worker has restarted too, only the
+registry remains. A copy keeps the newest 48 KiB of exclusions and of revocations, those of clients first.
+
+**Tests.** `test_workers_return_what_images_of_all_coordinators_lack` in `tests/deploy/test_rollback.py`, and
+`tests/coordinator/test_access_replicas.py`.

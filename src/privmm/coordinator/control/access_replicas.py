@@ -1,0 +1,120 @@
+"""Encrypted copies of the revocations, exclusions and policy, which workers keep for the leader.
+
+Images of whole machines restore every file of the coordinators, but not the memory of the workers. A worker
+returns its replica before it registers. It can neither read nor forge one, but it can return an old one. So
+a replica holds no reinstatement, and never weakens the policy.
+"""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections.abc import Callable
+
+import msgspec
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+from msgspec.structs import replace
+
+from privmm.config import CoordinatorConfig
+from privmm.coordinator.control.exclusions import add_exclusion
+from privmm.coordinator.control.policy import combine_policies, merge_policy_records, store_policy_record
+from privmm.coordinator.control.revocations import (
+    SAVED_TYPES,
+    get_access_state,
+    store_exclusions,
+    store_revocations,
+)
+from privmm.metadata.access_records import POLICY_NAME, PolicyRecord
+from privmm.metadata.access_state import AccessState
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import Record, RevocationRecord
+from privmm.metadata.transactions import Transaction, run_transaction
+from privmm.protocol.identity import ISSUER_KEY_FILE_NAME
+from privmm.protocol.messages import MAX_ACCESS_REPLICA_BYTES, AccessReplica
+from privmm.runtime import wait_for_event
+
+_NONCE_BYTES = 12
+_PADDING_UNIT_BYTES = 1 << 10
+"""The size would otherwise show the length of an exclusion's job ID."""
+_MAX_LIST_BYTES = MAX_ACCESS_REPLICA_BYTES * 3 // 8
+"""For the revocations, and again for the exclusions. The rest is for the policy and the padding."""
+_MIN_INTERVAL_S = 1.0
+"""Between two replicas, since each goes to every worker."""
+_logger = logging.getLogger(__name__)
+
+
+class AccessReplicator:
+    def __init__(self, config: CoordinatorConfig, catalog: Catalog) -> None:
+        """The key comes from the worker issuer's, which all coordinators share and any image holds."""
+        self._catalog, self._name = catalog, config.name
+        key_path = config.credential_directory / ISSUER_KEY_FILE_NAME
+        # A credential of version 0.1.0 may lack the issuer. Its replicas then end with this process.
+        secret = key_path.read_bytes() if key_path.exists() else secrets.token_bytes(32)
+        self._cipher = AESGCM(HKDF(SHA256(), 32, None, b"privmm access replica 1").derive(secret))
+        self._accepted_nonces: set[bytes] = set()
+        self._changed = asyncio.Event()
+        catalog.subscribe(self._observe_change)
+
+    async def publish_replicas(self, send_replica: Callable[[AccessReplica], None]) -> None:
+        """Send the current state, and then each change, until cancelled."""
+        while True:
+            self._changed.clear()
+            send_replica(self.create_replica())
+            await asyncio.sleep(_MIN_INTERVAL_S)
+            await wait_for_event(self._changed, None)
+
+    def create_replica(self) -> AccessReplica:
+        """Omit the oldest entries until the state fits, and workers' revocations before other ones."""
+        catalog, state = self._catalog, replace(get_access_state(self._catalog), reinstatements=[], joins={})
+        state.revocations.sort(
+            key=lambda item: (item.role != "worker", catalog.get_revision(RevocationRecord, item.serial))
+        )
+        state.exclusions.sort(key=lambda record: record.excluded_at)
+        for items in (state.revocations, state.exclusions):
+            while len(msgspec.json.encode(items)) > _MAX_LIST_BYTES:
+                del items[: len(items) // 8 + 1]
+        counts = {"revocation_count": len(state.revocations), "exclusion_count": len(state.exclusions)}
+        _logger.info("access_replicated", extra=counts)
+        content, nonce = msgspec.json.encode(state), secrets.token_bytes(_NONCE_BYTES)
+        content += b" " * (-len(content) % _PADDING_UNIT_BYTES)
+        return AccessReplica(nonce + self._cipher.encrypt(nonce, content, None))
+
+    def find_missing_state(self, replica: AccessReplica) -> AccessState | None:
+        """Return the state in an untrusted `replica`, once, if it is authentic and the mirror lacks some."""
+        nonce = replica.data[:_NONCE_BYTES]
+        if nonce in self._accepted_nonces:
+            return None
+        try:
+            content = self._cipher.decrypt(nonce, replica.data[_NONCE_BYTES:], None)
+            state = msgspec.json.decode(content, type=AccessState)
+        except (InvalidTag, ValueError, msgspec.DecodeError):
+            return None
+        self._accepted_nonces.add(nonce)
+        trial, now = Transaction(self._catalog), time.time()
+        self._tighten_policy(state, trial)
+        exclusions = [record for record in state.exclusions if add_exclusion(trial, record)]
+        revocations = [
+            item
+            for item in state.revocations
+            if not item.has_lapsed(now) and not trial.get(RevocationRecord, item.serial)
+        ]
+        is_missing = trial.writes or revocations
+        return replace(state, revocations=revocations, exclusions=exclusions) if is_missing else None
+
+    async def merge_state(self, state: AccessState) -> None:
+        await store_revocations(self._catalog, state.revocations, self._name)
+        await store_exclusions(self._catalog, state.exclusions, ())
+        await run_transaction(self._catalog, lambda transaction: self._tighten_policy(state, transaction))
+
+    def _tighten_policy(self, state: AccessState, transaction: Transaction) -> None:
+        if (stored := transaction.get(PolicyRecord, POLICY_NAME)) and state.policy_record:
+            merged = merge_policy_records(stored, state.policy_record)
+            if (policy := combine_policies(stored.policy, merged.policy)) != stored.policy:
+                store_policy_record(transaction, replace(merged, policy=policy), self._name)
+
+    def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
+        if record_type in SAVED_TYPES:
+            self._changed.set()

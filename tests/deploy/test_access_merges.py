@@ -1,0 +1,160 @@
+"""The access state of a backup, of a coordinator's file and of the store, merged in every order."""
+
+import asyncio
+import itertools
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from privmm.config import Policy
+from privmm.coordinator.control import policy as policy_module
+from privmm.coordinator.control.policy import admit_coordinator
+from privmm.coordinator.control.revocations import restore_access_state
+from privmm.coordinator.telemetry import WorkerReport
+from privmm.metadata.access_records import POLICY_KEY, PolicyRecord, ReinstatementRecord, get_policy
+from privmm.metadata.access_state import (
+    COORDINATOR_FILE_NAME,
+    AccessState,
+    load_access_state,
+    save_access_state,
+)
+from privmm.metadata.records import AuditRecord, ExclusionRecord, RevocationRecord, WorkerRecord
+from privmm.protocol.operations_api import Revocation
+from tests.api.harness import Harness
+from tests.deploy.test_policy import catalog, create_config
+from tests.waiting import wait_until
+
+__all__ = ["catalog"]
+
+
+@pytest.fixture
+def old(tmp_path):
+    with Harness(tmp_path / "old", 1) as harness:
+        yield harness
+
+
+@pytest.fixture
+def new(tmp_path):
+    with Harness(tmp_path / "new", 1) as harness:
+        yield harness
+
+
+def write_policy_file(config, directory, collusion_threshold, changed_at):
+    """Return the configuration of a coordinator that has saved this policy."""
+    directory.mkdir(exist_ok=True)
+    record = PolicyRecord(policy=Policy(collusion_threshold=collusion_threshold), changed_at=changed_at)
+    state = AccessState(policy_record=record, admitted_policy=config.policy)
+    save_access_state(directory / COORDINATOR_FILE_NAME, state)
+    return replace(config, credential_directory=directory)
+
+
+async def start_coordinator(config, catalog):
+    await restore_access_state(config, catalog)
+    await admit_coordinator(config, catalog)
+
+
+def connect_worker(harness, serial):
+    report = WorkerReport("w0", 1, 1, 1)
+    report.serial = serial
+    harness.nodes[0].telemetry.workers = {"w0": report}
+    wait_until(lambda: serial in {record.serial for record in harness.get_records(WorkerRecord).values()})
+
+
+@pytest.mark.parametrize("order", list(itertools.permutations("ab")))
+async def test_stale_file_does_not_lower_the_policy_of_a_new_store(catalog, tmp_path, order):
+    configs = {
+        "a": replace(create_config("a", 30), credential_directory=tmp_path / "a"),
+        "b": write_policy_file(create_config("b", 2), tmp_path / "b", 2, time.time() - 100),
+    }
+    for name in order:
+        await start_coordinator(configs[name], catalog)
+    assert get_policy(catalog).collusion_threshold == 30
+
+
+async def test_file_that_is_newer_than_the_store_sets_the_policy_with_an_audit_event(catalog, tmp_path):
+    await admit_coordinator(create_config("a", 30), catalog)
+    await start_coordinator(
+        write_policy_file(create_config("b", 30), tmp_path / "b", 2, time.time() + 100), catalog
+    )
+    assert get_policy(catalog).collusion_threshold == 2
+    [event] = catalog.get_all(AuditRecord).values()
+    assert (event.action, event.actor, event.detail) == (
+        "set_policy",
+        "b",
+        "collusion_threshold from 30 to 2",
+    )
+
+
+async def test_coordinator_waits_for_the_files_of_the_other_founders(catalog, tmp_path, monkeypatch):
+    monkeypatch.setattr(policy_module, "FOUNDER_TIMEOUT_S", None)
+    stale = write_policy_file(create_config("a", 2), tmp_path / "a", 2, 1.0)
+    await start_coordinator(stale, catalog)
+    wait = asyncio.create_task(policy_module.wait_for_founders(stale, catalog))
+    await start_coordinator(write_policy_file(create_config("b", 2), tmp_path / "b", 2, 1.0), catalog)
+    assert not wait.done()
+    await start_coordinator(write_policy_file(create_config("c", 2), tmp_path / "c", 30, 2.0), catalog)
+    await wait
+    assert get_policy(catalog).collusion_threshold == 30
+
+
+@pytest.mark.parametrize(("saved_threshold", "expected"), [(2, 30), (40, 40)])
+def test_file_from_before_a_restore_only_tightens_the_policy(old, new, tmp_path, saved_threshold, expected):
+    record = PolicyRecord(policy=Policy(collusion_threshold=30), changed_at=1.0)
+    old.run(old.catalog.transact({}, {POLICY_KEY: record}))
+    old.connect().create_backup("backup")
+    config = write_policy_file(new.nodes[0].config, tmp_path / "returning", saved_threshold, 2.0)
+    new.run(new.catalog.transact({}, {POLICY_KEY: PolicyRecord(policy=Policy(collusion_threshold=30))}))
+    new.connect().restore_backup("backup")
+    new.run(restore_access_state(config, new.catalog))
+    assert new.connect().get_policy().collusion_threshold == expected
+
+
+@pytest.mark.parametrize("is_excluded_again", [True, False])
+def test_restore_applies_reinstatements_before_exclusions(old, new, is_excluded_again):
+    client = old.connect()
+    connect_worker(old, "a1")
+    client.exclude_worker("w0", "maintenance")
+    ended = old.get_records(ExclusionRecord)["w0"]
+    client.reinstate_worker("w0")
+    if is_excluded_again:
+        client.exclude_worker("w0", "a wrong piece")
+    unrelated_keys = [(ReinstatementRecord, f"other-{index}@1.0") for index in range(120)]
+    old.run(old.catalog.transact({}, dict.fromkeys(unrelated_keys, ReinstatementRecord())))
+    client.create_backup("backup")
+    new.run(new.catalog.transact({}, {(ExclusionRecord, "w0"): ended}))
+    new.connect().restore_backup("backup")
+    assert new.get_records(ExclusionRecord) == old.get_records(ExclusionRecord)
+
+
+@pytest.mark.parametrize("connects_before_restore", [True, False])
+def test_revocation_of_another_cluster_does_not_cover_a_worker_of_its_name(old, new, connects_before_restore):
+    connect_worker(old, "a1")
+    old.connect().revoke_certificates([Revocation("a1", "worker", "w0")])
+    old.connect().create_backup("backup")
+    client = new.connect()
+    if not connects_before_restore:
+        client.restore_backup("backup")
+    connect_worker(new, "b1")
+    client.exclude_worker("w0")
+    new.nodes[0].telemetry.workers = {}
+    if connects_before_restore:
+        client.restore_backup("backup")
+    assert client.forget_workers() == []
+    assert [(worker.state, worker.is_revoked) for worker in client.list_workers()] == [("excluded", False)]
+    client.reinstate_worker("w0")
+
+
+def test_file_keeps_what_the_store_loses_without_a_cause(new):
+    client, node = new.connect(), new.nodes[0]
+    connect_worker(new, "a1")
+    client.exclude_worker("w0")
+    client.reinstate_worker("w0")
+    client.exclude_worker("w0")
+    client.revoke_certificate("b1")
+    path = node.config.credential_directory / COORDINATOR_FILE_NAME
+    expected, types = load_access_state(path), (RevocationRecord, ExclusionRecord, ReinstatementRecord)
+    keys = [(record_type, name) for record_type in types for name in new.get_records(record_type)]
+    new.run(new.catalog.transact({}, dict.fromkeys([*keys, POLICY_KEY])))
+    client.revoke_certificate("c1")  # Returns once the file is written.
+    assert load_access_state(path) == replace(expected, revocations=[Revocation("b1"), Revocation("c1")])
