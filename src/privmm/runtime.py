@@ -4,6 +4,7 @@ import asyncio
 import ctypes
 import logging
 import signal
+import traceback
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -34,6 +35,13 @@ class _JsonFormatter(logging.Formatter):
             fields |= {"event": "library_message", "message": fields["event"]}
         if record.exc_info:
             fields["exception"] = self.formatException(record.exc_info)
+            if record.name.startswith(
+                "aiohttp"
+            ):  # Its exceptions can quote a request's path, headers or body.
+                error_type, _, trace = record.exc_info
+                fields["exception"] = "".join(
+                    [*traceback.format_tb(trace), getattr(error_type, "__name__", "")]
+                )
         return msgspec.json.encode(fields, enc_hook=str).decode()
 
 

@@ -19,6 +19,8 @@ from privmm.protocol.tls_sockets import open_tls_connection
 
 SLICE_BYTES = 256 << 10
 PROBE_INTERVAL_S = HEDGE_DELAY_S / 4
+PROGRESS_HEADER = "Privmm-Progress"
+"""In a probe's response. It changes while the shard moves frames for requests of the probe's `method`."""
 _NO_TIMEOUT = aiohttp.ClientTimeout(total=None)
 
 
@@ -90,7 +92,9 @@ async def send_request(
     """Yield the successful response of a data port, or raise the error that it reports."""
     url = attempt.peer.choose_url(path, size_bytes)
     body = None if frame is None else FramePayload(frame, attempt.record_progress)
-    probe = asyncio.create_task(_probe_shard(session, attempt, url.with_path("/ping"), needs_peers))
+    probe = asyncio.create_task(
+        _probe_shard(session, attempt, url.with_path("/ping").with_query(method=method), needs_peers)
+    )
     try:
         async with session.request(method, url, params=query, data=body, timeout=_NO_TIMEOUT) as response:
             await check_response(response)
@@ -104,13 +108,17 @@ async def _probe_shard(session: aiohttp.ClientSession, attempt: Attempt, url: UR
 
     Any response proves that. If the request `needs_peers`, the shard must also reach them.
     """
-    while not attempt.is_hedged:
-        await asyncio.sleep(PROBE_INTERVAL_S)
+    last_progress = None
+    while True:
+        await asyncio.sleep(HEDGE_DELAY_S if attempt.is_hedged else PROBE_INTERVAL_S)
         if time.monotonic() - attempt.progressed_at > PROBE_INTERVAL_S / 2:
             with contextlib.suppress(OSError, aiohttp.ClientError):
                 async with session.get(url, timeout=_NO_TIMEOUT) as response:
+                    now = attempt.peer.answered_at = time.monotonic()
                     if response.ok or not needs_peers:
-                        attempt.probed_at = time.monotonic()
+                        attempt.probed_at = now
+                    if (progress := response.headers.get(PROGRESS_HEADER)) != last_progress:
+                        last_progress, attempt.queue_progressed_at = progress, now
 
 
 async def check_response(response: aiohttp.ClientResponse) -> None:

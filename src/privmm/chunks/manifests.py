@@ -171,8 +171,20 @@ def split_rows(manifest: Manifest, max_block_bytes: int, start: int = 0) -> Iter
         start = stop
 
 
+class RowReader:
+    """Reads rows of a product. After an error, `read_block` continues with the chunks that it lacks."""
+
+    def __init__(self, transfer: ChunkTransfer, rows: tuple[int, int], column_count: int) -> None:
+        self._transfer = transfer
+        self._region = rows, (0, column_count)
+        self._block = np.zeros((rows[1] - rows[0], column_count), np.int64)
+        self.copied_ids: set[str] = set()
+
+    async def read_block(self, manifest: Manifest) -> NDArray[np.int64]:
+        if not manifest.is_empty_sum:
+            await self._transfer.read_region(manifest.chunks, *self._region, self._block, self.copied_ids)
+        return self._block
+
+
 async def read_rows(transfer: ChunkTransfer, manifest: Manifest, rows: tuple[int, int]) -> NDArray[np.int64]:
-    block = np.zeros((rows[1] - rows[0], manifest.shape[1]), np.int64)
-    if not manifest.is_empty_sum:
-        await transfer.read_region(manifest.chunks, rows, (0, manifest.shape[1]), block)
-    return block
+    return await RowReader(transfer, rows, manifest.shape[1]).read_block(manifest)

@@ -5,6 +5,7 @@ a second request would only add to the load.
 """
 
 import asyncio
+import math
 import random
 import time
 from collections import Counter
@@ -25,6 +26,7 @@ HEDGE_DELAY_S = 1.0
 BUSY_HEDGE_DELAY_S = 8.0
 """Applies to a request without progress whose shard still answers probes."""
 REQUEST_IDLE_TIMEOUT_S = 60.0
+"""Without progress of the request, or of those that it waits behind at its shard."""
 SUSPICION_DURATION_S = 10.0
 _CHECK_INTERVAL_S = 0.2
 _generator = random.SystemRandom()
@@ -34,12 +36,18 @@ class ChunkNotFoundError(PrivmmError):
     """One coordinator has no intact copy of a chunk."""
 
 
+class SilentPeersError(ClusterUnavailableError):
+    """Every candidate gave no sign of life for the router's `silence_timeout_s`."""
+
+
 @dataclass
 class Peer:
     record: CoordinatorRecord
     chosen_at: float = field(default_factory=lambda: -_generator.random())
     suspected_until: float = 0.0
     """Until then, the peer is the last choice."""
+    answered_at: float = 0.0
+    """When any request to the peer last made progress, or a probe was answered."""
     request_count: int = field(default_factory=lambda: _generator.randrange(1 << 16))
     small_frame_shard: int = field(default_factory=lambda: _generator.randrange(1 << 16))
 
@@ -61,16 +69,22 @@ class Attempt:
     progressed_at: float = field(default_factory=time.monotonic)
     probed_at: float = 0.0
     """When the shard last answered a probe."""
+    queue_progressed_at: float = 0.0
+    """When a probe last showed that the shard's other transfers make progress."""
+    checked_at: float = field(default_factory=time.monotonic)
+    silent_s: float = 0.0
+    """How long the peer has given no sign of life, without the time in which this process was suspended."""
     is_hedged: bool = False
 
     def record_progress(self) -> None:
-        self.progressed_at = time.monotonic()
+        self.progressed_at = self.peer.answered_at = time.monotonic()
 
 
 class ChunkRouter:
     def __init__(self, local: CoordinatorRecord | None = None) -> None:
         """`local` is the calling coordinator, whose disk is usable whether or not it is registered."""
         self._local = local
+        self.silence_timeout_s = math.inf
         self.peers: dict[str, Peer] = {}
         self.blocked_requests: set[object] = set()
         """Those that have no candidate left, and cannot succeed without an overdue attempt."""
@@ -106,7 +120,7 @@ class ChunkRouter:
         queue = list(candidates)
         running: dict[asyncio.Task[T], Attempt] = {}
         results: dict[str, T] = {}
-        causes: dict[str, str] = {}
+        causes: dict[str, Exception] = {}
         failure_counts, token = Counter[str](), object()
         try:
             while len(results) < required_count:
@@ -116,8 +130,13 @@ class ChunkRouter:
                     attempt.peer.chosen_at = attempt.progressed_at
                     running[asyncio.create_task(request(attempt))] = attempt
                 if len(results) + len(running) < required_count:
-                    details = "; ".join(f"{name}: {cause}" for name, cause in sorted(causes.items()))
-                    raise ClusterUnavailableError(f"cannot {description} ({details})")
+                    details = "; ".join(
+                        f"{name}: {str(causes[name]) or type(causes[name]).__name__}"
+                        for name in sorted(causes)
+                    )
+                    is_silent = all(isinstance(cause, SilentPeersError) for cause in causes.values())
+                    error_type = SilentPeersError if is_silent else ClusterUnavailableError
+                    raise error_type(f"cannot {description} ({details})")
                 if len(results) + sum(not attempt.is_hedged for attempt in running.values()) < required_count:
                     self.blocked_requests.add(token)
                 await asyncio.wait(running, timeout=_CHECK_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED)
@@ -132,7 +151,7 @@ class ChunkRouter:
                     except InvalidInputError:
                         raise
                     except (PrivmmError, OSError, aiohttp.ClientError) as error:
-                        causes[name] = str(error) or type(error).__name__
+                        causes[name] = error.with_traceback(None)
                         failure_counts[name] += 1
                         if not isinstance(error, ChunkNotFoundError):
                             peer.record_failure()
@@ -154,7 +173,14 @@ class ChunkRouter:
         idle_s = now - attempt.progressed_at
         if attempt.peer.record.name not in self.peers:
             raise ClusterUnavailableError("the coordinator left the cluster")
-        if idle_s > REQUEST_IDLE_TIMEOUT_S:
+        has_answered = attempt.peer.answered_at > attempt.checked_at
+        attempt.silent_s = (
+            0.0 if has_answered else attempt.silent_s + min(now - attempt.checked_at, HEDGE_DELAY_S)
+        )
+        attempt.checked_at = now
+        if attempt.silent_s > self.silence_timeout_s:
+            raise SilentPeersError(f"no response for {self.silence_timeout_s:g} s")
+        if min(idle_s, now - attempt.queue_progressed_at) > REQUEST_IDLE_TIMEOUT_S:
             raise ClusterUnavailableError(f"no response for {REQUEST_IDLE_TIMEOUT_S:g} s")
         is_silent = min(idle_s, now - attempt.probed_at) > HEDGE_DELAY_S
         if not attempt.is_hedged and (is_silent or idle_s > BUSY_HEDGE_DELAY_S):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from http import HTTPStatus
 from typing import Annotated
@@ -20,7 +21,7 @@ from privmm.chunks.format import (
     get_item_size,
     verify_frame,
 )
-from privmm.chunks.http import receive_frame, send_frame
+from privmm.chunks.http import PROGRESS_HEADER, receive_frame, send_frame
 from privmm.chunks.parts import PartQuery, extract_part
 from privmm.chunks.replication import READ_BUFFER_BYTES, ChunkReplicator
 from privmm.chunks.routing import ChunkNotFoundError
@@ -41,6 +42,8 @@ _ROLES_BY_ROUTE_NAME: dict[str | None, RequiredRole] = {
     "ping": "analyst",
     "restore": "operator",
 }
+_PROGRESS_KEY = web.AppKey("progress", Counter[tuple[str, str]])
+"""How often frames have made progress, by the role of their requester and the HTTP method."""
 
 Index = Annotated[NonNegative, msgspec.Meta(le=1 << 60)]
 
@@ -76,11 +79,13 @@ def _get_body_size(request: web.Request) -> int:
 async def _abort_when_idle(request: web.Request) -> AsyncIterator[Callable[[], None]]:
     """Yield a progress callback. Without a call for BODY_IDLE_TIMEOUT_S, the connection is aborted."""
     loop = asyncio.get_running_loop()
+    progress_counts, kind = request.app[_PROGRESS_KEY], (request[IDENTITY_KEY].role, request.method)
     try:
         async with asyncio.timeout_at(deadline := loop.time() + BODY_IDLE_TIMEOUT_S + 1) as timeout:
 
             def record_progress() -> None:
                 nonlocal deadline
+                progress_counts[kind] += 1
                 if deadline < loop.time() + BODY_IDLE_TIMEOUT_S and not timeout.expired():
                     timeout.reschedule(deadline := loop.time() + BODY_IDLE_TIMEOUT_S + 1)
 
@@ -140,7 +145,13 @@ class DataServer:
     async def answer_probe(self, request: web.Request) -> web.Response:
         """A shard whose peers are silent can confirm no upload, although it is alive."""
         is_blocked = self._replicator.router.blocked_requests
-        return web.Response(status=HTTPStatus.SERVICE_UNAVAILABLE if is_blocked else HTTPStatus.NO_CONTENT)
+        progress_count = request.app[_PROGRESS_KEY][
+            request[IDENTITY_KEY].role, request.query.get("method", "")
+        ]
+        return web.Response(
+            status=HTTPStatus.SERVICE_UNAVAILABLE if is_blocked else HTTPStatus.NO_CONTENT,
+            headers={PROGRESS_HEADER: str(progress_count)},
+        )
 
     async def upload_chunk(self, request: web.Request) -> web.Response:
         """The server draws the chunk's ID, so a client cannot replace or predefine any chunk."""
@@ -212,6 +223,7 @@ def create_data_application(
         middlewares=[guard.authorize_request, server.guard_request],
         handler_args={"read_bufsize": READ_BUFFER_BYTES // 4, "auto_decompress": False},
     )
+    application[_PROGRESS_KEY] = Counter()
     application.router.add_get("/ping", server.answer_probe, name="ping")
     application.router.add_put("/uploads/{owner_id}", server.upload_chunk, name="upload")
     application.router.add_get("/chunks/{chunk_id}", server.download_chunk, name="download", allow_head=False)

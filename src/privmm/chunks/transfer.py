@@ -109,11 +109,17 @@ class ChunkTransfer:
         return receipts.popitem()[1]
 
     async def read_region(
-        self, chunks: Sequence[Chunk], rows: Interval, columns: Interval, out: IntegerMatrix | None = None
+        self,
+        chunks: Sequence[Chunk],
+        rows: Interval,
+        columns: Interval,
+        out: IntegerMatrix | None = None,
+        copied_ids: set[str] | None = None,
     ) -> IntegerMatrix:
         """Return a rectangle of the matrix that the disjoint `chunks` form, in `out` if given.
 
         Without `out`, the dtype is the smallest signed one that holds the chunks' `item_size`.
+        `copied_ids` has the chunks that are in `out`, and grows. A repeated call reads only the rest.
         """
         shape = (_get_length(rows), _get_length(columns))
         dtype = get_item_dtype(max((chunk.item_size for chunk in chunks), default=1))
@@ -138,7 +144,10 @@ class ChunkTransfer:
                 await run_computation(
                     target.nbytes, decode_frame, frame, get_shape(part), chunk.item_size, region, target
                 )
+            if copied_ids is not None:
+                copied_ids.add(chunk.id)
 
+        overlaps = [overlap for overlap in overlaps if overlap[0].id not in (copied_ids or ())]
         await map_concurrently(read_overlap, overlaps, self._frame_count)
         return result
 

@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.chunks.manifests import Manifest, read_rows, split_rows
+from privmm.chunks.manifests import Manifest, RowReader, split_rows
 from privmm.chunks.scales import Scales, read_scales
 from privmm.client.arguments import check_flag
 from privmm.client.connection import Connection
@@ -243,8 +243,9 @@ class Job:
             manifest = await self._fetch_manifest(timeout_s)
 
         transport = self._connection.transport
+        reader = RowReader(transport.chunks, rows, manifest.shape[1])
         return await transport.retry_transfer(
-            lambda: read_rows(transport.chunks, manifest, rows), refresh_manifest
+            lambda: reader.read_block(manifest), refresh_manifest, reader.copied_ids
         )
 
     def _iterate_blocks(

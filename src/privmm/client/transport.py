@@ -11,7 +11,7 @@ import email.utils
 import random
 import ssl
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence, Sized
 from http import HTTPStatus
 from typing import Any, TypeVar
 from urllib.parse import quote
@@ -20,19 +20,22 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from privmm.chunks.routing import SUSPICION_DURATION_S
+from privmm.chunks.routing import SUSPICION_DURATION_S, SilentPeersError
 from privmm.chunks.transfer import ChunkTransfer
 from privmm.client.retry_clock import RetryClock
 from privmm.config import ClientConfig, Endpoint
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
-from privmm.metadata.attempts import create_request_id
+from privmm.metadata.attempts import EXPIRED_MESSAGE, create_request_id
 from privmm.metadata.records import CoordinatorRecord
 from privmm.protocol.api import REQUEST_ID_HEADER, ErrorReply
+from privmm.protocol.authorization import DATA_PATH_PATTERN
 from privmm.protocol.identity import create_client_context, load_certificate
 
 HEDGE_DELAY_S = 1.0
 ATTEMPT_TIMEOUT_S = 20.0
 RETRY_DELAY_S = 0.25
+MIN_SILENCE_TIMEOUT_S = 5.0
+"""Several probes of a shard must fit in it."""
 DISCOVERY_INTERVAL_S = 10.0
 """A client in use learns the coordinators this often, so that those of its profile may be replaced."""
 KEEPALIVE_TIMEOUT_S = 60.0
@@ -66,6 +69,7 @@ class Transport:
         connector = aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S)
         self.session = aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES)
         self.chunks = ChunkTransfer(self.session)
+        self.chunks.router.silence_timeout_s = max(retry_timeout_s, MIN_SILENCE_TIMEOUT_S)
         self._endpoints = random.sample(config.coordinators, len(config.coordinators))
         """In order of preference: the last one that answered is first, and silent or failed ones are last."""
         self._suspected_until: dict[Endpoint, float] = {}
@@ -103,11 +107,7 @@ class Transport:
         timeout_s = self.retry_timeout_s if timeout_s is None else timeout_s
         deadline = self.clock.get_time() + timeout_s + wait_s
         payload = None if body is None else msgspec.json.encode(body, enc_hook=_encode_str_subclass)
-        offset_s = self._clock_offset_s
-        request_id = create_request_id(
-            None if offset_s is None else time.time() + offset_s + timeout_s + wait_s
-        )
-        headers = {REQUEST_ID_HEADER: request_id, "Content-Type": "application/json"}
+        headers = self._create_headers(timeout_s + wait_s)
         attempts: dict[asyncio.Task[bytes], Endpoint] = {}
         retry_times: dict[Endpoint, float] = {}
         causes: dict[Endpoint, Exception] = {}
@@ -136,6 +136,10 @@ class Transport:
                         # Those that were asked first have been silent longest, and so come last.
                         self._record_answer(endpoint, [*reversed(attempts.values()), *causes])
                         return self._decode_reply(task.result(), reply_type)
+                    if str(error) == EXPIRED_MESSAGE and DATA_PATH_PATTERN.match(path):
+                        # This process was suspended. No earlier attempt can write any more, and these
+                        # requests name what they change by unique IDs, so one that did is recognized.
+                        headers = self._create_headers(deadline - self.clock.get_time())
                     causes[endpoint], retry_times[endpoint], hedge_at = (
                         error,
                         self.clock.get_time() + RETRY_DELAY_S,
@@ -157,24 +161,37 @@ class Transport:
         self,
         transfer: Callable[[], Awaitable[ResultT]],
         refresh: Callable[[float], Awaitable[None]] | None = None,
+        completed_parts: Sized = (),
     ) -> ResultT:
-        """Repeat a chunk transfer. `refresh(timeout_s)` updates the coordinators, or raises."""
-        deadline = None
+        """Repeat a chunk transfer. `refresh(timeout_s)` updates the coordinators, or raises.
+
+        The timeout starts again whenever `completed_parts` has grown.
+        """
+        deadline, completed_count = None, 0
         while True:
             try:
                 return await transfer()
-            except ClusterUnavailableError:
-                deadline = deadline or self.clock.get_time() + self.retry_timeout_s
+            except ClusterUnavailableError as error:
+                if deadline is None or len(completed_parts) > completed_count:
+                    deadline = self.clock.get_time() + self.retry_timeout_s
+                    completed_count = len(completed_parts)
                 if self.clock.get_time() + RETRY_DELAY_S >= deadline:
                     raise
+                # Silent data ports have used up the timeout, unless an API port still answers.
+                timeout_s = 0 if isinstance(error, SilentPeersError) else deadline - self.clock.get_time()
             await asyncio.sleep(RETRY_DELAY_S)
             await (refresh or self.refresh_coordinators)(
-                max(deadline - self.clock.get_time(), 2 * HEDGE_DELAY_S)
+                max(timeout_s, HEDGE_DELAY_S * (len(self._endpoints) + 1))
             )
 
     async def refresh_coordinators(self, timeout_s: float | None = None) -> None:
         path = create_path("coordinators")
         self.set_coordinators(await self.request("GET", path, list[CoordinatorRecord], timeout_s=timeout_s))
+
+    def _create_headers(self, lifetime_s: float) -> dict[str, str]:
+        offset_s = self._clock_offset_s
+        request_id = create_request_id(None if offset_s is None else time.time() + offset_s + lifetime_s)
+        return {REQUEST_ID_HEADER: request_id, "Content-Type": "application/json"}
 
     def _record_answer(self, endpoint: Endpoint, failed: Sequence[Endpoint]) -> None:
         others = [item for item in self._endpoints if item not in failed]

@@ -1,6 +1,7 @@
 """Authorization of HTTP requests by the role in the peer's certificate, for as long as they run."""
 
 import asyncio
+import re
 from collections.abc import Callable
 
 from aiohttp import web
@@ -9,6 +10,8 @@ from aiohttp.typedefs import Handler
 from privmm.errors import PrivmmError
 from privmm.protocol.identity import ClientRole, Identity, Role, get_peer_identity
 
+DATA_PATH_PATTERN = re.compile(r"/v1/(matrices|uploads|jobs|wait|batches|products|consumers)(/|$)")
+"""The routes of the analyst role."""
 IDENTITY_KEY = web.RequestKey("identity", Identity)
 RECHECK_INTERVAL_S = 0.25
 

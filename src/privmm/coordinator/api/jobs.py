@@ -118,8 +118,8 @@ async def _create_manifest(call: Call, job: JobRecord, results: Iterable[ResultR
 async def list_jobs(call: Call) -> list[JobInfo]:
     """List jobs, oldest first."""
     await call.api.catalog.synchronize()
-    jobs = sorted(call.api.catalog.get_all(JobRecord).values(), key=lambda job: (job.submitted_at, job.id))
-    return project_record(jobs, list[JobInfo])
+    jobs = call.api.catalog.get_all(JobRecord).values()
+    return await call.project_records(jobs, JobInfo, lambda job: (job.submitted_at, job.id))
 
 
 @routes.add("GET", "/v1/jobs/{job_id}")
@@ -156,7 +156,7 @@ async def wait_for_jobs(call: Call, body: WaitRequest) -> ManifestWaitReply:
         for job in finished
     )
     manifest = await create_result_manifest(call, finished[0]) if has_manifest else None
-    return ManifestWaitReply(project_record(finished, list[JobInfo]), deleted_run_ids, manifest)
+    return ManifestWaitReply(await call.project_records(finished, JobInfo), deleted_run_ids, manifest)
 
 
 @routes.add("GET", "/v1/jobs/{job_id}/manifest")

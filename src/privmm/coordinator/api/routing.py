@@ -1,10 +1,11 @@
 """Typed routes. One declaration drives request validation, reply encoding and the OpenAPI description."""
 
 import asyncio
+import contextlib
 import inspect
 import re
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar, get_type_hints
@@ -30,13 +31,15 @@ from privmm.metadata.transactions import (
     run_transaction,
 )
 from privmm.protocol.api import MAX_LARGE_CHECK_COUNT, REQUEST_ID_HEADER, check_name
-from privmm.protocol.authorization import IDENTITY_KEY, RequiredRole
+from privmm.protocol.authorization import DATA_PATH_PATTERN, IDENTITY_KEY, RequiredRole
 
 JSON = "application/json"
 MAX_STREAM_COUNT = 4
-_DATA_PATH_PATTERN = re.compile(r"/v1/(matrices|uploads|jobs|wait|batches|products|consumers)(/|$)")
+_SLICE_LENGTH = 1000
+"""The records that a listing converts between turns of the event loop, which also renews the lease."""
 
 HandlerT = TypeVar("HandlerT", bound=Callable[..., Awaitable[Any]])
+ItemT = TypeVar("ItemT")
 TargetT = TypeVar("TargetT")
 
 
@@ -58,6 +61,8 @@ class ApiState:
         self.response_counts: Counter[int] = Counter()
         self.stream_slots = asyncio.Semaphore(MAX_STREAM_COUNT)
         """Bounds the memory of .npy transfers, which pass through this process."""
+        self.listing_lock = asyncio.Lock()
+        """Long listings take turns, so that one slice at most delays the event loop."""
         self.rounding_limiter = FrameLimiter(MAX_LARGE_CHECK_COUNT)
         """Bounds the memory of the checks of rounded inputs. Small ones do not wait for large ones."""
 
@@ -84,6 +89,35 @@ class Call:
 
     async def commit(self, build: Callable[[Transaction], ResultT]) -> ResultT:
         return await run_transaction(self.api.catalog, build, self.get_attempt())
+
+    async def map_slices(
+        self,
+        items: Collection[ItemT],
+        function: Callable[[Sequence[ItemT]], list[TargetT]],
+        sort_key: Callable[[ItemT], Any] | None = None,
+    ) -> list[TargetT]:
+        """Return `function(items)`, computed in slices between which other requests are served."""
+        snapshot, results = list(items), list[TargetT]()
+        async with self.api.listing_lock if len(snapshot) > _SLICE_LENGTH else contextlib.nullcontext():
+            if sort_key:
+                snapshot.sort(key=sort_key)
+            for start in range(0, len(snapshot), _SLICE_LENGTH):
+                if len(snapshot) > _SLICE_LENGTH:
+                    await asyncio.sleep(0)
+                    if self.request.transport is None:  # Another coordinator has answered a hedged attempt.
+                        raise ConnectionResetError
+                results += function(snapshot[start : start + _SLICE_LENGTH])
+        return results
+
+    async def project_records(
+        self,
+        records: Collection[ItemT],
+        target_type: type[TargetT],
+        sort_key: Callable[[ItemT], Any] | None = None,
+    ) -> list[TargetT]:
+        return await self.map_slices(
+            records, lambda items: [project_record(item, target_type) for item in items], sort_key
+        )
 
     async def commit_in_steps(self, builds: Iterable[Callable[[Transaction], None]]) -> None:
         """Commit transactions that may be repeated until the request is answered, and not after that."""
@@ -124,7 +158,7 @@ class Route:
         return re.findall(r"\{(\w+)\}", self.path)
 
     async def handle_request(self, api: ApiState, request: web.Request) -> web.StreamResponse:
-        if is_restoring(api.catalog) and _DATA_PATH_PATTERN.match(self.path):
+        if is_restoring(api.catalog) and DATA_PATH_PATTERN.match(self.path):
             raise ClusterUnavailableError(
                 "a backup is being restored: if `privmm cluster restore` has ended, repeat it"
             )
@@ -148,6 +182,9 @@ class Route:
             raise
         if isinstance(reply, web.StreamResponse):
             return reply
+        if isinstance(reply, list) and len(reply) > _SLICE_LENGTH:
+            parts = await call.map_slices(reply, lambda items: [msgspec.json.encode(items)[1:-1]])
+            return web.Response(body=b"[%b]" % b",".join(parts), content_type=JSON)
         return web.Response(body=msgspec.json.encode(reply), content_type=JSON)
 
 
@@ -166,7 +203,7 @@ class RouteTable(list[Route]):
         reply_media_type: str = JSON,
     ) -> Callable[[HandlerT], HandlerT]:
         """`role` is by default "analyst" for matrices, uploads, jobs and batches, and else "operator"."""
-        required_role = role or ("analyst" if _DATA_PATH_PATTERN.match(path) else "operator")
+        required_role = role or ("analyst" if DATA_PATH_PATTERN.match(path) else "operator")
 
         def register_handler(handler: HandlerT) -> HandlerT:
             types = get_type_hints(handler)
