@@ -26,6 +26,7 @@ TIMEOUT_S = 120
 class Leader:
     def __init__(self, context, epoch):
         self.catalog, self.epoch, self.commands = context.catalog, epoch, []
+        self.chunks = context.chunks
         self.dispatcher = Dispatcher(context, epoch, self.commands.append)
         self.catalog.subscribe(self.dispatcher.observe_change)
         self.task = asyncio.create_task(self.dispatcher.run())
@@ -120,7 +121,9 @@ async def start_leader(directory, **settings):
         await admit_coordinator(config, catalog)
         record = CoordinatorRecord(name=config.name, endpoint=config.endpoint, shard_count=1)
         epoch = await catalog.commit_writes({}, {(CoordinatorRecord, config.name): record})
-        leader = Leader(Context(config, catalog, Mock(), Mock(copy_count=1), Mock()), epoch)
+        chunks = Mock(copy_count=1)
+        chunks.store.measure_writable_bytes.return_value = 1 << 50
+        leader = Leader(Context(config, catalog, Mock(), chunks, Mock()), epoch)
         stack.push_async_callback(asyncio.wait, [leader.task])
         stack.callback(leader.task.cancel)
         yield leader

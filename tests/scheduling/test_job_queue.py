@@ -115,3 +115,26 @@ def test_ended_jobs_leave_nothing_while_their_input_stays_in_use_and_their_lane_
     assert sum(map(len, queue._heaps.values())) < 4 * MAX_RUNNING_JOB_COUNT
     queue.remove_job("first-0")
     assert list(queue.iterate_startable_jobs(lambda _: True)) == [f"first-{MAX_RUNNING_JOB_COUNT}"]
+
+
+def test_stream_of_requests_on_one_input_does_not_starve_an_older_job():
+    queue = JobQueue()
+    add_jobs(queue, ["ax0"], request=0)
+    add_jobs(queue, ["by"], request="older")
+    for index in (1, 2):  # Each arrives before the last one has ended.
+        add_jobs(queue, [f"ax{index}"], request=index)
+        queue.remove_job(f"ax{index - 1}")
+    assert start_jobs(queue) == ["by", "ax2"]
+
+
+def test_stream_of_requests_on_one_input_does_not_starve_an_older_grid():
+    queue, ended = JobQueue(), []
+    waiting = ["ax", "ay", "az"]
+    add_jobs(queue, waiting)
+    for index in range(9):
+        waiting.append(f"aw{index}")
+        add_jobs(queue, waiting[-1:], request=index)
+        waiting.sort(key=queue.get_position)
+        queue.remove_job(waiting[0])
+        ended.append(waiting.pop(0))
+    assert {"ax", "ay", "az"} <= set(ended)

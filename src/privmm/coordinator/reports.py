@@ -37,6 +37,10 @@ ReplyT = TypeVar("ReplyT")
 class NodeReport(Reply, frozen=True):
     coordinator: CoordinatorInfo
     telemetry: Telemetry
+    chunk_device_id: int = 0
+    """Coordinators on one host may share a disk."""
+    chunk_free_bytes: int = 0
+    """What chunks may still use of it."""
 
 
 def _list_child_ids() -> list[int]:
@@ -78,7 +82,8 @@ def create_local_report(context: Context) -> NodeReport:
         received_bytes=telemetry.totals.received_bytes,
         open_stripe_count=telemetry.open_stripe_count,
     )
-    return NodeReport(coordinator, telemetry)
+    store = context.chunks.store
+    return NodeReport(coordinator, telemetry, store.device_id, store.measure_writable_bytes())
 
 
 async def gather_reports(context: Context) -> list[NodeReport]:

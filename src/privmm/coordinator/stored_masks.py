@@ -4,6 +4,8 @@ A sharing set's masks are one int16 matrix. Each sharing has primes * T * block_
 """
 
 import asyncio
+import logging
+import threading
 from pathlib import Path
 
 import numpy as np
@@ -12,7 +14,8 @@ from privmm.chunks.replication import ChunkReplicator
 from privmm.coding.masks import fill_uniform
 from privmm.coding.parameters import Partition, divide_up
 from privmm.coding.sharing import Sharing
-from privmm.errors import PrivmmError
+from privmm.coordinator.entropy_device import EntropyDevice, open_device
+from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.field.primes import Bytes, Residues
 from privmm.metadata.records import Chunk
 
@@ -20,6 +23,8 @@ _BATCH_RESIDUE_COUNT = 1 << 24
 # Every read has at least this many bytes. Uniform ones have too few values with probability below 2**-400.
 _HEALTH_SAMPLE_BYTES = 192
 _MIN_DISTINCT_BYTE_COUNT = 32
+_WRITE_RETRY_DELAY_S = 1.0
+_logger = logging.getLogger(__name__)
 
 
 def get_mask_rows(sharing: Sharing) -> tuple[int, int]:
@@ -32,40 +37,58 @@ def get_mask_rows(sharing: Sharing) -> tuple[int, int]:
     return start, start + rows_per_width * sharing.block_width
 
 
+def count_mask_bytes(partition: Partition) -> int:
+    sharings = (Sharing("", partition, index, b"") for index in range(partition.sharing_count))
+    return sum(2 * len(range(*get_mask_rows(sharing))) * sharing.block_inner for sharing in sharings)
+
+
 async def store_masks(
-    device: Path, chunks: ChunkReplicator, owner_id: str, partition: Partition
+    device_path: Path, chunks: ChunkReplicator, owner_id: str, partition: Partition
 ) -> tuple[Chunk, ...]:
     """Draw the masks of every sharing of `partition`, and return their durable chunks."""
     stored: list[Chunk] = []
-    for index in range(partition.sharing_count):
-        sharing = Sharing("", partition, index, b"")
-        start, stop = get_mask_rows(sharing)
-        step = max(1, _BATCH_RESIDUE_COUNT // sharing.block_inner)
-        for row in range(start, stop, step):
-            rows = range(row - start, min(row + step, stop) - start)
-            masks = await asyncio.to_thread(_read_masks, device, sharing, rows)
-            stored += await chunks.write_matrix(owner_id, masks, row, 0, masks.itemsize)
+    is_cancelled = threading.Event()
+    try:
+        for index in range(partition.sharing_count):
+            sharing = Sharing("", partition, index, b"")
+            start, stop = get_mask_rows(sharing)
+            step = max(1, _BATCH_RESIDUE_COUNT // sharing.block_inner)
+            for row in range(start, stop, step):
+                rows = range(row - start, min(row + step, stop) - start)
+                masks = await asyncio.to_thread(
+                    _read_masks, open_device(device_path), sharing, rows, is_cancelled
+                )
+                stored += await _write_masks(chunks, owner_id, masks, row)
+    finally:
+        is_cancelled.set()
     return tuple(stored)
 
 
-def _read_masks(device: Path, sharing: Sharing, rows: range) -> Residues:
+async def _write_masks(chunks: ChunkReplicator, owner_id: str, masks: Residues, row: int) -> list[Chunk]:
+    """Outlast an outage. Starting again would leave the earlier masks on the disks until the job ends."""
+    while True:
+        try:
+            return await chunks.write_matrix(owner_id, masks, row, 0, masks.itemsize)
+        except ClusterUnavailableError as error:
+            _logger.warning("dispatch_delayed", extra={"error": str(error)})
+            await asyncio.sleep(_WRITE_RETRY_DELAY_S)
+
+
+def _read_masks(
+    device: EntropyDevice, sharing: Sharing, rows: range, is_cancelled: threading.Event
+) -> Residues:
     masks = np.empty((len(rows), sharing.block_inner), np.int16)
     rows_per_prime = sharing.code.get_mask_count(sharing.partition.side) * sharing.block_width
 
     def read_random(size_bytes: int) -> Bytes:
-        data = file.read(size_bytes)
-        if len(data) < size_bytes:
-            raise PrivmmError(f"entropy_device {device} gave {len(data)} of {size_bytes} bytes")
+        data = device.read_bytes(size_bytes, is_cancelled)
         if len(set(data[:_HEALTH_SAMPLE_BYTES])) < _MIN_DISTINCT_BYTE_COUNT:
-            raise PrivmmError(f"entropy_device {device} gave bytes that are not uniformly random")
+            raise PrivmmError(f"entropy_device {device.path} gave bytes that are not uniformly random")
         return np.frombuffer(data, np.uint8)
 
-    if not device.is_char_device() and not device.is_fifo():  # A regular file would repeat its bytes.
-        raise PrivmmError(f"entropy_device {device} must be a character device or a FIFO")
-    with device.open("rb") as file:
-        for prime_index in range(sharing.code.prime_count):
-            first, stop = (
-                max(0, index * rows_per_prime - rows.start) for index in (prime_index, prime_index + 1)
-            )
-            fill_uniform(read_random, prime_index, masks[first:stop].reshape(-1))
+    for prime_index in range(sharing.code.prime_count):
+        first, stop = (
+            max(0, index * rows_per_prime - rows.start) for index in (prime_index, prime_index + 1)
+        )
+        fill_uniform(read_random, prime_index, masks[first:stop].reshape(-1))
     return masks

@@ -55,24 +55,37 @@ class Position(NamedTuple):
 @dataclass
 class _Request:
     sequence: int
+    matrix_sequence: int
+    indexes: Iterator[int]
     job_count: int = 0
-    indexes: Iterator[int] = field(default_factory=itertools.count)
 
 
 @dataclass
 class _Matrix:
-    sequence: int
+    sequence: int = -1
+    """Shared by the requests that arrive while the one that drew it has jobs. So no stream of requests keeps
+    its position ahead of older jobs."""
+    first_index: int = 0
+    """For a new request. It follows the jobs that have ended, so it does not starve an older request."""
     requests: dict[Hashable, _Request] = field(default_factory=dict)
     """Those that have a job in the queue."""
+    request_sequences: set[int] = field(default_factory=set)
+
+
+class _Lane(NamedTuple):
+    size_class: int
+    owner: Hashable
+    is_reserved: bool = False
 
 
 @dataclass
 class _Entry:
     position: Position
-    lane: Hashable
+    lane: _Lane
     matrix_id: str
     request: Hashable
     is_running: bool = False
+    is_reserved: bool = False
     is_waiting: bool = False
     """Whether it is in its lane's heap."""
 
@@ -103,25 +116,47 @@ class JobQueue:
         groups_by_b: bool = False,
     ) -> None:
         matrix_id, size_class = input_ids[groups_by_b or shape[0] < shape[2]], get_size_class(shape)
-        matrix = self._matrices.setdefault(matrix_id, _Matrix(next(self._sequence)))
-        jobs = matrix.requests.setdefault(request, _Request(next(self._sequence)))
+        matrix = self._matrices.setdefault(matrix_id, _Matrix())
+        if request not in matrix.requests:
+            sequence = next(self._sequence)
+            if matrix.sequence not in matrix.request_sequences:
+                matrix.sequence, matrix.first_index = sequence, 0
+            matrix.requests[request] = _Request(
+                sequence, matrix.sequence, itertools.count(matrix.first_index)
+            )
+            matrix.request_sequences.add(sequence)
+        jobs = matrix.requests[request]
         jobs.job_count += 1
         position = Position(
-            size_class, matrix.sequence if size_class else jobs.sequence, next(jobs.indexes), jobs.sequence
+            size_class,
+            jobs.matrix_sequence if size_class else jobs.sequence,
+            next(jobs.indexes),
+            jobs.sequence,
         )
-        self._entries[run_id] = _Entry(position, (size_class, owner), matrix_id, request)
+        self._entries[run_id] = _Entry(position, _Lane(size_class, owner), matrix_id, request)
         self.set_running(run_id, False)
 
     def remove_job(self, run_id: str) -> None:
         if entry := self._entries.get(run_id):
             self._count_running(entry, False)
             del self._entries[run_id]
-            requests = self._matrices[entry.matrix_id].requests
-            requests[entry.request].job_count -= 1
-            if not requests[entry.request].job_count:
-                del requests[entry.request]
-            if not requests:
+            matrix = self._matrices[entry.matrix_id]
+            jobs = matrix.requests[entry.request]
+            jobs.job_count -= 1
+            if jobs.matrix_sequence == matrix.sequence:
+                matrix.first_index = max(matrix.first_index, entry.position.job_index + 1)
+            if not jobs.job_count:
+                del matrix.requests[entry.request]
+                matrix.request_sequences.remove(jobs.sequence)
+            if not matrix.requests:
                 del self._matrices[entry.matrix_id]
+
+    def mark_reserved(self, run_id: str) -> None:
+        """Note that the job holds result space. If it stops, it waits in a lane of its own kind.
+
+        The jobs that wait for that space may fill its first lane.
+        """
+        self._entries[run_id].is_reserved = True
 
     def set_running(self, run_id: str, is_running: bool) -> None:
         """A job that is not running waits at its position."""
@@ -129,6 +164,7 @@ class JobQueue:
         self._count_running(entry, is_running)
         entry.is_waiting = not is_running
         if entry.is_waiting:
+            entry.lane = entry.lane._replace(is_reserved=entry.is_reserved)
             heap = self._heaps[entry.lane]
             heapq.heappush(heap, (entry.position, run_id))
             if len(heap) > 2 * len(self._entries) + MAX_RUNNING_JOB_COUNT:  # A full lane pops no stale item.

@@ -7,6 +7,7 @@ import asyncio
 import heapq
 import itertools
 import logging
+import sys
 import time
 from collections.abc import Awaitable, Callable
 
@@ -18,7 +19,7 @@ from privmm.coordinator.control.job_planner import JobPlanner
 from privmm.coordinator.control.job_table import ActiveJob, JobTable
 from privmm.coordinator.control.link_rates import LinkRateKeeper
 from privmm.coordinator.control.sharing_index import SharingIndex
-from privmm.coordinator.control.starter import RETRY_DELAY_S, JobStarter
+from privmm.coordinator.control.starter import JobStarter
 from privmm.coordinator.control.streams import Streams
 from privmm.coordinator.control.write_group import WriteGroup
 from privmm.coordinator.telemetry import Telemetry, WorkerReport
@@ -36,6 +37,9 @@ from privmm.protocol.commands import Message
 from privmm.protocol.counters import sum_counters
 from privmm.runtime import run_until_stopped, wait_for_event
 
+RETRY_DELAY_S = 1.0
+_MAX_RETRY_DELAY_S = 15.0
+"""The delay of a job that a shard gave up doubles up to this value, until the job makes progress."""
 _WRITE_RETRY_DELAY_S = 0.1
 _REPLAN_GROWTH_FACTOR = 1.5
 """A job that has yet to make progress is planned again if the fleet has grown by this factor."""
@@ -67,7 +71,7 @@ class Dispatcher:
             self._sharings.observe_set(record.id, record)
 
     async def run(self) -> None:
-        """Starting a job can take long with stored masks, so each duty has its own loop."""
+        """A duty can wait for a write or a peer, so each has its own loop."""
 
         async def repeat_step(wakeup: asyncio.Event, step: Callable[[], Awaitable[float | None]]) -> None:
             while True:
@@ -79,13 +83,17 @@ class Dispatcher:
                 await wait_for_event(wakeup, delay_s)
                 await asyncio.sleep(0)
 
-        await run_until_stopped(
-            asyncio.Event(),
-            repeat_step(self._table.may_start, self._starter.start_jobs),
-            repeat_step(self._committer.has_blocks, self._committer.commit_blocks),
-            repeat_step(self._link_rates.is_probe_due, self._link_rates.run_due_probe),
-            repeat_step(self._has_timers, self._run_timers),
-        )
+        try:
+            await run_until_stopped(
+                asyncio.Event(),
+                repeat_step(self._table.may_start, self._starter.start_jobs),
+                repeat_step(self._starter.space.has_waiting_jobs, self._starter.space.resume_fitting_jobs),
+                repeat_step(self._committer.has_blocks, self._committer.commit_blocks),
+                repeat_step(self._link_rates.is_probe_due, self._link_rates.run_due_probe),
+                repeat_step(self._has_timers, self._run_timers),
+            )
+        finally:
+            self._starter.masks.cancel_write()
 
     def _list_reported_jobs(self) -> dict[str, ActiveJob]:
         oldest_jobs = itertools.islice(self._table.jobs.values(), 512)
@@ -124,6 +132,9 @@ class Dispatcher:
             self._sharings.observe_matrix(name)
         elif record_type is PolicyRecord:
             self._sharings.observe_policy()
+            self._starter.masks.cancel_write()
+            self._starter.space.resume_jobs()
+            self._table.resume_jobs_for_fleet(sys.maxsize)
         if record_type in (JobRecord, SharingSetRecord, MatrixRecord, PolicyRecord):
             self._has_timers.set()
 
@@ -163,6 +174,7 @@ class Dispatcher:
         is_same_run = record is not None and record.run_id == run_id
         if job and not (record and is_same_run and not record.is_terminal):
             self._table.remove_job(job)
+            self._starter.masks.cancel_write(job)
             self._stalls.pop(run_id, None)
             for matrix_id in (job.record.a_id, job.record.b_id):
                 self._sharings.count_use(matrix_id, -1)
@@ -172,13 +184,16 @@ class Dispatcher:
             return
         self._run_ids[job_id] = record.run_id
         if record.state == "succeeded" and not record.is_delivered:
-            self.streams.reserve_space(record, is_forced=True)
+            self.streams.reserve_space(record)
         elif not record.is_terminal and job and is_same_run:
             if record.plan != job.record.plan:
                 job.worker_limit = None
             job.record = record
             if job.run and record.state == "queued":  # A shard has reported a failure.
-                self._table.delay_job(job, record.retry_cause, RETRY_DELAY_S)
+                progress = job.entry_count, self.streams.get_delivered_rows(job)
+                delay_s = 2 * job.retry_delay_s if progress == job.progress_at_retry else RETRY_DELAY_S
+                job.retry_delay_s, job.progress_at_retry = min(delay_s, _MAX_RETRY_DELAY_S), progress
+                self._table.delay_job(job, record.retry_cause, job.retry_delay_s)
         elif not record.is_terminal:
             self._add_job(record)
 
@@ -270,6 +285,10 @@ class Dispatcher:
             return f"{loss}: {self._describe_fleet(job)}; add workers"
         if is_too_small:
             return f"too few honest workers: {self._describe_fleet(job)}; add workers"
+        if job.progress_at_retry == (job.entry_count, self.streams.get_delivered_rows(job)):
+            return (
+                cause or job.record.retry_cause
+            )  # The trusted side failed last, and it may stall the workers.
         if time.monotonic() < stalled_at + 2 * RETRY_DELAY_S:
             return f"too few honest answers: {self._describe_fleet(job)}; add workers"
         return cause

@@ -208,7 +208,7 @@ class JobPlanner:
     def _summarize_fleet_for_job(self, job: JobRecord) -> FleetSummary:
         """After a stall, the plan must also fit the smallest of the workers that any plan needs."""
         fleet = self.summarize_fleet(
-            job.worker_limit or max(self._responsive_count, self.get_min_worker_count(job))
+            max(job.worker_limit or self._responsive_count, self.get_min_worker_count(job))
         )
         if job.worker_limit is None or self._report is None:
             return fleet

@@ -1,32 +1,29 @@
 """Plans the first queued jobs, stores their plans, and hands them to the scheduler."""
 
+import itertools
 import logging
-import math
 import secrets
-import shutil
-import time
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from privmm.chunks.format import get_item_size
 from privmm.coordinator.context import Context
 from privmm.coordinator.control import job_records
+from privmm.coordinator.control.disk_space import DiskSpace, count_unstored_bytes
 from privmm.coordinator.control.job_planner import JobPlanner
 from privmm.coordinator.control.job_table import ActiveJob, JobTable
 from privmm.coordinator.control.link_rates import LinkRateKeeper
+from privmm.coordinator.control.mask_writer import MaskWriter
 from privmm.coordinator.control.streams import Streams
 from privmm.coordinator.control.write_group import MAX_GROUP_BYTES, WriteGroup
 from privmm.coordinator.messages import StartJob
-from privmm.coordinator.reports import gather_reports
-from privmm.coordinator.stored_masks import store_masks
+from privmm.coordinator.stored_masks import count_mask_bytes
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.metadata.access_records import POLICY_KEY, get_policy
-from privmm.metadata.records import JobRecord, SharingSetRecord
+from privmm.metadata.records import JobRecord, Plan, SharingSetRecord
 from privmm.protocol.api import MAX_MANIFEST_BYTES
 from privmm.protocol.specs import JobSpec, Run
 
-RETRY_DELAY_S = 1.0
 _logger = logging.getLogger(__name__)
 
 
@@ -41,7 +38,8 @@ class JobStarter:
     ) -> None:
         self._context, self._catalog, self._table = context, context.catalog, table
         self._planner, self._streams, self._link_rates = planner, streams, link_rates
-        self._free_bytes, self._measured_at = 0, -math.inf
+        self.space = DiskSpace(context, table)
+        self.masks = MaskWriter(context, table, self.space)
 
     async def start_jobs(self) -> None:
         """Start the jobs that one transaction holds."""
@@ -49,8 +47,9 @@ class JobStarter:
         group.expect(*POLICY_KEY)
         new_sets: list[SharingSetRecord] = []
         try:
-            for run_id in table.queue.iterate_startable_jobs(
-                lambda run_id: self._streams.is_ready(table.jobs[run_id])
+            for run_id in itertools.chain(
+                self.masks.list_finished_runs(),
+                table.queue.iterate_startable_jobs(lambda run_id: self._streams.is_ready(table.jobs[run_id])),
             ):
                 job = table.jobs[run_id]
                 if (
@@ -65,7 +64,8 @@ class JobStarter:
                 ):
                     continue
                 taken.append(job)
-                await self._prepare_job(job, group, new_sets)
+                if not await self._prepare_job(job, group, new_sets):
+                    taken.pop()
                 if group.is_full:
                     table.may_start.set()
                     break
@@ -77,17 +77,28 @@ class JobStarter:
         for job in taken:
             await self._hand_over(job)
 
-    async def _prepare_job(self, job: ActiveJob, group: WriteGroup, new_sets: list[SharingSetRecord]) -> None:
+    async def _prepare_job(self, job: ActiveJob, group: WriteGroup, new_sets: list[SharingSetRecord]) -> bool:
+        """Return False if the job has to wait for its masks."""
         record = replace(job.record, worker_limit=job.worker_limit or job.record.worker_limit)
+        masks_result = self.masks.take_result(job)
         group.expect(JobRecord, record.id)
         if 0 in record.shape or job.entry_count == record.shape[0] * record.shape[2]:
             group.put(record.id, job_records.build_ended_job(self._catalog, record, "succeeded"))
         elif not self._planner.is_plan_usable(record):
             try:
-                plan, sets = self._planner.plan_job(record, new_sets, job.has_reported_block)
-                sets = [await self._add_masks(item, record) for item in sets]
+                if masks_result:
+                    plan, sets = masks_result.result()
+                else:
+                    plan, sets = self._planner.plan_job(record, new_sets, job.has_reported_block)
+                    device = get_policy(self._catalog).entropy_device
+                    if device is not None and any(count_mask_bytes(item.partition) for item in sets):
+                        await self.masks.request_masks(job, Path(device), plan, sets)
+                        return False
                 record = replace(record, state="running", plan=plan, worker_limit=None)
-                if WriteGroup.get_size([record, *sets]) > MAX_MANIFEST_BYTES - MAX_GROUP_BYTES:
+                if (
+                    masks_result
+                    and WriteGroup.get_size([record, *sets]) > MAX_MANIFEST_BYTES - MAX_GROUP_BYTES
+                ):
                     raise PrivmmError(
                         f"the list of the job's stored masks exceeds {MAX_MANIFEST_BYTES} bytes: "
                         "split the matrices, or unset entropy_device"
@@ -110,37 +121,29 @@ class JobStarter:
                 record.id,
                 replace(record, state="running", plan=replace(record.plan, id=secrets.token_hex(8))),
             )
-
-    async def _add_masks(self, record: SharingSetRecord, job: JobRecord) -> SharingSetRecord:
-        if (device := get_policy(self._catalog).entropy_device) is None:
-            return record
-        owner_id = f"{job.run_id}-{record.id[:16]}"
-        return replace(
-            record, chunks=await store_masks(Path(device), self._context.chunks, owner_id, record.partition)
-        )
+        return True
 
     async def _hand_over(self, job: ActiveJob) -> None:
         consumer_id = self._streams.choose_consumer(job)
-        shortage = None if consumer_id else await self._find_space_shortage(job)
-        record, plan = job.record, job.record.plan
-        if not (
-            plan
-            and record.state == "running"
-            and self._planner.is_plan_usable(record)
-            and not job.worker_limit
-            and record.run_id in self._table.jobs
+        is_stored = self._get_runnable_plan(job) is not None and not consumer_id
+        if is_stored and not self._streams.has_space(job.record):
+            # It still counts toward its lane, so that the jobs behind it are not planned.
+            job.delay_cause = "the products that its batch has yet to download fill the batch's result space"
+            return self._table.hold_job(job, job.record.consumer_id or "")
+        if is_stored and not await self.space.reserve_space(
+            job, count_unstored_bytes(job), "the product needs"
         ):
+            return None
+        if (plan := self._get_runnable_plan(job)) is None:
             return self._table.requeue_job(job)
-        if shortage:
-            return self._table.delay_job(job, shortage, RETRY_DELAY_S)
+        record = job.record
         indexes = job_records.list_unfinished_blocks(self._catalog, record)
         if consumer_id:
             row = self._streams.get_delivered_rows(job)
             indexes = [index for index in indexes if plan.layout.get_block_region(index)[0][1] > row]
-        elif not self._streams.reserve_space(record):
-            # It still counts toward its lane, so that the jobs behind it are not planned.
-            job.delay_cause = "the products that its batch has yet to download fill the batch's result space"
-            return self._table.hold_job(job, record.consumer_id or "")
+        elif record.consumer_id:
+            self._streams.reserve_space(record)
+            self._table.queue.mark_reserved(record.run_id)
         job.run = Run(
             record.id,
             record.run_id,
@@ -174,27 +177,14 @@ class JobStarter:
             )
         )
 
-    async def _find_space_shortage(self, job: ActiveJob) -> str | None:
-        """A product that cannot be stored must not fill the disks, which other jobs need."""
-        context, record = self._context, job.record
-        size_bytes = context.chunks.copy_count * (
-            job_records.get_product_size(record) - job.entry_count * get_item_size(record.magnitude_bits)
+    def _get_runnable_plan(self, job: ActiveJob) -> Plan | None:
+        is_runnable = (
+            job.record.state == "running"
+            and self._planner.is_plan_usable(job.record)
+            and not job.worker_limit
+            and job.record.run_id in self._table.jobs
         )
-        if 2 * size_bytes < shutil.disk_usage(context.config.data_directory).free:
-            return None
-        if time.monotonic() > self._measured_at + RETRY_DELAY_S:  # Each waiting job asks once in that time.
-            infos = [report.coordinator for report in await gather_reports(context)]
-            # Coordinators on one host may share a disk.
-            self._free_bytes = sum(
-                {i.endpoint.host: i.disk_free_bytes for i in infos if i.is_reachable}.values()
-            )
-            self._measured_at = time.monotonic()
-        if size_bytes < self._free_bytes:
-            return None
-        return (
-            f"the product needs {size_bytes} bytes of the coordinators' disks, and {self._free_bytes} are "
-            "free: delete matrices or jobs, or use a batch, which stores no product"
-        )
+        return job.record.plan if is_runnable else None
 
 
 def _describe_error(job: JobRecord, error: Exception) -> str:

@@ -70,22 +70,21 @@ class Streams:
         consumer = self._get_consumer(record.consumer_id)
         return consumer.has_lapsed or consumer.session_id is not None
 
-    def reserve_space(self, record: JobRecord, is_forced: bool = False) -> bool:
-        """Count a stored product toward its consumer's result space. One product may exceed that alone."""
+    def has_space(self, record: JobRecord) -> bool:
+        """Whether the product fits its consumer's result space. One product may exceed that alone."""
+        sizes = self._get_consumer(record.consumer_id).stored_sizes if record.consumer_id else {}
+        other_bytes = sum(sizes.values())
+        return (
+            not other_bytes
+            or record.run_id in sizes
+            or other_bytes + get_product_size(record) <= (record.result_limit_bytes or 0)
+        )
+
+    def reserve_space(self, record: JobRecord) -> None:
+        """Count a stored product toward its consumer's result space."""
         if record.consumer_id:
-            sizes = self._get_consumer(record.consumer_id).stored_sizes
-            other_bytes = sum(sizes.values()) - sizes.get(record.run_id, 0)
-            if (
-                not is_forced
-                and other_bytes
-                and other_bytes + get_product_size(record) > (record.result_limit_bytes or 0)
-            ):
-                return False
-            self._consumer_ids[record.run_id], sizes[record.run_id] = (
-                record.consumer_id,
-                get_product_size(record),
-            )
-        return True
+            self._consumer_ids[record.run_id] = record.consumer_id
+            self._get_consumer(record.consumer_id).stored_sizes[record.run_id] = get_product_size(record)
 
     def choose_consumer(self, job: ActiveJob) -> str | None:
         """Return the job's consumer if that is present, and can read the plan's blocks in row order."""

@@ -13,7 +13,7 @@ from privmm.protocol.specs import Run
 
 ResultT = TypeVar("ResultT")
 _RETRY_DELAY_S = 0.25
-_RETRY_TIMEOUT_S = 5.0
+RETRY_TIMEOUT_S = 5.0
 _logger = logging.getLogger(__name__)
 
 
@@ -21,15 +21,17 @@ class ProductRangeError(InvalidInputError):
     """The product does not fit the job's bound, so no plan can succeed."""
 
 
-async def retry_while_unavailable(attempt: Callable[[], Awaitable[ResultT]]) -> ResultT:
+async def retry_while_unavailable(
+    attempt: Callable[[], Awaitable[ResultT]], timeout_s: float = RETRY_TIMEOUT_S
+) -> ResultT:
     """Outlast a failover of the chunk store. After that, the job gives its buffers to others."""
     deadline = math.inf
     while True:
         try:
             return await attempt()
         except ClusterUnavailableError:
-            deadline = min(deadline, time.monotonic() + _RETRY_TIMEOUT_S)
-            if time.monotonic() > deadline:
+            deadline = min(deadline, time.monotonic() + timeout_s)
+            if time.monotonic() >= deadline:
                 raise
             await asyncio.sleep(_RETRY_DELAY_S)
 

@@ -5,6 +5,8 @@ The shard that encodes a segment projects it in the same pass.
 
 import asyncio
 import contextlib
+import math
+import time
 from collections.abc import AsyncIterator, Collection
 from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
@@ -22,13 +24,15 @@ from privmm.coding.verification import (
     Projector,
     get_projection_size,
 )
-from privmm.coordinator.shard.failures import retry_while_unavailable
+from privmm.coordinator.shard.failures import RETRY_TIMEOUT_S, retry_while_unavailable
 from privmm.coordinator.shard.memory import LruCache, MemoryBudget
 from privmm.coordinator.shard.operands import LiveOperand, OperandStore
 from privmm.coordinator.stored_masks import get_mask_rows
+from privmm.errors import ClusterUnavailableError
 from privmm.planning.memory import PROJECTION_MEMORY_FRACTION, SOURCE_MEMORY_FRACTION
 from privmm.protocol.specs import SegmentSpec
 
+_FAILURE_MEMORY_S = 60.0
 OWN_PROJECTION_FRACTION = 0.7
 """Of the memory for projections. The rest holds those of other shards, which are far cheaper to replace."""
 _SMALL_SOURCE_BYTES = 1 << 20
@@ -69,10 +73,14 @@ class SegmentStore:
             int(OWN_PROJECTION_FRACTION * PROJECTION_MEMORY_FRACTION * memory_bytes)
         )
         self._projection_locks = WeakKeyDictionary[Projector, asyncio.Lock]()
+        self._failure_times: dict[str, float] = {}
+        """By sharing set ID: when its input was last unreadable."""
 
     def forget_sets(self, set_ids: Collection[str]) -> None:
         self._operands.forget_sets(set_ids)
         self._projectors.discard_sets(set(set_ids))
+        for set_id in set_ids:
+            self._failure_times.pop(set_id, None)
 
     async def get_segment(self, spec: SegmentSpec) -> Segment:
         operand = await self._operands.get_operand(get_set_id(spec.sharing_id))
@@ -102,7 +110,7 @@ class SegmentStore:
             if is_small
             else self.source_budget.reserve(segment.source_bytes, size_class)
         ):
-            yield await retry_while_unavailable(lambda: self._read_source(segment))
+            yield await self._read_with_retries(segment)
 
     async def project_segment(self, segment: Segment, secret: CheckSecret | None = None) -> Projection:
         """Project with the vectors of `secret`. The default is the sharing's own, whose result is cached."""
@@ -115,6 +123,17 @@ class SegmentStore:
                 return projector.projection
             async with self.open_source(segment, 0) as source:
                 return await run_computation(segment.coefficient_residue_count, projector.finish, source)
+
+    async def _read_with_retries(self, segment: Segment) -> Source:
+        """Only the first job of an unreadable input waits for it. The others would hold cells in turn."""
+        set_id = segment.sharing.set_id
+        has_just_failed = time.monotonic() < self._failure_times.get(set_id, -math.inf) + _FAILURE_MEMORY_S
+        try:
+            timeout_s = 0.0 if has_just_failed else RETRY_TIMEOUT_S
+            return await retry_while_unavailable(lambda: self._read_source(segment), timeout_s)
+        except ClusterUnavailableError:
+            self._failure_times[set_id] = time.monotonic()
+            raise
 
     async def _read_source(self, segment: Segment) -> Source:
         operand, sharing = segment.operand, segment.sharing

@@ -1,0 +1,96 @@
+"""Stores the masks of one plan at a time from the entropy device, while other jobs start."""
+
+import asyncio
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from privmm.coordinator.context import Context
+from privmm.coordinator.control.disk_space import DiskSpace, count_unstored_bytes
+from privmm.coordinator.control.job_table import ActiveJob, JobTable
+from privmm.coordinator.stored_masks import count_mask_bytes, store_masks
+from privmm.metadata.access_records import POLICY_KEY
+from privmm.metadata.records import Plan, SharingSetRecord
+
+_HOLD_KEY = "/masks"  # No consumer's ID has a slash.
+
+PlanWithSets = tuple[Plan, list[SharingSetRecord]]
+
+
+@dataclass
+class _Write:
+    job: ActiveJob
+    task: asyncio.Task[PlanWithSets]
+
+
+class MaskWriter:
+    """Other jobs that need masks are planned after the write, so that they can use its sharings."""
+
+    def __init__(self, context: Context, table: JobTable, space: DiskSpace) -> None:
+        self._context, self._table, self._space = context, table, space
+        self._write: _Write | None = None
+
+    async def request_masks(
+        self, job: ActiveJob, device: Path, plan: Plan, sets: Sequence[SharingSetRecord]
+    ) -> None:
+        """Hold the job until `take_result` has its plan, or until it may ask again."""
+        if self._write is None:
+            size_bytes = sum(count_mask_bytes(item.partition) for item in sets)
+            product_bytes = 0 if job.record.consumer_id else count_unstored_bytes(job)
+            revision = self._context.catalog.get_revision(*POLICY_KEY)
+            if not await self._space.reserve_space(
+                job, size_bytes + product_bytes, "its masks and product need"
+            ):
+                return
+            is_current = revision == self._context.catalog.get_revision(*POLICY_KEY)
+            if not (is_current and job.record.run_id in self._table.jobs):
+                return self._table.requeue_job(job)
+            self._space.mask_bytes = size_bytes
+            self._write = _Write(job, asyncio.create_task(self._store_masks(job, device, plan, sets)))
+            self._write.task.add_done_callback(self._wake_starter)
+        job.delay_cause = f"masks are being read from entropy_device {device} and stored"
+        if job is not self._write.job:
+            self._table.hold_job(job, _HOLD_KEY)
+
+    def list_finished_runs(self) -> list[str]:
+        """The job keeps its lane slot. In the queue, it could lose that to a job that waits for it."""
+        return [self._write.job.record.run_id] if self._write and self._write.task.done() else []
+
+    def take_result(self, job: ActiveJob) -> asyncio.Task[PlanWithSets] | None:
+        """Return the job's write if that has ended.
+
+        It is returned only once: storing a deleted sharing set again would forget its holders.
+        """
+        if not (self._write and self._write.job is job and self._write.task.done()):
+            return None
+        task = self._write.task
+        self._end_write()
+        return task
+
+    def cancel_write(self, job: ActiveJob | None = None) -> None:
+        """Drop the write, or only that of `job`, and let the jobs that wait for it ask again."""
+        if (write := self._write) and job in (None, write.job):
+            write.task.cancel()
+            self._table.requeue_job(write.job)
+            self._end_write()
+
+    def _end_write(self) -> None:
+        self._write, self._space.mask_bytes = None, 0
+        self._table.resume_jobs(_HOLD_KEY)
+
+    def _wake_starter(self, task: asyncio.Task[PlanWithSets]) -> None:
+        if not task.cancelled():
+            task.exception()  # The starter reports it, unless the job has ended.
+        self._table.may_start.set()
+
+    async def _store_masks(
+        self, job: ActiveJob, device: Path, plan: Plan, sets: Sequence[SharingSetRecord]
+    ) -> PlanWithSets:
+        stored_sets = []
+        for item in sets:
+            owner_id = f"{job.record.run_id}-{item.id[:16]}"
+            chunks = await store_masks(device, self._context.chunks, owner_id, item.partition)
+            stored_sets.append(replace(item, chunks=chunks))
+        return plan, stored_sets

@@ -1,0 +1,186 @@
+"""A job that waits for disk space, result space, masks or workers blocks no other, and starts when it can."""
+
+import os
+import subprocess
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from privmm.config import Policy
+from privmm.coordinator import entropy_device, messages
+from privmm.coordinator.control import dispatcher, job_records, streams
+from privmm.coordinator.control.disk_space import compute_capacity
+from privmm.coordinator.control.link_rates import LinkRateKeeper
+from privmm.metadata.access_records import POLICY_KEY, PolicyRecord
+from privmm.metadata.records import Chunk, JobRecord
+from privmm.scheduling.job_queue import MAX_RUNNING_JOB_COUNT
+from tests.coordinator.leader import start_leader
+
+SHAPE = (3000, 1000, 500)
+PRODUCT_BYTES = 8 * 3000 * 500
+TINY_SHAPE = (2, 2, 2)
+
+
+@pytest.fixture
+async def leader(tmp_path):
+    async with start_leader(tmp_path) as leader:
+        leader.set_fleet(range(1, 6))
+        leader.chunks.write_matrix = AsyncMock(return_value=[Chunk("masks", (0, 1), (0, 1), 2, ())])
+        yield leader
+
+
+def set_free_bytes(leader, size_bytes):
+    leader.chunks.store.measure_writable_bytes.return_value = int(size_bytes)
+
+
+async def set_policy(leader, collusion_threshold=1, **fields):
+    policy = Policy(collusion_threshold=collusion_threshold, **fields)
+    await leader.catalog.transact({}, {POLICY_KEY: PolicyRecord(policy=policy)})
+
+
+async def wait_for_cause(leader, job, text):
+    await leader.wait_until(
+        lambda: text in leader.dispatcher.get_telemetry().delay_causes.get(job.run_id, "")
+    )
+
+
+async def fail_plan(leader, spec):
+    await job_records.record_plan_failure(
+        leader.catalog, messages.PlanFailed(spec.run, "a chunk is lost", "retry")
+    )
+
+
+@pytest.mark.parametrize(
+    ("disks", "copy_count", "expected"),
+    [
+        ([("a", 1, 900)], 1, 900),
+        ([("a", 1, 900), ("b", 1, 900), ("c", 1, 900)], 2, 1350),
+        ([("a", 1, 90_000), ("b", 1, 200), ("c", 1, 200)], 2, 300),
+        ([("a", 1, 900), ("a", 1, 900), ("a", 1, 900)], 2, 450),
+        ([("a", 1, 900), ("a", 2, 900), ("a", 3, 0)], 2, 900),
+    ],
+)
+def test_capacity_counts_each_disk_once_and_needs_a_disk_for_each_copy(disks, copy_count, expected):
+    reports = [
+        SimpleNamespace(
+            coordinator=SimpleNamespace(
+                endpoint=SimpleNamespace(host=host), is_reachable=True, is_retiring=False
+            ),
+            chunk_device_id=device_id,
+            chunk_free_bytes=free_bytes,
+        )
+        for host, device_id, free_bytes in disks
+    ]
+    assert 0.98 * expected <= compute_capacity(reports, copy_count) <= expected
+
+
+async def test_products_that_fit_only_one_at_a_time_start_in_turn(leader):
+    set_free_bytes(leader, 1.7 * PRODUCT_BYTES)
+    jobs = await leader.submit_jobs(await leader.create_inputs(SHAPE), 3)
+    for index, job in enumerate(jobs):
+        await leader.wait_for_start(job.run_id)
+        for later_job in jobs[index + 1 :]:
+            await wait_for_cause(leader, later_job, f"needs {PRODUCT_BYTES} bytes of the coordinators' disks")
+        await leader.start_job(await leader.create_inputs((300, 1000, 500)))
+        assert not any(leader.list_specs(later_job.run_id) for later_job in jobs[index + 1 :])
+        await leader.catalog.transact({}, {(JobRecord, job.id): None})
+
+
+async def test_retried_job_with_result_space_regains_a_slot_from_those_that_wait_for_it(leader, monkeypatch):
+    # Without its consumer, a batch stores its products.
+    monkeypatch.setattr(streams.Streams, "is_ready", lambda *_: True)
+    monkeypatch.setattr(LinkRateKeeper, "hold_for_probe", lambda *_: False)
+    options = {"consumer_id": "batch", "result_limit_bytes": PRODUCT_BYTES}
+    jobs = await leader.submit_jobs(await leader.create_inputs(SHAPE), MAX_RUNNING_JOB_COUNT + 2, **options)
+    await wait_for_cause(leader, jobs[MAX_RUNNING_JOB_COUNT - 1], "result space")
+    await fail_plan(leader, leader.list_specs(jobs[0].run_id)[0])
+    await wait_for_cause(leader, jobs[MAX_RUNNING_JOB_COUNT], "result space")
+    await leader.wait_for_start(jobs[0].run_id, 1)
+
+
+async def test_waiting_job_starts_when_the_threshold_is_lowered(leader):
+    await set_policy(leader, 3)
+    [job] = await leader.submit_jobs(await leader.create_inputs(SHAPE))
+    await leader.wait_until(lambda: leader.dispatcher._table.jobs[job.run_id].hold_key == 7)
+    await set_policy(leader, 2)
+    assert (await leader.wait_for_start(job.run_id)).layout.code.a_mask_count == 2
+
+
+async def test_stalled_job_is_planned_for_a_threshold_that_was_raised_meanwhile(leader):
+    spec = await leader.start_job(await leader.create_inputs(SHAPE))
+    leader.dispatcher._table.jobs[spec.run.run_id].worker_limit = 3
+    await set_policy(leader, 2)
+    await leader.wait_until(
+        lambda: leader.get_job(spec.run.job_id).is_terminal or leader.list_specs(spec.run.run_id)[1:]
+    )
+    assert leader.list_specs(spec.run.run_id)[-1].layout.code.a_mask_count == 2
+
+
+async def test_delay_of_a_failing_job_doubles_and_its_cause_outranks_a_stall(leader, monkeypatch):
+    monkeypatch.setattr(dispatcher, "RETRY_DELAY_S", 0.01)
+    spec = await leader.start_job(await leader.create_inputs(SHAPE))
+    for index in range(1, 4):
+        await fail_plan(leader, spec)
+        spec = await leader.wait_for_start(spec.run.run_id, index)
+    assert leader.dispatcher._table.jobs[spec.run.run_id].retry_delay_s == 0.04
+    leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, spec.run, 0))
+    assert leader.dispatcher.get_telemetry().delay_causes == {spec.run.run_id: "a chunk is lost"}
+
+
+async def test_job_whose_masks_do_not_fit_writes_none_and_blocks_no_other(leader):
+    await set_policy(leader, entropy_device="/dev/urandom")
+    set_free_bytes(leader, 4 << 20)
+    [job] = await leader.submit_jobs(await leader.create_inputs((100, 20_000, 100)))
+    await wait_for_cause(leader, job, "its masks and product need")
+    assert not leader.chunks.write_matrix.called
+    await leader.start_job(await leader.create_inputs(TINY_SHAPE))
+    set_free_bytes(leader, 1 << 40)
+    await leader.wait_for_start(job.run_id)
+
+
+async def test_fifo_serves_many_jobs_from_one_writer_and_a_grid_shares_its_masks(leader, tmp_path):
+    os.mkfifo(path := tmp_path / "entropy")
+    await set_policy(leader, entropy_device=str(path))
+    with subprocess.Popen(["dd", "if=/dev/urandom", f"of={path}", "bs=4096"]) as writer:
+        try:
+            for _ in range(2):
+                jobs = await leader.submit_jobs(
+                    await leader.create_inputs(TINY_SHAPE), MAX_RUNNING_JOB_COUNT // 2
+                )
+                specs = [await leader.wait_for_start(job.run_id) for job in jobs]
+                assert len({spec.run.a_set_id for spec in specs}) == 1
+            assert writer.poll() is None
+        finally:
+            writer.kill()
+
+
+async def test_silent_device_fails_its_jobs(leader, tmp_path, monkeypatch):
+    monkeypatch.setattr(entropy_device, "SILENCE_TIMEOUT_S", 0.2)
+    os.mkfifo(path := tmp_path / "entropy")
+    await set_policy(leader, entropy_device=str(path))
+    jobs = await leader.submit_jobs(await leader.create_inputs(TINY_SHAPE), 3)
+    await leader.wait_until(lambda: all(leader.get_job(job.id).is_terminal for job in jobs))
+    assert all(f"entropy_device {path} gave 0" in leader.get_job(job.id).error for job in jobs)
+
+
+async def test_job_that_waits_for_a_silent_device_starts_when_the_policy_unsets_it(
+    leader, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(entropy_device, "SILENCE_TIMEOUT_S", 3600.0)
+    os.mkfifo(path := tmp_path / "entropy")
+    await set_policy(leader, entropy_device=str(path))
+    [job] = await leader.submit_jobs(await leader.create_inputs(TINY_SHAPE))
+    await wait_for_cause(leader, job, "entropy_device")
+    [empty_job] = await leader.submit_jobs(await leader.create_inputs((0, 2, 2)))
+    await leader.wait_until(lambda: leader.get_job(empty_job.id).state == "succeeded")
+    await set_policy(leader)
+    await leader.wait_for_start(job.run_id)
+
+
+async def test_plan_just_within_the_limit_of_sharings_starts(leader):
+    leader.set_fleet(range(1, 4), dict.fromkeys(range(1, 4), 8192))
+    [job] = await leader.submit_jobs(await leader.create_inputs((7_000_000, 1, 1)))
+    await leader.wait_until(lambda: leader.get_job(job.id).state != "queued")
+    assert leader.get_job(job.id).error is None
+    assert leader.get_job(job.id).plan.layout.b.sharing_count > 30_500
