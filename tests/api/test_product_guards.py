@@ -39,6 +39,11 @@ def submit_job(harness, **fields):
         (FROM_ZERO, "risk\n5\n25\n", (200, 200)),
         (FROM_ZERO, "k,risk\n1,5\n0,25\n", (400, 200)),
         ("7,3\n5,4\n", "feature,risk\n3,1\n7,2\n", (400, 200)),
+        ("54,2\n", "feature,risk\nx1,5\nx0,25\n", (400, 200)),
+        (np.array([[54, 2]]), "concept,risk\n7,10\n3,1\n", (400, 200)),
+        (np.array([[54, 2]]), ",concept,risk\n0,7,10\n1,3,1\n", (400, 200)),
+        (np.array([[54, 2]]), "risk,cost\n-7,10\n3,1\n", (200, 200)),
+        (DEFAULT_NAMES, ",risk,cost\n0,7,10\n1,3,1\n", (200, 200)),
         ("54,2\n", "feature,risk\nage,5\nvisits,25\n", (200, 200)),
     ],
 )

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pandas as pd
+import polars as pl
 import pytest
 
 from privmm import InvalidInputError
@@ -9,6 +10,23 @@ from tests.client import test_matching
 
 client, create_source, score = test_matching.client, test_matching.create_source, test_matching.score
 NAMED = test_matching.NAMED
+
+
+@pytest.mark.parametrize(
+    ("features", "weights", "expected"),
+    [
+        ("54,2\n", "feature,risk\nx1,5\nx0,25\n", [320]),
+        (np.array([[54, 2]]), "concept,risk\n7,10\n3,1\n", [384, 542]),
+        (np.array([[54, 2]]), ",concept,risk\n0,7,10\n1,3,1\n", [384, 542]),
+        (np.array([[54, 2]]), pl.DataFrame({"concept": [7, 3], "risk": [10, 1]}), [384, 542]),
+        (pd.DataFrame([[54, 2]]), pd.DataFrame({"risk": [5, 25], "cost": [1, 0]}), [320, 54]),
+    ],
+    ids=["positions", "text", "row_numbers", "polars", "pandas"],
+)
+def test_weights_that_may_hold_ids_do_not_meet_unnamed_features(score, features, weights, expected):
+    with pytest.raises(InvalidInputError, match="match_by_position"):
+        score(features, weights)
+    assert score(features, weights, match_by_position=True) == expected
 
 
 def test_id_column_resolves_short_numeric_ids(client, create_source):

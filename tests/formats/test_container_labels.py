@@ -1,5 +1,10 @@
 """An array gets its own labels and values from its container, or is refused."""
 
+import http.server
+import threading
+from functools import partial
+from pathlib import Path
+
 import h5py
 import numpy as np
 import pytest
@@ -234,3 +239,56 @@ def test_truncated_external_file_is_refused(tmp_path):
 def test_float32_cell_at_a_float64_limit_is_valid(save_container):
     path = save_container({"x": np.float32([[0.7, 7.4, 7.5]]), "x@valid_range": [0.7, 7.4]})
     assert read_matrix(path, fill_missing=0, fractional_bits=0)[0] == [[1, 7, 0]]
+
+
+@pytest.mark.parametrize("offset", [1, 2])
+def test_overlap_of_virtual_sources_hides_no_gap(tmp_path, offset):
+    with h5py.File(tmp_path / "part.h5", "w") as file:
+        file["x"] = VALUES[:2]
+    layout = h5py.VirtualLayout((4, 2), int)
+    layout[:2] = layout[offset : offset + 2] = h5py.VirtualSource("part.h5", "x", (2, 2))
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.create_virtual_dataset("x", layout)
+    if offset == 2:
+        assert read_matrix(tmp_path / "a.h5")[0] == 2 * VALUES[:2].tolist()
+    else:
+        with pytest.raises(InvalidInputError, match="cells that have no source"):
+            read_matrix(tmp_path / "a.h5")
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_second_read_of_a_remote_zarr_group_sees_new_files(s3, bucket_url, tmp_path, is_open):
+    """The writer has its own file system, as another process does."""
+    url = f"{bucket_url}/a.zarr"
+    for row_count in (1, 3):
+        root = zarr.open_group(tmp_path / "a.zarr", mode="w", zarr_format=2)
+        root.create_array("x", data=VALUES[:row_count], chunks=(1, 2), fill_value=None)
+        if row_count == 3:
+            root.create_array("names", data=np.array(NAMES, "T"))
+        for path in filter(Path.is_file, tmp_path.rglob("*")):
+            s3.pipe_file(f"{bucket_url}/{path.relative_to(tmp_path)}", path.read_bytes())
+        rows, matrix = read_matrix(zarr.open_group(url, mode="r")["x"] if is_open else url)
+        assert rows == VALUES[:row_count].tolist()
+    assert matrix.column_names == NAMES
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_zarr_group_behind_http(tmp_path, zarr_format, is_listed):
+    class UnlistedHandler(http.server.SimpleHTTPRequestHandler):
+        def list_directory(self, path):
+            return self.send_error(403)
+
+    array = xr.DataArray(VALUES, {"patient": [7, 8, 9], "feature": np.array(NAMES, object)}, name="x")
+    array.to_zarr(tmp_path / "a.zarr", zarr_format=zarr_format, consolidated=True)
+    handler = partial(
+        http.server.SimpleHTTPRequestHandler if is_listed else UnlistedHandler, directory=tmp_path
+    )
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            rows, matrix = read_matrix(f"http://127.0.0.1:{server.server_port}/a.zarr")
+        finally:
+            server.shutdown()
+    assert (rows, matrix.row_ids, matrix.column_names) == (VALUES.tolist(), ["7", "8", "9"], NAMES)

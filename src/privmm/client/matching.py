@@ -33,6 +33,11 @@ def get_row_order(
     if names and row_ids and is_matched_by_name(names, row_ids):
         return _order_by_name(names, row_ids)
     problem = _find_position_problem(features, weights)
+    if problem is None and weights.has_id_like_column:
+        problem = (
+            "The first column of the weights' values may hold row IDs. Set id_column for the weights, "
+            "to that column if it does, or to False if it is a model"
+        )
     if problem and not match_by_position:
         raise InvalidInputError(f"{problem}, or set match_by_position=True if both have the same order.")
     return None

@@ -35,7 +35,8 @@ class Pairer:
 
     def specify_job(self, job_id: str, a: Matrix, b: Matrix) -> JobSpecification:
         features, weights = a.column_labels, b.row_labels
-        if features == weights and not (features and features.has_duplicates):
+        may_hide_ids = weights is None and b.column_labels and self._read_manifest(b.id)[1].has_id_like_column
+        if features == weights and not (features and features.has_duplicates) and not may_hide_ids:
             return JobSpecification(a.id, b.id, job_id)
         key = (features or a.id, b.id)
         if key not in self._aligned_ids:

@@ -18,6 +18,7 @@ from privmm.client.formats.locations import Location
 from privmm.client.formats.names import format_names
 from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.source import MatrixReader
+from privmm.client.formats.stored_chunks import allow_unlisted, clear_listings
 from privmm.client.formats.vectors import add_labels, get_shape
 from privmm.errors import InvalidInputError
 
@@ -48,7 +49,9 @@ def _list_hdf5_members(file: Any) -> dict[str, Any]:
 def open_zarr(location: Location, options: ReadSettings) -> MatrixReader:
     zarr = import_extra("zarr", "zarr")
     description = str(location)
-    node = zarr.open(description, mode="r")
+    # With a cached listing, a chunk that was written later is absent, and reads as the fill value.
+    storage_options = {"use_listings_cache": False} if location.is_remote else None
+    node = zarr.open(description, mode="r", storage_options=storage_options)
     if not isinstance(node, zarr.Group):
         return _open_member(description, "", {"": node}, options)
     members = _list_zarr_members(node)
@@ -61,9 +64,9 @@ def _list_zarr_members(root: Any) -> dict[str, Any]:
     arguments = {"store": root.store, "mode": "r", "zarr_format": root.metadata.zarr_format}
     current_root = zarr.open_group(**arguments, use_consolidated=False)
     members = {}
-    with suppress(FileNotFoundError, PermissionError):
+    with allow_unlisted():
         members = dict(current_root.members(max_depth=None, use_consolidated_for_children=False))
-    if not members:  # A server need not list a directory.
+    if not members:
         members = {name: zarr.open(**arguments, path=name) for name, _ in root.members(max_depth=None)}
     return {"": current_root} | dict(sorted(members.items()))
 
@@ -74,6 +77,7 @@ def open_container_array(array: Any, options: ReadSettings) -> MatrixReader:
     if hasattr(array, "file"):
         members = _list_hdf5_members(array.file)
     elif path:
+        clear_listings(array.store)
         with suppress(FileNotFoundError):
             members = _list_zarr_members(import_extra("zarr", "zarr").open_group(array.store, mode="r"))
     return _open_member("The array", path, members | {path: array}, options)

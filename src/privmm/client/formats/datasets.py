@@ -103,6 +103,20 @@ def _get_missing_values(array: Any) -> list[Any]:
     ]
 
 
+def _count_mapped_cells(spaces: list[Any]) -> int:
+    """Return the size of the union of the selections, which may overlap."""
+    h5py = import_extra("h5py", "hdf5")
+    if any(space.get_select_type() == h5py.h5s.SEL_ALL for space in spaces):
+        return int(max(space.get_select_npoints() for space in spaces))
+    slabs = [space for space in spaces if space.get_select_type() == h5py.h5s.SEL_HYPERSLABS]
+    if not slabs:
+        return 0
+    union = slabs[0].copy()
+    for slab in slabs[1:]:
+        union.modify_select(slab, h5py.h5s.SELECT_OR)
+    return int(union.get_select_npoints())
+
+
 def _check_virtual_sources(dataset: Any, description: str) -> None:
     """HDF5 returns the fill value, with no error, for a cell whose source is absent."""
     h5py = import_extra("h5py", "hdf5")
@@ -111,7 +125,7 @@ def _check_virtual_sources(dataset: Any, description: str) -> None:
             f"{description} is a virtual dataset, whose sources must be local. Copy them."
         )
     sources = dataset.virtual_sources()
-    if sum(source.vspace.get_select_npoints() for source in sources) < dataset.size:
+    if _count_mapped_cells([source.vspace for source in sources]) < dataset.size:
         raise InvalidInputError(
             f"{description} is a virtual dataset with cells that have no source. Map each."
         )

@@ -1,7 +1,8 @@
 """Evidence that an HDF5 dataset or a Zarr array lacks data. Both libraries return a fill value instead."""
 
 import math
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -71,14 +72,33 @@ def _get_grid_shape(shape: tuple[int, ...], chunk_shape: tuple[int, ...]) -> lis
     return [-(-length // step) for length, step in zip(shape, chunk_shape, strict=True)]
 
 
+@contextmanager
+def allow_unlisted() -> Iterator[None]:
+    """A server need not list a directory. The errors of HTTP have a status, and are no OSError."""
+    try:
+        yield
+    except Exception as error:
+        is_refused = 400 <= getattr(error, "status", 0) < 500
+        if not is_refused and not isinstance(error, FileNotFoundError | PermissionError):
+            raise
+
+
+def clear_listings(store: Any) -> None:
+    """The file system of a store that the user opened may cache a listing, which hides later files."""
+    if hasattr(store, "fs"):
+        store.fs.invalidate_cache()
+
+
 def _find_stored_chunks(array: Any) -> Any:
     """Return whether the store has each chunk, or each shard of a sharded array."""
     from zarr.core.sync import collect_aiterator, sync
 
     is_stored = np.zeros(_get_grid_shape(array.shape, array.shards or array.chunks), bool)
     listed_keys = set[str]()
-    with suppress(FileNotFoundError, PermissionError):  # A server need not list a directory.
+    clear_listings(array.store)
+    with allow_unlisted():
         listed_keys.update(collect_aiterator(array.store.list_prefix(array.path)))
+    clear_listings(array.store)
     for index in np.ndindex(is_stored.shape):
         key = array.store_path / array.metadata.encode_chunk_key(index)
         is_stored[index] = key.path in listed_keys or sync(key.exists())

@@ -14,12 +14,14 @@ from privmm.errors import InvalidInputError
 from privmm.metadata.records import MatrixRecord
 
 _NUMBER_PATTERN = re.compile(r"[-+]?[0-9.,]+")
+_POSITION_PATTERN = re.compile(r"[xXV]?([0-9]{1,10})")
 
 
 class _Labels(msgspec.Struct, frozen=True):
     row_ids: list[str] | None = None
     column_names: list[str] | None = None
     may_hide_ids: bool = False
+    has_id_like_column: bool = False
     has_default_column_names: bool = False
 
 
@@ -27,7 +29,16 @@ def _is_counter(labels: list[str], starts: tuple[int, ...]) -> bool:
     return any(labels == list(map(str, range(start, start + len(labels)))) for start in starts)
 
 
+def _are_unsorted_positions(labels: list[str]) -> bool:
+    positions = [int(match[1]) for match in map(_POSITION_PATTERN.fullmatch, labels) if match]
+    is_complete = len(positions) == len(labels) and _is_counter(list(map(str, sorted(positions))), (0, 1))
+    return is_complete and positions != sorted(positions)
+
+
 def _may_misalign(features: _Labels, weights: _Labels, match_by_position: bool) -> bool:
+    is_named = features.has_default_column_names and _is_counter(weights.row_ids or [""], (0,))
+    if weights.has_id_like_column and not (match_by_position or is_named):
+        return True
     if features.column_names is not None:
         header = weights.column_names or []
         is_numbered = _is_counter(features.column_names, (0,)) and (
@@ -37,8 +48,14 @@ def _may_misalign(features: _Labels, weights: _Labels, match_by_position: bool) 
     row_ids = weights.row_ids or []
     if features.has_default_column_names:
         return not (_is_counter(row_ids, (0, 1)) or set(row_ids).isdisjoint(map(str, range(len(row_ids)))))
-    has_numeric_ids = all(map(_NUMBER_PATTERN.fullmatch, row_ids)) and not _is_counter(row_ids, (0,))
-    return features.may_hide_ids and has_numeric_ids and not match_by_position
+    has_numeric_ids = (
+        bool(row_ids) and all(map(_NUMBER_PATTERN.fullmatch, row_ids)) and not _is_counter(row_ids, (0,))
+    )
+    return (
+        features.may_hide_ids
+        and (has_numeric_ids or _are_unsorted_positions(row_ids))
+        and not match_by_position
+    )
 
 
 async def check_one_sided_labels(
@@ -55,8 +72,14 @@ async def check_one_sided_labels(
     weights_by_id: dict[str, _Labels] = {}
     for a, b, match_by_position in sorted(pairs, key=lambda pair: pair[0].id):
         unlabelled = a if a.column_labels is None else b
-        if (a.column_labels is None) == (b.row_labels is None) or not unlabelled.label_chunks:
-            continue
+        is_one_sided = (a.column_labels is None) != (b.row_labels is None) and unlabelled.label_chunks
+        if not is_one_sided:
+            if match_by_position or a.column_labels or not b.column_labels:
+                continue
+            if b.id not in weights_by_id:
+                weights_by_id = {b.id: await read_labels(b)}
+            if not weights_by_id[b.id].has_id_like_column:
+                continue
         if match_by_position and unlabelled is b:
             continue
         if a.id not in features_by_id:  # One cohort's row IDs are in memory at a time.
