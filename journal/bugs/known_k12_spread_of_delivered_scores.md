@@ -12,12 +12,14 @@ it. The coordinator's check had the same hole.
 client and coordinator share.
 
 If most scores are equal, that bound is 0, and a score near 0 cannot be proven from the product. Refusing it would refuse ordinary models of
-codes. So the client recomputes such a score from the unrounded inputs, in float64 or in fractions. If the inputs are decimal text, even
-that sum has an error, and the client then recomputes the spread too. This replaces the check of zero products. The coordinator has no
-unrounded inputs, so it refuses. It multiplies the features that are constant in its sample as a row of their own, or else an intercept
-would leave no spread.
+codes. So the client reads the features again, and takes the spread from the unrounded rows of the sample. It recomputes each score that is
+still unproven, in float64 or in fractions. This replaces the check of zero products. The first version recomputed the scores before the
+spread. That read a large cohort once for each model of a pack, where all can share one sample.
 
-The spread is now needed before the first score, so the integers of a scaled product wait in a temporary file. Recomputing costs one more
-read of the cohort for each model that needs it, unless the cohort fits a cache of 256 MiB.
+The coordinator has no unrounded inputs, so it refuses. It multiplies the features that are constant in its sample as a row of their own, or
+else an intercept would leave no spread.
+
+The spread is now needed before the first score, so the integers of a scaled product wait in a temporary file. Recomputing scores costs one
+more read of the cohort for each model that needs it, unless the cohort fits a cache of 256 MiB.
 
 **Test.** `tests/client/test_recomputation.py`, and the cancelling batches of `tests/client/test_scoring_properties.py`.

@@ -117,6 +117,24 @@ def test_points_model_in_text_may_score_zero(client, tmp_path):
     np.testing.assert_allclose(scores[:, 0], cohort @ [0.1, 0.2, 0.7] - 0.3, atol=1e-6)
 
 
+def test_packed_models_of_codes_share_one_further_read_of_a_large_cohort(client, monkeypatch):
+    """Most scores are equal and the intercept is 0, so each model needs its spread from the inputs."""
+    monkeypatch.setattr("privmm.client.scoring.rereading._MAX_CACHED_COHORT_BYTES", 0)
+    cohort, read_counts = create_codes(), []
+
+    def read_cohort():
+        read_counts[-1] += 1
+        return cohort
+
+    for model_count in (8, 16):
+        read_counts.append(0)
+        models = {f"m{index}": create_model(0.7, -0.3, 0.1 + index) for index in range(model_count)}
+        scores, _ = score_batch(client, {"a": read_cohort}, models)
+        for name, model in models.items():
+            assert_within_default_tolerance(scores["a", name], compute_exact_scores(cohort, model))
+    assert read_counts[0] == read_counts[1]
+
+
 @pytest.mark.parametrize("whole_row_count", [0, 40], ids=["decimals_first", "decimals_after_the_profile"])
 def test_bound_covers_the_parsing_of_text(client, monkeypatch, tmp_path, whole_row_count):
     monkeypatch.setattr("privmm.client.scoring.shared_scales._SAMPLE_ENTRY_COUNT", 20)
@@ -170,7 +188,7 @@ def test_batch_writes_recomputed_scores(
     client, monkeypatch, tmp_path, output_format, model_count, cache_bytes
 ):
     monkeypatch.setattr("privmm.client.scoring.conversion.READ_SIZE_BYTES", 500)
-    monkeypatch.setattr("privmm.client.scoring.preparation._MAX_CACHED_COHORT_BYTES", cache_bytes)
+    monkeypatch.setattr("privmm.client.scoring.rereading._MAX_CACHED_COHORT_BYTES", cache_bytes)
     cohorts = {"early": create_codes(), "late": create_codes(pair_rows=[40, 99], single_rows=[41])}
     models = {f"m{index}": NEARLY_OPPOSITE * (1 + index) for index in range(model_count)}
     summary = client.run_batch(cohorts, models, tmp_path / "out", as_float=True, format=output_format)

@@ -48,6 +48,8 @@ class ScoreSettings(NamedTuple):
     """Returns the option that divides the error bounds by `ratio`, if one does."""
     read_inputs: Callable[[int], Generator[Inputs, None, None]] | None = None
     """Reads the inputs again, in row blocks of the given height. Without it, no score is recomputed."""
+    read_sample: Callable[[int], Inputs] | None = None
+    """The same for the rows that define the spreads."""
     recomputes_any_score: bool = False
     """Otherwise only those that lack the proof of a spread, and not precision."""
 
@@ -85,9 +87,7 @@ class ScoreConverter:
         )
         self._sample_rows = select_evenly(row_count, SPREAD_ROW_COUNT)
         self._check = LimitCheck()
-        self._excess_bounds = np.zeros(column_count)
-        """For each column: the largest bound that exceeds its limit."""
-        self._may_lack_only_spreads = self.needs_spreads
+        self._may_recompute_spreads = self.needs_spreads
 
     @property
     def may_refuse(self) -> bool:
@@ -110,30 +110,24 @@ class ScoreConverter:
 
     def convert_blocks(self, blocks: Iterable[Integers]) -> Iterator[Floats]:
         """The scores are provisional until `find_refusal` has returned None."""
-        rows, max_bound = slice(0, 0), 0.0
+        rows, max_bound, may_refuse = slice(0, 0), 0.0, self.may_refuse
         with closing(_InputCursor(self._settings, self._height)) as cursor:
-            for block in regroup_rows(blocks, self._height) if self.may_refuse else blocks:
+            for block in regroup_rows(blocks, self._height) if may_refuse else blocks:
                 rows = slice(rows.stop, rows.stop + len(block))
                 scores = block * self._column_units
                 scores *= self._row_units[rows]
                 scores += self._offsets
-                if self.may_refuse:
+                if may_refuse:
                     max_bound = max(max_bound, self._check_scores(cursor, rows, block, scores))
                 yield scores
             cursor.finish_pass()
-        if self.may_refuse:
+        if may_refuse:
             self.error_bound = max_bound
 
     def find_refusal(self) -> Refusal | None:
         """Call it after the last block."""
         if not self._check.max_ratio:
             return None
-        if self._may_lack_only_spreads and (read_inputs := self._settings.read_inputs):
-            # Such scores are about 0, and the rounded product could not show their column's spread.
-            columns = np.flatnonzero(self._excess_bounds)
-            spreads = recompute_spreads(read_inputs(self._height), self._sample_rows, columns)
-            if (self._excess_bounds[columns] <= RELATIVE_LIMIT * spreads).all():
-                return None
         is_curable = (
             not self._settings.recomputes_any_score
             and (self._constant_bounds <= self._apparent_limits / 2).all()
@@ -149,6 +143,16 @@ class ScoreConverter:
         relative_limits = RELATIVE_LIMIT * np.abs(scores) if self.needs_spreads else 0.0
         return np.asarray(bounds > np.maximum(self._limits, relative_limits))
 
+    def _recompute_spreads(self) -> None:
+        """If most of a column's scores are equal, the rounded product proves no spread."""
+        self._may_recompute_spreads = False
+        columns = np.flatnonzero(
+            (self._max_bounds > self._limits) & (self._limits <= self._apparent_limits / 2)
+        )
+        if len(columns) and self._settings.read_sample:
+            spreads = recompute_spreads(self._settings.read_sample(self._height), columns)
+            self._limits[columns] = np.maximum(self._limits[columns], RELATIVE_LIMIT * spreads)
+
     def _check_scores(self, cursor: "_InputCursor", rows: slice, integers: Integers, scores: Floats) -> float:
         """Replace the `scores` that may miss their limits, and record those that still may.
 
@@ -156,19 +160,19 @@ class ScoreConverter:
         """
         bounds = self._compute_bounds(rows)
         is_unproven = self._find_unproven(scores, bounds)
+        if self._may_recompute_spreads and is_unproven.any():
+            self._recompute_spreads()
+            is_unproven = self._find_unproven(scores, bounds)
         is_selected = is_unproven & (self._settings.read_inputs is not None)
         if not self._settings.recomputes_any_score:
             is_selected &= self.needs_spreads & ((bounds <= self._apparent_limits) | (integers == 0))
-        self._may_lack_only_spreads &= not (is_unproven & ~is_selected).any()
         if is_selected.any():
             # A tight absolute tolerance would have every score summed in fractions.
             fraction_limits = self._limits if self.needs_spreads else np.full_like(self._limits, np.inf)
             recompute_scores(cursor.read_rows(rows), scores, bounds, is_selected, fraction_limits)
             is_unproven = self._find_unproven(scores, bounds)
-        excess_bounds = bounds * is_unproven
-        self._excess_bounds = np.maximum(self._excess_bounds, excess_bounds.max(axis=0))
         limits = np.where(bounds > self._apparent_limits, self._apparent_limits, self._limits)
-        self._check.add_rows(np.arange(rows.start, rows.stop), excess_bounds, limits)
+        self._check.add_rows(np.arange(rows.start, rows.stop), bounds * is_unproven, limits)
         return float(bounds.max())
 
 

@@ -8,8 +8,8 @@ import contextlib
 import functools
 import hashlib
 import threading
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
-from typing import Any, NamedTuple, TypeVar, cast
+from collections.abc import Callable, Generator, Iterator, Sequence
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 from numpy.typing import NDArray
@@ -25,6 +25,7 @@ from privmm.client.scoring.models import align_weights
 from privmm.client.scoring.modes import Mode
 from privmm.client.scoring.options import DEFAULT_PRECISION_BITS, ScoringOptions
 from privmm.client.scoring.recomputation import Inputs
+from privmm.client.scoring.rereading import CohortCache
 from privmm.client.scoring.shared_scales import (
     Model,
     SharedScales,
@@ -44,7 +45,6 @@ from privmm.errors import InvalidInputError
 from privmm.tolerance import Floats
 
 _MAX_CACHED_WEIGHT_BYTES = 256 << 20
-_MAX_CACHED_COHORT_BYTES = 256 << 20
 
 ResultT = TypeVar("ResultT")
 
@@ -83,8 +83,7 @@ class Preparer:
         self._cached_weights: dict[tuple[Factor, Layout], tuple[MatrixSource, NDArray[Any]]] = {}
         self._cached_bytes = 0
         self._lock = threading.RLock()
-        self._cached_cohort: dict[tuple[Factor, int], list[tuple[Floats, float]]] = {}
-        self._cohort_lock = threading.Lock()
+        self._cohort_cache = CohortCache(scoring.intercept)
 
     @property
     def mode(self) -> Mode:
@@ -123,6 +122,7 @@ class Preparer:
             job.score_settings = job.score_settings._replace(
                 offsets=scales.offsets.get((features, weights)),
                 read_inputs=functools.partial(self._read_inputs, features, weights, job.shape[0]),
+                read_sample=functools.partial(self._read_sample, features, weights, job.shape[0]),
                 recomputes_any_score=is_default or features in scales.disputed_cohorts,
             )
 
@@ -247,25 +247,17 @@ class Preparer:
 
     def _read_inputs(
         self, features: Factor, weights: Factor, row_count: int, height: int
-    ) -> Generator[Inputs, None, None]:
-        """The last cohort is cached if it is small, because each of a pack's models may need it."""
-
-        def read_blocks() -> Generator[tuple[Floats, float], None, None]:
-            with features.open_source(as_float=True) as opened:
-                for block in FixedFeatures(opened, self._scoring.intercept).iterate_blocks(height):
-                    yield cast(Floats, block), opened.max_rounding_error
-            features.check_unchanged()
-
+    ) -> Generator[Inputs]:
         source, values = self.read_weights(weights, self.get_layout(features))
         weights.check_unchanged()
-        blocks: Iterable[tuple[Floats, float]] = read_blocks()
-        if 8 * row_count * len(values) <= _MAX_CACHED_COHORT_BYTES:
-            with self._cohort_lock:
-                if (features, height) not in self._cached_cohort:
-                    self._cached_cohort = {(features, height): list(blocks)}
-                blocks = self._cached_cohort[features, height]
-        for block, rounding_error in blocks:
-            yield Inputs(block, values, not (rounding_error or source.max_rounding_error))
+        for block, is_exact in self._cohort_cache.iterate_blocks(features, (row_count, len(values)), height):
+            yield Inputs(block, values, is_exact and not source.max_rounding_error)
+
+    def _read_sample(self, features: Factor, weights: Factor, row_count: int, height: int) -> Inputs:
+        source, values = self.read_weights(weights, self.get_layout(features))
+        weights.check_unchanged()
+        sample, is_exact = self._cohort_cache.get_sample(features, row_count, height)
+        return Inputs(sample, values, is_exact and not source.max_rounding_error)
 
     def _get_factors(self, layout: Layout) -> Floats | None:
         """Return None if the features keep their units."""

@@ -1,7 +1,6 @@
 """Scores that the client computes from the unrounded inputs, each with a proven bound on its error."""
 
 import math
-from collections.abc import Iterable
 from fractions import Fraction
 from typing import NamedTuple
 
@@ -54,13 +53,10 @@ def recompute_scores(
     scores[is_selected], bounds[is_selected] = values, errors
 
 
-def recompute_spreads(blocks: Iterable[Inputs], rows: Indexes, columns: Indexes) -> Floats:
-    """Return lower bounds on the spreads of `columns` in `rows`. Equal float64 features count as equal."""
-    samples, start = [], 0
-    for inputs in blocks:
-        samples.append(inputs.features[rows[(start <= rows) & (rows < start + len(inputs.features))] - start])
-        start += len(inputs.features)
-    features, weights = np.concatenate(samples), inputs.weights[:, columns]
+def recompute_spreads(inputs: Inputs, columns: Indexes) -> Floats:
+    """Return lower bounds on the spreads of `columns`. Equal float64 features count as equal."""
+    used = np.flatnonzero(inputs.weights[:, columns].any(axis=1))
+    features, weights = inputs.features[:, used], inputs.weights[np.ix_(used, columns)]
     centres = np.sort(features, axis=0)[len(features) // 2]
     deviations = features - centres
     errors = (len(weights) + 4) * _get_magnitudes(deviations)

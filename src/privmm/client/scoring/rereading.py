@@ -1,0 +1,60 @@
+"""Reads the unrounded features again, for the scores that their product does not prove.
+
+Each of a pack's models may need the same cohort, so its sample is cached, and all of it if it is small.
+"""
+
+import threading
+from collections.abc import Generator
+
+import numpy as np
+
+from privmm.client.scoring.factors import Factor
+from privmm.client.scoring.sources import FixedFeatures
+from privmm.errors import InvalidInputError
+from privmm.tolerance import SPREAD_ROW_COUNT, Floats, select_evenly
+
+_MAX_CACHED_COHORT_BYTES = 256 << 20
+_CACHED_SAMPLE_COUNT = 4
+
+Values = tuple[Floats, bool]
+"""With whether float64 holds them exactly."""
+
+
+class CohortCache:
+    """Thread-safe."""
+
+    def __init__(self, intercept: str | None) -> None:
+        self._intercept = intercept
+        self._lock = threading.Lock()
+        self._cohorts: dict[tuple[Factor, int], list[Values]] = {}
+        self._samples: dict[Factor, Values] = {}
+
+    def iterate_blocks(self, features: Factor, shape: tuple[int, int], height: int) -> Generator[Values]:
+        if 8 * shape[0] * shape[1] > _MAX_CACHED_COHORT_BYTES:
+            yield from self._read_blocks(features, height)
+            return
+        with self._lock:
+            if (features, height) not in self._cohorts:
+                self._cohorts = {(features, height): list(self._read_blocks(features, height))}
+            blocks = self._cohorts[features, height]
+        yield from blocks
+
+    def get_sample(self, features: Factor, row_count: int, height: int) -> Values:
+        """Return the rows that define the spreads."""
+        with self._lock:
+            if features not in self._samples:
+                rows, parts, start, is_exact = select_evenly(row_count, SPREAD_ROW_COUNT), [], 0, True
+                for block, is_block_exact in self._read_blocks(features, height):
+                    parts.append(block[rows[(start <= rows) & (rows < start + len(block))] - start])
+                    start, is_exact = start + len(block), is_exact and is_block_exact
+                if start != row_count:
+                    raise InvalidInputError("the features changed while they were read")
+                self._samples = dict(list(self._samples.items())[1 - _CACHED_SAMPLE_COUNT :])
+                self._samples[features] = np.concatenate(parts), is_exact
+            return self._samples[features]
+
+    def _read_blocks(self, features: Factor, height: int) -> Generator[Values]:
+        with features.open_source(as_float=True) as source:
+            for block in FixedFeatures(source, self._intercept).iterate_blocks(height):
+                yield block, not source.max_rounding_error
+        features.check_unchanged()
