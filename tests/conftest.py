@@ -3,6 +3,8 @@ import os
 import psutil
 import pytest
 
+from privmm.chunks import routing
+from privmm.client import transport
 from privmm.machine import raise_file_limit
 
 
@@ -16,6 +18,17 @@ def check_for_leaked_nodes():
         if any(word.startswith("privmm.") or word.endswith("/etcd") for word in command):
             leaked.append(" ".join(command))
     assert not leaked, f"processes outlived their tests: {leaked}"
+
+
+@pytest.fixture
+def disable_hedging(monkeypatch):
+    """For a test of exact counts without a silent peer. Under load, a hedged attempt would add to them."""
+    for module, name in (
+        (transport, "HEDGE_DELAY_S"),
+        (routing, "HEDGE_DELAY_S"),
+        (routing, "BUSY_HEDGE_DELAY_S"),
+    ):
+        monkeypatch.setattr(module, name, 3600.0)
 
 
 @pytest.hookimpl(wrapper=True)

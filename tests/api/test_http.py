@@ -191,6 +191,7 @@ def test_commit_does_not_trust_value_bits_or_item_sizes(harness, value_bits, chu
 
 
 @pytest.mark.parametrize("lost_count", [1, 2])
+@pytest.mark.usefixtures("disable_hedging")
 def test_commit_confirms_the_copies_that_its_receipts_name(replicated_harness, lost_count):
     harness, matrix_id = replicated_harness, create_upload(replicated_harness)
     request = upload_chunks(harness, matrix_id)

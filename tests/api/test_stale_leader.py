@@ -10,6 +10,7 @@ def harness(replicated_harness):
     return replicated_harness
 
 
+@pytest.mark.usefixtures("disable_hedging")
 def test_consumer_leaves_a_leader_without_a_quorum(harness):
     stale, successor, _ = harness.nodes
     connection = harness.connect([stale, successor])._connection

@@ -91,6 +91,7 @@ async def test_single_coordinator_keeps_one_copy(tmp_path):
         assert (await write_chunk(cluster.nodes[0])).holders == ("c0",)
 
 
+@pytest.mark.usefixtures("disable_hedging")
 async def test_a_process_sends_few_large_replicas_at_a_time(cluster, monkeypatch):
     receiving_ids, counts, write_copy = set(), [], ChunkReplicator.write_local_copy
 
@@ -110,6 +111,7 @@ async def test_a_process_sends_few_large_replicas_at_a_time(cluster, monkeypatch
     assert len(counts) >= 12 and max(counts) <= PEER_FRAME_COUNT
 
 
+@pytest.mark.usefixtures("disable_hedging")
 async def test_replicas_are_spread_evenly(cluster):
     chunks = await asyncio.gather(*(write_chunk(cluster.nodes[0]) for _ in range(100)))
     counts = Counter(name for chunk in chunks for name in chunk.holders)

@@ -181,7 +181,8 @@ def test_part_never_uses_another_copy_of_a_cohort(client):
     assert client.list_matrices() == []
 
 
-def test_concurrent_parts_upload_once_and_store_at_most_the_window(client, uploads):
+@pytest.mark.parametrize(("window", "expected_count"), [(2, 2), (None, 3)])
+def test_concurrent_parts_upload_once_and_store_at_most_the_window(client, uploads, window, expected_count):
     barrier, stored_counts, slow_part_may_go = threading.Barrier(3), [], threading.Event()
 
     def run_part(index):
@@ -194,17 +195,19 @@ def test_concurrent_parts_upload_once_and_store_at_most_the_window(client, uploa
             )
 
         return client.run_batch(
-            *inputs[index], "scores", part=(index, 3), window=2, progress=observe_progress
+            *inputs[index], "scores", part=(index, 3), window=window, progress=observe_progress
         )
 
     inputs = [save_inputs(f"machine{index}") for index in range(3)]
     with ThreadPoolExecutor(3) as executor:
         summaries = executor.map(run_part, range(3))
-        wait_until(lambda: all(Path(f"scores/f1__w{index}.npy").exists() for index in (1, 2)))
+        wait_until(
+            lambda: all(Path(f"scores/f{expected_count - 1}__w{index}.npy").exists() for index in (1, 2))
+        )
         slow_part_may_go.set()
         assert [summary.computed_count for summary in summaries] == [10, 5, 5]
     check_outputs("scores")
-    assert set(uploads.values()) == {1} and max(stored_counts) == 2
+    assert set(uploads.values()) == {1} and max(stored_counts) == expected_count
     assert client.list_matrices() == client.list_jobs() == []
 
 

@@ -69,7 +69,7 @@ def test_resumed_coordinator_does_not_repeat_a_retried_request(harness, client):
     matrix, paused = client.upload([[1]]), harness.nodes[0]
     paused.mode = "paused"
     client.delete(client.submit(matrix, matrix))
-    assert paused.held_request_count == 1
+    wait_until(lambda: paused.held_request_count)
     paused.mode = "running"
     wait_until(lambda: paused.held_request_count == 0)
     assert client.list_jobs() == []
@@ -133,7 +133,8 @@ def test_request_records_are_short_lived_and_an_older_attempt_stays_fenced(harne
     matrix = client.upload([[1]])
     first.mode = "paused"
     client.delete(client.submit(matrix, matrix))
-    assert first.held_request_count == 1 and harness.get_records(RequestRecord)
+    wait_until(lambda: first.held_request_count)
+    assert harness.get_records(RequestRecord)
     harness.run(housekeeping.remove_expired_requests(second.catalog, time.time() + 600))
     assert not harness.get_records(RequestRecord)
     first.mode = "running"

@@ -195,6 +195,7 @@ def test_job_that_is_cancelled_after_a_forgery_reports_it(cluster, client):
     set_profiles(cluster.workers[:2], behavior="single_entry")
     job = submit_inputs(client, *draw_inputs(0, 8, 50, 8)[:2])
     wait_until(lambda: len(list_worker_names(client, "excluded")) == 2)
+    wait_until(lambda: job.get_status().rejected_piece_count == 2)  # It comes by another process.
     assert job.cancel()
     for worker in cluster.workers[:2]:
         client.reinstate_worker(worker.name)

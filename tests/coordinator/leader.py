@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import heapq
 import itertools
 import secrets
 import time
@@ -99,6 +100,12 @@ class Leader:
             [Chunk(secrets.token_hex(8), *region, 8, ())],
         )
         self.dispatcher.receive_report(report)
+
+    async def expire_job(self, spec):
+        """Let the job's deadline pass now, and return its error."""
+        heapq.heappush(self.dispatcher._timers, (0.0, True, spec.run.run_id))
+        self.dispatcher._has_timers.set()
+        return await self.wait_until(lambda: self.get_job(spec.run.job_id).error)
 
     def get_job(self, job_id):
         return self.catalog.get(JobRecord, job_id)

@@ -224,34 +224,35 @@ async def test_timeout_of_a_job_that_makes_progress_blames_no_worker(leader, con
     await leader.dispatcher.streams.poll(
         "consumer", StreamPoll(session_id="session", delivered_rows={}, reading_run_ids=())
     )
-    spec = await leader.start_job(await leader.create_inputs(SHAPE), deadline_s=3, consumer_id=consumer_id)
+    spec = await leader.start_job(await leader.create_inputs(SHAPE), consumer_id=consumer_id)
     assert spec.run.consumer_id == consumer_id
     leader.report_block(spec, 0)
-    error = await leader.wait_until(lambda: leader.get_job(spec.run.job_id).error)
+    await leader.wait_until(lambda: not leader.dispatcher._committer.list_pending_results())
+    error = await leader.expire_job(spec)
     assert cause in error and "too few" not in error
 
 
 @pytest.mark.parametrize("remaining_count", [14, 2])
 async def test_loss_of_workers_is_the_cause_of_a_delay_and_of_a_timeout(leader, remaining_count):
     leader.set_fleet(range(1, 31))
-    spec = await leader.start_job(await leader.create_inputs(SHAPE), deadline_s=3)
+    spec = await leader.start_job(await leader.create_inputs(SHAPE))
     leader.set_fleet(range(1, 30))
     assert leader.dispatcher.get_telemetry().delay_causes == {}
     leader.set_fleet(range(1, remaining_count + 1))
     cause = f"{30 - remaining_count} of 30 workers have disconnected"
     assert leader.dispatcher.get_telemetry().delay_causes[spec.run.run_id].startswith(cause)
-    error = await leader.wait_until(lambda: leader.get_job(spec.run.job_id).error)
+    error = await leader.expire_job(spec)
     assert cause in error and "honest" not in error
 
 
 async def test_exclusions_that_precede_the_fleet_report_are_no_disconnections(leader):
     leader.set_fleet(range(1, 13))
-    spec = await leader.start_job(await leader.create_inputs(SHAPE), deadline_s=3)
+    spec = await leader.start_job(await leader.create_inputs(SHAPE))
     for name in (f"worker-{point}" for point in range(3, 13)):
         record = ExclusionRecord(worker_name=name, excluded_at=0.0, evidence="")
         await leader.catalog.transact({}, {(ExclusionRecord, name): record})
     leader.set_fleet(range(1, 3))
-    error = await leader.wait_until(lambda: leader.get_job(spec.run.job_id).error)
+    error = await leader.expire_job(spec)
     assert "too few honest workers: 2 usable workers are connected and 10 are excluded" in error
 
 

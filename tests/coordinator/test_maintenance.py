@@ -248,7 +248,8 @@ async def test_retiring_holder_stays_listed_without_a_replacement(tmp_path):
         assert {frozenset(chunk.holders) for chunk in await repair_chunks()} == {frozenset(["c1", "c2"])}
 
 
-async def test_deleted_matrices_and_expired_uploads_are_collected(cluster):
+async def test_deleted_matrices_and_expired_uploads_are_collected(cluster, monkeypatch):
+    monkeypatch.setattr(collection, "MAX_SWEEP_DUTY_CYCLE", 1.0)  # One slow listing would delay the next.
     await create_matrix(cluster)
     await create_matrix(cluster, "deleted")
     await start_upload(cluster, "active")
@@ -259,7 +260,8 @@ async def test_deleted_matrices_and_expired_uploads_are_collected(cluster):
     assert list(cluster.catalog.get_all(UploadRecord)) == ["active"]
 
 
-async def test_copy_that_arrives_after_the_deletion_is_collected_before_the_next_sweep(cluster):
+async def test_copy_that_arrives_after_the_deletion_is_collected_before_the_next_sweep(cluster, monkeypatch):
+    monkeypatch.setattr(collection, "MAX_SWEEP_DUTY_CYCLE", 1.0)  # One slow listing would delay the next.
     chunk = (await create_matrix(cluster))[0]
     replicator = cluster.nodes[0].replicator
     frame = await replicator.read_frame(chunk)

@@ -149,9 +149,10 @@ def test_reconcile_with_a_truncated_list_revokes_nothing(cluster, run_cli):
         (names[:1], ("--grace-s", 0)),
         (names[:8], ("--dry-run",)),
     ):
+        time.sleep(1 - time.time() % 1)  # A renewal in the same second would change nothing.
         errors = reconcile_names(run_cli, listed_names, *options, exit_code=1).stderr
         assert f"omits {10 - len(listed_names)} of 10 connected" in errors and "--allow-connected" in errors
-    assert {event.action for event in client.list_audit_events()} == {"renew"}
+    assert [event.action for event in client.list_audit_events()] == ["renew"] * 2
     for worker in workers:
         worker.kill()
     wait_until(lambda: set(get_worker_states(client).values()) == {"offline"})

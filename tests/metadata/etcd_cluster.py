@@ -18,7 +18,7 @@ from privmm.deploy.etcd.directory import get_client_url
 from privmm.deploy.etcd.recovery import WaitingState, poll_peers
 from privmm.deploy.ports import PortReserver
 from privmm.metadata.catalog import Catalog
-from privmm.metadata.etcd.gateway import EtcdGateway, StatusReply
+from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, StatusReply
 from tests.waiting import wait_until_async
 
 HOST = "127.0.0.1"
@@ -158,9 +158,10 @@ class EtcdCluster:
         """Return the nodes, with etcd's leader first."""
         while True:
             for node in self.nodes:
-                status = await self.gateway.post(node.client_url, "maintenance/status", {}, StatusReply)
-                if status.leader == status.header.member_id:
-                    return sorted(self.nodes, key=lambda other: other is not node)
+                with contextlib.suppress(EtcdError):
+                    status = await self.gateway.post(node.client_url, "maintenance/status", {}, StatusReply)
+                    if status.leader == status.header.member_id:
+                        return sorted(self.nodes, key=lambda other: other is not node)
 
     async def wait_until_waiting(self, node):
         async def is_waiting():

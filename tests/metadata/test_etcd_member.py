@@ -17,7 +17,7 @@ from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Reply
 from privmm.metadata.etcd.router import PROBE_READ
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 from privmm.metadata.store import Write
-from tests.metadata.etcd_cluster import EtcdCluster, Node, is_running
+from tests.metadata.etcd_cluster import TIMEOUT_S, EtcdCluster, Node, is_running
 from tests.waiting import wait_until_async
 
 
@@ -63,12 +63,14 @@ async def check_concurrent_writes(store):
 
 
 async def has_voters(cluster, nodes, replaced_ids=()):
-    with contextlib.suppress(EtcdError):
-        voter_ids = await cluster.get_voter_ids(nodes[0])
-        return voter_ids.keys() == {node.name for node in nodes} and not {*voter_ids.values()} & {
-            *replaced_ids
-        }
-    return False
+    """The member's first answer decides. A timeout is no answer."""
+    async with asyncio.timeout(TIMEOUT_S):
+        while True:
+            with contextlib.suppress(EtcdError):
+                voter_ids = await cluster.get_voter_ids(nodes[0])
+                break
+            await asyncio.sleep(0.05)
+    return voter_ids.keys() == {node.name for node in nodes} and not {*voter_ids.values()} & {*replaced_ids}
 
 
 @pytest.mark.parametrize("disk", ["old", "empty"])
@@ -237,7 +239,10 @@ async def test_retired_member_is_removed_once_its_replacement_votes(cluster):
         await wait_until_async(lambda: has_voters(cluster, remaining))
         await wait_until_async(lambda: "etcd_member_removed" in retired.log_path.read_text())
         # A cold start now needs the replacement and not the retired member, with unchanged configurations.
-        await asyncio.sleep(1)
+        paths = [node.config.data_directory / "etcd" / "members.json" for node in remaining]
+        await wait_until_async(
+            lambda: all(path.exists() and retired.name not in path.read_text() for path in paths)
+        )
         await asyncio.gather(*(node.kill() for node in cluster.nodes))
         await cluster.start_nodes(remaining)
 
