@@ -3,6 +3,8 @@
 One file for each design decision: the problem, what was tried, and what failed. Figures here are those of their time.
 [The docs](../docs/) have the current ones.
 
+[bugs/](bugs/README.md) has one file for each bug that testers found, and the state of each.
+
 ## The present design
 
 - [The shape of the system](architecture.md)
@@ -14,7 +16,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Using a spot fleet whole, and consumers that wait](spot-fleet.md)
 - [A simulator with the coordinators' links, slow links under promise 5, and a worker's leak](simulator.md)
 - [Planning from the coordinators' measured links](link-rates.md)
-- [The first whole night](first-night.md)
+- [The first whole night](first-night.md), and [the second](second-night.md), on a build that did not land
 - [The planner: the fastest plan that also holds on a degraded fleet](planner.md)
 - [Stalls and growth under the fleet scheduler](stalls.md)
 - [Batches: parts, their shared inputs, and the dry run](batches.md)
