@@ -12,4 +12,5 @@ exits if its member's address answers.
 **Same mistake.** The election binds the etcd port before it looks for a quorum, so a member never takes another
 process's etcd for its own.
 
-**Tests.** `test_second_process_leaves_the_running_member_alone` in `tests/metadata/test_etcd_damage.py`.
+**Tests.** `test_second_process_leaves_the_running_member_alone` in `tests/metadata/test_etcd_damage.py`, and
+`test_second_process_on_one_data_directory_exits` in `tests/deploy/test_coordinator_starts.py`.

@@ -9,8 +9,10 @@ import ssl
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import privmm
+from privmm.metadata.records import MatrixRecord, SeenCoordinatorRecord
 from privmm.protocol.identity import create_client_context
 from tests.api.harness import Harness
 from tests.deploy.helpers import create_factors, send_request
@@ -81,6 +83,32 @@ def test_retire_ends_when_the_retirement_is_cancelled(run_cli, tmp_path, monkeyp
         address = f"127.0.0.1:{harness.nodes[0].config.endpoint.port}"
         options = "--address", address, "--credential-directory", harness.credential_directory
         assert "was cancelled" in run_cli("coordinator", "retire", "c2", *options, exit_code=1).stderr
+
+
+def test_retire_names_the_data_whose_holders_are_all_dead(run_cli, tmp_path, monkeypatch):
+    get_status, call_counter = privmm.Client.get_retirement_status, itertools.count()
+
+    def get_status_few_times(client, name):
+        assert next(call_counter) < 20, "the command keeps waiting"
+        return get_status(client, name)
+
+    monkeypatch.setattr(privmm.Client, "get_retirement_status", get_status_few_times)
+    monkeypatch.setattr("privmm.cli.coordinator._UNAVAILABLE_TIMEOUT_S", 0, raising=False)
+    with Harness(tmp_path, 3) as harness:
+        client, endpoint = harness.connect(), harness.nodes[0].config.endpoint
+        matrix = client.upload([[1]], name="cohort")
+        record = harness.get_records(MatrixRecord)[matrix.id]
+        chunk = replace(record.chunks[0], id=f"{matrix.id}.{'0' * 24}", holders=("dead", "destroyed"))
+        writes = {
+            (MatrixRecord, matrix.id): replace(record, chunks=(chunk,)),
+            (SeenCoordinatorRecord, "dead"): SeenCoordinatorRecord(endpoint=endpoint),
+        }
+        harness.run(harness.catalog.transact({}, writes))
+        options = "--address", f"127.0.0.1:{endpoint.port}", "--credential-directory"
+        result = run_cli("coordinator", "retire", "dead", *options, harness.credential_directory, exit_code=1)
+        assert result.stdout == "unavailable: matrix 'cohort'\n"
+        client.delete(matrix)
+        wait_until(lambda: get_status(client, "dead").can_stop)
 
 
 def test_erasure_of_both_holders_loses_no_chunk_of_an_open_upload(run_cli):

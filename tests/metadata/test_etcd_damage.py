@@ -1,6 +1,7 @@
 """No hosted member copies a damaged or foreign database over its own, or expels a running member."""
 
 import asyncio
+import contextlib
 import os
 
 import msgspec
@@ -11,7 +12,7 @@ from privmm.deploy.etcd.directory import UNREADABLE_POSITION, MemberDirectory
 from privmm.deploy.etcd.member import HostedMember
 from privmm.errors import InvalidInputError
 from privmm.metadata.checksums import CorruptRecordError
-from privmm.metadata.etcd.gateway import Quorum, RangeReply, Reply
+from privmm.metadata.etcd.gateway import EtcdError, Quorum, RangeReply, Reply
 from privmm.metadata.records import ExclusionRecord, RetirementRecord
 from privmm.metadata.store import Write
 from tests.metadata.etcd_cluster import EtcdCluster
@@ -122,6 +123,23 @@ async def test_removed_member_does_not_rejoin_while_another_is_down(tmp_path):
         await crashed.kill()
         assert await join_quorum(cluster, retired, peer) is None
         assert await is_removed()
+
+
+async def test_member_clears_the_alarm_of_its_quota(tmp_path, monkeypatch):
+    monkeypatch.setattr("privmm.deploy.etcd.quota.QUOTA_BYTES", 8 << 20)
+    monkeypatch.setattr("privmm.deploy.etcd.member.IDLE_HEALTH_INTERVAL_S", 0.2)
+    async with EtcdCluster(tmp_path, member_count=1) as cluster:
+        store = await cluster.open_store("node-0")
+        with pytest.raises(EtcdError, match="space exceeded"):
+            while True:
+                await store.transact({}, [Write("data/large", bytes(1 << 20))])
+
+        async def is_writable():
+            with contextlib.suppress(EtcdError):
+                return await store.transact({}, [Write("data/small", b"x")])
+
+        await wait_until_async(is_writable)
+        assert {"data/large", "data/small"} <= {entry.key for entry in (await store.read_all())[0]}
 
 
 async def test_second_voter_deletes_the_sharings_that_the_seed_has_left(tmp_path):

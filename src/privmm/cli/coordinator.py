@@ -27,6 +27,8 @@ if TYPE_CHECKING:
     from privmm.protocol.operations_api import RetirementStatus
 
 _DRAIN_POLL_INTERVAL_S = 1.0
+_UNAVAILABLE_TIMEOUT_S = 30.0
+"""How long the leader may look for other copies, and a holder may take to restart."""
 _ERASURE_POLL_INTERVAL_S = 0.1
 _ERASURE_TIMEOUTS_S: dict[str | None, float] = {"requested": 15.0, "started": 600.0}
 
@@ -82,6 +84,7 @@ def add_coordinator(address: "Endpoint", name: str | None, hosts_etcd: bool, dir
 @pass_target
 def retire_coordinator(target: Target, name: str, cancel: bool) -> None:
     """Move a coordinator's work and data to the others, erase it, and revoke its certificates."""
+    from privmm.client.transport import NotFoundError
     from privmm.deploy.fleet import revoke_identities
 
     with target.connect() as client:
@@ -89,13 +92,21 @@ def retire_coordinator(target: Target, name: str, cancel: bool) -> None:
             client.cancel_retirement(name)
             print_line(f"{name} takes work again.")
             return
-        client.retire_coordinator(name)
-        _request_erasure(client, name)
-        status = _wait_until_erased(client, name)
-        if deployment := target.find_deployment(client):
+        deployment, status = target.find_deployment(client), None
+        try:
+            client.retire_coordinator(name)
+        except NotFoundError:
+            if deployment is None or name not in deployment.settings.coordinators:
+                raise
+        else:
+            _request_erasure(client, name)
+            status = _wait_until_erased(client, name)
+        if deployment:
             revoke_identities(deployment, client, "coordinator", [name])
             deployment.remove_coordinator(name)
-    if status.erasure_state == "finished":
+    if status is None:
+        print_line(f"{name} has never joined the cluster, and is removed from its settings.")
+    elif status.erasure_state == "finished":
         print_line(
             f"{name} holds no data and no key, runs no stripe and is no etcd member. It can be stopped."
         )
@@ -131,7 +142,7 @@ def _wait_until_erased(client: "Client", name: str) -> "RetirementStatus":
 
 
 def _wait_until_drained(client: "Client", name: str) -> None:
-    reported_message = ""
+    reported_message, chunk_count, progressed_at = "", 0, time.monotonic()
     while not (status := client.get_retirement_status(name)).can_stop:
         if not status.is_retiring:
             raise click.ClickException(f"the retirement of {name} was cancelled, so it must keep running")
@@ -140,6 +151,15 @@ def _wait_until_drained(client: "Client", name: str) -> None:
                 f"{name} is retiring, but must keep running: it hosts an etcd member, and fewer than three "
                 "others vote. Run `privmm coordinator add HOST:PORT --hosts-etcd`, start that coordinator "
                 "and repeat this command, or undo the retirement with --cancel"
+            )
+        if status.chunk_count != chunk_count or not status.unavailable_owners:
+            chunk_count, progressed_at = status.chunk_count, time.monotonic()
+        elif time.monotonic() > progressed_at + _UNAVAILABLE_TIMEOUT_S:
+            for owner in status.unavailable_owners:
+                print_line(f"unavailable: {owner}")
+            raise click.ClickException(
+                f"{name} is retiring, but no live coordinator has {chunk_count} of its chunks. Start a "
+                "coordinator that held them, or delete the matrices and jobs above, and repeat this command"
             )
         if status.chunk_count:
             message = f"{name} still holds {status.chunk_count} chunks."

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Awaitable, Callable
 
 from privmm.chunks.preservation import Preserver
 from privmm.chunks.replication import ChunkReplicator
@@ -35,8 +36,10 @@ _ETCD_CHECK_INTERVAL_S = 300.0
 _logger = logging.getLogger(__name__)
 
 
-async def serve_coordinator(config: CoordinatorConfig, store: MetadataStore) -> None:
-    """Serve until cancelled."""
+async def serve_coordinator(
+    config: CoordinatorConfig, store: MetadataStore, on_ready: Callable[[], Awaitable[None]]
+) -> None:
+    """Serve until cancelled. `on_ready` runs once the start can no longer fail, before the registration."""
     catalog, chunks = Catalog(store), ChunkReplicator(config)
     try:
         await retry_until_available(catalog.start)
@@ -63,7 +66,7 @@ async def serve_coordinator(config: CoordinatorConfig, store: MetadataStore) -> 
         await run_until_stopped(
             asyncio.Event(),
             supervisor.run(),
-            _serve_cluster(context, supervisor, preserver),
+            _serve_cluster(context, supervisor, preserver, on_ready),
             _monitor_external_etcd(config, store),
             witness.run(),
             wait_for_erasure_request(config, catalog, evacuator),
@@ -93,10 +96,13 @@ async def _monitor_external_etcd(config: CoordinatorConfig, store: MetadataStore
         await _check_external_etcd(config, store)
 
 
-async def _serve_cluster(context: Context, supervisor: Supervisor, preserver: Preserver) -> None:
+async def _serve_cluster(
+    context: Context, supervisor: Supervisor, preserver: Preserver, on_ready: Callable[[], Awaitable[None]]
+) -> None:
     await supervisor.wait_until_ready()
     application = create_api_application(context)
     async with serve_application(application, context.config, context.config.endpoint.port):
+        await on_ready()
         _logger.info("coordinator_ready", extra={"coordinator": context.config.name})
         services = (
             context.membership.run(lambda: not application[JOBS_KEY].unfinished_count),

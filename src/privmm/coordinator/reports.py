@@ -18,6 +18,7 @@ from privmm.coordinator.control.membership import find_leader
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError
 from privmm.machine import count_cores
+from privmm.metadata.access_records import AdmissionRecord
 from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 from privmm.protocol.api import Reply
@@ -101,8 +102,9 @@ async def find_unavailable_members(context: Context) -> list[str]:
     answers = await store.probe_members(
         lambda name: _ABSENT_PEER_TIMEOUT_S if name in absent_names else PEER_TIMEOUT_S
     )
-    # A rejoining member is briefly absent from etcd's own list.
-    is_available = dict.fromkeys(etcd.members, False) | answers
+    # A rejoining member is briefly absent from etcd's own list. One that never started is no member.
+    started_names = etcd.members.keys() & context.catalog.get_all(AdmissionRecord).keys()
+    is_available = dict.fromkeys(started_names, False) | answers
     names = is_available.keys() - context.catalog.get_all(RetirementRecord).keys()
     return sorted(name for name in names if not is_available[name])
 

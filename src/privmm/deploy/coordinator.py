@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator
 
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.node import serve_coordinator
-from privmm.deploy.etcd.member import open_etcd_store
+from privmm.deploy.etcd.member import JoinGate, open_etcd_store
 from privmm.field.compilation import compile_kernels
 from privmm.metadata.etcd.history import ROLLBACK_MESSAGE
 from privmm.metadata.etcd.store import EtcdStore
@@ -30,9 +30,10 @@ def run_coordinator(config: CoordinatorConfig) -> None:
 
 
 async def _serve(config: CoordinatorConfig) -> None:
-    async with open_store(config) as store:
+    gate = JoinGate()
+    async with open_store(config, gate) as store:
         has_diverged = store.history.has_diverged if isinstance(store, EtcdStore) else asyncio.Event()
-        await run_until_stopped(has_diverged, serve_coordinator(config, store))
+        await run_until_stopped(has_diverged, serve_coordinator(config, store, gate.admit_member))
         # After an exit, a service manager would restart the coordinator, which would then serve the old or
         # empty store. An operator must decide that.
         while has_diverged.is_set():
@@ -41,11 +42,11 @@ async def _serve(config: CoordinatorConfig) -> None:
 
 
 @contextlib.asynccontextmanager
-async def open_store(config: CoordinatorConfig) -> AsyncIterator[MetadataStore]:
+async def open_store(config: CoordinatorConfig, gate: JoinGate | None = None) -> AsyncIterator[MetadataStore]:
     """Yield a ready store. With etcd this waits, without a timeout, until the members have a quorum."""
     config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     if config.etcd is not None:
-        async with open_etcd_store(config, config.etcd) as etcd_store:
+        async with open_etcd_store(config, config.etcd, gate) as etcd_store:
             yield etcd_store
         return
     store = SqliteStore(config.data_directory / "metadata.sqlite")

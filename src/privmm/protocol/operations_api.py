@@ -164,6 +164,8 @@ class RetirementStatus(Reply, frozen=True, kw_only=True):
     is_retiring: bool = True
     """False before a retirement, and after its cancellation."""
     chunk_count: int
+    unavailable_owners: list[str] = msgspec.field(default_factory=list)
+    """The matrices and jobs of the remaining chunks, once none of those has an intact live holder."""
     is_etcd_member: bool
     lacks_etcd_replacement: bool
     """Whether fewer than three other members vote, so that this one cannot be removed."""

@@ -2,14 +2,25 @@
 
 import time
 
+from privmm.chunks.index import get_chunk_index
 from privmm.config import MINIMUM_VOTER_COUNT_AFTER_RETIREMENT
 from privmm.coordinator.api.monitoring.cluster_status import read_reports
 from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteTable
 from privmm.coordinator.control import exclusions
 from privmm.coordinator.control.maintenance import get_replication_status
 from privmm.metadata.access_records import ErasureRecord
+from privmm.metadata.catalog import Catalog
 from privmm.metadata.etcd.store import EtcdStore
-from privmm.metadata.records import CoordinatorRecord, RetirementRecord, SeenCoordinatorRecord
+from privmm.metadata.records import (
+    CoordinatorRecord,
+    InventoryRecord,
+    JobRecord,
+    MatrixRecord,
+    ResultRecord,
+    RetirementRecord,
+    SeenCoordinatorRecord,
+    SharingSetRecord,
+)
 from privmm.metadata.transactions import ConflictError, Transaction
 from privmm.protocol.operations_api import RetirementStatus
 
@@ -24,6 +35,30 @@ async def _read_etcd_hosts(api: ApiState) -> tuple[set[str], set[str]]:
     members = await store.list_members()
     voter_names = {member.name for member in members if not member.is_learner}
     return etcd.members.keys() | {member.name for member in members}, voter_names
+
+
+def _list_unavailable_owners(catalog: Catalog, name: str) -> list[str]:
+    """Describe the owners of the chunks that `name` holds, unless a live holder has one of those chunks."""
+    index, inventories = get_chunk_index(catalog), catalog.get_all(InventoryRecord)
+    source_names = {
+        other
+        for other in catalog.get_all(CoordinatorRecord)
+        if other not in inventories or not inventories[other].missing_chunk_count
+    }
+    keys = set()
+    for chunk_id in index.chunk_ids_by_holder.get(name, ()):
+        for key, chunk in index.references[chunk_id].items():
+            if source_names.intersection(chunk.holders):
+                return []
+            keys.add(key)
+    records = [catalog.get(*key) for key in keys]
+    run_ids = {record.run_id for record in records if isinstance(record, ResultRecord)}
+    matrix_ids = {record.matrix_id for record in records if isinstance(record, SharingSetRecord)}
+    matrices = [*records, *(catalog.get(MatrixRecord, matrix_id) for matrix_id in matrix_ids)]
+    return sorted(
+        {f"matrix {record.name!r}" for record in matrices if isinstance(record, MatrixRecord)}
+        | {f"job {job.id!r}" for job in catalog.get_all(JobRecord).values() if job.run_id in run_ids}
+    )
 
 
 @routes.add("GET", "/v1/retirements/{name}")
@@ -41,13 +76,16 @@ async def get_retirement_status(call: Call, name: str) -> RetirementStatus:
         name in host_names
         and len(voter_names - retired_names - {name}) < MINIMUM_VOTER_COUNT_AFTER_RETIREMENT
     )
-    is_member = name in voter_names or lacks_replacement
+    retirement = call.api.catalog.get(RetirementRecord, name)
+    may_rejoin = name in host_names and not (retirement and retirement.is_member_removed)
+    is_member = name in voter_names or lacks_replacement or may_rejoin
     erasure = call.api.catalog.get(ErasureRecord, name)
     is_evacuating = erasure == ErasureRecord() and call.api.catalog.get(CoordinatorRecord, name) is not None
     return RetirementStatus(
         can_stop=not (chunk_count or is_busy or is_member or is_evacuating),
         is_retiring=name in retired_names,
         chunk_count=chunk_count,
+        unavailable_owners=_list_unavailable_owners(call.api.catalog, name),
         is_etcd_member=is_member,
         lacks_etcd_replacement=lacks_replacement,
         erasure_state=erasure.state if erasure else None,
@@ -64,7 +102,11 @@ async def retire_coordinator(call: Call, name: str) -> None:
         if transaction.get(RetirementRecord, name):
             return
         live_names = call.api.catalog.get_all(CoordinatorRecord).keys()
-        if name not in live_names | host_names | call.api.catalog.get_all(SeenCoordinatorRecord).keys():
+        seen_names = {
+            *call.api.catalog.get_all(SeenCoordinatorRecord),
+            *call.api.catalog.get_all(InventoryRecord),
+        }
+        if name not in live_names | host_names | seen_names:
             raise NotFoundError(f"no live coordinator is named {name!r}: use one of {sorted(live_names)}")
         if sum(transaction.get(RetirementRecord, other) is None for other in live_names - {name}) < 2:
             raise ConflictError(f"two other coordinators must remain to retire {name!r}: add one first")

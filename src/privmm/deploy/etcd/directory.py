@@ -48,8 +48,8 @@ class RecoveryRequest(msgspec.Struct, frozen=True):
 class _MemberList(msgspec.Struct):
     client_urls: dict[str, str]
     format_version: Literal[1] = 1
-    unconfirmed_names: set[str] = set()
-    """Configured, and never seen as members."""
+    unconfirmed_names: set[str] | None = None
+    """Configured, and never seen as members. None means all names."""
 
 
 def get_client_url(endpoint: Endpoint) -> str:
@@ -73,13 +73,15 @@ class MemberDirectory:
         try:
             stored = msgspec.json.decode(self._member_list_path.read_bytes(), type=_MemberList)
         except FileNotFoundError:
-            stored = _MemberList(configured_urls, unconfirmed_names=set(configured_urls))
+            stored = _MemberList(configured_urls)
         except (OSError, msgspec.DecodeError) as error:
             raise PrivmmError(
                 f"cannot read {self._member_list_path} ({error}): delete it to use etcd.members"
             ) from error
         self._client_urls = {name: configured_urls.get(name, url) for name, url in stored.client_urls.items()}
-        self._unconfirmed_names = stored.unconfirmed_names
+        self._unconfirmed_names = set(
+            stored.client_urls if stored.unconfirmed_names is None else stored.unconfirmed_names
+        )
         self._saved_list: _MemberList | None = None
 
     @property

@@ -12,6 +12,7 @@ from pathlib import Path
 from privmm.config import CoordinatorConfig, EtcdConfig
 from privmm.deploy.etcd.directory import MemberDirectory, get_client_url, get_peer_url
 from privmm.deploy.etcd.process import EtcdProcess, run_etcd
+from privmm.deploy.etcd.quota import reclaim_space
 from privmm.deploy.etcd.reconfiguration import LOCK_KEY, Reconfigurator
 from privmm.deploy.etcd.recovery import (
     POLL_TIMEOUT_S,
@@ -39,7 +40,7 @@ from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.records import RetirementRecord
 from privmm.runtime import run_until_stopped
 
-__all__ = ["find_etcd", "force_recovery", "open_etcd_store"]
+__all__ = ["JoinGate", "find_etcd", "force_recovery", "open_etcd_store"]
 
 START_POLL_INTERVAL_S = 0.02
 START_TIMEOUT_S = 300.0
@@ -54,14 +55,36 @@ VERIFICATION_INTERVAL_S = 600.0
 STUCK_JOIN_DURATION_S = 10.0
 """A learner that stays this long may have refused this member's database, which is then verified early."""
 MAXIMUM_FAILED_SEED_COUNT = 3
+MAXIMUM_RECLAIM_DUTY_CYCLE = 0.1
+"""A member answers nothing while it is defragmented, and deletions must get through."""
 MINIMUM_RESTART_DELAY_S = 0.05
 MAXIMUM_RESTART_DELAY_S = 5.0
 
 logger = logging.getLogger(__name__)
 
 
+class JoinGate:
+    """Delays a new member that would raise the quorum until its coordinator has passed its start-up checks.
+
+    Otherwise a coordinator that is refused leaves a dead voter.
+    """
+
+    def __init__(self) -> None:
+        self.is_open = asyncio.Event()
+        self.is_clear = asyncio.Event()
+        """Unset from when a member waits here until it votes."""
+        self.is_clear.set()
+
+    async def admit_member(self) -> None:
+        self.is_open.set()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self.is_clear.wait(), JOIN_WAIT_S)
+
+
 @contextlib.asynccontextmanager
-async def open_etcd_store(config: CoordinatorConfig, etcd: EtcdConfig) -> AsyncIterator[EtcdStore]:
+async def open_etcd_store(
+    config: CoordinatorConfig, etcd: EtcdConfig, gate: JoinGate | None = None
+) -> AsyncIterator[EtcdStore]:
     """Host a member if `etcd.members` lists this coordinator, and yield the store once it has a quorum."""
     if bool(etcd.members) == bool(etcd.external_urls):
         raise InvalidInputError("set exactly one of etcd.members and etcd.external_urls")
@@ -73,7 +96,7 @@ async def open_etcd_store(config: CoordinatorConfig, etcd: EtcdConfig) -> AsyncI
         stack.push_async_callback(gateway.close)
         member, check_requested = None, asyncio.Event()
         if config.name in etcd.members:
-            member = HostedMember(config, etcd, gateway, check_requested)
+            member = HostedMember(config, etcd, gateway, check_requested, gate)
             await member.check_uniqueness()
             urls += member.directory.other_client_urls.values()
             stack.push_async_callback(cancel_tasks, [asyncio.create_task(member.run())])
@@ -105,7 +128,9 @@ class HostedMember:
         etcd: EtcdConfig,
         gateway: EtcdGateway,
         check_requested: asyncio.Event,
+        gate: JoinGate | None = None,
     ) -> None:
+        self._gate = gate
         self._program = find_etcd()
         self._check_requested = check_requested
         self._config = config
@@ -158,9 +183,14 @@ class HostedMember:
                         self.has_started.set()
                         return
                     failed_seed_count = 0
+                    if self._gate:
+                        self._gate.is_clear.set()
                     self.has_started.set()
                     await run_until_stopped(
-                        asyncio.Event(), self._supervise_voter(process), self._scrub_database(path)
+                        asyncio.Event(),
+                        self._supervise_voter(process),
+                        self._scrub_database(path),
+                        self._monitor_quota(path),
                     )
             except (PrivmmError, OSError) as error:
                 logger.warning("etcd_member_stopped", extra={"error": str(error)})
@@ -214,6 +244,14 @@ class HostedMember:
                     await self._verify_voter(path)
                     verified_at = time.monotonic()
 
+    async def _monitor_quota(self, path: Path) -> None:
+        while True:
+            await asyncio.sleep(IDLE_HEALTH_INTERVAL_S)
+            started_at = time.monotonic()
+            with contextlib.suppress(EtcdError, OSError):
+                await reclaim_space(self._gateway, self.client_url, path)
+            await asyncio.sleep((time.monotonic() - started_at) / MAXIMUM_RECLAIM_DUTY_CYCLE)
+
     async def _update_peer_url(self, member_id: str) -> None:
         for member in await self._gateway.list_members(self.client_url):
             if member.id == member_id and member.peer_urls != [self._peer_url]:
@@ -224,6 +262,7 @@ class HostedMember:
     ) -> tuple[EtcdProcess, Path] | None:
         """Replace this coordinator's old member. Return None if it is retired and no longer needed."""
         remote = Reconfigurator(self._gateway, quorum.url)
+        await self._wait_for_gate(remote)
         path = await asyncio.to_thread(self.directory.create_data_directory)
         async with contextlib.AsyncExitStack() as join_stack:
             learner_stack = await join_stack.enter_async_context(contextlib.AsyncExitStack())
@@ -267,6 +306,17 @@ class HostedMember:
         await asyncio.to_thread(self.directory.delete_data_directories, path)
         logger.info("etcd_member_joined")
         return process, path
+
+    async def _wait_for_gate(self, remote: Reconfigurator) -> None:
+        """A second voter cannot wait, because no coordinator starts without it."""
+        while self._gate and not self._gate.is_open.is_set():
+            names = [member.name for member in (await remote.read_membership())[0] if not member.is_learner]
+            if self._config.name in names or len(names) == 1 or len(names) % 2 == 0:
+                return
+            self._gate.is_clear.clear()
+            self.has_started.set()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._gate.is_open.wait(), HEALTH_INTERVAL_S)
 
     async def _wait_until_serving(self, process: EtcdProcess, quorum_url: str | None) -> str:
         """Return the member's ID. etcd serves clients once it has applied an entry that it proposed."""

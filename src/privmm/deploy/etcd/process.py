@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
 from privmm.config import CoordinatorConfig, EtcdConfig
+from privmm.deploy.etcd import quota
 from privmm.deploy.etcd.directory import get_client_url, get_peer_url
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_state import load_revocations
@@ -39,7 +40,6 @@ _FIXED_OPTIONS = (
     "--election-timeout=500",
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=5m",
-    f"--quota-backend-bytes={4 << 30}",
     f"--max-request-bytes={8 << 20}",
     "--max-txn-ops=256",
     # A learner replays the log since the last snapshot, and a recovery reads every log file.
@@ -127,6 +127,7 @@ async def run_etcd(
         *credential_options,
         f"--client-crl-file={revocation_path}",
         f"--peer-crl-file={revocation_path}",
+        f"--quota-backend-bytes={quota.QUOTA_BYTES}",
         *_FIXED_OPTIONS,
         *start_options,
     ]

@@ -31,6 +31,7 @@ from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
     CoordinatorRecord,
     ExclusionRecord,
+    InventoryRecord,
     ResultRecord,
     RetirementRecord,
     RevocationRecord,
@@ -180,10 +181,21 @@ def _find_problems(api: ApiState, status: ClusterStatus) -> Iterator[str]:
             continue
         if node.name in status.replication.unavailable_etcd_members:
             yield f"the etcd member of {node.name} is stopped or rejoining"
+        inventory = api.catalog.get(InventoryRecord, node.name)
+        if inventory and inventory.disk_error:
+            yield f"the disk of {node.name} has failed: {inventory.disk_error}"
+        if inventory and inventory.preserved_chunk_count:
+            yield (
+                f"{node.name} keeps {inventory.preserved_chunk_count} chunks of another metadata store: "
+                "bring that store back, or delete chunks/state/preserved.txt in its data directory"
+            )
         if node.disk_free_bytes < LOW_DISK_FRACTION * node.disk_total_bytes:
             yield f"coordinator {node.name} has only {node.disk_free_bytes} bytes of free disk space"
         if not node.is_retiring and 2 * node.min_shard_worker_count < status.usable_worker_count:
             yield f"a shard of {node.name} has only {node.min_shard_worker_count} of the workers"
+    listed_names = {node.name for node in status.coordinators}
+    for name in sorted(set(status.replication.unavailable_etcd_members) - listed_names):
+        yield f"the etcd member of {name} is stopped or rejoining"
     if count := status.replication.under_replicated_count:
         yield f"{count} chunks are under-replicated"
     if len(versions := {node.version for node in status.coordinators if node.is_reachable}) > 1:
