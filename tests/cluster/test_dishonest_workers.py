@@ -39,10 +39,10 @@ def reinstate_workers(cluster, client, workers):
     cluster.wait_until_ready()
 
 
-def run_job_with_liars(cluster, client, liars):
+def run_job_with_liars(cluster, client, liars, **options):
     """Run one job on a minimal fleet until exactly `liars` are excluded, and finish it on the whole fleet."""
     a, b, expected = draw_inputs(0, *SHAPE)
-    job = submit_inputs(client, a, b)
+    job = submit_inputs(client, a, b, **options)
     wait_for_exclusions(client, liars)
     for worker in cluster.workers[5:]:
         worker.start()
@@ -110,13 +110,16 @@ def test_exclusion_survives_restarts_until_reinstatement(cluster, client, tmp_pa
     run_job(client, 2, (20, 20, 20))  # It needs all of the five remaining workers.
 
 
-def test_forger_is_excluded_after_the_end_to_end_check(cluster, client):
+@pytest.mark.parametrize("result_bits", [None, 40])
+def test_forger_is_excluded_after_the_end_to_end_check(cluster, client, result_bits):
     forger = cluster.workers[0]
     keep_minimal_fleet(cluster, client)
     forger.kill()
     wait_until(lambda: forger.name in list_worker_names(client, "offline"))
     with run_forger(forger.config, cluster.coordinators[0].config.data_directory):
-        assert run_job_with_liars(cluster, client, [forger]).rejected_piece_count >= 1
+        assert (
+            run_job_with_liars(cluster, client, [forger], result_bits=result_bits).rejected_piece_count >= 1
+        )
     [evidence] = [worker.evidence for worker in client.list_workers() if worker.evidence]
     assert "full-strength" in evidence
     client.reinstate_worker(forger.name)

@@ -157,6 +157,8 @@ class BlockFinished(Message, frozen=True):
     block_id: int
     chunks: list[Chunk]
     """Durable, or in the shard's memory if the run has a consumer."""
+    range_error: str | None = None
+    """Why the block has no chunks: its product does not fit the job's bound."""
 
 
 class TransferAborted(Message, frozen=True):

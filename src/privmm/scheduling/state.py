@@ -76,6 +76,8 @@ class Job:
     avoided_coordinator: str | None = None
     """Where its last block was lost. Its consumer may be unable to reach that coordinator."""
     progressed_at: float = 0.0
+    range_error: str | None = None
+    """Once a block has one, the others are computed and discarded, and the job then fails with it."""
 
     @property
     def is_express(self) -> bool:

@@ -16,6 +16,7 @@ from privmm.protocol.identity import Identity
 from privmm.protocol.messages import AccessReplica
 from privmm.protocol.specs import Run
 from privmm.scheduling.scheduler import Scheduler
+from privmm.scheduling.state import Block
 from privmm.scheduling.worker_set import NO_WORKERS
 
 _MIN_ADVANCE_INTERVAL_S = 0.001
@@ -149,6 +150,9 @@ class Term:
 
     def _report_block(self, event: messages.BlockFinished) -> None:
         block = self._scheduler.window.blocks[event.block_id]
+        block.job.range_error = block.job.range_error or event.range_error
+        if block.job.range_error:
+            return self._discard_block(block, block.job.range_error)
         spec = block.job.spec
         rows, columns = spec.layout.get_block_region(block.index)
         self._report_traffic()
@@ -157,6 +161,15 @@ class Term:
             self._held_runs[block.id] = spec.run.run_id
         else:
             self._scheduler.release_block(block.id)
+
+    def _discard_block(self, finished: Block, cause: str) -> None:
+        """Fail the job after its last block. An earlier end would show workers which rows are too large."""
+        job = finished.job
+        for block in list(job.blocks.values()):
+            if block is finished or block.id in self._held_runs:  # A consumer cannot read past the gap.
+                self._scheduler.release_block(block.id)
+        if not job.pending and not job.blocks:
+            self._send_to_main(messages.PlanFailed(job.spec.run, cause, "refuse"))
 
     def _report_traffic(self) -> None:
         if self._scheduler.traffic:

@@ -15,7 +15,7 @@ from privmm.chunks.server import respond_with_frame
 from privmm.coordinator import messages
 from privmm.coordinator.shard.cell import CellPieces
 from privmm.coordinator.shard.collector import Collector
-from privmm.coordinator.shard.failures import retry_while_unavailable
+from privmm.coordinator.shard.failures import ProductRangeError, retry_while_unavailable
 from privmm.coordinator.shard.operands import SharingRetiredError
 from privmm.coordinator.shard.products import BlockProduct, build_range_error
 from privmm.coordinator.shard.segments import Segment, SegmentStore
@@ -26,6 +26,7 @@ from privmm.protocol.commands import Message, OpenCell
 from privmm.protocol.specs import Run, SegmentSpec, ShareSpec, get_piece_size
 
 HELD_CHUNK_ROUTE = "/held/{chunk_id}"
+_MAX_REMEMBERED_INQUIRY_COUNT = 64
 
 
 @dataclass
@@ -33,6 +34,15 @@ class _Block:
     product: BlockProduct
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     tasks: set[asyncio.Task[None]] = field(default_factory=set)
+    part_count: int = 0
+    is_out_of_range: bool = False
+    inquiry: asyncio.Task[bool] | None = None
+    """Set if a part failed its check."""
+
+
+def _retire_operands(sides: list[list[Segment]]) -> None:
+    for side in sides:
+        side[0].operand.is_retired = True
 
 
 class BlockRunner:
@@ -52,7 +62,9 @@ class BlockRunner:
         self._blocks: dict[int, _Block] = {}
         self._placements: dict[int, list[list[SegmentSpec]]] = {}
         """By cell ID: the segments of both sides."""
-        self._inquiries: set[asyncio.Task[None]] = set()
+        self._inquiries: set[asyncio.Task[bool]] = set()
+        self._inquiries_by_plan: dict[str, asyncio.Task[bool]] = {}
+        """Of plans with a declared bound. Either outcome ends the plan, so each needs only one."""
         self._held_frames: dict[str, Frame] = {}
         """By chunk ID: the only copies of the blocks that await their consumers."""
 
@@ -87,10 +99,17 @@ class BlockRunner:
         try:
             is_last = await self._add_part(command, block)
             self._send_event(messages.CellClosed(command.cell_id))
-            if is_last:
-                self._send_event(
-                    messages.BlockFinished(command.block_id, await self._keep_product(command.run, block))
-                )
+            if not is_last:
+                return
+            if block.inquiry:
+                await asyncio.wait([block.inquiry])
+                if block.inquiry.exception() or not block.inquiry.result():
+                    return  # It has failed the plan.
+            if block.is_out_of_range or block.inquiry:
+                event = messages.BlockFinished(command.block_id, [], str(build_range_error(command.run)))
+            else:
+                event = messages.BlockFinished(command.block_id, await self._keep_product(command.run, block))
+            self._send_event(event)
         except SharingRetiredError:
             pass  # The leader plans the job again once it has deleted the set.
         except Exception as error:
@@ -111,24 +130,44 @@ class BlockRunner:
             await cell.is_complete.wait()
         pieces = [piece.data for piece in cell.accepted.values()]
         async with block.lock:
-            if await run_computation(
-                len(pieces) * piece_size_bytes, block.product.add_part, verifier, list(cell.accepted), pieces
-            ):
-                return bool(block.product.frames)
-        segments = [
-            [Segment(spec, side.operand, side.sharing) for spec in side_specs]
-            for side, side_specs in zip((a, b), specs, strict=True)
-        ]
-        # No command may cancel this: the check vectors must be retired, whatever becomes of the job.
-        self._inquiries.add(inquiry := asyncio.create_task(self._report_failed_check(cell, segments)))
-        inquiry.add_done_callback(self._inquiries.discard)
-        raise SharingRetiredError
+            try:
+                if not await run_computation(
+                    len(pieces) * piece_size_bytes,
+                    block.product.add_part,
+                    verifier,
+                    list(cell.accepted),
+                    pieces,
+                ):
+                    segments = [
+                        [Segment(spec, side.operand, side.sharing) for spec in side_specs]
+                        for side, side_specs in zip((a, b), specs, strict=True)
+                    ]
+                    block.inquiry = self._start_inquiry(cell, segments)
+            except ProductRangeError:
+                block.is_out_of_range = True
+            block.part_count += 1
+            return block.part_count == a.sharing.partition.part_count
 
-    async def _report_failed_check(self, cell: CellPieces, sides: list[list[Segment]]) -> None:
-        """Check every piece again, at full strength and with new vectors, in order to name the forgers."""
-        error = PrivmmError("a decoded stripe failed the end-to-end check")
-        for side in sides:
-            side[0].operand.is_retired = True
+    def _start_inquiry(self, cell: CellPieces, sides: list[list[Segment]]) -> asyncio.Task[bool]:
+        """Raise SharingRetiredError, unless a product beyond its declared bound may have failed the check."""
+        if (inquiry := self._inquiries_by_plan.get(cell.run.plan_id)) is None:
+            # No command may cancel this: the check vectors must be retired, whatever becomes of the job.
+            self._inquiries.add(inquiry := asyncio.create_task(self._examine_failed_check(cell, sides)))
+            inquiry.add_done_callback(self._inquiries.discard)
+        if not cell.run.is_bound_declared:
+            _retire_operands(sides)
+            raise SharingRetiredError
+        self._inquiries_by_plan[cell.run.plan_id] = inquiry
+        if len(self._inquiries_by_plan) > _MAX_REMEMBERED_INQUIRY_COUNT:
+            del self._inquiries_by_plan[next(iter(self._inquiries_by_plan))]
+        return inquiry
+
+    async def _examine_failed_check(self, cell: CellPieces, sides: list[list[Segment]]) -> bool:
+        """Check every piece again, at full strength and with new vectors, in order to name the forgers.
+
+        Return True if there is none and the product has passed its declared bound. Otherwise fail the plan.
+        """
+        is_out_of_range = False
         try:
             verifier = await self._verifiers.build_full_verifier(*sides)
             forged = [
@@ -140,10 +179,12 @@ class BlockRunner:
                 self._collector.reject_piece(
                     cell.run, piece.sender.name, 0, "fails the full-strength Freivalds' test"
                 )
-            if cell.run.is_bound_declared and not forged:
-                error = build_range_error(cell.run)
+            is_out_of_range = cell.run.is_bound_declared and not forged
         finally:
-            self._report_failure(cell.run, error)
+            if not is_out_of_range:
+                _retire_operands(sides)
+                self._report_failure(cell.run, PrivmmError("a decoded stripe failed the end-to-end check"))
+        return is_out_of_range
 
     async def _keep_product(self, run: Run, block: _Block) -> list[Chunk]:
         async def store_frame(item: tuple[Chunk, Frame]) -> Chunk:
