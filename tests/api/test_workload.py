@@ -99,3 +99,23 @@ async def test_backlog_counts_partial_jobs_and_a_batchs_unsubmitted_products(cat
     await catalog.transact({}, dict.fromkeys([(JobRecord, "y"), (JobRecord, "z"), (BatchPartRecord, "b/0")]))
     meter.take_sample(4)
     assert (meter.describe_workload().backlog_s, meter.describe_workload().batches) == (0, {})
+
+
+async def test_rows_that_a_slow_consumer_has_read_count_as_at_most_one_product(catalog, monkeypatch):
+    monkeypatch.setattr(time, "time", lambda: 0.0)
+    telemetry = Telemetry()
+    meter = WorkloadMeter(catalog, lambda: telemetry)
+    progress = PartProgress(
+        ledger_id="l", run_id="r", sequence_number=1, state="running", succeeded_count=2, has_consumer=True
+    )
+    records = {
+        (BatchRecord, "b"): BatchRecord(id="b", name="night", part_count=1, product_count=40),
+        (BatchPartRecord, "b/0"): BatchPartRecord(index=0, started_at=0, updated_at=0, progress=progress),
+    }
+    fields = {"a_id": "a", "b_id": "b", "magnitude_bits": 8, "submitted_at": 0, "deadline_at": 9}
+    for name in map(str, range(38)):
+        job = JobRecord(id=name, run_id=name, shape=(10, 10, 10), state="running", batch_id="b", **fields)
+        records[JobRecord, name], telemetry.delivered_rows[name] = job, 10
+    await catalog.transact({}, records)
+    meter.take_sample(1)
+    assert meter.describe_workload().batches["b"].progress == pytest.approx(3 / 40)

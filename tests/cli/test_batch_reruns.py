@@ -29,7 +29,7 @@ def create_inputs(isolate_environment, monkeypatch):
 
     def read_constant_times(location):
         status = read_status(location)
-        return status if "scores" in str(location) else FileStatus(location, status.size_bytes, (1, 1))
+        return status if "__" in location.name else FileStatus(location, status.size_bytes, (1, 1))
 
     monkeypatch.setattr(LocalLocation, "_read_status", read_constant_times)
     for path, values in (("cohorts/a", FEATURES), ("v1/m", OLD_WEIGHTS), ("v2/m", NEW_WEIGHTS)):

@@ -53,7 +53,7 @@ def freeze_input_times(monkeypatch):
 
     def read_constant_times(location):
         status = read_status(location)
-        return status if "scores" in str(location) else FileStatus(location, status.size_bytes, (1, 1))
+        return status if "__" in location.name else FileStatus(location, status.size_bytes, (1, 1))
 
     monkeypatch.setattr(LocalLocation, "_read_status", read_constant_times)
 

@@ -73,6 +73,8 @@ class PartProgress(msgspec.Struct, frozen=True, kw_only=True):
     rejected_inputs: Examples = []
     products_per_job: Annotated[float, msgspec.Meta(ge=1, le=1e9)] = 1.0
     """The mean. It exceeds 1 if models are packed into one matrix."""
+    has_consumer: bool = False
+    """A consumer may take any time after a product's last row, so its rows say little of its progress."""
     group_index: Count = 0
     """The first group of left factors that the part has not finished."""
     claimed_keys: Keys = []

@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from privmm.protocol.batch_api import MAX_CAUSE_COUNT, MAX_EXAMPLE_COUNT, FailureCause
 
 _KINDS_BY_PATTERN = {
-    "tolerance": "the scores would miss the tolerance",
+    "the tolerance|tolerance=": "the scores would miss the tolerance",
     "missing value": "a missing value",
     "missing row ID": "a missing row ID",
     "not a whole number": "a value that is not a whole number",
@@ -23,6 +23,7 @@ _KINDS_BY_PATTERN = {
     "not a matrix file": "a file that is not a matrix",
     "was cancelled|was deleted": "the job was cancelled or deleted",
 }
+_QUOTATION_PATTERN = re.compile(r"""(?<!\w)b?(?:'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*")""")
 _SIDE_PATTERN = re.compile("(features|weights) ")
 _LINE_PATTERN = re.compile(r"(?:,| on) line ([0-9]+)")
 _CELL_PATTERN = re.compile(r"(?:,| in) row ([0-9]+)(?: \(.*?\))?, column ([0-9]+)")
@@ -31,11 +32,18 @@ _NUMBER_PATTERN = re.compile(r"\b\d+(?:\.\d+)?\b")
 DEADLINE_PATTERN = re.compile(r"the deadline of \S+ s passed")
 
 
-def redact_cause(message: str) -> str:
-    """Return the kind of failure that `message` describes, with its side and position if it has them."""
+def redact_cause(message: str, paths: Iterable[str] = ()) -> str:
+    """Return the kind of failure that `message` describes, with its side and position if it has them.
+
+    The user's own text does not count: quoted names and values, `paths`, and the paths below those.
+    """
+    side = _SIDE_PATTERN.match(message)
+    for path in sorted(paths, key=len, reverse=True):
+        message = re.sub(rf"(?<![\w'\"]){re.escape(path)}(?:/[^\s,:]*|(?!\w))", "PATH", message)
+    message = _QUOTATION_PATTERN.sub("TEXT", message)
     kinds = (kind for pattern, kind in _KINDS_BY_PATTERN.items() if re.search(pattern, message))
     cause = next(kinds, "invalid or mismatched inputs")
-    if side := _SIDE_PATTERN.match(message):
+    if side:
         cause = f"{side[1]}: {cause}"
     if cell := _CELL_PATTERN.search(message):
         cause += f" in row {cell[1]}, column {cell[2]} (zero-based)"

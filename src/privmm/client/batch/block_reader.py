@@ -1,6 +1,8 @@
 """Reads ranges of rows from the blocks that shards hold, and decides how far a stream reads ahead."""
 
 import asyncio
+import contextlib
+import time
 from typing import NamedTuple
 
 import aiohttp
@@ -20,7 +22,8 @@ from privmm.machine import get_memory_bytes
 from privmm.metadata.records import Chunk
 from privmm.protocol.identity import create_transport_context
 
-_READ_TIMEOUT = aiohttp.ClientTimeout(total=None, connect=10, sock_read=10)
+READ_TIMEOUT_S = 10.0
+"""For a connection, and between two parts of a response."""
 _MAX_RANGE_BYTES = 24 << 20  # Below this, the allocator reuses a freed array's pages.
 _MIN_READ_AHEAD_BYTES = 4 * _MAX_RANGE_BYTES
 _READ_AHEAD_MEMORY_FRACTION = 0.25
@@ -75,6 +78,18 @@ class BlockReader(ChunkTransfer):
         self._host_limiter = FrameLimiter(_FRAME_COUNT, _HOST_FRAME_COUNT)
         self._max_limit_bytes = int(_READ_AHEAD_MEMORY_FRACTION * get_memory_bytes())
         self._limit_bytes, self._size_bytes, self._read_count = _MIN_READ_AHEAD_BYTES, 0, 0
+        self._timeout = aiohttp.ClientTimeout(total=None, connect=READ_TIMEOUT_S, sock_read=READ_TIMEOUT_S)
+        self._probes: dict[str, tuple[float, asyncio.Task[None]]] = {}
+        """By a shard's address: since when it has not answered, and the task that waits until it does."""
+
+    def is_unreachable(self, chunk: Chunk) -> bool:
+        """Return whether the chunk's shard has not answered for a whole timeout, and still does not."""
+        probe = self._probes.get(chunk.holders[0])
+        return probe is not None and time.monotonic() >= probe[0] + READ_TIMEOUT_S
+
+    def cancel_probes(self) -> None:
+        for _, task in self._probes.values():
+            task.cancel()
 
     @property
     def has_room(self) -> bool:
@@ -100,11 +115,32 @@ class BlockReader(ChunkTransfer):
     async def read_frame(self, chunk: Chunk) -> Frame:
         """A held chunk's one holder is the address of its shard's data port."""
         url = URL(f"https://{chunk.holders[0]}/held/{chunk.id}")
-        async with (
-            self._host_limiter.reserve(get_frame_size(chunk), url.host),
-            self.session.get(url, timeout=_READ_TIMEOUT) as response,
-        ):
-            await check_response(response)
-            frame = await receive_frame(response.content, get_frame_size(chunk), lambda: None)
+        async with self._host_limiter.reserve(get_frame_size(chunk), url.host):
+            if self.is_unreachable(chunk):
+                raise ConnectionError(f"{chunk.holders[0]} has not answered for {READ_TIMEOUT_S:g} s")
+            started_at = time.monotonic()
+            try:
+                response = await self.session.get(url, timeout=self._timeout)
+            except (TimeoutError, asyncio.CancelledError):
+                # Another read's failure cancels this one. If its wait did not count, each shard
+                # would cost a timeout.
+                if chunk.holders[0] not in self._probes and not self.session.closed:
+                    task = asyncio.create_task(self._wait_for_shard(chunk.holders[0]))
+                    self._probes[chunk.holders[0]] = started_at, task
+                raise
+            async with response:
+                await check_response(response)
+                frame = await receive_frame(response.content, get_frame_size(chunk), lambda: None)
         verify_frame(frame, chunk.id)
         return frame
+
+    async def _wait_for_shard(self, address: str) -> None:
+        """Any outcome but a timeout ends the probe: a read that fails at once needs no shortcut."""
+        try:
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                while not self.session.closed:
+                    with contextlib.suppress(TimeoutError):
+                        async with self.session.get(f"https://{address}/held/probe", timeout=self._timeout):
+                            return
+        finally:
+            del self._probes[address]

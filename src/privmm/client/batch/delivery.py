@@ -8,6 +8,7 @@ from contextlib import closing, nullcontext, suppress
 from typing import TYPE_CHECKING, NamedTuple
 
 from privmm.client.batch.budget import JobBudget
+from privmm.client.batch.detachable_job import DetachableJob
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.options import BatchProduct
 from privmm.client.batch.packed_job import PackedJob, PackScores
@@ -47,9 +48,15 @@ class Deliverer:
     """Thread-safe."""
 
     def __init__(
-        self, client: "Client", plan: BatchPlan, ledger: Ledger, preparer: Preparer, budget: JobBudget
+        self,
+        client: "Client",
+        plan: BatchPlan,
+        ledger: Ledger,
+        preparer: Preparer,
+        budget: JobBudget,
+        record_return: Callable[[], None],
     ) -> None:
-        self._budget = budget
+        self._budget, self._record_return = budget, record_return
         self._client, self._plan, self._ledger, self._preparer = client, plan, ledger, preparer
 
     def deliver_job(self, product: Product, job: Job) -> dict[Product, Delivery]:
@@ -66,7 +73,9 @@ class Deliverer:
         self._ledger.write_records()
         if successes := [index for index, item in enumerate(deliveries) if item.failure_cause is None]:
             with suppress(NotFoundError):
-                status = job.acknowledge() if isinstance(job, StreamedJob) else job.get_status()
+                status = (
+                    job.acknowledge() if isinstance(job, StreamedJob | DetachableJob) else job.get_status()
+                )
                 deliveries[successes[0]] = deliveries[successes[0]]._replace(status=status)
         self._client.delete(job)
         return dict(zip(product.unpack(), deliveries, strict=True))
@@ -110,7 +119,10 @@ class Deliverer:
             job.save(plan.output_directory / product.output_name, as_float=as_float, names=product.names)
         elif plan.options.consumer is not None:
             with closing(job.iterate_blocks(as_float=as_float)) as blocks:
-                plan.options.consumer(BatchProduct(*product.names, job), blocks)
+                try:
+                    plan.options.consumer(BatchProduct(*product.names, job), blocks)
+                finally:
+                    self._record_return()
         self._ledger.record_output(product, job.info.error_bound or 0.0, job.fractional_bits)
 
 

@@ -5,6 +5,7 @@ Their names derive from the inputs' keys, so a rerun finds what an interrupted r
 
 import contextlib
 import math
+import threading
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -44,7 +45,7 @@ class Slot(NamedTuple):
 
 
 class BatchMatrices:
-    """Serves a batch without parts. Threads may call it for different slots."""
+    """Serves a batch without parts. Thread-safe."""
 
     def __init__(self, client: "Client", plan: BatchPlan, ledger: Ledger, preparer: Preparer) -> None:
         self.uploaded_sizes: list[int] = []
@@ -55,6 +56,7 @@ class BatchMatrices:
         self._ledger = ledger
         self._matrices: dict[Slot, Matrix] = {}
         self._errors: dict[Slot, str] = {}
+        self._slot_locks: dict[Slot, threading.Lock] = {}
         self._features_by_variant: dict[str, Input] = {}
         self._found_matrices: dict[Input, list[Matrix]] = {}
 
@@ -87,6 +89,11 @@ class BatchMatrices:
 
     def store_matrix(self, slot: Slot) -> None:
         """Make the matrix available to `get_matrix`, or its error to `get_error`."""
+        # The models of a split pack are stored outside their group's turn, so two groups may store one.
+        with self._slot_locks.setdefault(slot, threading.Lock()):
+            self._store_matrix(slot)
+
+    def _store_matrix(self, slot: Slot) -> None:
         if slot in self._matrices or slot in self._errors:
             return
         try:

@@ -18,6 +18,7 @@ from privmm.chunks.scales import BOUND_DTYPE, EXPONENT_DTYPE, Scales
 from privmm.client.formats.source import READ_SIZE_BYTES, regroup_rows
 from privmm.client.job import Job
 from privmm.client.labels import Labels
+from privmm.protocol.api import JobStatus
 
 _TILE_ROW_COUNT = 128
 """A transposition is several times faster in tiles that fit the cache."""
@@ -80,6 +81,9 @@ class PackedJob(Job):
         return self is other
 
     __hash__ = object.__hash__
+
+    def get_status(self) -> JobStatus:
+        return msgspec.structs.replace(self._scores.job.get_status(), error_bound=self.info.error_bound)
 
     def _wait_for_manifest(self, timeout: float | None) -> Manifest:
         return self._scores.manifest

@@ -15,7 +15,7 @@ import msgspec
 
 from privmm.client.batch.delivery import Delivery
 from privmm.client.batch.identity import create_identity
-from privmm.client.batch.inputs import compute_key
+from privmm.client.batch.inputs import FileInput, compute_key
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.connection import CLEANUP_TIMEOUT_S, Connection
@@ -65,6 +65,7 @@ class PartReporter:
             run_id=secrets.token_hex(8),
             sequence_number=0,
             state="running",
+            has_consumer=plan.options.consumer is not None,
             rejected_input_count=len(plan.input_failures),
             rejected_inputs=list(map(_truncate_text, sorted(plan.input_failures)[:MAX_EXAMPLE_COUNT])),
         )
@@ -77,7 +78,12 @@ class PartReporter:
     def record_outcome(self, product: Product, delivery: Delivery) -> None:
         if delivery.failure_cause is None:
             return
-        cause = _truncate_text(delivery.job_error or redact_cause(delivery.failure_cause), MAX_CAUSE_LENGTH)
+        paths = [str(item.source) for item in product.inputs if isinstance(item, FileInput)]
+        if self._plan.output_directory:
+            paths.append(str(self._plan.output_directory / product.output_name))
+        cause = _truncate_text(
+            delivery.job_error or redact_cause(delivery.failure_cause, paths), MAX_CAUSE_LENGTH
+        )
         with self._lock:
             self._causes[product] = cause
             self._failures.add_failure(FailureCause(cause, 1, [_truncate_text(product.output_name)]))

@@ -3,8 +3,9 @@
 import functools
 import itertools
 import threading
+import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import FIRST_EXCEPTION, CancelledError, Future, wait
 from contextlib import suppress
 from typing import TYPE_CHECKING
@@ -12,6 +13,7 @@ from typing import TYPE_CHECKING
 from privmm.chunks.manifests import Matrix
 from privmm.client.batch.budget import MAX_HELD_JOB_COUNT, JobBudget
 from privmm.client.batch.column_orders import OrderChecker
+from privmm.client.batch.consumer_calls import ConsumerCalls
 from privmm.client.batch.delivery import Deliverer, Delivery
 from privmm.client.batch.inputs import FileInput, Input, compute_key
 from privmm.client.batch.ledger import Ledger
@@ -25,13 +27,14 @@ from privmm.client.job import Job
 from privmm.client.threads import ThreadPool
 from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, PrivmmError
-from privmm.protocol.api import Consumer
+from privmm.protocol.api import QUEUE_FULL_MESSAGE, Consumer
 
 if TYPE_CHECKING:
     from privmm.client.client import Client
 
 _UPLOAD_THREAD_COUNT = 2
 _MAX_UPLOAD_ATTEMPT_COUNT = 3
+_FULL_QUEUE_DELAY_S = 1.0
 
 
 def _wait_for_all(futures: Iterable[Future[None]]) -> None:
@@ -71,12 +74,15 @@ class BatchRunner:
         self._matrices = matrices
         self._order_checker = order_checker
         self._budget = JobBudget()
-        self._deliverer = Deliverer(client, plan, ledger, matrices.preparer, self._budget)
+        self._calls = ConsumerCalls(client, self._budget, plan)
+        self._deliverer = Deliverer(
+            client, plan, ledger, matrices.preparer, self._budget, self._calls.record_return
+        )
         self._consumer = Consumer(f"{ledger.id}-{plan.part_index}", result_limit_bytes)
         self._stream = BlockStream(client._connection, client.config, self._consumer.id)
         self._streams = ThreadPool(MAX_HELD_JOB_COUNT)
         """No job with a block waits for a thread, because that block can keep another from being computed."""
-        self._report_delivery = report_delivery
+        self._report_to_caller = report_delivery
         self._use_counts: Counter[Input] = Counter()
         """The products of each input that are not yet submitted, with those of the other parts."""
         self._slots: dict[Product, tuple[Slot, Slot]] = {}
@@ -111,6 +117,7 @@ class BatchRunner:
                 previous_turn = turn
             wait(futures, return_when=FIRST_EXCEPTION)
             self._budget.raise_if_aborted()  # The first error, which the others only follow from.
+            self._calls.wait_for_calls()
         except BaseException:
             self._budget.abort(CancelledError())
             # A request that is cut off could create its jobs after the caller has cleaned up.
@@ -122,8 +129,13 @@ class BatchRunner:
             lease.cancel()
             for executor in (groups, self._collections, self._downloads, self._streams):
                 executor.shutdown(cancel_futures=True)
+            self._calls.shut_down()
         self._matrices.release_all()
         self._ledger.record_cluster_data(False)
+
+    def _report_delivery(self, product: Product, delivery: Delivery) -> None:
+        self._calls.record_outcome(delivery.failure_cause is not None)
+        self._report_to_caller(product, delivery)
 
     def _get_job_id(self, product: Product) -> str:
         label, key = "__".join(product.names), product.job_key
@@ -179,10 +191,9 @@ class BatchRunner:
                 while pending := pending or self._store_unpacked(unpacked):
                     count = self._budget.reserve(len(pending))
                     for _, members in itertools.groupby(pending[:count], self._get_result_bits):
-                        with self._submission_lock:
-                            self._budget.raise_if_aborted()
-                            jobs = self._submit_products(list(members), unpacked)
-                        collections.append(self._start_collection(jobs))
+                        collections += map(
+                            self._start_collection, self._submit_products(list(members), unpacked)
+                        )
                     pending = pending[count:]
             finally:
                 turn.end()
@@ -264,43 +275,65 @@ class BatchRunner:
 
     def _submit_products(
         self, products: Sequence[Product], unpacked: list[Product], attempt_count: int = 1
-    ) -> dict[Job, Product]:
-        """One invalid pair fails a whole submission, so a refused submission is bisected."""
+    ) -> Iterator[dict[Job, Product]]:
+        """One invalid pair or a full queue fails a whole submission, so a refused one is bisected."""
         slots = list(dict.fromkeys(slot for product in products for slot in self._slots[product]))
         use_counts = {self._matrices.get_matrix(slot): self._use_counts[slot.item] for slot in slots}
         for matrix, count in self._plan.options.expected_use_counts.items():
             if matrix in use_counts:
                 use_counts[matrix] = max(count, use_counts[matrix])
+        submit_pairs = functools.partial(
+            self._client.submit_pairs,
+            list(map(self._get_pair, products)),
+            job_ids=list(map(self._get_job_id, products)),
+            deadline_s=self._plan.options.deadline_s,
+            result_ttl_s=LIFETIME_S,
+            expected_use_counts=use_counts,
+            tolerance=self._plan.scoring.tolerance,
+            match_by_position=self._plan.scoring.match_by_position,
+            result_bits=self._get_result_bits(products[0]),
+            batch_id=self._ledger.batch_id,
+            consumer=self._consumer,
+        )
+        middle = len(products) // 2
         try:
-            jobs = self._client.submit_pairs(
-                list(map(self._get_pair, products)),
-                job_ids=list(map(self._get_job_id, products)),
-                deadline_s=self._plan.options.deadline_s,
-                result_ttl_s=LIFETIME_S,
-                expected_use_counts=use_counts,
-                tolerance=self._plan.scoring.tolerance,
-                match_by_position=self._plan.scoring.match_by_position,
-                result_bits=self._get_result_bits(products[0]),
-                batch_id=self._ledger.batch_id,
-                consumer=self._consumer,
-            )
+            jobs = self._send_submission(submit_pairs, waits_for_room=not middle)
         except InvalidInputError as error:
             is_retriable = isinstance(error, NotFoundError) and attempt_count < _MAX_UPLOAD_ATTEMPT_COUNT
             if is_retriable and any([self._matrices.restore_if_deleted(slot) for slot in slots]):  # noqa: C419
-                return self._submit_products(products, unpacked, attempt_count + 1)
-            if middle := len(products) // 2:
-                halves = (products[:middle], products[middle:])
-                return self._submit_products(halves[0], unpacked, attempt_count) | self._submit_products(
-                    halves[1], unpacked, attempt_count
-                )
-            if isinstance(products[0], PackedProduct):
-                unpacked += products[0].products
-            else:
-                self._report_delivery(products[0], Delivery(None, str(error)))
-            self._budget.release()
-            return {}
-        self._use_counts.subtract(item for product in products for item in product.inputs)
-        return dict(zip(jobs, products, strict=True))
+                yield from self._submit_products(products, unpacked, attempt_count + 1)
+                return
+            if not middle:
+                if isinstance(products[0], PackedProduct):
+                    unpacked += products[0].products
+                else:
+                    self._report_delivery(products[0], Delivery(None, str(error)))
+                self._budget.release()
+                return
+            jobs = None
+        if jobs is None:
+            for half in (products[:middle], products[middle:]):
+                yield from self._submit_products(half, unpacked, attempt_count)
+        else:
+            self._use_counts.subtract(item for product in products for item in product.inputs)
+            yield dict(zip(jobs, products, strict=True))
+
+    def _send_submission(
+        self, submit_pairs: Callable[[], list[Job]], waits_for_room: bool
+    ) -> list[Job] | None:
+        """Other parts and batches share the queue. If it is full, wait up to `deadline_s`, or return None."""
+        deadline = time.monotonic() + self._plan.options.deadline_s
+        while True:
+            try:
+                with self._submission_lock:
+                    self._budget.raise_if_aborted()
+                    return submit_pairs()
+            except PrivmmError as error:
+                if not str(error).startswith(QUEUE_FULL_MESSAGE) or time.monotonic() > deadline:
+                    raise
+            if not waits_for_room:
+                return None
+            time.sleep(_FULL_QUEUE_DELAY_S)
 
     def _start_collection(self, products_by_job: Mapping[Job, Product]) -> Future[None]:
         connection, stream = self._client._connection, self._stream
@@ -336,9 +369,15 @@ class BatchRunner:
                 self._client._connection.schedule(self._stream.abort, error)
 
     def _deliver_product(self, product: Product, job: Job) -> None:
-        with self._budget.abort_on_error():
-            self._budget.raise_if_aborted()
+        def deliver_job(job: Job) -> None:
             for member, delivery in self._deliverer.deliver_job(product, job).items():
                 self._report_delivery(member, delivery)
+
+        with self._budget.abort_on_error():
+            self._budget.raise_if_aborted()
+            if self._plan.options.consumer:
+                self._calls.run_call(job, len(product.unpack()), deliver_job, self._stop_after_error)
+            else:
+                deliver_job(job)
         self._budget.release()
         self._client._connection.schedule(self._stream.forget_job, job.info.run_id)

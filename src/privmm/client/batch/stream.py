@@ -48,6 +48,8 @@ class BlockStream:
                 tasks.create_task(self._report_progress())
         except* PrivmmError as errors:
             self.abort(errors.exceptions[0])
+        finally:
+            self._reader.cancel_probes()
 
     def abort(self, error: BaseException) -> None:
         """Make every wait raise `error`. A SystemExit or KeyboardInterrupt would end the event loop."""
@@ -89,6 +91,11 @@ class BlockStream:
                     if row < shape[0]:
                         self._reading_run_ids.add(run_id)
             except (PrivmmError, aiohttp.ClientError, OSError) as error:
+                self._lost_ids |= {
+                    block.id
+                    for block in self._blocks.get(run_id, ())
+                    if any(map(self._reader.is_unreachable, block.chunks))
+                }
                 transport = self._connection.transport
                 deadline = deadline or transport.clock.get_time() + transport.retry_timeout_s
                 failure_count += 1

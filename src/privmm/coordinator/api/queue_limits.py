@@ -9,7 +9,7 @@ from privmm.errors import ClusterUnavailableError
 from privmm.metadata.queue_records import QUEUE_NAME, QueueRecord, Reservation
 from privmm.metadata.records import JobRecord
 from privmm.metadata.transactions import Transaction, run_transaction
-from privmm.protocol.api import MAX_JOB_COUNT, MAX_UNFINISHED_JOB_COUNT
+from privmm.protocol.api import MAX_JOB_COUNT, MAX_UNFINISHED_JOB_COUNT, QUEUE_FULL_MESSAGE
 
 _RESERVATION_LIFETIME_S = 120.0
 _MAX_LOCAL_JOB_COUNT = 100
@@ -32,7 +32,7 @@ def check_job_limits(api: ApiState, job_ids: Sequence[str]) -> int:
     )
     if index.unfinished_count + added_count > MAX_UNFINISHED_JOB_COUNT:
         raise LimitError(
-            f"the queue is full: its limit is {MAX_UNFINISHED_JOB_COUNT} unfinished jobs. "
+            f"{QUEUE_FULL_MESSAGE}: its limit is {MAX_UNFINISHED_JOB_COUNT} unfinished jobs. "
             "Wait for some, or cancel them"
         )
     if len(index.by_run_id) + added_count > MAX_JOB_COUNT:

@@ -193,7 +193,10 @@ class WorkloadMeter:
         for status in describe_running_batches(self._catalog):
             jobs = self.running_jobs.values()
             progress = sum(job.progress for job in jobs if job.record.batch_id == status.id)
-            total = status.succeeded_count + progress * _get_products_per_job(status)
+            progress *= _get_products_per_job(status)
+            if any(part.progress.has_consumer for part in status.parts):
+                progress = min(progress, 1.0)
+            total = status.succeeded_count + progress
             batch = previous.get(status.id) or _Batch(status)
             # A part that starts reports its earlier outputs at once, which says nothing of the rate.
             if status.id not in previous or _list_runs(status) != _list_runs(batch.status):

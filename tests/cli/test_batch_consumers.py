@@ -1,0 +1,158 @@
+"""Calls of a consumer that wait for each other, and batches that share the cluster's queue."""
+
+import shutil
+import threading
+from types import SimpleNamespace
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from privmm import Client, ClusterUnavailableError, PrivmmError
+from privmm.client.batch import consumer_calls, matrices, plan, stream
+from privmm.protocol.api import QUEUE_FULL_MESSAGE
+
+TIMEOUT_S = 60
+
+
+@pytest.fixture(autouse=True)
+def shorten_stalls(monkeypatch):
+    monkeypatch.setattr(consumer_calls, "STALL_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(consumer_calls, "_BLOCKED_DELAY_S", 0.1)
+
+
+def create_inputs(cohort_count, model_count, row_count=5, column_count=2, dtype=int):
+    generator = np.random.default_rng(0)
+    return (
+        {f"a{index}": generator.normal(0, 50, (row_count, 3)).astype(dtype) for index in range(cohort_count)},
+        {
+            f"m{index}": generator.normal(0, 50, (3, column_count)).astype(dtype)
+            for index in range(model_count)
+        },
+    )
+
+
+def run_joined_batch(client, features, weights, read_count=None, **options):
+    """Each call reads `read_count` blocks, or all, and then waits for all other calls."""
+    barrier = threading.Barrier(len(features) * len(weights))
+
+    def check_product(product, blocks):
+        first_blocks = list(blocks) if read_count is None else [next(blocks) for _ in range(read_count)]
+        barrier.wait(TIMEOUT_S)
+        cohort = features[product.features]
+        scores = np.concatenate([np.empty((0, product.job.shape[1])), *first_blocks, *blocks])
+        np.testing.assert_allclose(scores, np.asarray(cohort) @ weights[product.weights], atol=0.5)
+        assert product.job.get_labels().row_ids == (list(cohort.index) if hasattr(cohort, "index") else None)
+        assert product.job.get_status().id == product.job.id
+
+    summary = client.run_batch(features, weights, consumer=check_product, **options)
+    assert (summary.succeeded_count, summary.failures) == (barrier.parties, {})
+    assert client.list_jobs() == client.list_matrices() == []
+    return summary
+
+
+@pytest.mark.parametrize("read_count", [0, None])
+def test_calls_wait_for_more_products_than_the_cluster_runs_at_once(client, read_count):
+    summary = run_joined_batch(client, *create_inputs(1, 70, column_count=65), read_count)
+    assert summary.downloaded_bytes == 70 * 5 * 65 * 8
+
+
+@pytest.mark.parametrize("model_count", [1, 8], ids=["alone", "packed"])
+@pytest.mark.parametrize("dtype", [int, float])
+def test_calls_wait_for_a_later_group(client, monkeypatch, model_count, dtype):
+    monkeypatch.setattr(plan, "GROUP_BYTES", 1)
+    features, weights = create_inputs(3, model_count, dtype=dtype)
+    features = {name: pd.DataFrame(values, list("vwxyz")) for name, values in features.items()}
+    run_joined_batch(client, features, weights, 0, window=1, as_float=dtype is float)
+
+
+def test_call_continues_after_the_rows_that_it_has_read(client, monkeypatch):
+    read_rows = stream.BlockStream.iterate_rows
+
+    async def iterate_single_rows(*arguments):
+        async for rows in read_rows(*arguments):
+            for row in rows:
+                yield row[None]
+
+    monkeypatch.setattr(plan, "GROUP_BYTES", 1)
+    monkeypatch.setattr(stream.BlockStream, "iterate_rows", iterate_single_rows)
+    run_joined_batch(client, *create_inputs(2, 1, row_count=9), 2, window=1)
+
+
+@pytest.mark.parametrize("has_scratch_space", [True, False])
+@pytest.mark.parametrize("row_count", [0, 5])
+def test_calls_wait_for_more_stored_products_than_download_count(
+    client, monkeypatch, row_count, has_scratch_space
+):
+    submit_pairs = Client.submit_pairs
+    monkeypatch.setattr(
+        Client,
+        "submit_pairs",
+        lambda self, pairs, **options: submit_pairs(self, pairs, **options | {"consumer": None}),
+    )
+    if not has_scratch_space:
+        monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(free=0))
+    run_joined_batch(client, *create_inputs(1, 4, row_count), min(1, row_count))
+
+
+def test_error_of_a_detached_call_ends_the_batch(client, monkeypatch):
+    monkeypatch.setattr(plan, "GROUP_BYTES", 1)
+    barrier = threading.Barrier(2)
+
+    def fail_first_product(product, blocks):
+        barrier.wait(TIMEOUT_S)
+        if product.features == "a0":
+            raise ZeroDivisionError
+
+    with pytest.raises(ZeroDivisionError):
+        client.run_batch(*create_inputs(2, 1), consumer=fail_first_product, window=1)
+    assert client.list_jobs() == client.list_matrices() == []
+
+
+def test_wait_for_a_failed_product_ends_with_an_error(client, monkeypatch):
+    for name in ("MAX_STALL_TIMEOUT_S", "SHUTDOWN_TIMEOUT_S"):
+        monkeypatch.setattr(consumer_calls, name, 0.1)
+    features, may_return = {"a": [[1]], "b": [[np.nan]]}, threading.Event()
+    try:
+        with pytest.raises(PrivmmError, match="may wait for a failed product"):
+            client.run_batch(features, {"m": [[1]]}, consumer=lambda *_: may_return.wait(), deadline_s=8)
+    finally:
+        may_return.set()
+
+
+def test_batch_waits_for_room_in_a_full_queue(client, monkeypatch):
+    """The queue has no room for the first five requests, and then room for two jobs."""
+    submit_pairs, request_sizes = Client.submit_pairs, []
+
+    def submit_within_limit(self, pairs, **options):
+        request_sizes.append(len(pairs))
+        if len(request_sizes) <= 5 or len(pairs) + len(client.list_jobs()) > 2:
+            raise ClusterUnavailableError(f"{QUEUE_FULL_MESSAGE}: its limit is 2 unfinished jobs")
+        return submit_pairs(self, pairs, **options)
+
+    monkeypatch.setattr(Client, "submit_pairs", submit_within_limit)
+    assert client.run_batch(*create_inputs(1, 6), "scores").computed_count == 6
+
+
+def test_model_of_a_split_pack_and_of_the_next_group_is_uploaded_once(client, monkeypatch):
+    """The pack of a0 may overflow, so m1 is uploaded alone, just as a1 needs it."""
+    monkeypatch.setattr(plan, "GROUP_BYTES", 1)
+    features, weights = create_inputs(2, 8)
+    weights["m0"][:] = 2**62
+    barrier, uploaded_names = threading.Barrier(2), []
+    store_matrix, upload_input = matrices.BatchMatrices.store_matrix, matrices.BatchMatrices._upload_input
+
+    def store_together(self, slot):
+        if slot.item.name == "m1":
+            barrier.wait(TIMEOUT_S)
+        store_matrix(self, slot)
+
+    def record_upload(self, slot, *arguments, **options):
+        uploaded_names.append(slot.item.name)
+        return upload_input(self, slot, *arguments, **options)
+
+    monkeypatch.setattr(matrices.BatchMatrices, "store_matrix", store_together)
+    monkeypatch.setattr(matrices.BatchMatrices, "_upload_input", record_upload)
+    pairs = [("a1", "m1"), *(("a0", name) for name in weights)]
+    assert list(client.run_batch(features, weights, "scores", pairs=pairs).failures) == ["a0__m0.npy"]
+    assert uploaded_names.count("m1") == 1
