@@ -79,7 +79,7 @@ def test_jobs_that_fail_on_the_cluster_have_one_cause(cluster, client):
 
 @pytest.mark.parametrize("text", ["glucose_tolerance", "the tolerance on line 7", "it's the tolerance"])
 def test_names_and_paths_do_not_decide_the_kind(client, text):
-    Path(f"{text}.csv").write_text(f"patient_id,age,{text}\n{text} a,54,2\n{text} b,61,\n")
+    Path(f"{text}.csv").write_text(f"patient_id,age,{text}\na,54,2\nb,61,\n")
     summary = client.run_batch({text: f"{text}.csv"}, {"b": [[1], [1]]}, "scores")
     [failure] = client.get_batch_status(summary.batch_id).failures
     assert failure.cause == "features: a missing value on line 3"

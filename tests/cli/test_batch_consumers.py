@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from privmm import Client, ClusterUnavailableError, PrivmmError
+from privmm import Client, ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.client.batch import consumer_calls, matrices, plan, stream
 from privmm.protocol.api import QUEUE_FULL_MESSAGE
 
@@ -107,6 +107,29 @@ def test_error_of_a_detached_call_ends_the_batch(client, monkeypatch):
     with pytest.raises(ZeroDivisionError):
         client.run_batch(*create_inputs(2, 1), consumer=fail_first_product, window=1)
     assert client.list_jobs() == client.list_matrices() == []
+
+
+@pytest.mark.parametrize("model_count", [1, 8], ids=["alone", "packed"])
+def test_invalid_input_of_the_consumer_itself_ends_the_batch(client, model_count):
+    with pytest.raises(InvalidInputError, match="absent does not exist"):
+        client.run_batch(
+            *create_inputs(2, model_count), consumer=lambda product, _: product.job.save("absent/scores.npy")
+        )
+    assert client.list_jobs() == []
+
+
+@pytest.mark.parametrize("model_count", [1, 8], ids=["alone", "packed"])
+@pytest.mark.parametrize("reader", ["blocks", "result", "save"])
+def test_refusal_that_the_consumer_reads_fails_only_its_product(client, model_count, reader):
+    def read_product(product, blocks):
+        if reader == "save":
+            product.job.save(f"{product.weights}.npy", as_float=True)
+        else:
+            list(blocks) if reader == "blocks" else product.job.result(as_float=True)
+
+    inputs = create_inputs(1, model_count, dtype=float)
+    summary = client.run_batch(*inputs, consumer=read_product, as_float=True, tolerance=1e-30)
+    assert ["tolerance" in cause for cause in summary.failures.values()] == [True] * model_count
 
 
 def test_wait_for_a_failed_product_ends_with_an_error(client, monkeypatch):

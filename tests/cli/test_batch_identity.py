@@ -174,6 +174,22 @@ def test_complete_part_needs_no_cluster(client, name, run_part, monkeypatch):
     assert "was not updated" in summary.notices[0]
 
 
+@pytest.mark.parametrize("length", [99, 120])
+def test_equal_inputs_whose_names_differ_late_get_their_own_jobs(client, length):
+    weights = {"m" * length + suffix: WEIGHTS["m"].copy() for suffix in "12"}
+    summary = client.run_batch({"a": [[1, 1]]}, weights, "scores")
+    assert (summary.computed_count, summary.failures) == (2, {})
+
+
+def test_header_with_a_huge_shape_fails_alone(client):
+    save_cohort(1)
+    with open("cohorts/b.npy", "wb") as file:
+        header = {"descr": "<f8", "fortran_order": False, "shape": (2, 10**14)}
+        np.lib.format.write_array_header_1_0(file, header)
+    summary = client.run_batch("cohorts", {"m": WEIGHTS["m"] / 3}, "scores", as_float=True)
+    assert (summary.computed_count, list(summary.failures)) == (1, ["b__m.npy"])
+
+
 def test_entry_that_cannot_be_listed_fails_alone(client, monkeypatch):
     save_cohort(1)
     for path in ("cohorts/denied", "cohorts/empty", "cohorts/table"):

@@ -5,9 +5,10 @@ import tempfile
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import CancelledError, wait
 from contextlib import closing, nullcontext, suppress
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, NamedTuple, cast
 
 from privmm.client.batch.budget import JobBudget
+from privmm.client.batch.consumer_job import ConsumerJob
 from privmm.client.batch.detachable_job import DetachableJob
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.options import BatchProduct
@@ -111,6 +112,7 @@ class Deliverer:
             self._preparer.prepare_job(job, *product.inputs)
             return Delivery(None, None, spool=write_product(product, job))
         except _PRODUCT_ERRORS as error:
+            self._budget.raise_if_aborted()
             return Delivery(None, str(error), job.info.error)
 
     def _write_output(self, product: Product, job: Job) -> None:
@@ -121,6 +123,10 @@ class Deliverer:
             with closing(job.iterate_blocks(as_float=as_float)) as blocks:
                 try:
                     plan.options.consumer(BatchProduct(*product.names, job), blocks)
+                except (InvalidInputError, CancelledError) as error:
+                    if error is not cast(ConsumerJob, job).product_error:
+                        self._budget.abort(error)
+                    raise
                 finally:
                     self._record_return()
         self._ledger.record_output(product, job.info.error_bound or 0.0, job.fractional_bits)

@@ -19,6 +19,7 @@ from privmm.chunks.manifests import Manifest
 from privmm.chunks.scales import Scales
 from privmm.client.batch.block_reader import Rows
 from privmm.client.batch.budget import get_result_size
+from privmm.client.batch.consumer_job import ConsumerJob
 from privmm.client.batch.streamed_job import StreamedJob
 from privmm.client.formats.source import READ_SIZE_BYTES
 from privmm.client.job import Job
@@ -63,7 +64,7 @@ class _Copy(NamedTuple):
     """Why `rows` end before the product does."""
 
 
-class DetachableJob(Job):
+class DetachableJob(ConsumerJob):
     """Reads from `job` until `detach`, and from a copy afterwards. `record_read` is called for each block."""
 
     def __init__(self, job: Job, record_read: Callable[["DetachableJob"], None]) -> None:
@@ -108,7 +109,8 @@ class DetachableJob(Job):
 
     def get_status(self) -> JobStatus:
         try:
-            status = self._final_status or self.cluster_job.get_status()
+            with self._record_error():
+                status = self._final_status or self.cluster_job.get_status()
         except NotFoundError:
             if self._final_status is None:
                 raise
@@ -142,7 +144,7 @@ class DetachableJob(Job):
             return self._get_manifest()
 
     def _read_labels(self, manifest: Manifest) -> Labels:
-        with self._lock:
+        with self._lock, self._record_error():
             return self._get_labels()
 
     def _read_scales(self, manifest: Manifest) -> tuple[Scales, Scales]:

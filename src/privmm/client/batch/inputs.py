@@ -16,10 +16,11 @@ from privmm.client.batch.digests import PREFIX_BYTES, hash_files, hash_matrix, i
 from privmm.client.formats import INPUT_SUFFIXES, FileStatus, Location, get_stem, parse_location
 from privmm.client.formats.directories import check_directory
 from privmm.client.formats.locations import LocalLocation
-from privmm.client.formats.source import translate_read_errors
+from privmm.client.formats.source import MatrixSource, translate_read_errors
 from privmm.client.formats.suffixes import get_suffix
 from privmm.client.scoring.factors import Factor
 from privmm.errors import InvalidInputError
+from privmm.protocol.api import MAX_DIMENSION
 
 _NON_DATA_PATTERN = re.compile(
     r"\..*|~\$.*|README(\.txt)?|.*\.md|Thumbs\.db|.*-metadata\.json"
@@ -92,6 +93,15 @@ class Input(Factor):
             except OSError:
                 self._keys = _create_random_keys()
         return self._keys
+
+    def open_source(self, as_float: bool = False) -> MatrixSource:
+        """One row of a damaged header's shape may exceed the memory, which would end the whole batch."""
+        if (source := super().open_source(as_float)).column_count > MAX_DIMENSION:
+            source.close()
+            raise InvalidInputError(
+                f"{source.description} has {source.column_count} columns, above the limit of {MAX_DIMENSION}"
+            )
+        return source
 
     def verify_key(self) -> None:
         """Raise InvalidInputError unless the input still has the key that it had before its other reads."""

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
-from privmm.client.batch.inputs import Input
+from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.packs import open_input
 from privmm.client.batch.plan import BatchPlan, Product
@@ -24,12 +24,15 @@ from privmm.errors import InvalidInputError
 if TYPE_CHECKING:
     from privmm.client.client import Client
 
+MAX_LABEL_LENGTH = 100
 LIFETIME_S = 7 * 24 * 3600.0
 """The cluster deletes the matrices and products of a batch that nobody resumes."""
 
 
 def create_name(prefix: str, label: str, key: str) -> str:
-    printable_label = "".join(character if character.isprintable() else "_" for character in label[:100])
+    printable_label = "".join(
+        character if character.isprintable() else "_" for character in label[:MAX_LABEL_LENGTH]
+    )
     return f"{prefix}{printable_label}-{key}"
 
 
@@ -142,7 +145,10 @@ class BatchMatrices:
             self._delete_matrices(item)
 
     def _get_name(self, slot: Slot) -> str:
-        name = create_name(self._ledger.name_prefix, slot.item.name, slot.item.key)
+        label, key = slot.item.name, slot.item.key
+        name = create_name(
+            self._ledger.name_prefix, label, compute_key(key, label) if len(label) > MAX_LABEL_LENGTH else key
+        )
         return f"{name}+{slot.variant}" if slot.variant else name
 
     def _obtain_matrix(self, slot: Slot) -> Matrix:

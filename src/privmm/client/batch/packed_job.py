@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from privmm.chunks.manifests import Manifest
 from privmm.chunks.scales import BOUND_DTYPE, EXPONENT_DTYPE, Scales
+from privmm.client.batch.consumer_job import ConsumerJob
 from privmm.client.formats.source import READ_SIZE_BYTES, regroup_rows
 from privmm.client.job import Job
 from privmm.client.labels import Labels
@@ -63,7 +64,7 @@ class PackScores:
             first_row += height
 
 
-class PackedJob(Job):
+class PackedJob(ConsumerJob):
     """One model's columns. Its ID and its status are those of the pack's job."""
 
     def __init__(self, scores: PackScores, columns: slice, column_names: list[str] | None) -> None:
@@ -83,7 +84,8 @@ class PackedJob(Job):
     __hash__ = object.__hash__
 
     def get_status(self) -> JobStatus:
-        return msgspec.structs.replace(self._scores.job.get_status(), error_bound=self.info.error_bound)
+        with self._record_error():
+            return msgspec.structs.replace(self._scores.job.get_status(), error_bound=self.info.error_bound)
 
     def _wait_for_manifest(self, timeout: float | None) -> Manifest:
         return self._scores.manifest

@@ -17,7 +17,7 @@ from privmm.client.batch.consumer_calls import ConsumerCalls
 from privmm.client.batch.delivery import Deliverer, Delivery
 from privmm.client.batch.inputs import FileInput, Input, compute_key
 from privmm.client.batch.ledger import Ledger
-from privmm.client.batch.matrices import LIFETIME_S, BatchMatrices, Slot, create_name
+from privmm.client.batch.matrices import LIFETIME_S, MAX_LABEL_LENGTH, BatchMatrices, Slot, create_name
 from privmm.client.batch.packs import PackedProduct
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.stream import BlockStream
@@ -141,7 +141,8 @@ class BatchRunner:
         label, key = "__".join(product.names), product.job_key
         # Several names may have the same inputs, and a long label is truncated.
         is_aliased = product.names != (product.features.name, product.weights.name)
-        return create_name(self._ledger.name_prefix, label, compute_key(key, label) if is_aliased else key)
+        needs_label = is_aliased or len(label) > MAX_LABEL_LENGTH
+        return create_name(self._ledger.name_prefix, label, compute_key(key, label) if needs_label else key)
 
     def _recover_jobs(self, products: Sequence[Product]) -> dict[Product, Job]:
         """Adopt the jobs of an earlier run that are still needed, and delete the others."""

@@ -19,6 +19,10 @@ _MAX_UNCONSUMED_COUNT = 2
 """Arrays of one product. A limit over all products would let an unread one block the others."""
 
 
+class RepeatedReadError(InvalidInputError):
+    """A streamed product was read a second time."""
+
+
 class StreamedJob(Job):
     """Its product has no stored copy, so it can be read once."""
 
@@ -40,7 +44,7 @@ class StreamedJob(Job):
 
     def _iterate_blocks(self, manifest: Manifest, first_row: int = 0) -> Generator[Rows, None, None]:
         if self._is_read:
-            raise InvalidInputError(f"the product of job {self.id!r} is streamed, and can be read only once")
+            raise RepeatedReadError(f"the product of job {self.id!r} is streamed, and can be read only once")
         self._is_read, row = True, 0
         connection, arrays = self._connection, asyncio.Queue[Rows | Exception | None](_MAX_UNCONSUMED_COUNT)
 

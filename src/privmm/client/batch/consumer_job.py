@@ -1,0 +1,35 @@
+"""The base of the jobs that a `consumer` gets."""
+
+import contextlib
+from collections.abc import Generator, Iterator
+from typing import Any
+
+from numpy.typing import NDArray
+
+from privmm.client.batch.streamed_job import RepeatedReadError
+from privmm.client.job import Job
+
+
+class ConsumerJob(Job):
+    """An error of the product fails only that product, and one of the consumer's own code ends the batch."""
+
+    product_error: Exception | None = None
+    """The last error that reading the product raised."""
+
+    @contextlib.contextmanager
+    def _record_error(self) -> Iterator[None]:
+        try:
+            yield
+        except RepeatedReadError:
+            raise
+        except Exception as error:
+            self.product_error = error
+            raise
+
+    def _iterate_scores(self, *arguments: Any, **options: Any) -> Generator[NDArray[Any], None, None]:
+        with self._record_error():
+            yield from super()._iterate_scores(*arguments, **options)
+
+    def _convert_blocks(self, *arguments: Any, **options: Any) -> Generator[NDArray[Any], None, None]:
+        with self._record_error():
+            yield from super()._convert_blocks(*arguments, **options)
