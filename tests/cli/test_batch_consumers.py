@@ -133,12 +133,18 @@ def test_refusal_that_the_consumer_reads_fails_only_its_product(client, model_co
 
 
 def test_wait_for_a_failed_product_ends_with_an_error(client, monkeypatch):
-    for name in ("MAX_STALL_TIMEOUT_S", "SHUTDOWN_TIMEOUT_S"):
-        monkeypatch.setattr(consumer_calls, name, 0.1)
+    create_calls = consumer_calls.ConsumerCalls.__init__
+
+    def create_with_short_timeout(self, *arguments):
+        create_calls(self, *arguments)
+        self._max_wait_s = 0.5  # A deadline_s this short would fail the job itself.
+
+    monkeypatch.setattr(consumer_calls.ConsumerCalls, "__init__", create_with_short_timeout)
+    monkeypatch.setattr(consumer_calls, "SHUTDOWN_TIMEOUT_S", 0.1)
     features, may_return = {"a": [[1]], "b": [[np.nan]]}, threading.Event()
     try:
         with pytest.raises(PrivmmError, match="may wait for a failed product"):
-            client.run_batch(features, {"m": [[1]]}, consumer=lambda *_: may_return.wait(), deadline_s=8)
+            client.run_batch(features, {"m": [[1]]}, consumer=lambda *_: may_return.wait())
     finally:
         may_return.set()
 

@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 
 from privmm import Client, ClusterUnavailableError, Job
+from privmm.client.formats import parse_location
 from tests.waiting import wait_until
 
 WEIGHTS = {"m": np.array([[1], [2]]), "n": np.array([[3], [4]])}
@@ -179,6 +180,22 @@ def test_equal_inputs_whose_names_differ_late_get_their_own_jobs(client, length)
     weights = {"m" * length + suffix: WEIGHTS["m"].copy() for suffix in "12"}
     summary = client.run_batch({"a": [[1, 1]]}, weights, "scores")
     assert (summary.computed_count, summary.failures) == (2, {})
+
+
+def test_batch_keeps_the_temporary_file_of_a_running_save(run_part):
+    save_cohort(1)
+    os.mkdir("scores")
+    with parse_location("scores/other.npy").open_output() as file:
+        file.write(b"scores")
+        run_part("0/1")
+    assert Path("scores/other.npy").read_bytes() == b"scores"
+
+
+def test_variable_selects_a_dry_run(client, run_cli, monkeypatch):
+    save_cohort(1)
+    monkeypatch.setenv("PRIVMM_DRY_RUN", "1")
+    output = run_cli("batch", "--features=cohorts", "--weights=cohorts", "--output=scores").stdout
+    assert "Nothing was uploaded" in output and not os.path.exists("scores")
 
 
 def test_header_with_a_huge_shape_fails_alone(client):

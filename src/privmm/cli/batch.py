@@ -55,7 +55,7 @@ _INPUT_DIRECTORY = PathOrUrlType(exists=True, file_okay=False)
     show_default="half of the cluster's free space",
     help="Limit on the products that the cluster stores for this batch, such as 50GB.",
 )
-@click.option("--dry-run", is_flag=True, help="Upload nothing. Print the plan and its estimated costs.")
+@add_option("--dry-run", is_flag=True, help="Upload nothing. Print the plan and its estimated costs.")
 @add_option("--json", "as_json", is_flag=True, help="Print the summary as JSON.")
 @run_options
 @pass_target

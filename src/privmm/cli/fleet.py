@@ -8,7 +8,7 @@ from typing import BinaryIO
 import click
 
 from privmm.cli.connection import Target, pass_target
-from privmm.cli.options import POSITIVE_INTEGER, directory_option, json_option
+from privmm.cli.options import POSITIVE_INTEGER, add_option, directory_option, json_option
 from privmm.cli.output import print_json, print_line
 from privmm.errors import InvalidInputError
 
@@ -102,7 +102,7 @@ def _read_names(file: BinaryIO) -> set[str]:
     default=900.0,
     help="Keep an unlisted worker for this long after it was enrolled or joined.",
 )
-@click.option("--dry-run", is_flag=True, help="Only print what would change.")
+@add_option("--dry-run", is_flag=True, help="Only print what would change.")
 @json_option
 @pass_target
 def reconcile_workers(

@@ -16,7 +16,13 @@ from privmm.client.batch.digests import hash_samples
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger_store import Entries, LedgerStore, lock_part, read_stores
 from privmm.client.batch.plan import BatchPlan, Product
-from privmm.client.formats.locations import FileStatus, LocalLocation, Location, get_temporary_prefix
+from privmm.client.formats.locations import (
+    FileStatus,
+    LocalLocation,
+    Location,
+    delete_if_abandoned,
+    get_temporary_prefix,
+)
 from privmm.client.formats.provenance import METADATA_SUFFIX, read_fractional_bits, read_metadata
 from privmm.client.formats.suffixes import TEXT_SUFFIXES
 from privmm.errors import InvalidInputError
@@ -219,7 +225,7 @@ def open_ledger(plan: BatchPlan) -> Iterator[Ledger]:
             prefixes = tuple(map(get_temporary_prefix, names))
             for partial_path in directory.path.glob(".privmm-*.tmp"):
                 if plan.part_count == 1 or partial_path.name.startswith(prefixes):
-                    partial_path.unlink()
+                    delete_if_abandoned(partial_path)
         store = LedgerStore(directory, plan.options.part)
         ledger = Ledger(plan, store)
         try:

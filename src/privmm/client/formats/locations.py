@@ -3,13 +3,14 @@
 Every method raises OSError on a failure of the file system, and none caches a listing.
 """
 
+import fcntl
 import hashlib
 import os
 import posixpath
 import secrets
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
@@ -165,12 +166,14 @@ class LocalLocation(Location):
         temporary_path = self.path.with_name(create_temporary_name(self.name))
         try:
             with temporary_path.open("xb") as file:
+                with suppress(OSError):  # A file system need not have locks.
+                    fcntl.flock(file, fcntl.LOCK_EX)
                 if self.path.exists():
                     os.fchmod(file.fileno(), self.path.stat().st_mode & 0o777)
                 yield file
                 file.flush()
                 os.fsync(file.fileno())
-            temporary_path.replace(self.path)
+                temporary_path.replace(self.path)
         finally:
             temporary_path.unlink(missing_ok=True)
         synchronize_directory(self.path.parent)
@@ -191,6 +194,13 @@ class LocalLocation(Location):
 def get_temporary_prefix(name: str) -> str:
     """Return the start of the temporary names of the output `name`, so that its writer can clean up."""
     return f".privmm-{hashlib.sha256(os.fsencode(name)).hexdigest()[:16]}"
+
+
+def delete_if_abandoned(temporary_path: Path) -> None:
+    """A running writer holds the lock of its temporary file."""
+    with suppress(BlockingIOError, FileNotFoundError, PermissionError), temporary_path.open("rb") as file:
+        fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        temporary_path.unlink()
 
 
 def create_temporary_name(name: str) -> str:
