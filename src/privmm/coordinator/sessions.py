@@ -28,7 +28,9 @@ _PIECE_REFUND_S = (
     6 * _MESSAGE_COST_S
 )  # More than one task's messages, so the budget never limits useful work.
 _ECHO_BUFFER = memoryview(bytearray(messages.ECHO_FILLER))
-_EXCLUSION_NOTICE = messages.Refusal("this worker is excluded until an operator reinstates it")
+_EXCLUSION_NOTICE = messages.Refusal(
+    "this worker is excluded until an operator reinstates it", deletes_shares=True
+)
 _logger = logging.getLogger(__name__)
 
 
@@ -112,9 +114,8 @@ class SessionTable:
         """An excluded worker's connection stays open and idle, so it costs no further handshakes."""
         is_excluded = self.is_excluded(session.identity.name)
         if self.is_revoked(session.identity.serial):
-            session.refuse(
-                f"certificate {session.identity.serial} is revoked: enrol this worker again", is_final=True
-            )
+            reason = f"certificate {session.identity.serial} is revoked: enrol this worker again"
+            session.refuse(reason, is_final=True, deletes_shares=True)
         elif session.is_active and is_excluded:
             self.deactivate_session(session)
             session.send_message(_EXCLUSION_NOTICE)
@@ -172,9 +173,9 @@ class WorkerSession(Connection[Any]):
         super().resume_writing()
         self.on_writable()
 
-    def refuse(self, reason: str, is_final: bool) -> None:
+    def refuse(self, reason: str, is_final: bool, deletes_shares: bool = False) -> None:
         self._table.deactivate_session(self)
-        self.send_message(messages.Refusal(reason, is_final))
+        self.send_message(messages.Refusal(reason, is_final, deletes_shares))
         self.close()
 
     def add_cost(self, cost_s: float) -> None:

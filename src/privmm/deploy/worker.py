@@ -4,6 +4,7 @@ import concurrent.futures
 import os
 import signal
 import threading
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -13,7 +14,7 @@ from privmm.deploy.enrollment import fetch_renewals, join_cluster
 from privmm.errors import InvalidInputError
 from privmm.machine import raise_file_limit
 from privmm.private_files import lock_directory
-from privmm.protocol.identity import create_client_context
+from privmm.protocol.identity import create_client_context, load_identity
 from privmm.protocol.messages import Peers
 from privmm.runtime import configure_logging
 
@@ -42,9 +43,15 @@ def join_worker(
 
 
 def run_worker(config: WorkerConfig) -> None:
-    """Serve until SIGTERM. Raise InvalidInputError once the certificate has expired."""
-    from privmm.worker import node  # A refused join does not wait for the import of Numba.
+    """Serve until SIGTERM. Raise InvalidInputError once the certificate has expired.
 
+    No scheduler reaches a worker whose certificate has expired, so it deletes its share files itself.
+    """
+    from privmm.worker import node  # A refused join does not wait for the import of Numba.
+    from privmm.worker.share_files import delete_share_files
+
+    if load_identity(config.credential_directory).expires_at <= time.time():
+        delete_share_files(config.cache_directory)
     create_client_context(config.credential_directory)  # Reports an expired or unreadable credential.
     expiry: concurrent.futures.Future[InvalidInputError] = concurrent.futures.Future()
 
@@ -65,4 +72,5 @@ def run_worker(config: WorkerConfig) -> None:
         node.run_worker(config, learn_endpoints)
     finally:
         if expiry.done():
+            delete_share_files(config.cache_directory)
             raise expiry.result()

@@ -43,6 +43,8 @@ class Refusal(Message, frozen=True):
     reason: str
     is_final: bool = False
     """Whether the worker should exit."""
+    deletes_shares: bool = False
+    """Whether the worker should delete all its shares, because no Forget will reach it."""
 
 
 # On the control connection.

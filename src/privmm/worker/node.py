@@ -71,6 +71,7 @@ class Worker:
         self._state.cancel_tasks()
         await self.connector.close()
         if self._is_refused.is_set():
+            await self._store.wait_for_deletions()
             raise PrivmmError(self._refusal)
 
     # Methods that a test worker overrides.
@@ -174,11 +175,13 @@ class Worker:
                 connection.send_payload(messages.Echo(), filler if needs_filler else filler[:0])
             case messages.LinkProbe():
                 self._state.report_status()
-            case messages.Refusal(reason, is_final):
+            case messages.Refusal(reason, is_final, deletes_shares):
                 if reason != self._refusal:
                     _logger.warning("refused", extra={"reason": reason})
                 self._refusal = reason
                 self._state.cancel_tasks()
+                if deletes_shares:
+                    self._store.discard_shares()
                 if is_final:
                     self._is_refused.set()
             case _ if connection is self.connector.control and isinstance(message, commands.WorkerCommand):

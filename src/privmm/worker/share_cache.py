@@ -134,6 +134,12 @@ class ShareCache:
             if get_set_id(sharing_id) in forgotten_ids:
                 self._discard_share(sharing_id)
 
+    def discard_shares(self) -> None:
+        """Drop every share. Each is reported, since the scheduler may have reinstated this worker by now."""
+        for sharing_id in self.resident.keys() | self.files.keys():
+            self._discard_share(sharing_id)
+            self._send_report(ShareLost(sharing_id))
+
     def reset_transfers(self) -> None:
         """Drop the partly received shares. No new scheduler knows of them, or would free them."""
         self._forgotten_set_ids.clear()

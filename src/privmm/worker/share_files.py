@@ -14,20 +14,25 @@ _SUFFIX = ".share"
 _logger = logging.getLogger(__name__)
 
 
+def delete_share_files(directory: Path) -> None:
+    for path in list(directory.glob(f"*{_SUFFIX}")):
+        path.unlink(missing_ok=True)
+
+
 class ShareFiles:
     """A damaged file is a miss, and so is a share of another point: using either would be a lie."""
 
     def __init__(self, directory: Path, point: int) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._directory, self._prefix = directory, _MAGIC + point.to_bytes(2, "little")
+        self.directory, self._prefix = directory, _MAGIC + point.to_bytes(2, "little")
 
     def list_sizes(self) -> dict[str, int]:
         """Delete the files of other points and versions. Return the size of each share, oldest first."""
-        for path in list(self._directory.glob(f"*{_SUFFIX}")):
+        for path in list(self.directory.glob(f"*{_SUFFIX}")):
             with contextlib.suppress(OSError), path.open("rb") as file:
                 if file.read(len(self._prefix)) != self._prefix:
                     path.unlink()
-        statuses = {path.stem: path.stat() for path in self._directory.glob(f"*{_SUFFIX}")}
+        statuses = {path.stem: path.stat() for path in self.directory.glob(f"*{_SUFFIX}")}
         return {
             key: status.st_size for key, status in sorted(statuses.items(), key=lambda item: item[1].st_mtime)
         }
@@ -54,7 +59,7 @@ class ShareFiles:
         self._get_path(sharing_id).unlink(missing_ok=True)
 
     def _get_path(self, sharing_id: str) -> Path:
-        return self._directory / f"{sharing_id}{_SUFFIX}"
+        return self.directory / f"{sharing_id}{_SUFFIX}"
 
     def _build_header(self, sharing_id: str, values: Residues) -> bytes:
         digest = xxhash.xxh3_128(self._prefix + sharing_id.encode())

@@ -13,7 +13,7 @@ from privmm.protocol.commands import Message
 from privmm.protocol.connection import PeerError
 from privmm.protocol.specs import ShareSpec
 from privmm.worker.share_cache import CachedShare, ShareCache
-from privmm.worker.share_files import ShareFiles
+from privmm.worker.share_files import ShareFiles, delete_share_files
 
 
 class ShareStore:
@@ -38,6 +38,14 @@ class ShareStore:
             if not unpack_tile(payload, share.buffer, start, length):
                 raise PeerError(f"tile {tile_index} of {share.id} has a wrong length or range")
             self.cache.finish_tiles(share, tiles)
+
+    def discard_shares(self) -> None:
+        """The deletion of the files follows any write in progress."""
+        self.cache.discard_shares()
+        self._writer.submit(delete_share_files, self._files.directory)
+
+    async def wait_for_deletions(self) -> None:
+        await self._loop.run_in_executor(self._writer, lambda: None)
 
     # The ShareCache's storage.
 
