@@ -87,7 +87,7 @@ class WorkerState:
                 self.tasks[cell_id] = WorkerTask(command)
                 self._pin_shares(command, 1)
                 self.start_tasks()
-            case commands.Task(cell_id, _, shard) if shard != self.tasks[cell_id].command.shard:
+            case commands.Task(cell_id, _, shard):  # Its cell has opened, or has stalled on a lost message.
                 task = self.tasks[cell_id]
                 task.command = replace(task.command, shard=shard)
                 self._deliver_piece(task, is_granted=False)
