@@ -14,4 +14,4 @@ misses blocks, masks and restores.
 
 **Same mistake.** The chunks of a running backup or restore are unreferenced files, and are copied too.
 
-**Test.** `test_erasure_of_both_holders_loses_no_chunk_of_an_open_upload` in `tests/deploy/test_retirement.py`.
+**Test.** `test_erasure_loses_no_chunk_of_an_open_upload_or_under_a_hold` in `tests/deploy/test_retirement.py`.

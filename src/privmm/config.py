@@ -3,6 +3,8 @@
 Relative paths in a file are relative to that file's directory.
 """
 
+import contextlib
+import os
 import tomllib
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
@@ -12,6 +14,7 @@ import tomli_w
 
 from privmm.errors import InvalidInputError
 from privmm.paths import parse_local_path
+from privmm.private_files import write_private_file
 
 Positive = Annotated[int, msgspec.Meta(gt=0)]
 NonNegative = Annotated[int, msgspec.Meta(ge=0)]
@@ -141,13 +144,19 @@ def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
 
 
 def save_config(path: Path, config: Config) -> None:
-    _write_fields(path, msgspec.to_builtins(config, enc_hook=str))
+    path.write_text(_encode_fields(msgspec.to_builtins(config, enc_hook=str)))
 
 
 def update_config(path: Path, changes: dict[str, Any]) -> None:
-    """Replace top-level settings in a file. None removes a setting."""
-    _write_fields(path, tomllib.loads(path.read_text(encoding="utf-8-sig")) | changes)
+    """Replace top-level settings in a file, atomically. None removes a setting."""
+    path, status = path.resolve(), path.stat()
+    write_private_file(
+        path, _encode_fields(tomllib.loads(path.read_text(encoding="utf-8-sig")) | changes).encode()
+    )
+    path.chmod(status.st_mode)
+    with contextlib.suppress(PermissionError):  # Only root can give a file away.
+        os.chown(path, status.st_uid, status.st_gid)
 
 
-def _write_fields(path: Path, fields: dict[str, Any]) -> None:
-    path.write_text(tomli_w.dumps({key: value for key, value in fields.items() if value is not None}))
+def _encode_fields(fields: dict[str, Any]) -> str:
+    return tomli_w.dumps({key: value for key, value in fields.items() if value is not None})

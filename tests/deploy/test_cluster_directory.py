@@ -1,8 +1,10 @@
 """Commands that use one cluster directory at the same time."""
 
+import resource
+
 import pytest
 
-from privmm.config import Endpoint, Policy
+from privmm.config import Endpoint, Policy, update_config
 from privmm.deploy import deployment as deployment_module
 from privmm.deploy.deployment import Deployment
 from privmm.deploy.remote_settings import create_remote_settings
@@ -42,3 +44,18 @@ def test_changes_of_the_settings_do_not_overwrite_each_other(tmp_path):
     assert settings.etcd_members == ["coordinator-1", "coordinator-2", "b"]
     assert "collusion_threshold = 5" in (directory / "coordinators/a/coordinator.toml").read_text()
     assert (directory / "coordinators/b/credential/revocations.json").exists()
+
+
+def test_failed_update_leaves_a_configuration_whole(tmp_path):
+    Deployment.create(tmp_path / "cluster", create_settings())
+    path = tmp_path / "cluster/coordinators/coordinator-0/coordinator.toml"
+    content, mode, limits = path.read_bytes(), path.stat().st_mode, resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (10, limits[1]))
+    try:
+        with pytest.raises(OSError, match="too large"):
+            update_config(path, {"collusion_threshold": 5})
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert path.read_bytes() == content
+    update_config(path, {"collusion_threshold": 5})
+    assert path.stat().st_mode == mode

@@ -142,7 +142,12 @@ def test_a_reopened_local_cluster_takes_new_policy_arguments(tmp_path):
         with start_cluster(0, 1, data_directory=tmp_path, **options) as cluster:
             client = cluster.connect()
             assert client.get_policy() == expected
-            for change in ({"max_holder_ratio": 0.9}, {"collusion_threshold": 0}, {"entropy_device": "a"}):
+            for change in (
+                {"max_holder_ratio": 0.9},
+                {"collusion_threshold": 0},
+                {"entropy_device": "a"},
+                {"entropy_device": "/absent"},
+            ):
                 with pytest.raises(privmm.InvalidInputError, match=next(iter(change))):
                     client.set_policy(allow_weaker=True, **change)
             with pytest.raises(privmm.InvalidInputError, match="weakens privacy"):

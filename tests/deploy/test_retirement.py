@@ -1,6 +1,7 @@
 """`coordinator retire` leaves no plaintext, no key and no valid certificate, or says that it could not."""
 
 import contextlib
+import functools
 import http.client
 import itertools
 import json
@@ -111,25 +112,30 @@ def test_retire_names_the_data_whose_holders_are_all_dead(run_cli, tmp_path, mon
         wait_until(lambda: get_status(client, "dead").can_stop)
 
 
-def test_erasure_of_both_holders_loses_no_chunk_of_an_open_upload(run_cli):
+def test_erasure_loses_no_chunk_of_an_open_upload_or_under_a_hold():
     with privmm.LocalCluster(0, 1, 4, shards_per_coordinator=1) as cluster:
-        nodes = [cluster.coordinators[3], cluster.add_coordinator()]
-        client, port = cluster.connect(), cluster.coordinators[0].config.endpoint.port
-        connection, credential = client._connection, client.config.credential_directory
-        matrix_id = json.loads(send_request(credential, port, "POST", "/v1/uploads")[1])["matrix_id"]
+        client, nodes = cluster.connect(), [cluster.coordinators[3], cluster.add_coordinator()]
+        connection, port = client._connection, cluster.coordinators[0].config.endpoint.port
+        send = functools.partial(send_request, client.config.credential_directory, port)
+        upload_id = json.loads(send("POST", "/v1/uploads")[1])["matrix_id"]
+        assert send("PUT", "/v1/holds/restore")[0] == 200
         connection.run(connection.transport.refresh_coordinators())
-        [chunk] = connection.run(connection.transport.chunks.upload_bytes(matrix_id, b"abc"))
-        paths = list(cluster.data_directory.glob(f"coordinators/*/data/chunks/{chunk.id}"))
-        content = paths[0].read_bytes()
-        for path in paths:
-            path.unlink()
-        for node in nodes:
-            (node.directory / "data/chunks" / chunk.id).write_bytes(content)
         for node in nodes:
             client.retire_coordinator(node.name)
+        wait_until(lambda: all(client.get_retirement_status(node.name).can_stop for node in nodes))
+        chunks = []
+        for owner_id in (upload_id, f"m-{'0' * 32}"):
+            chunks += connection.run(connection.transport.chunks.upload_bytes(owner_id, b"abc"))
+            paths = list(cluster.data_directory.glob(f"coordinators/*/data/chunks/{chunks[-1].id}"))
+            content = paths[0].read_bytes()
+            for path in paths:
+                path.unlink()
+            for node in nodes:
+                (node.directory / "data/chunks" / chunks[-1].id).write_bytes(content)
         for node in nodes:
-            assert (
-                "holds no data"
-                in run_cli("coordinator", "retire", node.name, "-d", cluster.data_directory).stdout
-            )
-        assert connection.run(connection.transport.chunks.read_bytes([chunk])) == b"abc"
+            client.erase_coordinator(node.name)
+        wait_until(
+            lambda: all(client.get_retirement_status(node.name).erasure_state == "finished" for node in nodes)
+        )
+        for chunk in chunks:
+            assert connection.run(connection.transport.chunks.read_bytes([chunk])) == b"abc"

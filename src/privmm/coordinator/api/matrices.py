@@ -238,8 +238,8 @@ async def abort_upload(call: Call, matrix_id: str) -> None:
 async def list_matrices(call: Call) -> list[Matrix]:
     """List matrices, oldest first."""
     await call.api.catalog.synchronize()
-    records = sorted(list_visible_matrices(call.api.catalog), key=lambda record: record.created_at)
-    return project_record(records, list[Matrix])
+    records = list_visible_matrices(call.api.catalog)
+    return await call.project_records(records, Matrix, lambda record: record.created_at)
 
 
 @routes.add("GET", "/v1/matrices/{name}")

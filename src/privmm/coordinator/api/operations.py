@@ -1,6 +1,7 @@
 """Workers, certificates and coordinators: what an operator inspects and changes."""
 
 import time
+from collections.abc import Mapping, Sequence
 from functools import partial
 from operator import attrgetter
 
@@ -65,12 +66,19 @@ def _require_settled_fleet(api: ApiState, reports: list[NodeReport]) -> None:
 def get_audit_events(catalog: Catalog, record_type: type[Record], max_count: int = 0) -> list[AuditEvent]:
     """Return the newest `max_count` events, or all for 0, oldest first."""
     records = sorted(catalog.get_all(record_type).values(), key=attrgetter("recorded_at"))
-    names_by_serial = {worker.serial: name for name, worker in catalog.get_all(WorkerRecord).items()}
+    return _describe_events(_index_worker_names(catalog), records[-max_count:])
+
+
+def _index_worker_names(catalog: Catalog) -> dict[str, str]:
+    return {worker.serial: name for name, worker in catalog.get_all(WorkerRecord).items()}
+
+
+def _describe_events(names_by_serial: Mapping[str, str], records: Sequence[Record]) -> list[AuditEvent]:
     return [
         replace(event, subject=names_by_serial[event.subject], detail=f"worker certificate {event.subject}")
         if event.action == "revoke" and event.subject in names_by_serial
         else event
-        for event in project_record(records[-max_count:], list[AuditEvent])
+        for event in project_record(records, list[AuditEvent])
     ]
 
 
@@ -97,8 +105,9 @@ async def list_audit_events(call: Call) -> list[AuditEvent]:
     """List the changes of workers, credentials, coordinators and the policy, and the accesses to data."""
     catalog = call.api.catalog
     await catalog.synchronize()
-    events = get_audit_events(catalog, AuditRecord) + get_audit_events(catalog, DataAuditRecord)
-    return sorted(events, key=attrgetter("recorded_at"))
+    records = [*catalog.get_all(AuditRecord).values(), *catalog.get_all(DataAuditRecord).values()]
+    describe_events = partial(_describe_events, _index_worker_names(catalog))
+    return await call.map_slices(records, describe_events, attrgetter("recorded_at"))
 
 
 @routes.add("POST", "/v1/workers/{name}/exclude")

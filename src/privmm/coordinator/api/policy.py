@@ -1,5 +1,6 @@
 """The cluster's privacy policy."""
 
+import os
 import time
 
 import msgspec
@@ -8,6 +9,7 @@ from privmm.config import Policy
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.holders import WITNESS_PATH, delete_sharings
 from privmm.coordinator.control.policy import combine_policies, describe_changes, store_policy_record
+from privmm.errors import InvalidInputError
 from privmm.metadata import access_records
 from privmm.metadata.access_records import POLICY_NAME, PolicyRecord, is_below_policy
 from privmm.metadata.transactions import ConflictError, Transaction
@@ -39,6 +41,10 @@ async def set_policy(call: Call, body: PolicyChange) -> Policy:
         for name in Policy.__struct_fields__
         if (value := getattr(body, name)) is not msgspec.UNSET
     }
+    if (device := changes.get("entropy_device")) and ("\0" in device or not os.access(device, os.R_OK)):
+        raise InvalidInputError(
+            f"entropy_device={device!r} is not readable on {call.api.context.config.name}"
+        )
 
     def build(transaction: Transaction) -> Policy:
         stored = transaction.get(PolicyRecord, POLICY_NAME)
