@@ -1,6 +1,6 @@
 # The tolerance of a score, and scales that a bad cohort cannot set
 
-This replaces the default tolerance and the choice of scales in [Rounding](rounding.md).
+This replaces the default tolerance and the choice of scales in [Rounding](rounding.md). Its check of zero products and its refusal of disputed cohorts were later replaced by [recomputation](bugs/known_k12_spread_of_delivered_scores.md), and the test of `export_weights` by [a list of affine steps](bugs/export_accepts_rbf_kernel.md).
 
 ## The problem
 

@@ -12,4 +12,7 @@ no exit hook.
 A hook that waits for the user's threads ahead of the standard one would also have covered the pools of other libraries, such as Zarr's. But
 it needs a private API, and it deadlocks with a thread that joins the main thread.
 
+So a Zarr input still fails in such a thread, with an error. Zarr decodes on the default executor of its own event loop, which has no public
+setting. That case is an expected failure.
+
 **Test.** `tests/client/test_threads.py`.
