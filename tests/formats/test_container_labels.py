@@ -2,6 +2,7 @@
 
 import http.server
 import threading
+import tracemalloc
 from functools import partial
 from pathlib import Path
 
@@ -11,6 +12,7 @@ import pytest
 import xarray as xr
 import zarr
 
+from privmm.client.formats import open_source
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
 
@@ -292,3 +294,38 @@ def test_zarr_group_behind_http(tmp_path, zarr_format, is_listed):
         finally:
             server.shutdown()
     assert (rows, matrix.row_ids, matrix.column_names) == (VALUES.tolist(), ["7", "8", "9"], NAMES)
+
+
+@pytest.mark.parametrize("target", ["/labels", "/labels/names"])
+def test_labels_behind_an_external_link(tmp_path, target):
+    with h5py.File(tmp_path / "labels.h5", "w") as file:
+        file["labels/names"] = NAMES
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file["x"], file["link"] = VALUES, h5py.ExternalLink("labels.h5", target)
+    assert read_labels(tmp_path / "a.h5") == (None, NAMES)
+    (tmp_path / "labels.h5").unlink()
+    with pytest.raises(InvalidInputError, match=r"'link'.*column_names"):
+        read_labels(tmp_path / "a.h5")
+    assert read_labels(tmp_path / "a.h5", column_names=False, row_ids=False) == (None, None)
+
+
+def test_lazy_data_array_is_read_by_slices(tmp_path, monkeypatch):
+    monkeypatch.setattr("privmm.client.formats.tables._MAX_BATCH_ROW_COUNT", 100)
+    values = np.ones((4000, 250))
+    xr.DataArray(values, name="x").to_netcdf(tmp_path / "a.h5", engine="h5netcdf")
+    read_matrix(create_data_array())  # Imports the modules.
+    with xr.open_dataarray(tmp_path / "a.h5", engine="h5netcdf") as array:
+        tracemalloc.start()
+        try:
+            with open_source(array) as source:
+                total = sum(block.sum() for block in source.iterate_blocks(100))
+            _, peak_bytes = tracemalloc.get_traced_memory()
+        finally:
+            tracemalloc.stop()
+    assert total == values.size and peak_bytes < values.nbytes / 2
+
+
+def test_column_of_a_data_array_may_hold_the_row_ids():
+    array = xr.DataArray([[54, 907], [61, 311]], {"column": ["age", "patient_id"]}, ("row", "column"))
+    rows, matrix = read_matrix(array, id_column="patient_id")
+    assert (rows, matrix.row_ids) == ([[54], [61]], ["907", "311"])

@@ -250,3 +250,21 @@ def test_key_with_a_version_replaces_no_other_object(s3, bucket_url):
     with pytest.raises(OSError, match=r"versionId.*not supported"):
         (parse_location(bucket_url) / "a?versionId=1.npy").write_bytes(b"new")
     assert s3.cat_file(f"{bucket_url}/a") == b"kept"
+
+
+def test_body_that_ends_early_is_refused(tmp_path):
+    class TruncatingHandler(http.server.SimpleHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200 if self.path == "/a.csv" else 404)
+            self.end_headers()
+            self.wfile.write((tmp_path / "a.csv").read_bytes()[:-2])
+
+    (tmp_path / "a.csv").write_text("id,age\np1,54\n")
+    handler = functools.partial(TruncatingHandler, directory=tmp_path)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            with pytest.raises(InvalidInputError, match="received 11 of 13 bytes"):
+                read_matrix(f"http://127.0.0.1:{server.server_port}/a.csv")
+        finally:
+            server.shutdown()

@@ -31,19 +31,47 @@ def open_hdf5(
     description: str, source: str | BinaryIO, options: ReadSettings, resources: ExitStack
 ) -> MatrixReader:
     h5py = import_extra("h5py", "hdf5")
-    members = _list_hdf5_members(resources.enter_context(h5py.File(source, "r")))
+    file = resources.enter_context(h5py.File(source, "r"))
+    members = _list_hdf5_members(file)
     if any("pandas_type" in member.attrs for member in members.values()):
         raise InvalidInputError(
             f"{description} is a pandas HDFStore. Pass pandas.read_hdf(path), or use Parquet."
         )
-    return _open_member(description, _select_dataset(description, members, options), members, options)
+    return _open_hdf5_member(description, _select_dataset(description, members, options), members, options)
 
 
-def _list_hdf5_members(file: Any) -> dict[str, Any]:
-    """Return the groups and the datasets by their paths. That of the root is empty."""
+def _list_hdf5_members(group: Any, path: str = "") -> dict[str, Any]:
+    """Return the groups and the datasets by their paths, without those behind links. The root's is empty."""
     names: list[str] = []
-    file.visit(names.append)
-    return {"": file} | {name: file[name] for name in names}
+    if hasattr(group, "visit"):
+        group.visit(names.append)
+    return {path: group} | {posixpath.join(path, name): group[name] for name in names}
+
+
+def _open_hdf5_member(
+    description: str, path: str, members: Mapping[str, Any], options: ReadSettings
+) -> MatrixReader:
+    """Labels may also be behind an external link."""
+    h5py = import_extra("h5py", "hdf5")
+    targets = {
+        posixpath.join(group_path, name): None if group.file.driver == "fileobj" else group.get(name)
+        for group_path, group in members.items()
+        if isinstance(group, h5py.Group)
+        for name in group
+        if isinstance(group.get(name, getlink=True), h5py.ExternalLink)
+    }
+    linked_members: dict[str, Any] = {}
+    for link_path, target in targets.items():
+        linked_members |= {} if target is None else _list_hdf5_members(target, link_path)
+    reader = _open_member(description, path, {**linked_members, **members}, options)
+    broken_links = [link_path for link_path, target in targets.items() if target is None]
+    for name in ("column_names", "row_ids"):
+        if broken_links and getattr(reader, name) is None and options.get(name) is None:
+            raise InvalidInputError(
+                f"{description} has external links that cannot be read ({format_names(broken_links)}), "
+                f"which may hold its labels. Restore their files, or set {name} to the labels or to False."
+            )
+    return reader
 
 
 def open_zarr(location: Location, options: ReadSettings) -> MatrixReader:
@@ -75,8 +103,8 @@ def open_container_array(array: Any, options: ReadSettings) -> MatrixReader:
     """Open an HDF5 dataset or a Zarr array with the labels that it has when its file is opened."""
     path, members = (array.name or "").strip("/"), {}
     if hasattr(array, "file"):
-        members = _list_hdf5_members(array.file)
-    elif path:
+        return _open_hdf5_member("The array", path, _list_hdf5_members(array.file) | {path: array}, options)
+    if path:
         clear_listings(array.store)
         with suppress(FileNotFoundError):
             members = _list_zarr_members(import_extra("zarr", "zarr").open_group(array.store, mode="r"))

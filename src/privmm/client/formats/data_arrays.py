@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import numpy as np
+
 from privmm.client.formats.columns import is_id_name
 from privmm.client.formats.names import format_names
 from privmm.client.formats.options import ReadSettings
@@ -20,7 +22,15 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
 
     is_array = isinstance(source, xarray.DataArray)
     source = source if options.get("raw_values") else _decode_values(source, is_array)
-    frame = pandas.DataFrame(source.to_pandas())
+    # An array that xarray opened lazily may not fit the memory, so it is read by slices of rows.
+    is_sliced = (
+        is_array and source.ndim == 2 and isinstance(source.dtype, np.dtype) and source.dtype.kind in "biuf"
+    )
+    if is_sliced:
+        placeholder = np.broadcast_to(np.zeros((), source.dtype), source.shape)
+        frame = pandas.DataFrame(placeholder, *map(source.get_index, source.dims), copy=False)
+    else:
+        frame = pandas.DataFrame(source.to_pandas())
     vector_names = set[str]()
     for axis, dimension in enumerate(source.dims if is_array else ()):
         coordinates = {
@@ -34,8 +44,8 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
         if choice is None and labels.equals(pandas.RangeIndex(len(labels))):
             choice = _find_coordinate(coordinates, option_name)
         if isinstance(choice, str) and choice in coordinates:
-            frame = frame.set_axis(coordinates[choice], axis=axis)
-    reader = open_frame(frame, options)
+            setattr(frame, ("index", "columns")[axis], coordinates[choice])
+    reader = open_frame(frame, options, source if is_sliced else None)
     reader.vector_names = vector_names
     return reader
 

@@ -15,8 +15,11 @@ from privmm.client.formats.tables import TableLayout, get_arrow_dtype
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 
 
-def open_frame(frame: Any, options: ReadSettings) -> MatrixReader:
-    """Open a pandas DataFrame. The levels of its index follow its columns, as in a Parquet file."""
+def open_frame(frame: Any, options: ReadSettings, array: Any = None) -> MatrixReader:
+    """Open a pandas DataFrame. The levels of its index follow its columns, as in a Parquet file.
+
+    With `array`, `frame` gives only the labels and the dtype, and the values are sliced from `array`.
+    """
     description = "The DataFrame"
     index, column_count = frame.index, frame.shape[1]
     names, types = list(map(format_label, frame.columns)), list(frame.dtypes)
@@ -27,6 +30,8 @@ def open_frame(frame: Any, options: ReadSettings) -> MatrixReader:
     types += [level.dtype for level in levels]
 
     def get_column(column: int) -> Any:
+        if array is not None and column < column_count:
+            return array[:, column].to_pandas()
         return frame.iloc[:, column] if column < column_count else levels[column - column_count]
 
     def get_dtype(column: int) -> np.dtype[Any] | None:
@@ -44,6 +49,9 @@ def open_frame(frame: Any, options: ReadSettings) -> MatrixReader:
     layout = TableLayout(description, names, selection, get_dtype)
 
     def get_values(rows: range, columns: list[int], dtype: np.dtype[Any]) -> NDArray[Any]:
+        if array is not None:
+            values = np.asarray(array[rows.start : rows.stop])
+            return values if len(columns) == column_count else values[:, columns]
         part = frame.iloc[rows.start : rows.stop].iloc[:, columns]
         if dtype.kind != "O" and all(isinstance(types[column], np.dtype) for column in columns):
             return np.asarray(part.to_numpy())

@@ -107,7 +107,12 @@ class RemoteLocation(Location):
         if (status := status or self.get_status()) is None:
             raise FileNotFoundError(f"{self} does not exist")
         if status.size_bytes <= 2 * REQUEST_SIZE_BYTES:
-            return io.BytesIO(self.read_bytes())
+            if len(data := self.read_bytes()) != status.size_bytes:
+                raise OSError(
+                    f"{self} changed while it was read, or its transfer ended early: "
+                    f"received {len(data)} of {status.size_bytes} bytes"
+                )
+            return io.BytesIO(data)
         cache = {"cache_type": "background", "cache_options": {"maxblocks": 4}} if reads_ahead else {}
         return cast(BinaryIO, _InputFile(self, status.size_bytes, **cache))
 

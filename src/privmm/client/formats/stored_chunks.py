@@ -99,9 +99,13 @@ def _find_stored_chunks(array: Any) -> Any:
     with allow_unlisted():
         listed_keys.update(collect_aiterator(array.store.list_prefix(array.path)))
     clear_listings(array.store)
-    for index in np.ndindex(is_stored.shape):
-        key = array.store_path / array.metadata.encode_chunk_key(index)
-        is_stored[index] = key.path in listed_keys or sync(key.exists())
+    keys = {
+        index: array.store_path / array.metadata.encode_chunk_key(index)
+        for index in np.ndindex(is_stored.shape)
+    }
+    is_listed = any(key.path in listed_keys for key in keys.values())
+    for index, key in keys.items():
+        is_stored[index] = key.path in listed_keys or (not is_listed and sync(key.exists()))
     return is_stored
 
 

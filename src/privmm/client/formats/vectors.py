@@ -118,4 +118,7 @@ def _holds_text(vector: Any) -> bool:
 
 
 def _is_same_vector(first: Any, second: Any) -> bool:
-    return first is second or getattr(first, "name", 0) == getattr(second, "name", 1)
+    has_same_name = getattr(first, "name", 0) == getattr(second, "name", 1)
+    return first is second or (
+        has_same_name and getattr(first, "file", None) == getattr(second, "file", None)
+    )
