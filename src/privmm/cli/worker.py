@@ -81,7 +81,7 @@ def list_workers(client: "Client", as_json: bool) -> None:
         "POINT": lambda info: info.point,
         "GMAC/S": lambda info: f"{info.macs_per_second / 1e9:.2f}",
         "LINK": lambda info: f"{format_size(info.link_bytes_per_second)}/s",
-        "PIECES": lambda info: info.accepted_piece_count,
+        "PIECES": lambda info: info.accepted_piece_count if info.state == "active" else "-",
         "EVIDENCE": lambda info: info.evidence or "",
     }
     print_records(client.list_workers(), columns, as_json)

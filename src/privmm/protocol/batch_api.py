@@ -12,6 +12,8 @@ MAX_BATCH_COUNT = 1000
 MAX_CAUSE_COUNT = 20
 MAX_CAUSE_LENGTH = 1000
 MAX_EXAMPLE_COUNT = 10
+MAX_REJECTED_NAME_COUNT = 100
+"""No list of products has the files that cannot be scored, so a report names more of them."""
 MAX_FILE_NAME_LENGTH = 255
 PAGE_PRODUCT_COUNT = 1000
 MAX_PAGE_COUNT = 10_000
@@ -70,7 +72,7 @@ class PartProgress(msgspec.Struct, frozen=True, kw_only=True):
     failures: Annotated[list[FailureCause], msgspec.Meta(max_length=MAX_CAUSE_COUNT)] = []
     rejected_input_count: Count = 0
     """The entries of the input directories that are not matrices, and so have no products."""
-    rejected_inputs: Examples = []
+    rejected_inputs: Annotated[list[FileName], msgspec.Meta(max_length=MAX_REJECTED_NAME_COUNT)] = []
     products_per_job: Annotated[float, msgspec.Meta(ge=1, le=1e9)] = 1.0
     """The mean. It exceeds 1 if models are packed into one matrix."""
     has_consumer: bool = False
@@ -153,6 +155,8 @@ class ProductQuery(Request, frozen=True):
     """Selects the products whose names, output name or cause hold this text, in any case."""
     offset: Count = 0
     limit: Annotated[int, msgspec.Meta(ge=0, le=MAX_LISTED_PRODUCT_COUNT)] = 100
+    cause: Cause | None = None
+    """Selects the products that an entry of their batch's `failures` counts, by that entry's `cause`."""
 
 
 class ProductInfo(Reply, frozen=True):
@@ -172,3 +176,8 @@ class ProductList(Reply, frozen=True, kw_only=True):
     """Of the products that the query would select without its `state`."""
     unlisted_count: int
     """The products that no part has named: their part has not started, or version 0.1.0 ran it."""
+
+
+def replace_unprintable(text: str) -> str:
+    """Return `text` as it appears in the name of a batch's matrix or job."""
+    return "".join(item if item.isprintable() else " " if item.isspace() else "_" for item in text)

@@ -29,6 +29,7 @@ _LINE_PATTERN = re.compile(r"(?:,| on) line ([0-9]+)")
 _CELL_PATTERN = re.compile(r"(?:,| in) row ([0-9]+)(?: \(.*?\))?, column ([0-9]+)")
 _POSITION_PATTERN = re.compile(r" in row \d+, column \d+ \(zero-based\)| on line \d+")
 _NUMBER_PATTERN = re.compile(r"\b\d+(?:\.\d+)?\b")
+OTHER_CAUSES = "other causes"
 DEADLINE_PATTERN = re.compile(r"the deadline of \S+ s passed")
 
 
@@ -77,7 +78,7 @@ class FailureGroups:
         """Return the most frequent first. The last of MAX_CAUSE_COUNT groups stands for all the others."""
         groups = sorted(self._groups.values(), key=lambda group: -group.count)
         if len(groups) > MAX_CAUSE_COUNT:
-            groups[MAX_CAUSE_COUNT - 1 :] = [_merge_failures("other causes", groups[MAX_CAUSE_COUNT - 1 :])]
+            groups[MAX_CAUSE_COUNT - 1 :] = [_merge_failures(OTHER_CAUSES, groups[MAX_CAUSE_COUNT - 1 :])]
         return groups
 
 

@@ -213,6 +213,8 @@ class Overview(Reply, frozen=True, kw_only=True):
     jobs: list[JobRow]
     matching_job_count: int
     """The jobs that the query selects, of which `jobs` is one page."""
+    matching_phase_counts: dict[JobPhase, int]
+    """The jobs that the query's search selects, whatever its phase."""
     may_read_audit_trail: bool
     """Whether the caller is an operator. Otherwise the lists of events are empty."""
     audit_events: list[AuditEvent]

@@ -20,6 +20,7 @@ from privmm.client.labels import describe_lost_ids
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.upload import upload_source
 from privmm.errors import InvalidInputError
+from privmm.protocol.batch_api import replace_unprintable
 
 if TYPE_CHECKING:
     from privmm.client.client import Client
@@ -30,10 +31,8 @@ LIFETIME_S = 7 * 24 * 3600.0
 
 
 def create_name(prefix: str, label: str, key: str) -> str:
-    printable_label = "".join(
-        character if character.isprintable() else "_" for character in label[:MAX_LABEL_LENGTH]
-    )
-    return f"{prefix}{printable_label}-{key}"
+    mark = "…" * (len(label) > MAX_LABEL_LENGTH)
+    return f"{prefix}{replace_unprintable(label[:MAX_LABEL_LENGTH])}{mark}-{key}"
 
 
 def get_stored_size(matrix: Matrix) -> int:

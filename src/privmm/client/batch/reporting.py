@@ -23,8 +23,8 @@ from privmm.client.transport import create_path
 from privmm.errors import PrivmmError
 from privmm.protocol.batch_api import (
     MAX_CAUSE_LENGTH,
-    MAX_EXAMPLE_COUNT,
     MAX_FILE_NAME_LENGTH,
+    MAX_REJECTED_NAME_COUNT,
     PAGE_PRODUCT_COUNT,
     PART_LEASE_S,
     BatchStatus,
@@ -67,7 +67,7 @@ class PartReporter:
             state="running",
             has_consumer=plan.options.consumer is not None,
             rejected_input_count=len(plan.input_failures),
-            rejected_inputs=list(map(_truncate_text, sorted(plan.input_failures)[:MAX_EXAMPLE_COUNT])),
+            rejected_inputs=list(map(_truncate_text, sorted(plan.input_failures)[:MAX_REJECTED_NAME_COUNT])),
         )
         self._identity: PartIdentity | None = None
         self._batch_id, self._is_joining = ledger.batch_id, plan.part_count > 1

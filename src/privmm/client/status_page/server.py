@@ -17,6 +17,7 @@ from urllib.parse import parse_qsl
 import msgspec
 
 from privmm.client.client import Client
+from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.protocol.api import ErrorReply
 from privmm.protocol.batch_api import ProductQuery
@@ -51,7 +52,8 @@ def _create_response(client: Client, token: str, path: str) -> tuple[int, str, b
     try:
         return HTTPStatus.OK, "application/json", msgspec.json.encode(fetch_reply(**query))
     except PrivmmError as error:
-        return HTTPStatus.SERVICE_UNAVAILABLE, "application/json", msgspec.json.encode(ErrorReply(str(error)))
+        status = HTTPStatus.NOT_FOUND if isinstance(error, NotFoundError) else HTTPStatus.SERVICE_UNAVAILABLE
+        return status, "application/json", msgspec.json.encode(ErrorReply(str(error)))
 
 
 @contextmanager

@@ -55,8 +55,9 @@ function classifyWorker(worker) {
   return worker.is_revoked ? "revoked" : worker.state;
 }
 
-const describeWorker = (worker) => `${worker.name}: ${classifyWorker(worker)}, `
-  + `${worker.macs_per_second ? formatQuantity(worker.macs_per_second, "MAC/s") : "speed unknown"}, ${formatCount(worker.accepted_piece_count)} pieces`;
+/** Speeds and counts are measured only for a connected worker. */
+const describeWorker = (worker) => `${worker.name}: ${classifyWorker(worker)}` + (worker.state !== "active" ? ""
+  : `, ${worker.macs_per_second ? formatQuantity(worker.macs_per_second, "MAC/s") : "speed unknown"}, ${formatCount(worker.accepted_piece_count)} pieces`);
 
 export function createWorkers({ workers, cluster }, selectedName) {
   if (!cluster.coordinators.some((node) => node.is_leader)) return [createElement("p", { class: "failed" }, "Only the leader knows the workers' states, and none answers.")];

@@ -14,7 +14,7 @@ const main = document.querySelector("main");
 /** By the ID of the section that each selects the rows of. A change replaces the whole object. */
 let queries = {
   jobs: { phase: "", search: "", offset: 0, limit: 10, history_s: getElement("history").value },
-  products: { batch_id: "", state: "", search: "", offset: 0, limit: 10 },
+  products: { batch_id: "", cause: "", state: "", search: "", offset: 0, limit: 10 },
 };
 let overview, products, productsKey, selectedWorker, refreshTimer;
 let receivedAt = Date.now();
@@ -58,7 +58,7 @@ async function fetchReply(resource, query) {
     .catch(() => Promise.reject(new Error("The dashboard process does not answer.")));
   if (response.status === 403) throw new Error(await response.text());
   const body = await response.json();
-  if (!response.ok) throw new Error(body.error);
+  if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });
   return body;
 }
 
@@ -79,6 +79,8 @@ async function refreshPage() {
     showOverview();
   } catch (error) {
     if (sentQueries !== queries) return;
+    // The cluster keeps only the newest batches.
+    if (error.status === 404 && queries.products.batch_id) return changeQuery("products", { batch_id: "", cause: "", state: "", offset: 0 });
     errorMessage = error.message;
   }
   showFreshness();
@@ -93,7 +95,7 @@ function changeQuery(id, changes) {
 }
 
 for (const id of Object.keys(queries)) {
-  getElement(`${id}-search`).addEventListener("input", ({ target }) => changeQuery(id, { search: target.value, offset: 0 }));
+  getElement(`${id}-search`).addEventListener("input", ({ target }) => changeQuery(id, { search: target.value, offset: 0, ...(id === "products" && { cause: "" }) }));
   getElement(id).addEventListener("click", ({ target: { dataset } }) => dataset.changes && changeQuery(id, JSON.parse(dataset.changes)));
 }
 getElement("history").addEventListener("change", ({ target }) => changeQuery("jobs", { history_s: target.value }));

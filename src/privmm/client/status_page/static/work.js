@@ -26,7 +26,7 @@ function createFailure(text, count, names, selection) {
 
 function createFailures(batch) {
   const items = batch.failures.map(({ cause, count, names }) =>
-    createFailure(`failed: ${cause}`, count, names, { batch_id: batch.id, state: "failed", search: cause === "other causes" ? "" : cause }));
+    createFailure(`failed: ${cause}`, count, names, { batch_id: batch.id, state: "failed", search: "", cause }));
   if (batch.rejected_input_count) items.push(createFailure("of the input files cannot be scored", batch.rejected_input_count, batch.rejected_inputs));
   return items.length > 0 && createElement("ul", { class: "scroll" }, items);
 }
@@ -106,14 +106,14 @@ export function createProducts({ products, state_counts: counts, matching_count:
     product.cause && createElement("span", { class: "failed" }, product.cause),
   ]);
   return [
-    query.batch_id && createElement("p", { "data-key": "batch" }, `Only batch ${query.batch_id}`,
-      createElement("button", { class: "link", "data-changes": JSON.stringify({ batch_id: "", offset: 0 }) }, "Show every batch")),
+    query.batch_id && createElement("p", { "data-key": "batch" }, `Only batch ${query.batch_id}${query.cause && `, and the cause “${query.cause}”`}`,
+      createElement("button", { class: "link", "data-changes": JSON.stringify({ batch_id: "", cause: "", offset: 0 }) }, "Show every batch")),
     ...createListing(createTable(["State", "Product", "Batch", "Cause"], rows, "No product matches."), counts, matchCount, "state", query),
     unlistedCount > 0 && createElement("p", { class: "muted" }, `No part has reported the names of ${formatCount(unlistedCount)} more.`),
   ].filter(Boolean);
 }
 
-export function createJobs({ cluster, jobs, matching_job_count: matchCount }, query) {
+export function createJobs({ jobs, matching_job_count: matchCount, matching_phase_counts: counts }, query) {
   const rows = jobs.map((job) => [
     job.run_id,
     createElement("span", { class: `badge ${job.phase}` }, job.phase),
@@ -124,5 +124,5 @@ export function createJobs({ cluster, jobs, matching_job_count: matchCount }, qu
     describeJob(job),
   ]);
   const table = createTable(["State", "Job", "Shape", "Progress", "Details"], rows, "No job matches.");
-  return createListing(table, cluster.phase_counts, matchCount, "phase", query);
+  return createListing(table, counts, matchCount, "phase", query);
 }

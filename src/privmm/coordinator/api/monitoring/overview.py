@@ -13,14 +13,14 @@ from privmm.coordinator.api.monitoring.cluster_status import (
     find_computing_runs,
     read_cluster_status,
 )
-from privmm.coordinator.api.monitoring.products import LABEL_SEPARATOR, normalize_text
+from privmm.coordinator.api.monitoring.products import LABEL_SEPARATOR, names_file, normalize_text
 from privmm.coordinator.api.operations import get_audit_events
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.reports import REPORT_PATH, WORKLOAD_PATH, NodeReport, create_local_report
 from privmm.metadata.audit_records import DataAuditRecord
 from privmm.metadata.records import AuditRecord, JobRecord
 from privmm.protocol.authorization import IDENTITY_KEY, has_role
-from privmm.protocol.batch_api import BATCH_MATRIX_NAME_PATTERN
+from privmm.protocol.batch_api import BATCH_MATRIX_NAME_PATTERN, replace_unprintable
 from privmm.protocol.operations_api import ClusterStatus, Overview
 from privmm.protocol.status_api import MAX_PAGE_SIZE, JobPhase, JobRow, OverviewQuery, Workload, WorkloadQuery
 
@@ -44,9 +44,23 @@ def _get_input_names(job: JobRecord) -> tuple[str, str]:
     return a_match["name"] if a_match else job.a_name, b_match["name"] if b_match else job.b_name
 
 
-def _join_searchable_text(job: JobRecord) -> str:
-    fields = (job.id, job.run_id, job.batch_id, job.a_name, job.b_name, job.error)
-    return normalize_text("\n".join(filter(None, (LABEL_SEPARATOR.join(_get_input_names(job)), *fields))))
+def _matches_search(job: JobRecord, search: str) -> bool:
+    """The name of a batch's input has no unprintable character, and a long one is cut, with an ellipsis."""
+    names = _get_input_names(job)
+    fields = (
+        LABEL_SEPARATOR.join(names),
+        job.id,
+        job.run_id,
+        job.batch_id,
+        job.a_name,
+        job.b_name,
+        job.error,
+    )
+    return (
+        search in normalize_text("\n".join(filter(None, fields)))
+        or any(name.endswith("…") and normalize_text(name[:-1]) in search for name in names)
+        or names_file(search, names)
+    )
 
 
 @routes.add("GET", WORKLOAD_PATH)
@@ -73,13 +87,18 @@ async def get_overview(call: Call, query: OverviewQuery) -> Overview:
     """Return the content of the status page, with one page of jobs and, for an operator, audit events."""
     catalog, (status, reports) = call.api.catalog, await read_cluster_status(call.api, query.history_s)
     jobs: Collection[JobRecord] = catalog.get_all(JobRecord).values()
-    if search := normalize_text(query.search):
-        jobs = [job for job in jobs if search in _join_searchable_text(job)]
+    if search := normalize_text(replace_unprintable(query.search)).strip():
+        jobs = await call.map_slices(
+            jobs, lambda items: [job for job in items if _matches_search(job, search)]
+        )
     run_ids, match_count, rows = find_computing_runs(call.api, reports), 0, list[JobRow]()
+    phase_counts = status.phase_counts
+    if search:
+        phase_counts = {phase: len(_list_jobs(jobs, phase, run_ids)) for phase in get_args(JobPhase)}
     for phase in [query.phase] if query.phase else get_args(JobPhase):
         start, end = (max(0, query.offset + size - match_count) for size in (0, query.limit))
-        count = status.phase_counts[phase]
-        if count and (search or start < min(end, count)):  # A scan of 100,000 jobs takes tens of ms.
+        count = phase_counts[phase]
+        if start < min(end, count):  # A scan of 100,000 jobs takes tens of ms.
             matches = _list_jobs(jobs, phase, run_ids)
             rows += [
                 JobRow(
@@ -98,6 +117,7 @@ async def get_overview(call: Call, query: OverviewQuery) -> Overview:
         workers=describe_workers(catalog, reports),
         jobs=rows,
         matching_job_count=match_count,
+        matching_phase_counts=phase_counts,
         may_read_audit_trail=is_operator,
         audit_events=get_audit_events(catalog, AuditRecord, MAX_PAGE_SIZE) if is_operator else [],
         data_audit_events=get_audit_events(catalog, DataAuditRecord, MAX_PAGE_SIZE) if is_operator else [],
