@@ -154,20 +154,22 @@ class Ledger:
     def list_outdated_products(self, products: Iterable[Product]) -> list[Product]:
         """Return those of other parts' `products` whose files here are recorded as from other inputs."""
         stores = read_stores(self._directory) if self._directory else []  # The other parts may be running.
-        outdated_products = []
-        for product in products:
-            if (records := _find_records(stores, product)) and (status := self._get_status(product)):
-                file_key = _compute_file_key(status)
-                if keys := [record.portable_key for record in records if record.file_key == file_key]:
-                    is_outdated = product.output_keys.portable not in keys
-                else:  # Without a portable key, only this part's own record can be compared.
-                    is_outdated = any(
-                        not (record.file_key or _is_prefix_record_current(record, product, status))
-                        for record in _find_records([self._entries], product)
-                    )
-                if is_outdated:
-                    outdated_products.append(product)
-        return outdated_products
+        return [item for item in products if self._is_outdated(item, _find_records(stores, item))]
+
+    def _is_outdated(self, product: Product, records: list[OutputRecord]) -> bool:
+        """Make no request for an output whose records are all current, as most of a finished batch's are."""
+        portable_key = product.output_keys.portable
+        if all(record.portable_key == portable_key for record in records):
+            return False
+        if (status := self._get_status(product)) is None:
+            return False
+        file_key = _compute_file_key(status)
+        if keys := [record.portable_key for record in records if record.file_key == file_key]:
+            return portable_key not in keys
+        return any(  # Without a portable key, only this part's own record can be compared.
+            not (record.file_key or _is_prefix_record_current(record, product, status))
+            for record in _find_records([self._entries], product)
+        )
 
     def record_output(self, product: Product, error_bound: float, fractional_bits: int) -> None:
         record = OutputRecord(None, error_bound, fractional_bits)
