@@ -20,6 +20,7 @@ class Fleet:
 
     def __init__(self, worker_count=5):
         self.scheduler, self.table = Scheduler(Mock()), Mock(received_at=0.0)
+        self.table.probe_keys.return_value = []
         self.links = ShardLinks(EPOCH, self.scheduler, Mock(table=self.table), Mock())
         for name in "abc":
             connection = Mock(missed_heartbeat_count=0, failed_probe_count=0, worker_silence_s=0.0)

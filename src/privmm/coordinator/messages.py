@@ -6,7 +6,7 @@ mutual TLS connection to the leader's scheduler. Keys travel only from a main pr
 
 import asyncio
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, Literal
 
 import msgspec
@@ -33,6 +33,8 @@ class ClusterView(Message, frozen=True):
     """The revision of the leader's registration. It only grows."""
     excluded_workers: set[str]
     revoked_serials: set[str]
+    min_worker_count: int = 0
+    """What a private job needs."""
 
 
 class ViewConfirmed(Message, frozen=True):
@@ -122,6 +124,14 @@ class ShardHeartbeat(Message, frozen=True):
     worker_silence_s: float
     """Since a byte last came from any worker."""
     queued_bytes: int = 0
+    stalled_keys: Sequence[str] = ()
+    """The workers whose connections acknowledge no data."""
+    answering_keys: Sequence[str] = ()
+    """Those of the scheduler's `missing_keys` that answer this shard's probes."""
+    unreachable_peers: Sequence[str] = ()
+    """Empty while it reaches enough other coordinators to read and store any chunk."""
+    view_lifetime_s: float | None = None
+    """Until its main process's last confirmation of the view expires."""
 
 
 class LinkChanged(Message, frozen=True):
@@ -215,6 +225,14 @@ class SchedulerIsolated(Message, frozen=True):
     """Workers answer another coordinator's shards, but not this scheduler."""
 
     epoch: int
+    worker_count: int | None = None
+    """Those that still reach it, or None if all are silent."""
+
+
+class ShardFaults(Message, frozen=True):
+    epoch: int
+    causes: dict[str, str]
+    """By shard: why it cannot work."""
 
 
 class SetsReported(Message, frozen=True):
@@ -226,6 +244,10 @@ class SetsReported(Message, frozen=True):
 class SchedulerHeartbeat(Message, frozen=True):
     open_bytes: int
     """The open cells and the shares in transit, over all shards."""
+    is_live: bool = True
+    """Whether the receiving shard has any part in them."""
+    missing_keys: Sequence[str] = ()
+    """The workers that may be unable to reach the scheduler."""
 
 
 MainMessage = (
@@ -248,6 +270,7 @@ ChildMessage = (
     | ShardReport
     | Heartbeat
     | SchedulerIsolated
+    | ShardFaults
     | SetsReported
     | AccessReplica
     | SchedulerReport

@@ -90,7 +90,7 @@ def create_local_report(context: Context) -> NodeReport:
 async def gather_reports(context: Context) -> list[NodeReport]:
     """Return a report for each registered coordinator, by name. That of an unreachable one is empty."""
     records = sorted(context.catalog.get_all(CoordinatorRecord).items())
-    return await asyncio.gather(*(_fetch_report(context, record) for _, record in records))
+    return await asyncio.gather(*(fetch_report(context, record) for _, record in records))
 
 
 async def find_unavailable_members(context: Context) -> list[str]:
@@ -123,7 +123,7 @@ async def find_metadata_error(context: Context) -> str | None:
 async def fetch_leader_report(context: Context) -> NodeReport | None:
     """Return None if no leader answers."""
     leader, _ = find_leader(context.catalog)
-    report = await _fetch_report(context, leader) if leader else None
+    report = await fetch_report(context, leader) if leader else None
     return report if report and report.coordinator.is_leader else None
 
 
@@ -135,7 +135,7 @@ async def fetch_leader_workload(context: Context, history_s: float = 0.0) -> Wor
     return await _fetch_reply(context, leader, URL(WORKLOAD_PATH).with_query(history_s=history_s), Workload)
 
 
-async def _fetch_report(context: Context, record: CoordinatorRecord) -> NodeReport:
+async def fetch_report(context: Context, record: CoordinatorRecord) -> NodeReport:
     if record.name == context.config.name:
         return create_local_report(context)
     report = await _fetch_reply(context, record, URL(REPORT_PATH), NodeReport)

@@ -4,13 +4,14 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Any, Protocol
 
 import msgspec
 
 from privmm.coordinator.messages import ClusterView, get_holder_id
+from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.errors import PrivmmError
 from privmm.protocol import messages
 from privmm.protocol.connection import Connection, PeerError
@@ -18,6 +19,8 @@ from privmm.protocol.identity import Identity, get_peer_identity
 from privmm.scheduling.message_budget import MessageBudget
 
 MAX_CONNECTIONS_PER_WORKER = 4
+STALLED_INTERVAL_COUNT = 2
+"""A connection is stalled after this many heartbeat intervals without an acknowledgement of sent data."""
 _HELLO_TIMEOUT_S = 60.0
 _PROBED_WORKER_COUNT = 16
 _CONNECTION_COST_S = 2e-3
@@ -65,6 +68,7 @@ class SessionTable:
         """By key."""
         self.received_at = time.monotonic()
         """When a byte last came from an active worker."""
+        self.stalled_keys: set[str] = set()
         self._view = ClusterView([], None, 0, set(), set())
         self._unconfirmed_names: set[str] = set()
         """Excluded here, and not yet in the metadata store."""
@@ -86,6 +90,31 @@ class SessionTable:
         """Ask some workers for a Heartbeat, here and on their connection to `shard`."""
         for session in random.sample(list(self.active.values()), min(len(self.active), _PROBED_WORKER_COUNT)):
             session.send_message(messages.Probe(shard))
+
+    def probe_keys(self, keys: Iterable[str], since: float) -> list[str]:
+        """Ask the workers `keys` for a Heartbeat. Return those that have sent a byte after `since`."""
+        sessions = list(filter(None, map(self.active.get, set(keys))))
+        for session in sessions:
+            session.send_message(messages.Probe())
+        return [session.key for session in sessions if session.received_at > since]
+
+    def update_stalled_keys(self, has_work: bool) -> None:
+        """Call once a heartbeat interval. It asks the kernel, because an answer may queue behind tiles."""
+        if not (has_work or self.stalled_keys):
+            return
+        since, idle_sessions, suspected_count = time.monotonic() - HEARTBEAT_INTERVAL_S, [], 0
+        for session in self.active.values():
+            is_quiet = session.received_at < since
+            is_suspected = is_quiet and session.get_unacknowledged_s() > HEARTBEAT_INTERVAL_S / 2
+            session.stalled_count = session.stalled_count + 1 if is_suspected else 0
+            suspected_count += is_suspected
+            if is_quiet and not is_suspected and session.is_writable:
+                idle_sessions.append(session)
+        self.stalled_keys = {k for k, s in self.active.items() if s.stalled_count >= STALLED_INTERVAL_COUNT}
+        # A connection without data shows nothing, and a fault seldom has one victim.
+        count = min(len(idle_sessions), _PROBED_WORKER_COUNT * (1 + suspected_count))
+        for session in random.sample(idle_sessions, count):
+            session.send_message(messages.Probe())
 
     def exclude_worker(self, name: str) -> None:
         self._unconfirmed_names.add(name)
@@ -140,6 +169,7 @@ class WorkerSession(Connection[Any]):
         self.key = ""
         """Names the worker's process, from its Hello on."""
         self.is_active = False
+        self.stalled_count = 0
         self.on_writable: Callable[[], None] = lambda: None
         self.on_echo: Callable[[WorkerSession, int], None] | None = None
         """Set during a probe of the shard's link. It gets the size of the payload."""

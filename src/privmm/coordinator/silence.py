@@ -3,6 +3,8 @@
 HEARTBEAT_INTERVAL_S = 0.4
 MIN_MISSED_HEARTBEAT_COUNT = 4
 """Silence is counted in the listener's own intervals, so that its own pause is not another's silence."""
+SUSPICION_S = 2 * HEARTBEAT_INTERVAL_S
+"""A worker answers a probe within this time. After this long without a byte from any, some are probed."""
 _MAX_MISSED_HEARTBEAT_COUNT = 30
 _BYTES_PER_INTERVAL = 1 << 30
 

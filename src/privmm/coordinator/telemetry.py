@@ -37,3 +37,7 @@ class Telemetry(msgspec.Struct):
     """By run ID: the rows that a streamed job's consumer has read."""
     delay_causes: dict[str, str] = {}
     """By run ID: why a job makes no progress."""
+    shard_faults: dict[str, str] = {}
+    """By shard: why it cannot work."""
+    silent_epoch: int = 0
+    """The epoch of a scheduler that has stopped answering one of this coordinator's shards, or 0."""

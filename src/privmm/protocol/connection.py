@@ -22,6 +22,7 @@ _STAGING_BYTES = 1 << 14
 _WRITE_HIGH_WATER_BYTES = 1 << 18
 _SIOCOUTQNSD = 0x894B
 _TCP_INFO_MIN_RTT = struct.Struct("=148xI")  # tcpi_min_rtt of `struct tcp_info`, in microseconds.
+_TCP_INFO_PROGRESS = struct.Struct("=3xB20xI28xI")  # tcpi_probes, tcpi_unacked and tcpi_last_ack_recv (ms).
 _TLS_RECORD_BYTES = 1 << 14
 _MAX_WAKEUP_BYTES = 1 << 19
 _DEFERRED_FLUSH_S = 0.1
@@ -101,10 +102,19 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
 
     def get_min_round_trip_s(self) -> float:
         """Return the shortest recent round trip that the kernel has seen, or 0 for a closed connection."""
-        if self._tcp_socket is None or self.transport.is_closing():
-            return 0.0
-        info = self._tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_MIN_RTT.size)
-        return float(_TCP_INFO_MIN_RTT.unpack(info.ljust(_TCP_INFO_MIN_RTT.size, b"\0"))[0]) / 1e6
+        return self._read_tcp_info(_TCP_INFO_MIN_RTT)[0] / 1e6
+
+    def get_unacknowledged_s(self) -> float:
+        """Return the age of the peer's last acknowledgement, or 0 if no packet awaits one."""
+        probe_count, packet_count, age_ms = self._read_tcp_info(_TCP_INFO_PROGRESS)
+        return age_ms / 1e3 if probe_count or packet_count else 0.0
+
+    def _read_tcp_info(self, fields: struct.Struct) -> tuple[int, ...]:
+        """Every field of a closed connection is 0."""
+        info = b""
+        if self._tcp_socket is not None and not self.transport.is_closing():
+            info = self._tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, fields.size)
+        return fields.unpack(info.ljust(fields.size, b"\0"))
 
     def _read_queue_size(self, request: int) -> int:
         if self._tcp_socket is None or self.transport.is_closing():

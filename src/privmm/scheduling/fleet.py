@@ -21,6 +21,8 @@ class FleetShard:
     """The workers with a data connection to it. Some may not have registered with the scheduler yet."""
     workers: WorkerSet = NO_WORKERS
     is_responsive: bool = True
+    is_admitted: bool = False
+    """Whether the workers have had the time to connect, and enough have. It then waits for no others."""
     reserved_bytes: int = 0
     cell_count: int = 0
     progressed_at: float = 0.0
@@ -132,7 +134,8 @@ class Fleet:
         best_count, previous = max((len(shard.workers) for shard in responsive), default=0), self.live_shards
 
         def is_reachable(shard: FleetShard) -> bool:
-            fraction = tuning.SHARD_LEAVE_FRACTION if shard in previous else tuning.SHARD_JOIN_FRACTION
+            is_member = shard in previous or shard.is_admitted
+            fraction = tuning.SHARD_LEAVE_FRACTION if is_member else tuning.SHARD_JOIN_FRACTION
             return len(shard.workers) >= fraction * best_count
 
         self.live_shards = sorted(

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
@@ -18,9 +19,11 @@ from privmm.coordinator.control.exclusions import exclude_worker
 from privmm.coordinator.control.holders import add_holders
 from privmm.coordinator.control.membership import find_leader
 from privmm.coordinator.control.streams import Streams
+from privmm.coordinator.reports import fetch_report
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError
+from privmm.metadata.access_records import POLICY_NAME, PolicyRecord
 from privmm.metadata.access_state import AccessState
 from privmm.metadata.backup_records import RestoreRecord
 from privmm.metadata.records import (
@@ -31,6 +34,7 @@ from privmm.metadata.records import (
     RevocationRecord,
     SharingSetRecord,
 )
+from privmm.planning.planner import get_min_recovery_threshold
 from privmm.protocol.commands import Message
 from privmm.protocol.counters import sum_counters
 from privmm.protocol.identity import create_transport_context
@@ -41,6 +45,9 @@ from privmm.runtime import run_until_stopped, wait_for_event
 VIEW_LIFETIME_S = 30.0
 """How long shards serve clients while the store does not answer, and so while a revocation may be unknown."""
 _RETRY_DELAY_S = 0.2
+_RESIGNATION_INTERVAL_S = 15.0
+_RUNNING_RESIGNATION_INTERVAL_S = 3600.0
+"""Applies while enough workers for a job reach the leader. The others may reach no successor either."""
 _logger = logging.getLogger(__name__)
 
 
@@ -57,6 +64,8 @@ class Supervisor:
         self._tasks: set[asyncio.Task[None]] = set()
         self._epoch = self._deposed_epoch = 0
         """The epoch that this coordinator leads or 0, and the last that it has tried to end."""
+        self._resigned_at = -math.inf
+        self._shard_faults = messages.ShardFaults(0, {})
         self._probe: asyncio.Task[None] | None = None
         self._has_epoch_changed = asyncio.Event()
         self._confirmation = messages.ViewConfirmed(time.monotonic() + VIEW_LIFETIME_S)
@@ -87,6 +96,9 @@ class Supervisor:
         telemetry.totals = sum_counters(report.totals for report in reports)
         telemetry.open_stripe_count = sum(report.open_cell_count for report in reports)
         telemetry.max_shard_worker_count = max((report.worker_count for report in reports), default=0)
+        telemetry.silent_epoch = max((report.silent_epoch for report in reports), default=0)
+        if self._shard_faults.epoch == self._epoch:
+            telemetry.shard_faults = self._shard_faults.causes
         if len(reports) == len(self._shards):
             telemetry.min_shard_worker_count = min(report.worker_count for report in reports)
         return telemetry
@@ -117,7 +129,7 @@ class Supervisor:
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
         if self.dispatcher:
             self.dispatcher.observe_change(record_type, name, record)
-        if record_type in (CoordinatorRecord, ExclusionRecord, RevocationRecord, RestoreRecord):
+        if record_type in (CoordinatorRecord, ExclusionRecord, RevocationRecord, RestoreRecord, PolicyRecord):
             self._send_view()
         elif record_type is SharingSetRecord and record is None:
             if not self._deleted_set_ids:
@@ -136,7 +148,13 @@ class Supervisor:
             *find_leader(catalog),
             set(catalog.get_all(ExclusionRecord)),
             set(catalog.get_all(RevocationRecord)),
+            self._get_min_worker_count(),
         )
+
+    def _get_min_worker_count(self) -> int:
+        record = self._catalog.get(PolicyRecord, POLICY_NAME)
+        threshold = record.policy.collusion_threshold if record else 0
+        return get_min_recovery_threshold(threshold, threshold)
 
     def _send_view(self) -> None:
         view, context = self._build_view(), self._context
@@ -174,8 +192,16 @@ class Supervisor:
                 self._reports[child] = message
                 if message.silent_epoch not in (0, self._epoch) and self._probe not in self._tasks:
                     self._probe = self._start_task(lambda: self._probe_leader(message.silent_epoch))
-            case messages.SchedulerIsolated(epoch):
+            case messages.SchedulerIsolated(epoch, None):
                 self._depose_leader(epoch, "the workers do not reach its scheduler")
+            case messages.SchedulerIsolated(epoch, int(worker_count)):
+                can_run_jobs = worker_count >= self._get_min_worker_count()
+                interval_s = _RUNNING_RESIGNATION_INTERVAL_S if can_run_jobs else _RESIGNATION_INTERVAL_S
+                if time.monotonic() > self._resigned_at + interval_s:
+                    self._resigned_at = time.monotonic()
+                    self._depose_leader(epoch, f"only {worker_count} workers reach its scheduler")
+            case messages.ShardFaults():
+                self._shard_faults = message
             case messages.SetsReported(set_ids):
                 if unknown_ids := set_ids.difference(catalog.get_all(SharingSetRecord)):
                     self._start_task(lambda: self._report_deleted_sets(unknown_ids))
@@ -232,7 +258,17 @@ class Supervisor:
                     )
                 probe.abort()
         except OSError:
-            self._depose_leader(epoch, "its scheduler is silent")
+            if await self._is_silence_confirmed(epoch):
+                self._depose_leader(epoch, "its scheduler is silent")
+
+    async def _is_silence_confirmed(self, epoch: int) -> bool:
+        """Return whether most coordinators hear nothing from the scheduler. Of two, the follower decides."""
+        leader, _ = find_leader(self._catalog)
+        voters = [item for item in self._catalog.get_all(CoordinatorRecord).values() if not item.is_retiring]
+        peers = [item for item in voters if item != leader and item.name != self._context.config.name]
+        reports = await asyncio.gather(*(fetch_report(self._context, peer) for peer in peers))
+        silent_count = 1 + sum(report.telemetry.silent_epoch == epoch for report in reports)
+        return not peers or 2 * silent_count > len(voters)
 
     def _depose_leader(self, epoch: int, cause: str) -> None:
         """Failover waits for no lease. A wrong decision costs the open cells, and one registration."""

@@ -2,18 +2,20 @@
 
 import logging
 import time
+from collections import Counter
 from collections.abc import Callable
 
 from privmm.coordinator import messages
+from privmm.coordinator.scheduler.reachability import CONNECTION_INTERVAL_COUNT, ReachabilityMonitor
 from privmm.coordinator.scheduler.workers import WorkerLinks
-from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S, MIN_MISSED_HEARTBEAT_COUNT, SilenceLimit
+from privmm.coordinator.silence import MIN_MISSED_HEARTBEAT_COUNT, SUSPICION_S, SilenceLimit
 from privmm.protocol.commands import Message
 from privmm.protocol.identity import Identity
 from privmm.protocol.messages import Probe
 from privmm.scheduling.scheduler import Scheduler
 
-_SUSPICION_S = 2 * HEARTBEAT_INTERVAL_S
-"""After this long without a byte from any worker, some are probed."""
+_MAX_VIEW_LAG_S = 20.0
+"""A coordinator confirms its view every 10 s, so this lag behind another's shows a stalled mirror."""
 _logger = logging.getLogger(__name__)
 
 
@@ -45,6 +47,12 @@ class ShardLinks:
         self.silence = SilenceLimit()
         self.registered_names: set[str] = set()
         """The coordinators that hold a lease."""
+        self.expected_shards: set[str] = set()
+        self.reachability = ReachabilityMonitor(scheduler.fleet, workers.table, self.silence)
+        self.faults: dict[str, str] = {}
+        """By shard: why it cannot work."""
+        self._heartbeats: dict[str, messages.ShardHeartbeat] = {}
+        self._unregistered_counts, self._absent_counts = Counter[str](), Counter[str]()
 
     def send_message(self, name: str, message: Message) -> None:
         if connection := self.connections.get(name):
@@ -52,7 +60,7 @@ class ShardLinks:
 
     def remove_connection(self, connection: ShardConnection) -> None:
         if self.connections.get(connection.name) is connection:
-            del self.connections[connection.name]
+            del self.connections[connection.name], self._heartbeats[connection.name]
             connection.abort()
             self._scheduler.remove_shard(connection.name)
             self._on_event(None)
@@ -63,11 +71,12 @@ class ShardLinks:
                 if name in self.connections:
                     self.remove_connection(self.connections[name])
                 connection.name, self.connections[name] = name, connection
+                self._heartbeats[name] = messages.ShardHeartbeat(0.0)
                 self._scheduler.add_shard(name, memory_bytes)
             case _ if not connection.name:
                 connection.abort()
             case messages.ShardHeartbeat(worker_silence_s, queued_bytes):
-                connection.worker_silence_s = worker_silence_s
+                connection.worker_silence_s, self._heartbeats[connection.name] = worker_silence_s, event
                 if not self._scheduler.set_shard_backlog(connection.name, queued_bytes):
                     return
             case messages.LinkChanged(key, is_connected):
@@ -75,36 +84,95 @@ class ShardLinks:
         self._on_event(event)
 
     def check_shards(self) -> None:
-        """Move the work of a shard that is silent or cut off from the workers, if another can take it."""
+        """Move the work of a shard that is silent or cut off, if another can take it."""
         fleet = self._scheduler.fleet
         open_bytes = self._scheduler.get_open_bytes()
         self.silence.record_work(open_bytes)
-        do_workers_answer = time.monotonic() < self._workers.table.received_at + _SUSPICION_S
-        for name, connection in self.connections.items():
+        self._workers.table.update_stalled_keys(bool(self._scheduler.window.jobs))
+        silent = self._find_silent_shards()
+        faults = self._find_disconnected_shards() | silent
+        heartbeats = {name: item for name, item in self._heartbeats.items() if name not in faults}
+        faults |= self.reachability.find_partial_shards(heartbeats)
+        has_working_shard = bool(self.connections.keys() - faults.keys())
+        for name in self.connections:
             shard = fleet.shards[name]
-            connection.send_message(messages.SchedulerHeartbeat(open_bytes))
+            if has_working_shard:
+                is_responsive = name not in faults
+            else:  # A fault that all shards have is no reason to discard their work.
+                is_responsive = name not in silent or fleet.live_shards in ([], [shard])
+            if is_responsive != shard.is_responsive:
+                event = "shard_recovered" if is_responsive else "shard_unresponsive"
+                _logger.warning(event, extra={"shard": name, "cause": faults.get(name)})
+            elif not (is_responsive and shard.is_admitted and shard not in fleet.live_shards):
+                continue
+            self._scheduler.set_shard_responsive(name, is_responsive)
+            self._on_event(None)
+        missing_keys = list(self.reachability.missing_keys)
+        for name, connection in self.connections.items():
+            is_live = fleet.shards[name] in fleet.live_shards
+            connection.send_message(messages.SchedulerHeartbeat(open_bytes, is_live, missing_keys))
+        absent_names = self.expected_shards - self.connections.keys()
+        self._absent_counts = Counter({name: self._absent_counts[name] + 1 for name in absent_names})
+        self.faults = faults | {
+            name: "it is not connected to the leader's scheduler"
+            for name, count in self._absent_counts.items()
+            if count > CONNECTION_INTERVAL_COUNT
+        }
+
+    def find_partial_isolation(self, coordinator: str) -> int | None:
+        """Return how many workers reach this scheduler, if far more reach another coordinator's shard."""
+        return self.reachability.find_isolation(
+            {
+                name: self._heartbeats[name]
+                for name, connection in self.connections.items()
+                if connection.identity.name != coordinator and name not in self.faults
+            }
+        )
+
+    def _find_silent_shards(self) -> dict[str, str]:
+        """Return the cause for each shard that misses heartbeats, or that no worker answers."""
+        do_workers_answer = time.monotonic() < self._workers.table.received_at + SUSPICION_S
+        causes = {}
+        for name, connection in self.connections.items():
+            shard = self._scheduler.fleet.shards[name]
             connection.missed_heartbeat_count += 1
-            if connection.worker_silence_s > _SUSPICION_S and (shard.cell_count or not shard.is_responsive):
+            if connection.worker_silence_s > SUSPICION_S and (shard.cell_count or not shard.is_responsive):
                 self._workers.table.probe_workers(name)
                 connection.failed_probe_count += do_workers_answer
             else:
                 connection.failed_probe_count = 0
             is_registered = connection.identity.name in self.registered_names
             max_count = self.silence.interval_count if is_registered else MIN_MISSED_HEARTBEAT_COUNT
-            is_responsive = fleet.live_shards in ([], [shard]) or (
-                max(connection.missed_heartbeat_count - 1, connection.failed_probe_count) < max_count
-            )
-            if is_responsive != shard.is_responsive:
-                _logger.warning(
-                    "shard_recovered" if is_responsive else "shard_unresponsive", extra={"shard": name}
-                )
-                self._scheduler.set_shard_responsive(name, is_responsive)
-                self._on_event(None)
+            if connection.missed_heartbeat_count > max_count:
+                causes[name] = "it does not answer the leader's scheduler"
+            elif connection.failed_probe_count >= max_count:
+                causes[name] = "no worker reaches it"
+        return causes
+
+    def _find_disconnected_shards(self) -> dict[str, str]:
+        """Return the cause for each shard that gets no keys from its main process, or no chunks."""
+        self._unregistered_counts = Counter(
+            {
+                name: self._unregistered_counts[name] + 1
+                for name, connection in self.connections.items()
+                if connection.identity.name not in self.registered_names
+            }
+        )
+        max_lifetime_s = max((item.view_lifetime_s or 0.0 for item in self._heartbeats.values()), default=0.0)
+        causes = {}
+        for name, heartbeat in self._heartbeats.items():
+            lag_s = 0.0 if heartbeat.view_lifetime_s is None else max_lifetime_s - heartbeat.view_lifetime_s
+            is_view_stale = max_lifetime_s > 0 and lag_s > _MAX_VIEW_LAG_S
+            if is_view_stale or self._unregistered_counts[name] > self.silence.interval_count:
+                causes[name] = "its coordinator is cut off from the metadata store"
+            elif peers := heartbeat.unreachable_peers:
+                causes[name] = f"it does not reach the data ports of {' and '.join(peers)}"
+        return causes
 
     def is_isolated(self, coordinator: str) -> bool:
         """Return whether the workers answer another coordinator's shard, but have long not answered here."""
         remote = [item for item in self.connections.values() if item.identity.name != coordinator]
-        if not remote or time.monotonic() < self._workers.table.received_at + _SUSPICION_S:
+        if not remote or time.monotonic() < self._workers.table.received_at + SUSPICION_S:
             self._failed_probe_count = 0
             return False
         self._workers.table.probe_workers(None)
@@ -117,5 +185,5 @@ class ShardLinks:
         if self._failed_probe_count or not self._workers.table.active or self._scheduler.window.jobs:
             for witness in witnesses:
                 witness.send_message(Probe())
-        self._failed_probe_count += any(witness.worker_silence_s < _SUSPICION_S for witness in witnesses)
+        self._failed_probe_count += any(witness.worker_silence_s < SUSPICION_S for witness in witnesses)
         return self._failed_probe_count > self.silence.interval_count

@@ -47,7 +47,7 @@ class Term:
         self._timer: asyncio.Handle | None = None
         self._advance_at, self._advanced_at, self._started_at = math.inf, 0.0, time.monotonic()
         self._advance_interval_s = _MIN_ADVANCE_INTERVAL_S
-        self._expected_shard_count = 0
+        self._reported_faults: dict[str, str] = {}
         self._is_settled = self._is_closed = self._is_report_scheduled = False
         self._reported_fleet: tuple[object, ...] = ()
         self._reported_at, self._reported_unresponsive = 0.0, NO_WORKERS
@@ -70,6 +70,11 @@ class Term:
         self._workers.drop_silent_workers()
         if self._shards.is_isolated(self._coordinator):
             self._send_to_main(messages.SchedulerIsolated(self.epoch))
+        if (worker_count := self._shards.find_partial_isolation(self._coordinator)) is not None:
+            self._send_to_main(messages.SchedulerIsolated(self.epoch, worker_count))
+        if self._shards.faults != self._reported_faults:
+            self._reported_faults = self._shards.faults
+            self._send_to_main(messages.ShardFaults(self.epoch, self._reported_faults))
         self._report_traffic()
         if not self._is_settled or self._reported_at + _FLEET_REPORT_INTERVAL_S < min(
             time.monotonic(), self._advanced_at + _FLEET_REPORT_INTERVAL_S
@@ -82,9 +87,13 @@ class Term:
             case messages.ClusterView(coordinators):
                 self._workers.table.set_view(message)
                 self._shards.registered_names = {item.name for item in coordinators}
-                self._expected_shard_count = sum(
-                    item.shard_count for item in coordinators if not item.is_retiring
-                )
+                self._shards.reachability.min_worker_count = message.min_worker_count
+                self._shards.expected_shards = {
+                    messages.get_shard_name(item, index)
+                    for item in coordinators
+                    if not item.is_retiring
+                    for index in range(item.shard_count)
+                }
                 for connection in list(self._shards.connections.values()):
                     if connection.identity.serial in message.revoked_serials:
                         self._shards.remove_connection(connection)
@@ -181,7 +190,8 @@ class Term:
         self._reported_unresponsive = fleet.unresponsive
         linked_count = max((len(shard.worker_keys) for shard in fleet.shards.values()), default=0)
         self._is_settled |= self._reported_at > self._started_at + _SETTLE_TIMEOUT_S or (
-            len(fleet.live_shards) >= self._expected_shard_count and len(fleet.usable) >= linked_count > 0
+            len(fleet.live_shards) >= len(self._shards.expected_shards)
+            and len(fleet.usable) >= linked_count > 0
         )
         memory_bytes = min((shard.memory_bytes for shard in fleet.live_shards), default=0)
         reports = self._workers.list_reports()

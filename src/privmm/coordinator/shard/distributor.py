@@ -22,6 +22,7 @@ from privmm.coordinator.shard.memory import MemoryBudget
 from privmm.coordinator.shard.operands import OperandStore, SharingRetiredError
 from privmm.coordinator.shard.segments import Segment, SegmentStore
 from privmm.coordinator.shard.send_window import SendWindow
+from privmm.errors import ClusterUnavailableError
 from privmm.field.primes import Residues
 from privmm.planning.cost_model import S_PER_COEFFICIENT
 from privmm.planning.memory import BUFFER_MEMORY_FRACTION
@@ -147,7 +148,9 @@ class Distributor:
         except SharingRetiredError:
             pass  # The scheduler forgets the set once the leader has deleted it.
         except Exception as error:
-            self._report_failure(command.run, error)
+            # A cancelled transfer still waits for its chunks. Another shard may have taken it over.
+            if transfer.awaited_tiles or not isinstance(error, ClusterUnavailableError):
+                self._report_failure(command.run, error)
             self._abort_sessions(transfer, list(transfer.awaited_tiles), is_refused=False)
         finally:
             del self._transfers[command.segment]

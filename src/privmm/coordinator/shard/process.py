@@ -21,10 +21,11 @@ from privmm.coordinator.shard.distributor import Distributor
 from privmm.coordinator.shard.failures import describe_failure
 from privmm.coordinator.shard.link_probe import LINK_PROBE_ROUTE, LinkProber
 from privmm.coordinator.shard.operands import OperandStore
+from privmm.coordinator.shard.peer_monitor import PeerMonitor
 from privmm.coordinator.shard.scheduler_link import SchedulerLink
 from privmm.coordinator.shard.segments import SegmentStore
 from privmm.coordinator.shard.verifiers import EXPECTED_VALUES_ROUTE, PROJECTION_ROUTE, VerifierBuilder
-from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
+from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S, SUSPICION_S
 from privmm.protocol import commands
 from privmm.protocol import messages as worker_messages
 from privmm.protocol.authorization import IDENTITY_KEY
@@ -78,6 +79,8 @@ class Shard:
         self._peers = worker_messages.Peers(self._name, 0, None, [])
         self._has_view, self._is_report_due = asyncio.Event(), asyncio.Event()
         self._view_expires_at = 0.0
+        self._peer_monitor = PeerMonitor(self._chunks, self._link.silence)
+        self._scheduler_heartbeat = messages.SchedulerHeartbeat(0)
 
     async def run(self, main_socket: socket.socket) -> None:
         """Serve until the main process closes `main_socket`."""
@@ -126,6 +129,7 @@ class Shard:
     def end_epoch(self) -> None:
         self._blocks.close_blocks()
         self._distributor.cancel_transfers()
+        self._scheduler_heartbeat = messages.SchedulerHeartbeat(0)
 
     def receive_command(self, command: messages.SchedulerMessage) -> None:
         match command:
@@ -141,6 +145,10 @@ class Shard:
                 self._distributor.cancel_segment(command)
             case worker_messages.Probe():
                 self._sessions.probe_workers(None)
+            case messages.SchedulerHeartbeat():
+                self._scheduler_heartbeat = command
+                if not command.is_live:  # Its segments have moved to other shards.
+                    self._distributor.cancel_transfers()
 
     # Events from sessions.
 
@@ -232,16 +240,24 @@ class Shard:
             self._send_report()
             await asyncio.sleep(_MIN_REPORT_INTERVAL_S)
 
+    def _build_heartbeat(self) -> messages.ShardHeartbeat:
+        now, scheduler = time.monotonic(), self._scheduler_heartbeat
+        self._sessions.update_stalled_keys(scheduler.open_bytes > 0)
+        return messages.ShardHeartbeat(
+            now - self._sessions.received_at,
+            self._distributor.get_queued_bytes(),
+            list(self._sessions.stalled_keys),
+            self._sessions.probe_keys(scheduler.missing_keys, now - SUSPICION_S),
+            self._peer_monitor.check_peers(),
+            self._view_expires_at - now,
+        )
+
     async def _send_heartbeats(self) -> None:
         while True:
             self._main.missed_heartbeat_count += 1
             # Without its main process, a shard gets no keys. Its silence moves its work to others.
             if self._main.missed_heartbeat_count <= self._link.silence.interval_count:
-                self._link.send_event(
-                    messages.ShardHeartbeat(
-                        time.monotonic() - self._sessions.received_at, self._distributor.get_queued_bytes()
-                    )
-                )
+                self._link.send_event(self._build_heartbeat())
             self._link.count_interval()
             self._send_report()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)

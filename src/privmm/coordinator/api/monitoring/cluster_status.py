@@ -173,7 +173,8 @@ def find_outage(status: ClusterStatus, api: ApiState) -> str | None:
     )
 
 
-def _find_problems(api: ApiState, status: ClusterStatus) -> Iterator[str]:
+def _find_problems(api: ApiState, status: ClusterStatus, reports: Sequence[NodeReport]) -> Iterator[str]:
+    shard_faults = sorted(item for report in reports for item in report.telemetry.shard_faults.items())
     for node in status.coordinators:
         if not node.is_reachable:
             if api.catalog.get(RetirementRecord, node.name) is None:
@@ -193,6 +194,9 @@ def _find_problems(api: ApiState, status: ClusterStatus) -> Iterator[str]:
             yield f"coordinator {node.name} has only {node.disk_free_bytes} bytes of free disk space"
         if not node.is_retiring and 2 * node.min_shard_worker_count < status.usable_worker_count:
             yield f"a shard of {node.name} has only {node.min_shard_worker_count} of the workers"
+        for shard, cause in shard_faults:
+            if shard.rpartition("/")[0] == node.name:
+                yield f"shard {shard} cannot work: {cause}"
     listed_names = {node.name for node in status.coordinators}
     for name in sorted(set(status.replication.unavailable_etcd_members) - listed_names):
         yield f"the etcd member of {name} is stopped or rejoining"
@@ -272,7 +276,7 @@ async def read_cluster_status(
     return replace(
         status,
         can_run_jobs=outage is None,
-        problems=[*filter(None, [outage]), *_find_problems(api, status)],
+        problems=[*filter(None, [outage]), *_find_problems(api, status, reports)],
         batch_problems=[text for batch in unresolved.values() for text in _find_batch_problems(batch)],
         failed_product_count=sum(batch.failed_count for batch in unresolved.values()),
         workload=workload,

@@ -1,0 +1,127 @@
+"""Finds the shards, and the scheduler, that a part of the workers cannot reach.
+
+A worker counts against one process only while it answers another, so a dead or frozen worker counts against
+none. The workers that may be malicious cannot cause a verdict, unless no job can run without them.
+"""
+
+import math
+import time
+from collections import Counter
+from collections.abc import Iterable, Mapping
+
+from privmm.coordinator.messages import ShardHeartbeat
+from privmm.coordinator.sessions import STALLED_INTERVAL_COUNT, SessionTable
+from privmm.coordinator.silence import SUSPICION_S, SilenceLimit
+from privmm.scheduling import tuning
+from privmm.scheduling.fleet import Fleet
+from privmm.scheduling.worker_set import NO_WORKERS, WorkerSet
+
+CONNECTION_INTERVAL_COUNT = 12
+"""The heartbeat intervals that a worker gets to connect to a new process, or a new worker to all."""
+_MAX_LOST_FRACTION = 0.25
+_MAX_LOST_FRACTION_AT_RECOVERY = 0.2
+
+
+def _count_names(keys: Iterable[str]) -> int:
+    """Several processes can use one credential, and the scheduler admits only the first."""
+    return len({key.rpartition("/")[0] for key in keys})
+
+
+def _increment_counts(counts: Counter[str], keys: Iterable[str]) -> Counter[str]:
+    """Return for how many consecutive calls each of `keys` has been given."""
+    return Counter({key: counts[key] + 1 for key in keys})
+
+
+class ReachabilityMonitor:
+    """Call each public method once a heartbeat interval, with the last heartbeats of the working shards."""
+
+    def __init__(self, fleet: Fleet, table: SessionTable, silence: SilenceLimit) -> None:
+        self._fleet, self._table, self._silence = fleet, table, silence
+        self.min_worker_count = 0
+        self.missing_keys: set[str] = set()
+        """The workers that reach a shard, and perhaps not the scheduler. The shards probe them."""
+        self._shard_ages, self._unlinked_counts = Counter[str](), Counter[str]()
+        self._partial_counts, self._unregistered_counts = Counter[str](), Counter[str]()
+        self._partial_names: set[str] = set()
+        self._isolated_count = 0
+
+    def find_partial_shards(self, heartbeats: Mapping[str, ShardHeartbeat]) -> dict[str, str]:
+        """Return the cause for each shard whose use would make too many workers unusable."""
+        fleet = self._fleet
+        workers = WorkerSet.from_workers(w for w in fleet.workers.values() if not w.status.is_draining)
+        reached, stalled, unlinked = dict[str, WorkerSet](), NO_WORKERS, NO_WORKERS
+        for name, heartbeat in heartbeats.items():
+            stalled_here = fleet.find_workers(heartbeat.stalled_keys)
+            reached[name] = (workers & fleet.shards[name].workers) - stalled_here
+            stalled |= stalled_here
+            unlinked |= workers - fleet.shards[name].workers
+        self._shard_ages = _increment_counts(self._shard_ages, heartbeats)
+        self._unlinked_counts = _increment_counts(self._unlinked_counts, fleet.list_keys(unlinked))
+        suspected_keys = fleet.list_keys(stalled)
+        suspected_keys += [k for k, n in self._unlinked_counts.items() if n > CONNECTION_INTERVAL_COUNT]
+        answering_keys = self._table.probe_keys(suspected_keys, time.monotonic() - SUSPICION_S)
+        witnesses = (workers - stalled - unlinked) | fleet.find_workers(answering_keys)
+        partial_names = self._select_partial_shards(reached, witnesses, _MAX_LOST_FRACTION)
+        self._partial_counts = _increment_counts(self._partial_counts, partial_names)
+        unrecovered_names = self._select_partial_shards(reached, workers, _MAX_LOST_FRACTION_AT_RECOVERY)
+        self._partial_names &= unrecovered_names
+        self._partial_names.update(n for n, count in self._partial_counts.items() if self._has_lasted(count))
+        for name in heartbeats:
+            is_settled = self._shard_ages[name] > CONNECTION_INTERVAL_COUNT
+            fleet.shards[name].is_admitted = is_settled and name not in unrecovered_names
+        return {
+            name: f"only {len(reached[name])} of {len(workers)} workers reach it"
+            for name in self._partial_names
+        }
+
+    def find_isolation(self, heartbeats: Mapping[str, ShardHeartbeat]) -> int | None:
+        """Return how many workers reach the scheduler, if far more have long reached one of these shards."""
+        fleet, stalled_keys = self._fleet, self._table.stalled_keys
+        shards = [fleet.shards[name] for name in heartbeats]
+        unregistered_keys = {
+            key
+            for shard in shards
+            if len(shard.worker_keys) > len(shard.workers)
+            for key in shard.worker_keys - fleet.workers.keys()
+        }
+        # A stalled connection is closed later. Its worker then needs no time to connect.
+        self._unregistered_counts = _increment_counts(self._unregistered_counts, unregistered_keys)
+        self._unregistered_counts.update(dict.fromkeys(stalled_keys, CONNECTION_INTERVAL_COUNT))
+        self.missing_keys = {
+            k for k, n in self._unregistered_counts.items() if n >= CONNECTION_INTERVAL_COUNT
+        }
+        reached_keys = fleet.workers.keys() - stalled_keys
+        reached_count = _count_names(reached_keys) if self.missing_keys else len(reached_keys)
+        best_count = max(
+            (
+                _count_names(reached_keys | self.missing_keys.intersection(heartbeat.answering_keys))
+                for heartbeat in heartbeats.values()
+                if heartbeat.answering_keys
+            ),
+            default=0,
+        )
+        is_isolated = reached_count < self._get_required_count(best_count, _MAX_LOST_FRACTION)
+        self._isolated_count = self._isolated_count + 1 if is_isolated else 0
+        return reached_count if self._has_lasted(self._isolated_count) else None
+
+    def _has_lasted(self, interval_count: int) -> bool:
+        return interval_count + STALLED_INTERVAL_COUNT >= self._silence.interval_count
+
+    def _get_required_count(self, best_count: int, max_lost_fraction: float) -> float:
+        """Return how many of `best_count` workers must remain usable."""
+        lost_count = max(max_lost_fraction * best_count, math.ceil(tuning.MALICIOUS_FRACTION * best_count))
+        return max(best_count - lost_count, self.min_worker_count * (best_count >= self.min_worker_count))
+
+    def _select_partial_shards(
+        self, reached: Mapping[str, WorkerSet], workers: WorkerSet, max_lost_fraction: float
+    ) -> set[str]:
+        """Keep the shards that reach the most of `workers`, while enough workers reach all that are kept."""
+        counts = {name: len(reached[name] & workers) for name in reached}
+        required_count = self._get_required_count(max(counts.values(), default=0), max_lost_fraction)
+        partial_names = set()
+        for name in sorted(counts, key=lambda name: (-counts[name], name in self._partial_names, name)):
+            if len(workers & reached[name]) < required_count:
+                partial_names.add(name)
+            else:
+                workers &= reached[name]
+        return partial_names
