@@ -6,6 +6,9 @@
 
 **Fix.** R's quotes with row numbers, or with any filled last cell, are read as R wrote them. Other rows that may start with row names are refused,
 and the new option `row_names` decides. Some files whose rows alone end in a delimiter, such as those with the IDs 1, 2, ..., have R's bytes and now
-need it. An unquoted table whose row names are not increasing numbers, with an ID's name first is still taken for one with final delimiters.
+need it.
+
+**Open:** an unquoted table with an ID's name first and row names other than 1, 2, ..., whose empty last column a model uses with no `fill_missing`.
+It should fail for missing values, but has the bytes of a whole table with final delimiters. `test_incomplete_text_that_looks_whole_is_refused` shows it.
 
 **Test.** tests/formats/test_text_shapes.py::test_r_table_with_missing_last_cells, and the next.

@@ -51,7 +51,7 @@ def test_r_table_with_missing_last_cells(read_text, delimiter, last_cells):
     assert (rows, matrix.row_ids) == (ROWS, ["907", "311", "640"])
 
 
-@pytest.mark.parametrize(("row_names", "quote"), [("123", ""), ("258", ""), ("825", '"')])
+@pytest.mark.parametrize(("row_names", "quote"), [("123", ""), ("258", ""), ("825", ""), ("825", '"')])
 def test_row_names_or_a_final_delimiter_need_an_option(read_text, row_names, quote):
     content = format_r_table(row_names, ["", "", ""], quote=quote)
     with pytest.raises(InvalidInputError, match=r"row_names=True.*row_names=False"):
@@ -232,3 +232,14 @@ def test_fraction_beyond_float64_is_not_a_whole_number(read_text):
     with pytest.raises(InvalidInputError, match="not a whole number"):
         read_text("a\n1.00000000000000000001\n")
     assert read_text("a\n1.000000000000000000e+00\n")[0] == [[1]]
+
+
+@pytest.mark.xfail(strict=True, reason="An ordinary writer gives these bytes another meaning.")
+@pytest.mark.parametrize(
+    "content",
+    ["id,age,sbp\np1,54,120\np2,61,1", "age\n54\n\n", "patient_id\tsbp\n8\t907\t\n2\t311\t\n"],
+    ids=["cut_in_last_cell", "missing_last_row", "r_table_with_an_empty_used_column"],
+)
+def test_incomplete_text_that_looks_whole_is_refused(read_text, content):
+    with pytest.raises(InvalidInputError):
+        read_text(content)

@@ -86,14 +86,14 @@ def _detect_row_names(
     has_last_cells, has_row_numbers = any(row.cells[-1] for row in rows), is_counter(first_cells, [1])
     if is_quoted and (has_last_cells or has_row_numbers):
         return True
-    is_increasing = all(map(str.isdecimal, first_cells)) and first_cells == sorted(first_cells, key=int)
+    may_be_names = all(cell.isdecimal() or is_label(cell) for cell in first_cells)
     may_be_empty = options.get("fill_missing") is not None or options.get("ignore_columns")
     if (
         is_quoted
         or has_last_cells
         or has_row_numbers
         or (names[0] and not is_id_name(names[0]) and all(map(_is_id, first_cells)))
-        or (is_increasing and (may_be_empty or find_unused_names(names[-1:], options)))
+        or (may_be_names and (may_be_empty or find_unused_names(names[-1:], options)))
     ):
         raise InvalidInputError(
             f"{description}, line {rows[0].line_number} has {len(names) + 1} fields, but the header has "
