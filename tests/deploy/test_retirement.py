@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 import privmm
+from privmm.coordinator.api import retirements
 from privmm.metadata.records import MatrixRecord, SeenCoordinatorRecord
 from privmm.protocol.identity import create_client_context
 from tests.api.harness import Harness
@@ -139,3 +140,21 @@ def test_erasure_loses_no_chunk_of_an_open_upload_or_under_a_hold():
         )
         for chunk in chunks:
             assert connection.run(connection.transport.chunks.read_bytes([chunk])) == b"abc"
+
+
+def test_erasure_is_accepted_if_a_drained_coordinator_seems_busy_for_a_moment(tmp_path, monkeypatch):
+    read_reports, call_counter = retirements.read_reports, itertools.count()
+
+    async def read_busy_reports_once(api):
+        reports = await read_reports(api)
+        if next(call_counter):
+            return reports
+        return [replace(item, coordinator=replace(item.coordinator, is_retiring=False)) for item in reports]
+
+    with Harness(tmp_path, 3) as harness:
+        client = harness.connect(harness.nodes[:1])
+        client.retire_coordinator("c2")
+        wait_until(lambda: client.get_retirement_status("c2").can_stop)
+        monkeypatch.setattr(retirements, "read_reports", read_busy_reports_once)
+        client.erase_coordinator("c2")
+        assert client.get_retirement_status("c2").erasure_state == "requested"

@@ -100,7 +100,7 @@ class WorkerInfo(Reply, frozen=True, kw_only=True):
 
 class WorkerQuery(Request, frozen=True):
     settled: bool = False
-    """Answer 503 while "offline" may only mean that no leader answers, or that the worker is reconnecting."""
+    """Answer 503 if no leader answers, and wait for the workers to reconnect to a new one."""
 
 
 class UploadInfo(Reply, frozen=True, kw_only=True):

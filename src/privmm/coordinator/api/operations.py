@@ -1,5 +1,6 @@
 """Workers, certificates and coordinators: what an operator inspects and changes."""
 
+import asyncio
 import time
 from collections.abc import Mapping, Sequence
 from functools import partial
@@ -53,14 +54,17 @@ async def _require_worker(api: ApiState, name: str) -> WorkerInfo:
     raise NotFoundError(f"no worker named {name!r} has connected: use a name from the worker list")
 
 
-def _require_settled_fleet(api: ApiState, reports: list[NodeReport]) -> None:
-    """Raise unless a worker that the reports lack is known to be offline."""
-    if not any(report.coordinator.is_leader for report in reports):
-        raise ClusterUnavailableError("no leader answers, so the workers' states are unknown")
-    if time.monotonic() < api.context.membership.epoch_observed_at + RECONNECTION_PERIOD_S:
-        raise ClusterUnavailableError(
-            f"the leader has changed in the last {RECONNECTION_PERIOD_S:g} s, so workers may be reconnecting"
-        )
+async def _read_settled_reports(api: ApiState) -> list[NodeReport]:
+    """Return reports that lack only offline workers. Wait for those that reconnect to a new leader."""
+    while True:
+        started_at = time.monotonic()
+        reports = await read_reports(api)
+        if not any(report.coordinator.is_leader for report in reports):
+            raise ClusterUnavailableError("no leader answers, so the workers' states are unknown")
+        settled_at = api.context.membership.epoch_observed_at + RECONNECTION_PERIOD_S
+        if started_at >= settled_at:
+            return reports
+        await asyncio.sleep(settled_at - time.monotonic())
 
 
 def get_audit_events(catalog: Catalog, record_type: type[Record], max_count: int = 0) -> list[AuditEvent]:
@@ -92,9 +96,7 @@ async def list_coordinators(call: Call) -> list[CoordinatorRecord]:
 @routes.add("GET", "/v1/workers", role="analyst")
 async def list_workers(call: Call, query: WorkerQuery) -> list[WorkerInfo]:
     """List the workers that are connected, excluded or were seen in the last 7 days."""
-    reports = await read_reports(call.api)
-    if query.settled:
-        _require_settled_fleet(call.api, reports)
+    reports = await (_read_settled_reports if query.settled else read_reports)(call.api)
     workers = describe_workers(call.api.catalog, reports)
     await call.api.access_state.save_state()  # A listed exclusion survives the loss of the metadata store.
     return workers
@@ -135,6 +137,8 @@ async def reinstate_worker(call: Call, name: str, body: ReinstateRequest) -> Non
 async def forget_workers(call: Call, body: ForgetRequest) -> list[str]:
     """Remove offline workers from the list, and excluded ones that are revoked. Return their names."""
     catalog, reports = call.api.catalog, await read_reports(call.api)
+    if any(worker.state == "offline" for worker in describe_workers(catalog, reports)):
+        reports = await _read_settled_reports(call.api)
     workers = {worker.name: worker for worker in describe_workers(catalog, reports)}
     names, revoked_names = [], find_revoked_workers(catalog)
     for name in workers if body.names is None else sorted(workers.keys() & body.names):
@@ -144,8 +148,6 @@ async def forget_workers(call: Call, body: ForgetRequest) -> list[str]:
         elif body.names is not None:
             remedy = "stop it" if state == "active" else "revoke it"
             raise ConflictError(f"worker {name!r} is {state}: {remedy} before you forget it")
-    if any(workers[name].state == "offline" for name in names):
-        _require_settled_fleet(call.api, reports)
 
     def build(batch: list[str], transaction: Transaction) -> None:
         for name in batch:
