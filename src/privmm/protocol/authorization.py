@@ -49,6 +49,14 @@ class AccessGuard:
             identity = get_peer_identity(request.transport)
         except PrivmmError as error:
             return _refuse_request(str(error))
+        response = await self._run_request(request, handler, identity)
+        if not identity.is_trusted:  # Each request then needs a handshake, and those are limited.
+            response.force_close()
+        return response
+
+    async def _run_request(
+        self, request: web.Request, handler: Handler, identity: Identity
+    ) -> web.StreamResponse:
         if not has_role(identity, required_role := self._get_required_role(request)):
             return _refuse_request(
                 f"this request needs the {required_role} role, and {identity.name} has the "

@@ -56,6 +56,10 @@ class Identity(msgspec.Struct, frozen=True):
     client_role: ClientRole | None = None
     """None unless `role` is "client". A client certificate without a title is an operator's."""
 
+    @property
+    def is_trusted(self) -> bool:
+        return self.role in ("coordinator", "client")
+
 
 def create_subject(role: str, name: str, point: int, client_role: ClientRole | None = None) -> x509.Name:
     values = zip(_ATTRIBUTE_NAMES, (role, name, str(point), client_role), strict=True)

@@ -16,6 +16,8 @@ from OpenSSL import SSL
 
 _SLICE_BYTES = 1 << 16
 """OpenSSL encrypts this much at a time. Each connection keeps an output BIO of about this size."""
+_MAX_POST_HANDSHAKE_STEP_COUNT = 64
+"""A key update takes one to three steps of OpenSSL's state machine."""
 _ffi: Any = Binding.ffi
 _lib: Any = Binding().lib
 
@@ -25,7 +27,18 @@ class TlsConnection(SSL.Connection):
         super().__init__(context)
         self._into_ssl = None  # set_input frees this BIO, so bio_write must not use it.
         self._error: SSL.Error | None = None
+        self._post_handshake_step_count = 0
         self.set_input(b"")
+
+    def limit_key_updates(self) -> None:
+        """Call after the handshake. A peer that sends many key updates then reads as closed."""
+
+        def count_step(connection: Any, where: int, _: int) -> None:
+            connection._post_handshake_step_count += bool(where & SSL.SSL_CB_LOOP)
+            if connection._post_handshake_step_count > _MAX_POST_HANDSHAKE_STEP_COUNT:
+                connection.set_shutdown(connection.get_shutdown() | SSL.RECEIVED_SHUTDOWN)
+
+        self.set_info_callback(count_step)
 
     def set_input(self, ciphertext: bytes | bytearray, size_bytes: int | None = None) -> None:
         """Have OpenSSL read the first `size_bytes` in place. They replace any input that is still unread."""

@@ -4,14 +4,16 @@ import asyncio
 import contextlib
 import logging
 import socket
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any, TypeVar
 
 import aiohappyeyeballs
 from OpenSSL import SSL
 
-from privmm.protocol.identity import describe_certificate, get_current_context
+from privmm.errors import PrivmmError
+from privmm.protocol.identity import describe_certificate, get_current_context, get_peer_identity
 from privmm.protocol.tls_connection import TlsConnection
+from privmm.protocol.tls_limits import PeerLimits
 from privmm.protocol.tls_transport import TlsTransport, convert_tls_error
 
 HANDSHAKE_TIMEOUT_S = 60.0
@@ -30,7 +32,9 @@ async def open_tls_connection(
     """Return the connected protocol, or raise OSError."""
     addresses = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
     connected = await aiohappyeyeballs.start_connection(addresses, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_S)
-    return await _start_transport(create_protocol, connected, context, is_server=False)
+    tls = TlsConnection(get_current_context(context))
+    tls.set_connect_state()
+    return (await _start_transport(create_protocol, connected, tls, context))[1]
 
 
 @contextlib.asynccontextmanager
@@ -55,20 +59,40 @@ async def accept_tls_connections(
     """On exit, close `listener` and the connections that have not completed their handshake."""
     loop = asyncio.get_running_loop()
     tasks: set[asyncio.Task[None]] = set()
+    limits = PeerLimits()
 
-    async def admit_peer(connected: socket.socket) -> None:
-        with contextlib.suppress(OSError):  # A peer that fails the handshake gets a TLS alert.
-            await _start_transport(create_protocol, connected, context, is_server=True)
+    async def admit_peer(connected: socket.socket, address: str) -> None:
+        unproven_step_count = 0
+
+        async def wait_for_step() -> None:
+            nonlocal unproven_step_count
+            unproven_step_count += 1
+            await limits.wait_for_step(address)
+
+        try:
+            tls = TlsConnection(get_current_context(context))
+            tls.set_accept_state()
+            transport, _ = await _start_transport(create_protocol, connected, tls, context, wait_for_step)
+            identity, unproven_step_count = get_peer_identity(transport), 0
+            if not identity.is_trusted:
+                tls.limit_key_updates()
+                limits.add_untrusted_connection(address, identity.name, transport)
+        except (OSError, PrivmmError):
+            pass  # A failed handshake sends a TLS alert, and the protocol refuses an invalid identity.
+        finally:
+            if unproven_step_count:  # A peer that sends nothing only tests whether the port is open.
+                limits.record_failure(address)
 
     async def accept_peers() -> None:
         while True:
             try:
-                connected, _ = await loop.sock_accept(listener)
+                connected, (address, *_) = await loop.sock_accept(listener)
             except OSError as error:  # Such as EMFILE.
                 _logger.warning("accept_failed", extra={"error": str(error)})
                 await asyncio.sleep(_ACCEPT_RETRY_DELAY_S)
             else:
-                tasks.add(task := asyncio.create_task(admit_peer(connected)))
+                tasks.add(task := asyncio.create_task(admit_peer(connected, address)))
+                limits.add_handshake(address, task, connected)
                 task.add_done_callback(tasks.discard)
 
     with listener:
@@ -83,17 +107,16 @@ async def accept_tls_connections(
 
 
 async def _start_transport(
-    create_protocol: Callable[[], ProtocolT], connected: socket.socket, context: SSL.Context, is_server: bool
-) -> ProtocolT:
+    create_protocol: Callable[[], ProtocolT],
+    connected: socket.socket,
+    tls: TlsConnection,
+    context: SSL.Context,
+    wait_for_step: Callable[[], Awaitable[None]] | None = None,
+) -> tuple[TlsTransport, ProtocolT]:
     try:
         connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        tls = TlsConnection(get_current_context(context))
-        if is_server:
-            tls.set_accept_state()
-        else:
-            tls.set_connect_state()
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-            await _complete_handshake(tls, connected)
+            await _complete_handshake(tls, connected, wait_for_step)
         extra: dict[str, Any] = {
             "socket": connected,
             "sockname": connected.getsockname(),
@@ -105,11 +128,14 @@ async def _start_transport(
     except BaseException:
         connected.close()
         raise
-    TlsTransport(connected, tls, protocol, extra).abort_at(extra["peercert"]["expires_at"])
-    return protocol
+    transport = TlsTransport(connected, tls, protocol, extra)
+    transport.abort_at(extra["peercert"]["expires_at"])
+    return transport, protocol
 
 
-async def _complete_handshake(tls: TlsConnection, connected: socket.socket) -> None:
+async def _complete_handshake(
+    tls: TlsConnection, connected: socket.socket, wait_for_step: Callable[[], Awaitable[None]] | None
+) -> None:
     loop = asyncio.get_running_loop()
     while True:
         try:
@@ -124,4 +150,6 @@ async def _complete_handshake(tls: TlsConnection, connected: socket.socket) -> N
             return
         if not (data := await loop.sock_recv(connected, _HANDSHAKE_READ_BYTES)):
             raise ConnectionResetError("the peer closed the connection during the TLS handshake")
+        if wait_for_step:
+            await wait_for_step()
         tls.set_input(data)

@@ -78,6 +78,10 @@ class TlsTransport(asyncio.Transport):
     def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
         self._protocol = protocol
 
+    @property
+    def is_closed(self) -> bool:
+        return self._is_closed
+
     def is_closing(self) -> bool:
         return self._is_closing
 

@@ -1,0 +1,90 @@
+"""Bounds what untrusted peers cost one listener: their handshakes, and their open connections.
+
+A peer has no identity until its handshake ends, so only its address can be slowed. Honest workers never
+count against their address, because a whole fleet may share one.
+"""
+
+import asyncio
+import socket
+import time
+from collections import OrderedDict
+from weakref import WeakValueDictionary, ref
+
+from privmm.protocol.tls_transport import TlsTransport
+
+MAX_PENDING_HANDSHAKE_COUNT = 1024
+"""From one address."""
+MAX_OPEN_CONNECTION_COUNT = 8
+"""Of one untrusted identity."""
+HANDSHAKE_BURST_COUNT = 32
+THROTTLED_STEP_INTERVAL_S = 0.005
+"""Between the handshake steps of all throttled addresses together. A step takes under a millisecond."""
+_HANDSHAKE_INTERVAL_S = 0.2
+_MAX_DEBT_S = 600.0
+_MAX_KEY_COUNT = 1 << 14
+
+
+class _RateLimit:
+    """A token bucket for each key, stored as the time at which it is full again."""
+
+    def __init__(self) -> None:
+        self._full_at = OrderedDict[str, float]()
+
+    def add_handshake(self, key: str) -> None:
+        now = time.monotonic()
+        full_at = max(self._full_at.pop(key, now), now) + _HANDSHAKE_INTERVAL_S
+        self._full_at[key] = min(full_at, now + _MAX_DEBT_S)
+        if len(self._full_at) > _MAX_KEY_COUNT:
+            self._full_at.popitem(last=False)
+
+    def is_exceeded(self, key: str) -> bool:
+        return self._full_at.get(key, 0.0) > time.monotonic() + HANDSHAKE_BURST_COUNT * _HANDSHAKE_INTERVAL_S
+
+
+class PeerLimits:
+    def __init__(self) -> None:
+        self._address_rates, self._name_rates = _RateLimit(), _RateLimit()
+        self._address_locks = WeakValueDictionary[str, asyncio.Lock]()
+        self._throttle_lock = asyncio.Lock()
+        self._handshakes: dict[str, dict[asyncio.Task[None], None]] = {}
+        """By address, oldest first."""
+        self._transports = OrderedDict[str, list[ref[TlsTransport]]]()
+        """By name, oldest first."""
+
+    def add_handshake(self, address: str, task: asyncio.Task[None], connected: socket.socket) -> None:
+        """Cancel the oldest handshake of an address that has too many."""
+
+        def remove_handshake(_: object) -> None:
+            if task.cancelled():  # It may not have started.
+                connected.close()
+            tasks.pop(task, None)
+            if not tasks and self._handshakes.get(address) is tasks:
+                del self._handshakes[address]
+
+        tasks = self._handshakes.setdefault(address, {})
+        tasks[task] = None
+        task.add_done_callback(remove_handshake)
+        if len(tasks) > MAX_PENDING_HANDSHAKE_COUNT:
+            del tasks[oldest := next(iter(tasks))]
+            oldest.cancel()
+
+    async def wait_for_step(self, address: str) -> None:
+        """Return when a handshake from `address` may process input. Throttled addresses take turns."""
+        if self._address_rates.is_exceeded(address):
+            async with self._address_locks.setdefault(address, asyncio.Lock()), self._throttle_lock:
+                await asyncio.sleep(THROTTLED_STEP_INTERVAL_S)
+
+    def record_failure(self, address: str) -> None:
+        self._address_rates.add_handshake(address)
+
+    def add_untrusted_connection(self, address: str, name: str, transport: TlsTransport) -> None:
+        self._name_rates.add_handshake(name)
+        if self._name_rates.is_exceeded(name):
+            self._address_rates.add_handshake(address)
+        earlier = (reference() for reference in self._transports.pop(name, ()))
+        transports = [*(item for item in earlier if item and not item.is_closed), transport]
+        if len(transports) > MAX_OPEN_CONNECTION_COUNT:
+            transports.pop(0).abort()
+        self._transports[name] = list(map(ref, transports))
+        if len(self._transports) > _MAX_KEY_COUNT:
+            self._transports.popitem(last=False)
