@@ -63,7 +63,10 @@ def _measure_cpu_time() -> float:
 def create_local_report(context: Context) -> NodeReport:
     config, telemetry = context.config, context.get_telemetry()
     registration = context.catalog.get(CoordinatorRecord, config.name)
-    disk = shutil.disk_usage(config.data_directory)
+    store = context.chunks.store
+    disk = metadata_disk = shutil.disk_usage(config.data_directory)
+    with contextlib.suppress(OSError):  # The status reports a failed chunk disk from its inventory.
+        disk = shutil.disk_usage(store.directory)
     coordinator = CoordinatorInfo(
         name=config.name,
         endpoint=config.endpoint,
@@ -76,6 +79,7 @@ def create_local_report(context: Context) -> NodeReport:
         cpu_count=count_cores(),
         disk_free_bytes=disk.free,
         disk_total_bytes=disk.total,
+        metadata_disk_free_fraction=metadata_disk.free / metadata_disk.total,
         connected_worker_count=telemetry.max_shard_worker_count,
         min_shard_worker_count=telemetry.min_shard_worker_count,
         cpu_s=_measure_cpu_time(),
@@ -83,7 +87,6 @@ def create_local_report(context: Context) -> NodeReport:
         received_bytes=telemetry.totals.received_bytes,
         open_stripe_count=telemetry.open_stripe_count,
     )
-    store = context.chunks.store
     return NodeReport(coordinator, telemetry, store.device_id, store.measure_writable_bytes())
 
 

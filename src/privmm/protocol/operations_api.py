@@ -133,6 +133,9 @@ class CoordinatorInfo(Reply, frozen=True, kw_only=True):
     cpu_count: int = 0
     disk_free_bytes: int = 0
     disk_total_bytes: int = 0
+    """Both are of the file system that holds the chunks, which may be a mount inside the data directory."""
+    metadata_disk_free_fraction: float | None = None
+    """Of the data directory's own file system."""
     connected_worker_count: int = 0
     min_shard_worker_count: int = 0
     """The workers that are connected to the shard that has the fewest."""

@@ -192,6 +192,8 @@ def _find_problems(api: ApiState, status: ClusterStatus, reports: Sequence[NodeR
             )
         if node.disk_free_bytes < LOW_DISK_FRACTION * node.disk_total_bytes:
             yield f"coordinator {node.name} has only {node.disk_free_bytes} bytes of free disk space"
+        elif (fraction := node.metadata_disk_free_fraction) is not None and fraction < LOW_DISK_FRACTION:
+            yield f"the metadata disk of {node.name} has only {fraction:.1%} free"
         if not node.is_retiring and 2 * node.min_shard_worker_count < status.usable_worker_count:
             yield f"a shard of {node.name} has only {node.min_shard_worker_count} of the workers"
         for shard, cause in shard_faults:

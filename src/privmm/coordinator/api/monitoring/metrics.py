@@ -80,7 +80,7 @@ class _ApiCollector(Collector):
             ("full_sharing_sets", "Sets that admit no further holder", full_set_count),
             ("under_replicated_chunks", "Chunks short of copies", cluster.replication.under_replicated_count),
             ("open_stripes", "Stripes in progress on this coordinator", node.open_stripe_count),
-            ("disk_free_bytes", "Free space for the data directory", node.disk_free_bytes),
+            ("disk_free_bytes", "Free space for chunks", node.disk_free_bytes),
             ("shard_workers", "Workers on its shard that has the fewest", node.min_shard_worker_count),
             ("disk_size_bytes", "Size of the data directory's file system", node.disk_total_bytes),
         ):
