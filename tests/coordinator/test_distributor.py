@@ -5,7 +5,7 @@ import contextlib
 import time
 from collections import Counter
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -14,7 +14,7 @@ from privmm.coding.parameters import Code, Partition
 from privmm.coding.sharing import Sharing, Source
 from privmm.coordinator.shard import send_window
 from privmm.coordinator.shard.distributor import Distributor
-from privmm.coordinator.shard.segments import Segment
+from privmm.coordinator.shard.segments import Segment, SegmentStore
 from privmm.coordinator.shard.send_window import SendWindow
 from privmm.protocol.commands import SendSegment
 from privmm.protocol.counters import Counters
@@ -65,7 +65,7 @@ async def start_transfer(sessions, memory_bytes=1 << 30, refused_sessions=()):
         get_segment=get_segment,
         open_source=lambda *_: contextlib.nullcontext(SOURCE),
         get_projector=lambda _: Mock(add_tile=lambda index, _: builds.update([index])),
-        source_budget=Mock(has_waiters=False),
+        get_source_budget=lambda _: Mock(has_waiters=False),
     )
     table = SimpleNamespace(active={session.key: session for session in sessions})
     distributor = Distributor(
@@ -102,6 +102,33 @@ async def test_a_laggard_beyond_the_holder_limit_gets_no_tile():
     laggard = Session(9, is_writable=False)
     await start_transfer([Session(1), laggard], refused_sessions=[laggard])
     assert laggard.tiles == []
+
+
+async def test_the_deletion_of_a_set_ends_its_transfers_to_a_worker_that_reads_nothing():
+    laggard = Session(9, False, int(LINK_BYTES_PER_SECOND))
+    distributor, _ = await start_transfer([Session(1), laggard])
+    distributor.forget_sets(["other"])
+    assert laggard in next(iter(distributor._transfers.values())).awaited_tiles
+    distributor.forget_sets([SHARING.set_id])
+    await wait_until_async(lambda: not distributor._transfers)
+
+
+async def test_small_sources_are_bounded_and_a_resumed_one_waits_for_a_new_one(monkeypatch):
+    store, segment, opened = SegmentStore(Mock(), Mock(), 64 << 20), Mock(source_bytes=1 << 20), []
+    monkeypatch.setattr(store, "_read_source", AsyncMock())
+
+    async def hold_source(is_resumed):
+        async with store.open_source(segment, 0, is_resumed):
+            opened.append(is_resumed)
+            await asyncio.Event().wait()
+
+    tasks = [asyncio.create_task(hold_source(index < 100)) for index in range(101)]
+    await wait_until_async(lambda: store.get_source_budget(segment).has_waiters)
+    tasks[0].cancel()
+    await wait_until_async(lambda: False in opened)
+    assert opened == [True] * 32 + [False]
+    for task in tasks:
+        task.cancel()
 
 
 @pytest.fixture

@@ -80,3 +80,27 @@ def test_a_closed_cell_frees_the_window_and_drops_its_offers():
     assert begin_transfers(window, 0.0) == ["f"]
     offer_pieces(window, "abcdg", cell_id=2)
     assert begin_transfers(window, 0.0) == list("abcdg")
+
+
+def test_a_closed_connection_frees_the_window_and_a_new_instance_id_takes_none_of_it():
+    window = GrantWindow()
+    hoarding_keys = [f"hoarder/{index}" for index in range(5)]
+    offer_pieces(window, hoarding_keys)
+    assert begin_transfers(window, 0.0) == hoarding_keys[:4]
+    assert [window.remove_worker(key) for key in hoarding_keys] == [set()] * 4 + [{1}]
+    assert window.waiting_counts[1] == 0
+    offer_pieces(window, [f"hoarder/{index}" for index in range(5, 9)])
+    offer_pieces(window, [f"worker-{index}/0" for index in range(5)])
+    assert len(begin_transfers(window, 0.0)) == 4 + 4
+
+
+def test_an_untested_piece_does_not_let_a_laggard_take_up_the_window_again():
+    window = GrantWindow()
+    offer_pieces(window, "a")
+    begin_transfers(window, 0.0)
+    window.remove_worker("a")
+    offer_pieces(window, "a")
+    begin_transfers(window, 0.0)
+    window.finish_transfer((1, "a"), is_tested=False)
+    offer_pieces(window, "abcdef")
+    assert begin_transfers(window, 0.0) == list("abcde")

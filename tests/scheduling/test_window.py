@@ -46,6 +46,18 @@ def test_a_cell_that_fits_no_shard_opens_alone():
     assert len(harness.cell_ids) == 1
 
 
+def test_blocks_that_await_a_slow_disk_keep_further_cells_closed():
+    harness = Harness(shard_memory_bytes=FOUR_CELL_MEMORY_BYTES)
+    harness.add_job("j", 100)
+    decode_cells(harness)
+    [shard] = harness.scheduler.fleet.live_shards
+    assert shard.reserved_bytes <= shard.capacity_bytes
+    for block_id in list(harness.scheduler.window.blocks):
+        harness.scheduler.release_block(block_id)
+    harness.advance()
+    assert shard.cell_count == 4
+
+
 def test_a_small_job_opens_a_cell_on_a_shard_that_a_large_one_fills():
     harness = Harness(shard_memory_bytes=4 * FOUR_CELL_MEMORY_BYTES)
     harness.add_job("large", 100, size_class=2)

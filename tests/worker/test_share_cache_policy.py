@@ -152,3 +152,16 @@ def test_budgets_hold_and_every_loss_is_reported(seed):
         assert held == set(store.cache.list_shares()) == store.buffers.keys() | store.files.keys()
         assert sum(store.buffers.values()) <= 100
         assert sum(store.files.values()) <= 150
+
+
+def test_a_disk_that_finishes_no_write_holds_one_buffer_within_both_budgets():
+    store = Store(40, 20)
+    for job_index in range(10):
+        store.receive_shares([f"{job_index}-{index}" for index in range(4)])
+        buffers = {*store.writes, *store.cache.resident.values()}
+        assert sum(share.spec.resident_bytes for share in buffers) <= 40
+        store.cache.forget_sets([str(job_index)])
+    assert list(store.files) == ["0-0"]
+    store.finish_writes()
+    store.receive_shares("abcd")
+    assert list(store.buffers) == list("abcd")

@@ -150,3 +150,20 @@ def test_random_events_send_only_right_pieces_and_leave_no_share_pinned(seed):
         driver.finish_computation()
     driver.receive_shares(create_task(0, None, name="other"))
     assert all(key.startswith("other") for key in driver.cache.resident)
+
+
+def test_shares_of_queued_tasks_stay_within_the_memory_budget():
+    driver = Driver()
+    tasks = [create_task(index, "s0", name=f"set{index}") for index in range(3)]
+    for task in tasks:
+        driver.state.receive_command(task)
+        driver.receive_shares(task)
+    assert (
+        sum(share.spec.resident_bytes for share in driver.cache.resident.values())
+        <= 2 * tasks[0].a.resident_bytes
+    )
+    assert messages.ShareLost(tasks[1].a.sharing_id) in driver.reports
+    for task in tasks:
+        driver.receive_shares(task)
+        driver.finish_computation()
+    assert driver.offers == [("s0", index) for index in range(3)]

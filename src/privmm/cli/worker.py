@@ -67,7 +67,8 @@ def run_worker(
         raise click.UsageError("give --config, or --join with a token")
     elif not config.exists():
         raise click.UsageError(f"--config {str(config)!r} does not exist")
-    run_worker(load_node_config(config, "worker", WorkerConfig, coordinators=list(addresses), **overrides))
+    settings = load_node_config(config, "worker", WorkerConfig, coordinators=list(addresses), **overrides)
+    run_worker(settings, None if token_text is None else config)
 
 
 @group.command("list")

@@ -42,15 +42,20 @@ def join_worker(
     return directory
 
 
-def run_worker(config: WorkerConfig) -> None:
+def run_worker(config: WorkerConfig, locked_directory: Path | None = None) -> None:
     """Serve until SIGTERM. Raise InvalidInputError once the certificate has expired.
 
     No scheduler reaches a worker whose certificate has expired, so it deletes its share files itself.
+    `locked_directory` is the result of `join_worker`, if any.
     """
     from privmm.worker import node  # A refused join does not wait for the import of Numba.
     from privmm.worker.share_files import delete_share_files
 
-    if load_identity(config.credential_directory).expires_at <= time.time():
+    expires_at = load_identity(config.credential_directory).expires_at
+    config.cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if not (locked_directory and config.cache_directory.samefile(locked_directory)):
+        lock_directory(config.cache_directory)  # Two workers would delete each other's shares.
+    if expires_at <= time.time():
         delete_share_files(config.cache_directory)
     create_client_context(config.credential_directory)  # Reports an expired or unreadable credential.
     expiry: concurrent.futures.Future[InvalidInputError] = concurrent.futures.Future()

@@ -23,6 +23,8 @@ class Window:
         self._fleet, self._shares, self._outbox = fleet, shares, outbox
         self._ids = itertools.count(first_id)
         self._consumer_bytes = Counter[str]()
+        self._stored_block_counts = Counter[FleetShard]()
+        """The open blocks without a consumer. Each keeps its memory until it is on two disks."""
         self._partial_blocks: dict[Block, None] = {}
         """Those with inner parts that have yet to open."""
         self.jobs: dict[str, Job] = {}
@@ -158,14 +160,17 @@ class Window:
         if consumer_id := block.job.spec.run.consumer_id:
             self._consumer_bytes[consumer_id] += sign * block.size_bytes
             self._consumer_bytes = +self._consumer_bytes
+        else:
+            self._stored_block_counts += Counter({block.shard: sign})
 
     def _iterate_shards(self, size_bytes: int, size_class: int) -> Iterator[FleetShard]:
         """Yield the live shards with room for `size_bytes`."""
         is_urgent = bool(self.collecting) and self.collecting[-1].task.size_class > size_class
         fraction = 1 + tuning.URGENT_MEMORY_FRACTION if is_urgent else 1
         for shard in self._fleet.live_shards:
-            # A shard without a cell takes any, so that the window is never empty.
-            if not shard.cell_count or shard.reserved_bytes + size_bytes <= fraction * shard.capacity_bytes:
+            # An idle shard takes any, so that the window is never empty. Its consumers may need that block.
+            is_idle = not shard.cell_count and shard not in self._stored_block_counts
+            if is_idle or shard.reserved_bytes + size_bytes <= fraction * shard.capacity_bytes:
                 yield shard
 
     def _open_block(self, job: Job) -> Block | None:

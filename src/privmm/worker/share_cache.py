@@ -58,7 +58,7 @@ class ShareCache:
         send_report: Callable[[Message], None],
         on_usable_share: Callable[[], None],
     ) -> None:
-        self._storage, self._memory_bytes = storage, memory_bytes
+        self._storage, self.memory_bytes = storage, memory_bytes
         self._send_report, self._on_usable_share = send_report, on_usable_share
         self.disk_bytes = disk_bytes
         self.resident = OrderedDict[str, CachedShare]()
@@ -68,6 +68,7 @@ class ShareCache:
         """Their tiles may still arrive, because a Forget comes on another connection."""
         self._resident_bytes, self._file_bytes = 0, sum(files.values())
         self._pins = Counter[str]()
+        self._is_writing = False
         self._make_disk_room(0)
 
     def list_shares(self) -> list[str]:
@@ -91,7 +92,12 @@ class ShareCache:
             return None
         if share:
             return None if share.missing_tiles.isdisjoint(tiles) else share
-        return None if get_set_id(sharing_id) in self._forgotten_set_ids else self._add_share(spec)
+        if get_set_id(sharing_id) in self._forgotten_set_ids:
+            return None
+        if not self._can_add_share(spec):
+            self._send_report(ShareLost(sharing_id))
+            return None
+        return self._add_share(spec)
 
     def finish_tiles(self, share: CachedShare, tiles: range) -> None:
         share.missing_tiles.difference_update(tiles)
@@ -102,14 +108,14 @@ class ShareCache:
     def load_share(self, spec: ShareSpec) -> CachedShare | None:
         """Return a share if it is complete and in memory. If it is on disk, start to read it."""
         share = self.resident.get(spec.sharing_id)
-        if not share and spec.sharing_id in self.files:
+        if not share and spec.sharing_id in self.files and self._can_add_share(spec):
             share = self._add_share(spec)
             share.is_busy = True
             self._storage.read_share(share)
         return share if share and share.is_complete else None
 
     def finish_read(self, share: CachedShare, is_intact: bool) -> None:
-        share.is_busy = False
+        self._release_buffer(share)
         if self.resident.get(share.id) is share and is_intact:
             share.missing_tiles.clear()
             self._finish_share()
@@ -118,13 +124,16 @@ class ShareCache:
             self._send_report(ShareLost(share.id))
 
     def finish_write(self, share: CachedShare, is_written: bool) -> None:
-        share.is_busy = False
+        self._release_buffer(share)
+        self._is_writing = False
         if is_written and self.resident.get(share.id) is share:
             self.files[share.id] = share.spec.resident_bytes
-            return
-        self._file_bytes -= share.spec.resident_bytes
-        self._storage.delete_file(share.id)
-        if not is_written:  # The disk is full or broken, so it holds no more than it has.
+        else:
+            self._file_bytes -= share.spec.resident_bytes
+            self._storage.delete_file(share.id)
+        if is_written:
+            self._write_back()
+        else:  # The disk is full or broken, so it holds no more than it has.
             self.disk_bytes = self._file_bytes
 
     def forget_sets(self, set_ids: Collection[str]) -> None:
@@ -146,6 +155,13 @@ class ShareCache:
         for share in list(self.resident.values()):
             if not (share.is_complete or share.is_busy):
                 self._free_buffer(share.id)
+
+    def _can_add_share(self, spec: ShareSpec) -> bool:
+        """Whether the share fits beside the pinned ones. The owner pins no more than fit."""
+        if spec.sharing_id in self._pins or self._has_room(spec.resident_bytes):
+            return True
+        pinned = filter(None, map(self.resident.get, self._pins))
+        return sum(share.spec.resident_bytes for share in pinned) + spec.resident_bytes <= self.memory_bytes
 
     def _add_share(self, spec: ShareSpec) -> CachedShare:
         """Make room for a share. An evicted buffer is reused, because the kernel must zero every new page."""
@@ -175,22 +191,24 @@ class ShareCache:
         self._on_usable_share()
 
     def _write_back(self) -> None:
-        """Keep the least recently used shares on disk too, so that those in transit can take their memory."""
-        needed_bytes = self._resident_bytes - (1 - 2 * FETCH_MEMORY_FRACTION) * self._memory_bytes
-        for share in list(self.resident.values()) if needed_bytes > 0 else ():
+        """Keep the least recently used shares on disk too, so that those in transit can take their memory.
+
+        One is written at a time. A queue of writes would keep its shares from eviction and deletion.
+        """
+        needed_bytes = self._resident_bytes - (1 - 2 * FETCH_MEMORY_FRACTION) * self.memory_bytes
+        for share in list(self.resident.values()) if needed_bytes > 0 and not self._is_writing else ():
             size_bytes = share.spec.resident_bytes
             if needed_bytes > 0 and share.is_complete and size_bytes <= self.disk_bytes:
                 needed_bytes -= size_bytes
                 if share.id not in self.files and not share.is_busy:
-                    share.is_busy = True
+                    share.is_busy = self._is_writing = True
                     self._make_disk_room(size_bytes)
                     self._file_bytes += size_bytes
                     self._storage.write_share(share)
+                    return
 
     def _has_room(self, size_bytes: int) -> bool:
-        return (
-            self._resident_bytes + size_bytes <= self._memory_bytes and len(self.resident) < MAX_SHARE_COUNT
-        )
+        return self._resident_bytes + size_bytes <= self.memory_bytes and len(self.resident) < MAX_SHARE_COUNT
 
     def _make_disk_room(self, size_bytes: int) -> None:
         while self.files and (
@@ -206,7 +224,13 @@ class ShareCache:
         self._free_buffer(sharing_id)
 
     def _free_buffer(self, sharing_id: str) -> None:
-        if share := self.resident.pop(sharing_id, None):
+        """A busy share's buffer counts until the disk has released it."""
+        if (share := self.resident.pop(sharing_id, None)) and not share.is_busy:
+            self._resident_bytes -= share.spec.resident_bytes
+
+    def _release_buffer(self, share: CachedShare) -> None:
+        share.is_busy = False
+        if self.resident.get(share.id) is not share:
             self._resident_bytes -= share.spec.resident_bytes
 
     def _delete_file(self, sharing_id: str) -> None:

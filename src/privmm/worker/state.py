@@ -24,6 +24,8 @@ _SPEED_CHANGE_FACTOR = 2.0
 class WorkerTask:
     command: commands.Task
     is_started: bool = False
+    is_pinned: bool = False
+    """Whether its shares are kept in memory."""
     piece: Any = None
     """Set once it is computed, until it is sent."""
 
@@ -85,7 +87,6 @@ class WorkerState:
         match command:
             case commands.Task(cell_id) if cell_id not in self.tasks:
                 self.tasks[cell_id] = WorkerTask(command)
-                self._pin_shares(command, 1)
                 self.start_tasks()
             case commands.Task(cell_id, _, shard):  # Its cell has opened, or has stalled on a lost message.
                 task = self.tasks[cell_id]
@@ -93,6 +94,7 @@ class WorkerState:
                 self._deliver_piece(task, is_granted=False)
             case commands.Cancel(cell_id) if cell_id in self.tasks:
                 self._end_task(self.tasks[cell_id])
+                self.start_tasks()
             case commands.Preload(spec):
                 self._cache.load_share(spec)
             case commands.Forget(set_ids):
@@ -113,9 +115,8 @@ class WorkerState:
             self._end_task(task)
 
     def start_tasks(self) -> None:
-        """Read the shares of all queued tasks, and run the most urgent task that has its own."""
-        queued = (task for task in self.tasks.values() if not task.is_started)
-        for task in sorted(queued, key=lambda task: task.priority):
+        """Read the shares of the queued tasks that fit, and run the most urgent task that has its own."""
+        for task in self._pin_queued_tasks():
             a, b = self._cache.load_share(task.command.a), self._cache.load_share(task.command.b)
             if a and b and task.is_express not in self._running:
                 task.is_started, self._running[task.is_express] = True, task
@@ -124,7 +125,7 @@ class WorkerState:
     def finish_computation(self, task: WorkerTask, piece: Any, duration_s: float) -> None:
         command = task.command
         del self._running[task.is_express]
-        self._pin_shares(command, -1)
+        self._set_pinned(task, False)
         self.start_tasks()
         if self.tasks.get(command.cell_id) is not task:
             return
@@ -160,10 +161,30 @@ class WorkerState:
     def _end_task(self, task: WorkerTask) -> None:
         del self.tasks[task.command.cell_id]
         if not task.is_started:  # The kernel reads a started task's shares until it returns.
-            self._pin_shares(task.command, -1)
+            self._set_pinned(task, False)
         elif task.piece is None:
             self._actions.cancel_computation(task)
 
-    def _pin_shares(self, command: commands.Task, count: int) -> None:
-        for spec in command.a, command.b:
-            self._cache.pin_share(spec.sharing_id, count)
+    def _pin_queued_tasks(self) -> list[WorkerTask]:
+        """Pin and return the most urgent queued tasks whose shares fit in memory beside the running ones."""
+
+        def get_sizes(*tasks: WorkerTask) -> dict[str, int]:
+            specs = (spec for task in tasks for spec in (task.command.a, task.command.b))
+            return {spec.sharing_id: spec.resident_bytes for spec in specs}
+
+        sizes = get_sizes(*self._running.values())
+        queued = sorted((t for t in self.tasks.values() if not t.is_started), key=lambda task: task.priority)
+        total_bytes = sum(sizes.values())
+        for task in queued:
+            added = {key: size_bytes for key, size_bytes in get_sizes(task).items() if key not in sizes}
+            self._set_pinned(task, not sizes or total_bytes + sum(added.values()) <= self._cache.memory_bytes)
+            if task.is_pinned:
+                sizes |= added
+                total_bytes += sum(added.values())
+        return [task for task in queued if task.is_pinned]
+
+    def _set_pinned(self, task: WorkerTask, is_pinned: bool) -> None:
+        if task.is_pinned != is_pinned:
+            task.is_pinned = is_pinned
+            for spec in task.command.a, task.command.b:
+                self._cache.pin_share(spec.sharing_id, 1 if is_pinned else -1)

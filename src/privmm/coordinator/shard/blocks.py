@@ -1,6 +1,7 @@
 """The life of one result block: collect its cells, decode and check them, and store or hold the sum."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -26,6 +27,7 @@ from privmm.protocol.commands import Message, OpenCell
 from privmm.protocol.specs import Run, SegmentSpec, ShareSpec, get_piece_size
 
 HELD_CHUNK_ROUTE = "/held/{chunk_id}"
+_logger = logging.getLogger(__name__)
 _MAX_REMEMBERED_INQUIRY_COUNT = 64
 
 
@@ -180,6 +182,10 @@ class BlockRunner:
                     cell.run, piece.sender.name, 0, "fails the full-strength Freivalds' test"
                 )
             is_out_of_range = cell.run.is_bound_declared and not forged
+        except PrivmmError as error:  # Another cell's failure may have deleted the sharings and their masks.
+            _logger.info(
+                "inquiry_abandoned", extra={"run_id": cell.run.run_id, "error": type(error).__name__}
+            )
         finally:
             if not is_out_of_range:
                 _retire_operands(sides)

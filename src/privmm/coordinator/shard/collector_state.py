@@ -80,11 +80,18 @@ class CollectorState:
         return cell is not None
 
     def receive_piece(self, cell_id: int, piece: ReceivedPiece) -> None:
-        self._grants.finish_transfer((cell_id, piece.worker_key))
+        cell = self.cells.get(cell_id)
+        is_tested = cell is not None and piece.sender.point not in cell.accepted
+        self._grants.finish_transfer((cell_id, piece.worker_key), is_tested)
         self._issue_grants()
-        if cell := self.cells.get(cell_id):
+        if cell:
             cell.add_piece(piece)
             self._note_backlog(cell_id)
+
+    def remove_worker(self, worker_key: str) -> None:
+        for cell_id in self._grants.remove_worker(worker_key):
+            self._note_backlog(cell_id)
+        self._issue_grants()
 
     def _record_verdict(self, cell_id: int, run: Run, piece: ReceivedPiece, is_valid: bool | None) -> None:
         accepted_keys, duplicate_keys = self._get_verdicts(cell_id)
@@ -121,7 +128,7 @@ class CollectorState:
         now = self._actions.get_time()
         for cell_id, key in self._grants.iterate_grants(now):
             if not self._actions.send_grant(key, cell_id):
-                self._grants.finish_transfer((cell_id, key))
+                self._grants.finish_transfer((cell_id, key), is_tested=False)
                 self._actions.call_later(0, self._issue_grants)
             self._note_backlog(cell_id)
         if self._grants.next_expiry < self._grant_timer_at:

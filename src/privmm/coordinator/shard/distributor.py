@@ -9,10 +9,11 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from privmm.chunks.concurrency import SMALL_FRAME_BYTES, run_computation
+from privmm.coding.geometry import get_set_id
 from privmm.coding.parameters import divide_up
 from privmm.coding.sharing import Source
 from privmm.coding.verification import Projector
@@ -128,6 +129,14 @@ class Distributor:
             transfer.awaited_tiles.clear()
         self.wake_transfers()
 
+    def forget_sets(self, set_ids: Collection[str]) -> None:
+        """The scheduler cancels no transfer to a worker that has claimed to hold the share."""
+        deleted_ids = set(set_ids)
+        for spec, transfer in self._transfers.items():
+            if get_set_id(spec.sharing_id) in deleted_ids:
+                transfer.awaited_tiles.clear()
+                transfer.wakeup.set()
+
     def remove_session(self, session: WorkerSession) -> None:
         for transfer in self._transfers.values():
             transfer.awaited_tiles.pop(session, None)
@@ -142,9 +151,11 @@ class Distributor:
         try:
             segment = await self._segments.get_segment(command.segment)
             transfer.tile_size_bytes = segment.sharing.packed_tile_size_bytes
+            is_resumed = False
             while await self._wait_for_link(transfer, None):
-                async with self._segments.open_source(segment, command.size_class) as source:
+                async with self._segments.open_source(segment, command.size_class, is_resumed) as source:
                     await self._send_tiles(transfer, segment, source)
+                is_resumed = True
         except SharingRetiredError:
             pass  # The scheduler forgets the set once the leader has deleted it.
         except Exception as error:
@@ -162,7 +173,7 @@ class Distributor:
         is_small = segment.coefficient_residue_count <= SMALL_FRAME_BYTES or transfer.command.size_class == 0
         priority = transfer.command.size_class << 40 | transfer.sequence
         while transfer.awaited_tiles and not (
-            idle_s > _MAX_IDLE_SOURCE_S and self._segments.source_budget.has_waiters
+            idle_s > _MAX_IDLE_SOURCE_S and self._segments.get_source_budget(segment).has_waiters
         ):
             started_at = time.monotonic()
             await self._wait_for_link(transfer, _MAX_IDLE_SOURCE_S)

@@ -19,6 +19,11 @@ Transfer = tuple[int, str]
 """A cell's ID and a worker's key."""
 
 
+def _get_name(transfer: Transfer) -> str:
+    """A worker chooses the instance ID that follows the last slash of its key. Its name is certified."""
+    return transfer[1].rsplit("/", 1)[0]
+
+
 @dataclass(slots=True)
 class _Grant:
     weight: float
@@ -34,7 +39,7 @@ class GrantWindow:
         """The weight and the timeout of each."""
         self._grants: dict[Transfer, _Grant] = {}
         self._laggards: set[str] = set()
-        """Workers whose last grant expired, or outlasted its cell. They take up none of the window."""
+        """By name: the workers that left their last grant unused. They take up none of the window."""
         self.waiting_counts = Counter[int]()
         """Offers by cell."""
         self.next_expiry = math.inf
@@ -44,11 +49,11 @@ class GrantWindow:
         self, transfer: Transfer, size_class: int, size_bytes: int, link_bytes_per_second: float
     ) -> None:
         if self._grants.pop(transfer, None):  # The task was revoked as its grant came, and then given again.
-            self._laggards.add(transfer[1])
+            self._laggards.add(_get_name(transfer))
         if transfer not in self._offers:
             weight = min(size_bytes, max(1.0, link_bytes_per_second * _ROUND_S))
             timeout_s = _TIMEOUT_FACTOR * _ROUND_S * size_bytes / weight
-            self._offers[transfer] = 0 if transfer[1] in self._laggards else weight, timeout_s
+            self._offers[transfer] = 0 if _get_name(transfer) in self._laggards else weight, timeout_s
             self.waiting_counts[transfer[0]] += 1
             heapq.heappush(self._queue, (size_class, transfer))
 
@@ -56,22 +61,28 @@ class GrantWindow:
         if grant := self._grants.get(transfer):
             grant.counted_until = grant.expires_at
 
-    def finish_transfer(self, transfer: Transfer) -> None:
-        if self._grants.pop(transfer, None):
-            self._laggards.discard(transfer[1])
+    def finish_transfer(self, transfer: Transfer, is_tested: bool = True) -> None:
+        """A piece that `is_tested` is valid, or excludes its worker. Any other proves nothing."""
+        if self._grants.pop(transfer, None) and is_tested:
+            self._laggards.discard(_get_name(transfer))
+
+    def remove_worker(self, worker_key: str) -> set[int]:
+        """End the grants and offers of a closed connection. Return the cells that lose an offer."""
+        offered = [transfer for transfer in self._offers if transfer[1] == worker_key]
+        for transfer in offered:
+            del self._offers[transfer]
+            self.waiting_counts[transfer[0]] -= 1
+        self._revoke_grants([transfer for transfer in self._grants if transfer[1] == worker_key])
+        return {cell_id for cell_id, _ in offered}
 
     def close_cell(self, cell_id: int) -> None:
         self.waiting_counts.pop(cell_id, None)
         self._offers = {key: value for key, value in self._offers.items() if key[0] != cell_id}
-        for transfer in [transfer for transfer in self._grants if transfer[0] == cell_id]:
-            del self._grants[transfer]
-            self._laggards.add(transfer[1])
+        self._revoke_grants([transfer for transfer in self._grants if transfer[0] == cell_id])
 
     def iterate_grants(self, now: float) -> Iterator[Transfer]:
         """Yield the offers to grant now, most urgent first."""
-        for transfer in [transfer for transfer, grant in self._grants.items() if grant.expires_at <= now]:
-            del self._grants[transfer]
-            self._laggards.add(transfer[1])
+        self._revoke_grants([transfer for transfer, grant in self._grants.items() if grant.expires_at <= now])
         counted = [grant for grant in self._grants.values() if grant.counted_until > now]
         used_bytes = sum(grant.weight for grant in counted)
         while self._queue and used_bytes < _WINDOW_BYTES:
@@ -83,3 +94,8 @@ class GrantWindow:
                 used_bytes += weight
                 yield transfer
         self.next_expiry = min(grant.counted_until for grant in counted) if self._offers else math.inf
+
+    def _revoke_grants(self, transfers: list[Transfer]) -> None:
+        for transfer in transfers:
+            del self._grants[transfer]
+            self._laggards.add(_get_name(transfer))

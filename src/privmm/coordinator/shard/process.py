@@ -20,6 +20,7 @@ from privmm.coordinator.shard.collector import Collector
 from privmm.coordinator.shard.distributor import Distributor
 from privmm.coordinator.shard.failures import describe_failure
 from privmm.coordinator.shard.link_probe import LINK_PROBE_ROUTE, LinkProber
+from privmm.coordinator.shard.memory import HeapTrimmer
 from privmm.coordinator.shard.operands import OperandStore
 from privmm.coordinator.shard.peer_monitor import PeerMonitor
 from privmm.coordinator.shard.scheduler_link import SchedulerLink
@@ -160,6 +161,7 @@ class Shard:
 
     def remove_session(self, session: WorkerSession) -> None:
         self._distributor.remove_session(session)
+        self._collector.state.remove_worker(session.key)
         self._link.send_event(messages.LinkChanged(session.key, False))
         self._is_report_due.set()
 
@@ -191,6 +193,7 @@ class Shard:
                 self._operands.receive_reply(message)
             case messages.SetsDeleted(set_ids):
                 self._segments.forget_sets(set_ids)
+                self._distributor.forget_sets(set_ids)
                 self._verifiers.forget_sets(set_ids)
 
     def _apply_view(self, view: messages.ClusterView) -> None:
@@ -253,7 +256,9 @@ class Shard:
         )
 
     async def _send_heartbeats(self) -> None:
+        heap = HeapTrimmer(self._config.shard_memory_bytes)
         while True:
+            heap.trim_if_needed()
             self._main.missed_heartbeat_count += 1
             # Without its main process, a shard gets no keys. Its silence moves its work to others.
             if self._main.missed_heartbeat_count <= self._link.silence.interval_count:

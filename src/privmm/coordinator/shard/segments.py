@@ -36,6 +36,9 @@ _FAILURE_MEMORY_S = 60.0
 OWN_PROJECTION_FRACTION = 0.7
 """Of the memory for projections. The rest holds those of other shards, which are far cheaper to replace."""
 _SMALL_SOURCE_BYTES = 1 << 20
+_SMALL_SOURCE_BUDGET_BYTES = 32 << 20
+"""Small sources have a budget of their own, so that they wait for no large one."""
+_RESUMED_PRIORITY = 1 << 10
 
 
 @dataclass(frozen=True)
@@ -68,7 +71,8 @@ class Segment:
 class SegmentStore:
     def __init__(self, chunks: ChunkReplicator, operands: OperandStore, memory_bytes: int) -> None:
         self._chunks, self._operands = chunks, operands
-        self.source_budget = MemoryBudget(int(SOURCE_MEMORY_FRACTION * memory_bytes))
+        self._source_budget = MemoryBudget(int(SOURCE_MEMORY_FRACTION * memory_bytes))
+        self._small_source_budget = MemoryBudget(_SMALL_SOURCE_BUDGET_BYTES)
         self._projectors = LruCache[Projector](
             int(OWN_PROJECTION_FRACTION * PROJECTION_MEMORY_FRACTION * memory_bytes)
         )
@@ -102,14 +106,18 @@ class SegmentStore:
             lambda: Projector(sharing, tiles, CheckSecret.from_sharing(sharing)),
         )
 
-    @contextlib.asynccontextmanager
-    async def open_source(self, segment: Segment, size_class: int) -> AsyncIterator[Source]:
+    def get_source_budget(self, segment: Segment) -> MemoryBudget:
         is_small = segment.source_bytes <= _SMALL_SOURCE_BYTES
-        async with (
-            contextlib.nullcontext()
-            if is_small
-            else self.source_budget.reserve(segment.source_bytes, size_class)
-        ):
+        return self._small_source_budget if is_small else self._source_budget
+
+    @contextlib.asynccontextmanager
+    async def open_source(
+        self, segment: Segment, size_class: int, is_resumed: bool = False
+    ) -> AsyncIterator[Source]:
+        """A small source that `is_resumed` serves only workers that lag, and so waits for all others."""
+        budget = self.get_source_budget(segment)
+        priority = _RESUMED_PRIORITY if is_resumed and budget is self._small_source_budget else size_class
+        async with budget.reserve(segment.source_bytes, priority):
             yield await self._read_with_retries(segment)
 
     async def project_segment(self, segment: Segment, secret: CheckSecret | None = None) -> Projection:
