@@ -15,12 +15,12 @@ from privmm.planning import planner
 from privmm.planning.cost_model import LinkRates
 from privmm.testing.profile import Behavior
 from privmm.testing.simulator.cluster import PRIME_COUNT, SimulatedCluster, SimulatedJob
-from privmm.testing.simulator.worker import TIMED_BEHAVIORS, SimulatedProfile
+from privmm.testing.simulator.worker import EVASIVE_BEHAVIORS, TIMED_BEHAVIORS, SimulatedProfile
 
 SLOWDOWN = 3
 LARGE_THREAD_COUNT = 8
 PROCESS_BEHAVIORS = (*typing.get_args(Behavior)[1:], "mix")
-SIMULATED_BEHAVIORS = (*PROCESS_BEHAVIORS, *TIMED_BEHAVIORS)
+SIMULATED_BEHAVIORS = (*PROCESS_BEHAVIORS, *TIMED_BEHAVIORS, *EVASIVE_BEHAVIORS)
 UNTHROTTLED_MACS_PER_SECOND = 2e10
 UNTHROTTLED_BYTES_PER_SECOND = 1e9
 RAW_RATES = LinkRates(2.7e9, 3.8e9, 3.95e9)

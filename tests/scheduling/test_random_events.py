@@ -43,7 +43,10 @@ class Model:
         for key in worker_keys:
             if isinstance(command, commands.Task):
                 earlier = self.tasks[key].get(command.cell_id)
-                assert earlier is None or (earlier.shard is None and command.shard is not None)
+                if earlier == command:  # Only a stalled cell repeats a task.
+                    assert self.now > self.scheduler.window.cells[command.cell_id].progressed_at + 2
+                else:
+                    assert earlier is None or (earlier.shard is None and command.shard is not None)
                 assert command.cell_id not in self.unconfirmed_ids
                 assert self.cells.get(command.cell_id, [None])[0] == command.shard
                 self.tasks[key][command.cell_id] = command
@@ -77,7 +80,7 @@ class Model:
         is_twin = self.points and self.random.random() < 0.2
         self.points[key] = self.random.choice(list(self.points.values())) if is_twin else key
         self.held[key], self.tasks[key] = set(), {}
-        self.scheduler.add_worker(key, self._status, [])
+        self.scheduler.add_worker(key, self._status, [], int(self.points[key]))
         for shard in sorted(self.shards):
             self.scheduler.set_link(shard, key, True)
 
@@ -88,7 +91,7 @@ class Model:
 
     def reconnect_worker(self):
         if key := self._choose(self.points):
-            self.scheduler.add_worker(key, self._status, sorted(self.held[key]))
+            self.scheduler.add_worker(key, self._status, sorted(self.held[key]), int(self.points[key]))
             self.refusals = {item for item in self.refusals if item[0] != key}
 
     def reconnect_link(self):

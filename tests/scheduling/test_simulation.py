@@ -19,7 +19,7 @@ from benchmarks.hostile_fleet.scenarios import (
     simulate_swings,
 )
 from privmm.testing.simulator.cluster import Settings, SimulatedCluster, SimulatedJob
-from privmm.testing.simulator.worker import SimulatedProfile
+from privmm.testing.simulator.worker import EVASIVE_BEHAVIORS, SimulatedProfile
 
 WORKER_COUNT = 60
 SMALL = Settings(collusion_threshold=6, shard_count=6)
@@ -77,6 +77,13 @@ def test_the_hardest_cases_cost_at_most_2x_with_slow_and_fast_coordinators(name,
     settings = limit_coordinators(SMALL, WORKER_COUNT, case, headroom)
     healthy_s = simulate_case(settings, WORKER_COUNT, case, "honest", seed)[0]
     assert simulate_case(settings, WORKER_COUNT, case, behavior, seed)[0] <= 2 * healthy_s
+
+
+@pytest.mark.parametrize("behavior", [*EVASIVE_BEHAVIORS, "withhold"])
+@pytest.mark.parametrize("name", ["link/batch/cached", "trusted/job/cached"])
+def test_evasive_workers_cost_at_most_2x_where_few_workers_hold_a_share(name, behavior):
+    duration_s, cluster = simulate_small_case(name, behavior)
+    assert duration_s <= 2 * get_healthy_time(name) and not cluster.excluded_keys
 
 
 @pytest.mark.parametrize("name", ["full/100/cold", "full/10/cold"])

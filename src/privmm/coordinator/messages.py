@@ -217,8 +217,6 @@ class FleetReport(Message, frozen=True):
     shard_memory_bytes: int
     is_settled: bool
     """Whether the shards and workers have had the time to reach this scheduler."""
-    unresponsive_count: int = 0
-    """The usable workers that have stalled a plan, and have not answered since."""
 
 
 class SchedulerIsolated(Message, frozen=True):

@@ -21,6 +21,8 @@ class WorkerReport(msgspec.Struct):
     """Whether it reaches every live shard, and takes tasks."""
     certificate_expires_at: float = 0.0
     serial: str = ""
+    is_responsive: bool = True
+    """False if it has stalled a plan, and has not answered since."""
 
 
 class Telemetry(msgspec.Struct):

@@ -63,6 +63,10 @@ _STREAM_TRANSPOSITION_PENALTY = 2.0  # A transposed product has no row order, so
 _CODE_CHANGE_PENALTY = 2.5  # A second code in a batch shares the other jobs' matrices twice.
 
 
+class PlanLimitError(PrivmmError):
+    """No plan fits the memory of the workers and shards."""
+
+
 class Factor(NamedTuple):
     width: int
     """The rows of A, or the columns of B."""
@@ -147,14 +151,14 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
         if is_within_limits(candidate.stripe_count, candidate.group_count, candidate.part_count)
     ]
     if not candidates:
-        raise _build_limit_error(fleet)
+        raise build_limit_error(fleet)
     best, estimate = min(
         zip(candidates, estimate_workloads([item.workload for item in candidates], fleet), strict=True),
         key=lambda pair: compute_cost(pair[1], fleet, problem.job_count) * _get_penalty(pair[0], problem),
     )
     layout, code = _build_layout(best, problem), best.workload.code
     if not is_within_limits(layout.a.range_count, layout.b.range_count, layout.a.part_count):
-        raise _build_limit_error(fleet)  # Subdividing `problem.previous` added ranges.
+        raise build_limit_error(fleet)  # Subdividing `problem.previous` added ranges.
     a, b = problem.get_factors(best.transposed)
     limit = {"compute": "worker CPU", "link": "worker links", "trusted": "the coordinators"}[estimate.limit]
     reason = (
@@ -187,8 +191,8 @@ def is_within_limits(a_range_count: int, b_range_count: int, part_count: int) ->
     )
 
 
-def _build_limit_error(fleet: FleetSummary) -> PrivmmError:
-    return PrivmmError(
+def build_limit_error(fleet: FleetSummary) -> PlanLimitError:
+    return PlanLimitError(
         f"no plan stays within {MAX_CELL_COUNT} stripes, {MAX_BLOCK_COUNT} result blocks and "
         f"{MAX_SHARING_COUNT} sharings, with workers that report {fleet.worker_memory_bytes} bytes of memory "
         f"and shard_memory_bytes {fleet.shard_memory_bytes}: raise the smaller, or split the matrices"

@@ -65,8 +65,7 @@ class Deadlines:
         already: the cause is then on the trusted side.
         """
         cell.set_timing(worker, Timing.OVERDUE)
-        may_blame = len(self._fleet.overdue) < tuning.MAX_OVERDUE_FRACTION * len(self._fleet.workers)
-        if may_blame and not cell.job.is_express and _get_median_latency(cell) > 0:
+        if self._fleet.may_blame_worker() and not cell.job.is_express and _get_median_latency(cell) > 0:
             self._queues.set_overdue(worker, True)
 
 

@@ -1,6 +1,7 @@
 """The scheduler's record of workers and shards."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -9,6 +10,7 @@ from privmm.planning.cost_model import FleetSummary
 from privmm.planning.memory import CELL_MEMORY_FRACTION
 from privmm.protocol.specs import WorkerStatus
 from privmm.scheduling import tuning
+from privmm.scheduling.history import WorkerHistory
 from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
 
 
@@ -61,6 +63,8 @@ def measure_pace(statuses: Sequence[WorkerStatus]) -> Pace:
     speeds = [item.macs_per_second / item.thread_count for item in statuses if item.macs_per_second >= 1]
     link_speeds = [item.link_bytes_per_second for item in statuses if item.link_bytes_per_second >= 1]
     cache_sizes = [float(max(item.memory_bytes, item.disk_bytes)) for item in statuses]
+    min_cache_bytes = tuning.MIN_CACHE_FRACTION * get_quantile(cache_sizes, 0.5, 0)
+    cache_sizes = [size_bytes for size_bytes in cache_sizes if size_bytes >= min_cache_bytes]
     thread_counts = [float(item.thread_count) for item in statuses]
     quantiles = tuple(int(get_quantile(thread_counts, fraction, 1)) for fraction in tuning.THREAD_QUANTILES)
     return Pace(
@@ -104,17 +108,24 @@ class Fleet:
         """The workers that have had a late task since their last piece."""
         self.unresponsive = NO_WORKERS
         """The workers that have stalled a plan since their last piece. New plans do not count on them."""
+        self.sharing_points = NO_WORKERS
+        """The workers whose point another worker has too."""
         self.pace = measure_pace([])
         self.shard_bytes_per_second = tuning.SHARD_BYTES_PER_SECOND
         """What a shard's core or its part of a coordinator's link carries, whichever is less."""
         self.max_malicious_count = 0
         self._workers_by_index: dict[int, FleetWorker] = {}
+        self._histories = defaultdict[str, WorkerHistory](WorkerHistory)
+        """By name."""
         self._fitting_workers: dict[int, WorkerSet] = {}
         """Caches `find_fitting_workers`."""
 
-    def add_worker(self, key: str, status: WorkerStatus) -> FleetWorker:
+    def add_worker(self, key: str, status: WorkerStatus, point: int | None) -> FleetWorker:
+        """`key` is the worker's name, a slash, and the ID of its process."""
         index = next(index for index in range(len(self.workers) + 1) if index not in self._workers_by_index)
-        worker = self.workers[key] = self._workers_by_index[index] = FleetWorker(key, index, status)
+        worker = FleetWorker(key, index, status, point, self._histories[key.partition("/")[0]])
+        self.workers[key] = self._workers_by_index[index] = worker
+        self._group_point(worker.point)
         for shard in self.shards.values():
             shard.workers = shard.workers.with_membership(worker, key in shard.worker_keys)
         return worker
@@ -124,7 +135,10 @@ class Fleet:
         self.usable -= worker.as_set
         self.overdue -= worker.as_set
         self.late -= worker.as_set
+        worker.history.was_unresponsive |= worker in self.unresponsive
         self.unresponsive -= worker.as_set
+        self.sharing_points -= worker.as_set
+        self._group_point(worker.point)
         for shard in self.shards.values():
             shard.workers -= worker.as_set
 
@@ -158,6 +172,22 @@ class Fleet:
             )
         return self._fitting_workers[size_bytes] & self.usable
 
+    def count_points(self, workers: WorkerSet) -> int:
+        """Return how many pieces `workers` can give one cell."""
+        if not (sharing := workers & self.sharing_points):
+            return len(workers)
+        return len(workers - sharing) + len({worker.point for worker in self.iterate_workers(sharing)})
+
+    def expand_points(self, workers: WorkerSet) -> WorkerSet:
+        """Return `workers`, and the others at their points."""
+        for worker in self.iterate_workers(workers & self.sharing_points) if self.sharing_points else ():
+            workers |= worker.same_point
+        return workers
+
+    def may_blame_worker(self) -> bool:
+        """If much of the fleet is overdue already, the cause is on the trusted side."""
+        return len(self.overdue) < tuning.MAX_OVERDUE_FRACTION * len(self.workers)
+
     def find_workers(self, keys: Iterable[str]) -> WorkerSet:
         return WorkerSet.from_workers(filter(None, map(self.workers.get, keys)))
 
@@ -167,3 +197,9 @@ class Fleet:
 
     def list_keys(self, workers: WorkerSet) -> list[str]:
         return [worker.key for worker in self.iterate_workers(workers)]
+
+    def _group_point(self, point: object) -> None:
+        group = WorkerSet.from_workers(worker for worker in self.workers.values() if worker.point == point)
+        for worker in self.iterate_workers(group):
+            worker.same_point = group
+        self.sharing_points = self.sharing_points | group if len(group) > 1 else self.sharing_points - group

@@ -16,6 +16,11 @@ class MessageBudget:
         """A negative `cost_s` is a refund."""
         self._credit_s = max(self._credit_s - cost_s, -_MAX_PAUSE_S * _CPU_FRACTION)
 
+    def add_past_cost(self, cost_s: float, since: float, now: float) -> None:
+        """Charge what the time from `since` to `now` has not repaid of `cost_s`."""
+        self.update_credit(now)
+        self.add_cost(max(0.0, cost_s - (now - since) * _CPU_FRACTION))
+
     def update_credit(self, now: float) -> float:
         """Return the seconds until the debt is repaid, or 0 without debt."""
         self._credit_s = min(self._credit_s + (now - self._updated_at) * _CPU_FRACTION, _MAX_CREDIT_S)

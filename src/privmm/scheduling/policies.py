@@ -63,7 +63,7 @@ class HolderGroupPolicy(Policy):
         if not demands:
             self._members = NO_WORKERS
         for job, shares in demands:
-            if len(self._members & fleet.usable) < job.recovery_threshold:
+            if fleet.count_points(self._members & fleet.usable) < job.recovery_threshold:
                 first, last = shares[0].holders.held_or_pending, shares[-1].holders.held_or_pending
                 workers = fleet.find_fitting_workers(2 * shares[-1].spec.resident_bytes) - fleet.overdue
                 count = math.ceil(HOLDER_MARGIN * job.recovery_threshold)
@@ -78,7 +78,7 @@ class HolderGroupPolicy(Policy):
         fleet, members = self._fleet, lacking & self._members
         count -= len(members - fleet.late)
         if may_wait:
-            honest_count = len(self._members & fleet.usable) - fleet.max_malicious_count
+            honest_count = fleet.count_points(self._members & fleet.usable) - fleet.max_malicious_count
             count = min(count, cell.recovery_threshold - honest_count)
         newcomers = super().choose_extra_holders(cell, lacking - members, max(0, count), may_wait)
         self._members |= newcomers

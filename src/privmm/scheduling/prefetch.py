@@ -128,7 +128,8 @@ class Prefetcher:
         if not lacking & self._shares.free_links:
             return
         # A late worker is often raced before it is overdue, so no cell may depend on one.
-        if (count := cell.spare_count - len(holders - fleet.late)) > 0:
+        timely = holders - fleet.late - fleet.expand_points(cell.assigned)
+        if (count := cell.spare_count - fleet.count_points(timely)) > 0:
             policy = self._policies[cell.job.spec.limit]
             recipients = policy.choose_extra_holders(cell, lacking, count, self._may_wait(cell, now))
             self._satisfied -= recipients

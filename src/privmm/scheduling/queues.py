@@ -135,6 +135,15 @@ class TaskQueues:
             cell.assigned -= worker.as_set
             self._outbox.send_to_workers([worker.key], Cancel(cell.task.cell_id))
 
+    def record_interruption(self, worker: FleetWorker) -> None:
+        """The worker has given up work. No cell waits for one that does so repeatedly."""
+        worker.history.interruption_count += 1
+        self.restore_penalty(worker)
+
+    def restore_penalty(self, worker: FleetWorker) -> None:
+        if worker.history.is_unreliable and self._fleet.may_blame_worker():
+            self.set_overdue(worker, True)
+
     def cancel_tasks(self, cell: Cell) -> None:
         workers = list(cell.assignments)
         self._outbox.send_to_workers([worker.key for worker in workers], Cancel(cell.task.cell_id))
@@ -163,7 +172,8 @@ class TaskQueues:
         )
         expected_s = sum(stages_s) + tuning.MESSAGE_LATENCY_S
         shard_s = (piece_bytes + share_bytes) * cell.recovery_threshold / self._fleet.shard_bytes_per_second
-        return Assignment(now, expected_s, expected_s, shard_s, max(stages_s), timing)
+        count = worker.history.interruption_count
+        return Assignment(now, expected_s, expected_s, shard_s, max(stages_s), timing, count)
 
     def _update_sets(self, worker: FleetWorker) -> None:
         queue = self._queues[worker]

@@ -13,7 +13,7 @@ from privmm.scheduling.fleet import Fleet
 from privmm.scheduling.policies import Policies
 from privmm.scheduling.queues import TaskQueues
 from privmm.scheduling.shares import ShareTracker
-from privmm.scheduling.state import Cell, Job, SharingSet
+from privmm.scheduling.state import Cell, Job, SharingSet, Timing
 from privmm.scheduling.window import Window
 from privmm.scheduling.worker_set import NO_WORKERS, WorkerSet
 
@@ -37,21 +37,34 @@ class PlanReviewer:
         if cell.missing_count <= 0:
             return
         fleet, run, threshold = self._fleet, cell.job.spec.run, cell.recovery_threshold
-        workers = cell.find_eligible_workers(fleet) | cell.delivered
-        if len(workers) < threshold:
+        workers = cell.find_eligible_workers(fleet)
+        if not self._can_complete(cell, workers):
+            usable_count = fleet.count_points(fleet.usable)
             # Workers that have left may return. Those that are present but ineligible stay so.
-            if len(fleet.usable) >= threshold or now > cell.progressed_at + tuning.STALL_TIMEOUT_S:
-                self._outbox.report_stall(run, len(fleet.usable))
+            if usable_count >= threshold or now > cell.progressed_at + tuning.STALL_TIMEOUT_S:
+                self._outbox.report_stall(run, usable_count)
         elif cell.progressed_at < (silent_since := now - self._get_timeout(cell)):
-            is_first_served = cell is self._window.collecting[0] and bool(cell.latencies_s)
+            is_first = cell is self._window.collecting[0]
+            is_first_served = is_first and bool(cell.latencies_s)
+            is_silent = self._is_fleet_silent(cell, silent_since)
+            is_long = now - cell.progressed_at >= tuning.TRANSFER_TIMEOUT_S
+            # On a busy fleet the pieces are on their way, and a repeated task would be computed twice.
+            if (is_silent and cell.latencies_s) or (is_long and (is_silent or is_first)):
+                self._resend_tasks(cell, is_long, now)
             hung = self._find_hung_workers(silent_since) if is_first_served else NO_WORKERS
-            if len(workers - hung) < threshold:
+            refused, failed = self._find_refused_workers(cell.job), self._find_failed_workers(cell)
+            if not self._can_complete(cell, workers - hung):
                 self._mark_unresponsive(hung)
-                self._outbox.report_stall(run, len(fleet.usable - fleet.unresponsive))
-            elif self._is_fleet_silent(cell, silent_since):
+                self._outbox.report_stall(run, fleet.count_points(fleet.usable - fleet.unresponsive))
+            elif is_silent:
+                untried = refused  # A new plan may use the workers that this one cannot.
                 if cell.latencies_s:  # Otherwise the cause may be on the trusted side.
-                    self._mark_unresponsive(WorkerSet.from_workers(cell.assignments))
-                self._outbox.report_stall(run, len(cell.latencies_s))
+                    self._mark_unresponsive(WorkerSet.from_workers(cell.assignments) | failed)
+                    untried = fleet.usable - workers
+                untried_count = fleet.count_points(untried - fleet.unresponsive - cell.delivered)
+                self._outbox.report_stall(run, len(cell.latencies_s) + untried_count)
+            elif refused and cell.latencies_s and not self._can_complete(cell, workers - failed):
+                self._outbox.report_stall(run, fleet.count_points(fleet.usable - fleet.unresponsive - failed))
 
     def review_jobs(self, now: float) -> None:
         """Report the jobs whose plans no longer suit the fleet, without waiting for each to stall."""
@@ -59,7 +72,7 @@ class PlanReviewer:
             return
         self._review_at = now + tuning.MAX_CHECK_INTERVAL_S
         fleet, jobs = self._fleet, self._window.jobs.values()
-        responsive_count = len(fleet.usable - fleet.unresponsive)
+        responsive_count = fleet.count_points(fleet.usable - fleet.unresponsive)
         outdated = [job for job in jobs if fleet.unresponsive and job.recovery_threshold > responsive_count]
         max_refused_count = tuning.MAX_REFUSED_FRACTION * len(fleet.usable)
         # Where the coordinators are the limit, more workers would gain nothing.
@@ -75,6 +88,31 @@ class PlanReviewer:
             outdated += exclusive
         for job in outdated:
             self._outbox.report_stall(job.spec.run, responsive_count)
+
+    def _can_complete(self, cell: Cell, workers: WorkerSet) -> bool:
+        point_count = self._fleet.count_points(workers - cell.delivered)
+        return len(cell.latencies_s) + point_count >= cell.recovery_threshold
+
+    def _find_failed_workers(self, cell: Cell) -> WorkerSet:
+        """Return the workers that have given up a task of `cell`, or whose task of it is overdue."""
+        overdue = [worker for worker, task in cell.assignments.items() if task.timing is Timing.OVERDUE]
+        workers = self._fleet.workers.values() if cell.interrupted else ()
+        interrupted = [worker for worker in workers if worker.history in cell.interrupted]
+        return WorkerSet.from_workers(overdue + interrupted) - cell.delivered
+
+    def _resend_tasks(self, cell: Cell, includes_shares: bool, now: float) -> None:
+        """Repeat a stalled cell's overdue tasks each time that the stall has doubled in length.
+
+        With exactly R workers, nobody can replace one that lost a message. A worker that is still computing
+        ignores the repetition.
+        """
+        if now - cell.progressed_at < 2 * (cell.resent_at - cell.progressed_at):
+            return
+        cell.resent_at = now
+        workers = self._find_failed_workers(cell) & WorkerSet.from_workers(cell.assignments)
+        self._outbox.send_to_workers(self._fleet.list_keys(workers), cell.task)
+        for share in (cell.a, cell.b) if includes_shares else ():
+            self._shares.resend_share(share, workers)
 
     def _find_refused_workers(self, job: Job) -> WorkerSet:
         a, b = (self._shares.find_set(set_id) for set_id in (job.spec.run.a_set_id, job.spec.run.b_set_id))

@@ -120,12 +120,26 @@ class Scheduler:
 
     # Workers.
 
-    def add_worker(self, key: str, status: WorkerStatus, sharing_ids: Iterable[str]) -> None:
+    def add_worker(
+        self, key: str, status: WorkerStatus, sharing_ids: Iterable[str], point: int | None = None
+    ) -> None:
+        """Without a `point`, the worker shares its point with no other."""
         self.remove_worker(key)
-        worker = self.fleet.add_worker(key, status)
+        worker = self.fleet.add_worker(key, status, point)
         self._shares.add_worker(worker, sharing_ids)
         self._queues.add_worker(worker)
+        self._queues.restore_penalty(worker)
+        if worker.history.is_unreliable and worker.history.was_unresponsive:
+            self.fleet.unresponsive |= worker.as_set
+        for cell in self.window.collecting:
+            if worker.point in cell.delivered_points:
+                cell.assigned |= worker.as_set
+                cell.delivered |= worker.as_set
         self._update_at = 0.0
+
+    def count_sharings(self) -> int:
+        """Return how many sharings `add_worker` and `remove_worker` visit, at most."""
+        return self._shares.count_sharings()
 
     def remove_worker(self, key: str) -> None:
         if worker := self.fleet.workers.get(key):
@@ -155,8 +169,13 @@ class Scheduler:
     def drop_share(self, key: str, sharing_id: str, now: float) -> None:
         if worker := self.fleet.workers.get(key):
             share = self._shares.find_share(sharing_id)
+            if share and worker in share.holders.dropped:  # It has lost this share before.
+                for cell in self.window.collecting:
+                    if share in (cell.a, cell.b) and worker in cell.assignments:
+                        cell.interrupted.add(worker.history)
             is_in_use = share is not None and self._revoke_tasks(share, worker.as_set)
-            self._shares.drop_share(worker, sharing_id, is_in_use, now)
+            self._shares.drop_share(worker, sharing_id, is_in_use)
+            self._shares.resume_workers(now)  # A pause counts from the loss.
 
     def hold_piece(self, key: str, cell_id: int) -> None:
         """The worker has finished a piece, and keeps it until a shard takes it."""
@@ -166,8 +185,12 @@ class Scheduler:
 
     def release_task(self, key: str, cell_id: int) -> None:
         """The worker lost its connection to the cell's shard."""
-        if (worker := self.fleet.workers.get(key)) and (cell := self.window.cells.get(cell_id)):
+        worker, cell = self.fleet.workers.get(key), self.window.cells.get(cell_id)
+        if worker and cell and (assignment := cell.assignments.get(worker)):
+            cell.interrupted.add(worker.history)
             self._queues.revoke_task(cell, worker)
+            if assignment.interruption_count == worker.history.interruption_count:
+                self._queues.record_interruption(worker)
 
     # Shards.
 
@@ -229,12 +252,16 @@ class Scheduler:
         counters.received_bytes += (len(accepted_keys) + len(duplicate_keys)) * get_piece_size(
             cell.task.a, cell.task.b
         )
-        for keys, is_used in (accepted_keys, True), (duplicate_keys, False):
-            for worker in map(self.fleet.workers.get, keys):
-                latency_s = self._finish_task(cell, worker, is_used, now) if worker else 0.0
-                if is_used:
-                    self._count_piece(cell, latency_s, now)
-        if len(cell.latencies_s) >= cell.recovery_threshold:
+        for worker in map(self.fleet.workers.get, accepted_keys):
+            self._count_piece(cell, self._finish_task(cell, worker, now) if worker else 0.0, now)
+        is_complete = len(cell.latencies_s) >= cell.recovery_threshold
+        for worker in filter(None, map(self.fleet.workers.get, duplicate_keys)):
+            # A shard tests a piece beyond the Rth. One at a point that it has is untested, and earns nothing.
+            if is_complete and worker not in cell.delivered:
+                self._finish_task(cell, worker, now)
+            elif worker in cell.assignments:
+                self._queues.end_task(cell, worker)
+        if is_complete:
             self._end_cell(cell)
 
     def close_cell(self, cell_id: int) -> None:
@@ -261,9 +288,9 @@ class Scheduler:
         self._update_at = math.inf
         self.window.may_open |= (usable, shards) != (self.fleet.usable, self.fleet.live_shards)
 
-    def _finish_task(self, cell: Cell, worker: FleetWorker, is_used: bool, now: float) -> float:
-        """Record a piece, and return its latency. `is_used` is False if the cell has one from that point."""
-        latency_s = tuning.MESSAGE_LATENCY_S
+    def _finish_task(self, cell: Cell, worker: FleetWorker, now: float) -> float:
+        """Record a verified piece, and return its latency."""
+        latency_s, sharing_points = tuning.MESSAGE_LATENCY_S, self.fleet.sharing_points
         if worker in cell.assignments:
             assignment = self._queues.end_task(cell, worker)
             latency_s = now - assignment.assigned_at
@@ -274,11 +301,16 @@ class Scheduler:
         worker.delivered_at = now
         self.fleet.late -= worker.as_set
         self.fleet.unresponsive -= worker.as_set
-        cell.assigned |= worker.as_set
-        if is_used:
-            cell.delivered |= worker.as_set
+        for other in self.fleet.iterate_workers(worker.same_point) if worker in sharing_points else ():
+            self._queues.revoke_task(cell, other)
+        cell.assigned |= worker.same_point
+        cell.delivered |= worker.same_point
+        cell.delivered_points.add(worker.point)
+        if worker.history.is_unreliable:  # It gets shares ahead of need again.
+            self._shares.reset_worker_drops(worker)
+            self._prefetcher.reset_lookahead(is_forced=False)
+        worker.history.record_verified_piece()
         downlink = self._shares.downlinks[worker]
-        downlink.record_verified_piece()
         for share in cell.a, cell.b:
             if share in downlink.fetches:  # The piece has overtaken the worker's report of the share.
                 self._shares.finish_fetch(worker, share)
@@ -303,10 +335,18 @@ class Scheduler:
         self.window.close_block(block, is_lost)
 
     def _reset_worker(self, worker: FleetWorker) -> None:
-        """Tiles and pieces in transit are lost with a connection."""
-        for cell in self.window.collecting:
+        """Tiles and pieces in transit are lost with a connection, and the worker's cache may be too."""
+        cells = [cell for cell in self.window.collecting if worker in cell.assignments]
+        for cell in cells:
+            cell.interrupted.add(worker.history)
             self._queues.revoke_task(cell, worker)
         self._shares.cancel_fetches(worker)
+        downlink = self._shares.downlinks[worker]
+        if cells or downlink.has_orders:
+            self._queues.record_interruption(worker)
+        if downlink.has_orders:
+            downlink.has_orders = False
+            self._shares.record_loss(worker)
         self.window.may_open = True
 
     def _revoke_tasks(self, share: Share, workers: WorkerSet) -> bool:

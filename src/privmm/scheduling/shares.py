@@ -13,6 +13,7 @@ from privmm.protocol.counters import Counters
 from privmm.protocol.specs import ShareSpec
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet, FleetShard
+from privmm.scheduling.history import WorkerHistory
 from privmm.scheduling.segments import SegmentDispatcher
 from privmm.scheduling.state import Holders, Job, Share, SharingSet
 from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
@@ -27,12 +28,8 @@ class Downlink:
     """The run that each share in transit is counted to."""
     size_bytes: int = 0
     segment_count: int = 0
-    loss_count: int = 0
-    """Shares lost while in use. It is negative while the worker has credit."""
-
-    def record_verified_piece(self) -> None:
-        """Halve the count of losses, or earn the credit for one."""
-        self.loss_count = max(-tuning.MAX_LOSS_CREDIT, min(self.loss_count // 2, self.loss_count - 1))
+    has_orders: bool = False
+    """Whether a share was ordered since the worker last lost a connection."""
 
 
 class ShareTracker:
@@ -41,7 +38,8 @@ class ShareTracker:
         self._sets = defaultdict[str, SharingSet](SharingSet)
         self._shares: dict[str, Share] = {}
         self.dispatcher = SegmentDispatcher(fleet, outbox)
-        self._paused_until: dict[FleetWorker, float] = {}
+        self._new_pauses: dict[WorkerHistory, float] = {}
+        """The duration of each pause that the next `resume_workers` starts."""
         self.downlinks: dict[FleetWorker, Downlink] = {}
         self.in_transit: set[Share] = set()
         self.transit_bytes = 0
@@ -81,11 +79,18 @@ class ShareTracker:
             holders = self._get_holders(sharing_id)
             holders.held |= worker.as_set
             holders.held_or_pending |= worker.as_set
+        if worker.history.paused_until or worker.history in self._new_pauses:
+            self.paused |= worker.as_set
+        if worker.history.is_unreliable:  # It may have discarded any share that it does not list.
+            for share in self._shares.values():
+                share.holders.dropped |= worker.as_set - share.holders.held
+
+    def count_sharings(self) -> int:
+        return sum(len(sharing_set.holders) for sharing_set in self._sets.values())
 
     def remove_worker(self, worker: FleetWorker) -> None:
         self.cancel_fetches(worker)
         del self.downlinks[worker]
-        self._paused_until.pop(worker, None)
         self.free_links -= worker.as_set
         self.open_links -= worker.as_set
         self.paused -= worker.as_set
@@ -116,6 +121,10 @@ class ShareTracker:
         for holders in self.find_set(set_id).holders.values():
             holders.dropped = NO_WORKERS
 
+    def reset_worker_drops(self, worker: FleetWorker) -> None:
+        for share in self._shares.values():
+            share.holders.dropped -= worker.as_set
+
     def move_segments(self, lost_shard: FleetShard) -> None:
         for share in self._shares.values():
             if not self._fleet.live_shards:
@@ -133,7 +142,13 @@ class ShareTracker:
             self.in_transit.add(share)
             for worker in self._fleet.iterate_workers(workers):
                 self.downlinks[worker].fetches[share] = job.spec.run.run_id
+                self.downlinks[worker].has_orders = True
                 self._update_downlink(worker, share, 1)
+
+    def resend_share(self, share: Share, workers: WorkerSet) -> None:
+        """Repeat the order for those of `workers` that await `share`. They keep the tiles that they have."""
+        if workers := workers & share.holders.pending:
+            self.dispatcher.add_recipients(share, workers, is_first=False)
 
     def finish_fetch(self, worker: FleetWorker, share: Share) -> None:
         if share in self.downlinks[worker].fetches:
@@ -151,7 +166,7 @@ class ShareTracker:
         for share in list(self.downlinks[worker].fetches):
             self.cancel_share(share, worker.as_set)
 
-    def drop_share(self, worker: FleetWorker, sharing_id: str, is_in_use: bool, now: float) -> None:
+    def drop_share(self, worker: FleetWorker, sharing_id: str, is_in_use: bool) -> None:
         """Record a cache miss. A worker that loses shares in use, and delivers no piece, gets ever fewer."""
         holders = self.find_set(get_set_id(sharing_id)).holders.get(sharing_id)
         if holders is None or worker not in holders.held_or_pending:
@@ -162,19 +177,26 @@ class ShareTracker:
         holders.held_or_pending -= worker.as_set
         holders.dropped |= worker.as_set
         if is_in_use:
-            downlink = self.downlinks[worker]
-            downlink.loss_count += 1
-            if downlink.loss_count > tuning.FREE_LOSS_COUNT:
-                exponent = min(downlink.loss_count, tuning.MAX_PAUSE_EXPONENT)
-                self._paused_until[worker] = now + tuning.ORDER_LATENCY_S * 2**exponent
-                self.paused |= worker.as_set
+            self.record_loss(worker)
+
+    def record_loss(self, worker: FleetWorker) -> None:
+        history = worker.history
+        history.loss_count += 1
+        if history.loss_count > tuning.FREE_LOSS_COUNT:
+            exponent = min(history.loss_count, tuning.MAX_PAUSE_EXPONENT)
+            self._new_pauses[history] = tuning.ORDER_LATENCY_S * 2**exponent
+            self.paused |= worker.as_set
 
     def resume_workers(self, now: float) -> float:
         """End the pauses that have passed, and return the end of the next."""
-        if self.paused:
-            self._paused_until = {worker: at for worker, at in self._paused_until.items() if at > now}
-            self.paused = WorkerSet.from_workers(self._paused_until)
-        return min(self._paused_until.values(), default=math.inf)
+        while self._new_pauses:
+            history, duration_s = self._new_pauses.popitem()
+            history.paused_until = now + duration_s
+        if not self.paused:
+            return math.inf
+        workers = [w for w in self._fleet.iterate_workers(self.paused) if w.history.paused_until > now]
+        self.paused = WorkerSet.from_workers(workers)
+        return min((worker.history.paused_until for worker in workers), default=math.inf)
 
     def _get_holders(self, sharing_id: str) -> Holders:
         sharing_set = self._sets[get_set_id(sharing_id)]

@@ -9,6 +9,7 @@ from privmm.protocol.commands import Task
 from privmm.protocol.specs import JobSpec, Run, SegmentSpec, ShareSpec, get_piece_size
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet, FleetShard
+from privmm.scheduling.history import WorkerHistory
 from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
 
 Priority = tuple[int, tuple[int, ...], int, int]
@@ -135,6 +136,8 @@ class Assignment:
     service_s: float
     """The longest of its download, its arithmetic and its upload, which overlap with those of other tasks."""
     timing: Timing
+    interruption_count: int
+    """Of the worker when it got the task. Tasks that it gives up together are one interruption."""
     needs_shares: bool = False
     """Whether the worker lacked one of the cell's shares when it got the task."""
     is_held: bool = False
@@ -168,13 +171,19 @@ class Cell:
     is_backlogged: bool = False
     """Whether pieces wait for the shard, so that no delay is a worker's."""
     assigned: WorkerSet = NO_WORKERS
-    """The workers that have, or have delivered, a task."""
+    """The workers that have a task, or have delivered one, and those in `delivered`."""
     delivered: WorkerSet = NO_WORKERS
+    """The workers at `delivered_points`."""
+    delivered_points: set[object] = field(default_factory=set)
+    interrupted: set[WorkerHistory] = field(default_factory=set)
+    """The workers that have given up a task of it. They may try again, but it does not wait for them."""
     assignments: dict[FleetWorker, Assignment] = field(default_factory=dict)
     latencies_s: list[float] = field(default_factory=list)
     """Of the accepted pieces, in ascending order."""
     progressed_at: float = 0.0
     check_at: float = 0.0
+    resent_at: float = 0.0
+    """When it last had stalled for so long that its tasks were sent again."""
 
     @property
     def priority(self) -> Priority:
@@ -207,6 +216,9 @@ class Cell:
         """Return the usable workers that have the memory for its shares, and may hold them."""
         refused = self.a.holders.sharing_set.refused | self.b.holders.sharing_set.refused
         return fleet.find_fitting_workers(self.operand_bytes) - refused
+
+    def distrusts_worker(self, worker: FleetWorker) -> bool:
+        return worker.history in self.interrupted or worker.history.is_unreliable
 
     def count_task(self, timing: Timing, count: int) -> None:
         if timing is not Timing.OVERDUE:

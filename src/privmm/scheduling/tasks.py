@@ -9,7 +9,7 @@ from privmm.scheduling.policies import Policies
 from privmm.scheduling.queues import TaskQueues
 from privmm.scheduling.shares import ShareTracker
 from privmm.scheduling.state import Cell, Timing
-from privmm.scheduling.worker_set import WorkerSet
+from privmm.scheduling.worker_set import FleetWorker, WorkerSet
 
 
 class TaskAssigner:
@@ -86,11 +86,14 @@ class TaskAssigner:
             holders &= share.holders.held
             recipients &= share.holders.held_or_pending
         # A holder that is busy now will still be done sooner.
-        busy_count = len(holders - fleet.overdue - fleet.late - cell.assigned)
+        busy_count = fleet.count_points(
+            holders - fleet.overdue - fleet.late - fleet.expand_points(cell.assigned)
+        )
         self._add_tasks(cell, cell.missing_count - busy_count, now, idle & recipients)
         # A task orders its own shares, even on a full link. A small job must not wait for a large one's.
         is_urgent = cell.task.size_class < cells[-1].task.size_class
-        lacks_recipients = len(recipients - fleet.overdue | cell.delivered) < cell.recovery_threshold
+        point_count = fleet.count_points(recipients - fleet.overdue | cell.delivered)
+        lacks_recipients = point_count < cell.recovery_threshold
         if lacks_recipients and (is_stalled or is_urgent):
             self._add_tasks(cell, cell.missing_count, now, idle)
 
@@ -105,7 +108,9 @@ class TaskAssigner:
             for worker in fleet.iterate_workers((workers & eligible) - cell.assigned, self._next_index):
                 if count <= 0:
                     break
-                if cell.job.is_express or worker not in fleet.overdue:
+                if worker in fleet.sharing_points and _is_point_assigned(cell, worker):
+                    continue
+                if (cell.job.is_express or worker not in fleet.overdue) and not cell.distrusts_worker(worker):
                     self._queues.add_task(cell, worker, Timing.TIMELY, now)
                     count -= 1
                 else:
@@ -114,3 +119,11 @@ class TaskAssigner:
                 keys.append(worker.key)
         if keys:
             self._outbox.send_to_workers(keys, cell.task)
+
+
+def _is_point_assigned(cell: Cell, worker: FleetWorker) -> bool:
+    """Whether another worker at the point of `worker` has a timely task of `cell`."""
+    return any(
+        other.point == worker.point and assignment.timing is Timing.TIMELY
+        for other, assignment in cell.assignments.items()
+    )

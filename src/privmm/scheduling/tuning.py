@@ -14,6 +14,8 @@ FULL_SPEED_QUANTILE = 0.7
 CAPACITY_QUANTILE = 0.2
 """The reported memory and disk that shares are sized for: nearly all have them, whatever the malicious
 claim."""
+MIN_CACHE_FRACTION = 1 / 64
+"""Of the median cache. A smaller report does not shorten the lookahead of the other workers."""
 THREAD_QUANTILES = (0.11, *(tenth / 10 + 0.05 for tenth in range(1, 9)), 0.89)
 """One for each tenth of the fleet. The outer two are just beyond the reach of the malicious workers."""
 DEFAULT_MACS_PER_SECOND = 5e10
@@ -71,6 +73,9 @@ MIN_SAMPLE_FRACTION = 0.4
 """Of R: the pieces among which the malicious workers are a minority, so that the median is honest."""
 MAX_OVERDUE_FRACTION = 0.25
 """Of the fleet. If more workers seem overdue, the likely cause is a slow shard."""
+FREE_INTERRUPTION_COUNT = 1
+"""A worker may give up its work this often between two verified pieces, as in a restart. It is then
+overdue."""
 MIN_CHECK_INTERVAL_FRACTION = 1 / 8
 """Of a task's expected time: the precision of its deadlines. One check then covers many tasks."""
 MAX_CHECK_INTERVAL_S = 0.5

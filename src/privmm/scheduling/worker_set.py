@@ -4,18 +4,25 @@ import itertools
 from collections.abc import Iterable, Iterator
 
 from privmm.protocol.specs import WorkerStatus
+from privmm.scheduling.history import WorkerHistory
 
 
 class FleetWorker:
-    def __init__(self, key: str, index: int, status: WorkerStatus) -> None:
+    def __init__(
+        self, key: str, index: int, status: WorkerStatus, point: int | None, history: WorkerHistory
+    ) -> None:
         self.key = key
         """Names one process of one identity."""
         self.index = index
         """Its position in every WorkerSet. A later worker reuses it, so a leaver must leave every set."""
-        self.status = status
+        self.status, self.history = status, history
+        self.point: object = history if point is None else point
+        """A cell accepts one piece from each point."""
         self.delivered_at = 0.0
         """When its last piece was verified."""
         self.as_set = WorkerSet(1 << index)
+        self.same_point = self.as_set
+        """The workers at its point, itself included."""
 
 
 class WorkerSet:

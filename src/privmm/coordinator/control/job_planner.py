@@ -1,6 +1,6 @@
 """Turns a queued job and the state of the fleet into a Plan and its sharing sets."""
 
-import heapq
+import math
 import secrets
 import time
 from collections import OrderedDict
@@ -13,6 +13,7 @@ from privmm.coordinator.control import job_records
 from privmm.coordinator.control.holders import count_eligible_workers
 from privmm.coordinator.control.sharing_index import SharingIndex
 from privmm.coordinator.messages import FleetReport, get_holder_id
+from privmm.errors import PrivmmError
 from privmm.metadata.access_records import get_policy
 from privmm.metadata.link_records import get_shard_rates
 from privmm.metadata.records import ExclusionRecord, JobRecord, MatrixRecord, Plan, SharingSetRecord
@@ -21,11 +22,19 @@ from privmm.planning.cost_model import FleetSummary
 from privmm.planning.factors import create_factor
 from privmm.scheduling import job_queue
 from privmm.scheduling.fleet import summarize_fleet
+from privmm.scheduling.sizing import MemorySizes
 
 _MIN_REMAINING_LIFETIME = 0.25
 _MIN_ELIGIBLE_FRACTION = 0.9
 """Of the usable workers. A set whose holder limit shuts out more serves no new plan."""
 _MAX_BATCH_COUNT = 1024
+SETTLE_TIMEOUT_S = 5.0
+"""The reports of a fleet that has changed within this time may be those of its first few workers. A worker
+connects again within 2 s."""
+
+
+class PlanDeferredError(PrivmmError):
+    """The present workers allow no good plan, but further ones may."""
 
 
 class JobPlanner:
@@ -39,6 +48,10 @@ class JobPlanner:
         self.usable_count = 0
         """The distinct points of the workers that take tasks."""
         self._responsive_count = 0
+        self._usable_sizes: list[int] = []
+        self._responsive_sizes: list[int] = []
+        """The memory of the largest worker at each point."""
+        self._resized_at = -math.inf
 
     def set_fleet(self, report: FleetReport) -> None:
         workers = [worker for worker in report.workers if worker.is_usable]
@@ -46,8 +59,12 @@ class JobPlanner:
             report,
             {get_holder_id(worker.name, worker.point) for worker in workers},
         )
-        self.usable_count = len({worker.point for worker in workers}) if report.is_settled else 0
-        self._responsive_count = self.usable_count - report.unresponsive_count
+        workers = sorted(workers if report.is_settled else (), key=lambda worker: worker.memory_bytes)
+        self._usable_sizes = list({worker.point: worker.memory_bytes for worker in workers}.values())
+        self._responsive_sizes = list({w.point: w.memory_bytes for w in workers if w.is_responsive}.values())
+        if len(self._usable_sizes) != self.usable_count:
+            self._resized_at = time.monotonic()
+        self.usable_count, self._responsive_count = len(self._usable_sizes), len(self._responsive_sizes)
 
     def summarize_fleet(self, max_worker_count: int | None = None) -> FleetSummary:
         report, excluded_count = self._report, len(self._catalog.get_all(ExclusionRecord))
@@ -83,11 +100,11 @@ class JobPlanner:
 
     def _try_plan(self, job: JobRecord) -> tuple[planner.Problem, planner.Choice] | None:
         """Return what the job's plan would be now, if it can have one."""
-        if 0 in job.shape or not self.usable_count:
+        if 0 in job.shape or self.usable_count < self.get_min_worker_count(job):
             return None
         try:
             problem = self._build_problem(job, self._list_usable_sets(job, ()), has_reported_block=False)
-            return problem, planner.plan_product(problem, self.summarize_fleet())
+            return problem, self._choose_plan(job, problem, may_wait=False)
         except Exception:  # `plan_job` raises it again, and fails the job.
             return None
 
@@ -106,13 +123,20 @@ class JobPlanner:
         )
 
     def plan_job(
-        self, job: JobRecord, unsaved_sets: Sequence[SharingSetRecord], has_reported_block: bool
+        self,
+        job: JobRecord,
+        unsaved_sets: Sequence[SharingSetRecord],
+        has_reported_block: bool,
+        may_wait: bool,
     ) -> tuple[Plan, list[SharingSetRecord]]:
-        """Return a plan and its new sharing sets. `unsaved_sets` are those of the same transaction."""
+        """Return a plan and its new sharing sets. `unsaved_sets` are those of the same transaction.
+
+        `may_wait` is whether the job may still wait for the fleet to settle.
+        """
         now, (left, right), policy = time.time(), self._get_inputs(job), get_policy(self._catalog)
         sets, batch = self._list_usable_sets(job, unsaved_sets), self._get_batch_key(job)
         problem = self._build_problem(job, sets, has_reported_block)
-        choice = planner.plan_product(problem, self._summarize_fleet_for_job(job))
+        choice = self._choose_plan(job, problem, may_wait)
         is_for_whole_fleet = (job.worker_limit or self.usable_count) >= self._responsive_count
         if is_for_whole_fleet and choice.layout.code != problem.batch_code:
             self._batch_codes[batch] = planner.BatchCode(choice.layout.code, self._responsive_count)
@@ -205,16 +229,23 @@ class JobPlanner:
             has_consumer=job.consumer_id is not None,
         )
 
-    def _summarize_fleet_for_job(self, job: JobRecord) -> FleetSummary:
-        """After a stall, the plan must also fit the smallest of the workers that any plan needs."""
-        fleet = self.summarize_fleet(
-            max(job.worker_limit or self._responsive_count, self.get_min_worker_count(job))
+    def _choose_plan(self, job: JobRecord, problem: planner.Problem, may_wait: bool) -> planner.Choice:
+        """A job fails for lack of memory only once the fleet has settled, and if no larger worker helps."""
+        min_count = self.get_min_worker_count(job)
+        fleet = self.summarize_fleet(max(job.worker_limit or self._responsive_count, min_count))
+        sizes = MemorySizes(
+            self._responsive_sizes if self._responsive_count >= min_count else self._usable_sizes, min_count
         )
-        if job.worker_limit is None or self._report is None:
-            return fleet
-        sizes = (worker.memory_bytes for worker in self._report.workers if worker.is_usable)
-        memory_bytes = min(fleet.worker_memory_bytes, *heapq.nlargest(self.get_min_worker_count(job), sizes))
-        return fleet._replace(worker_memory_bytes=memory_bytes)
+        is_unsettled = may_wait and time.monotonic() < self._resized_at + SETTLE_TIMEOUT_S
+        try:
+            choice = sizes.choose_plan(problem, fleet, has_stalled=job.worker_limit is not None)
+        except planner.PlanLimitError as error:
+            if is_unsettled or sizes.suits_top_workers(problem, fleet, None):
+                raise PlanDeferredError(str(error)) from None
+            raise
+        if is_unsettled and sizes.suits_top_workers(problem, fleet, choice):
+            raise PlanDeferredError("workers are still connecting, and the first ones have little memory")
+        return choice
 
     def _count_primes(self, job: JobRecord) -> int:
         left, right = self._get_inputs(job)

@@ -31,6 +31,8 @@ class ActiveJob:
     hold_key: str | int = 0
     worker_limit: int | None = None
     """The workers that answered when its plan stalled. The next plan is for no more."""
+    deferred_s: float = 0.0
+    """How long it has waited for workers with more memory, since its last plan."""
     retry_delay_s: float = 0.0
     progress_at_retry: tuple[int, int] | None = None
     """The stored entries and the delivered rows when a shard last gave up its plan."""

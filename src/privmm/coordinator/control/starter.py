@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from privmm.coordinator.context import Context
 from privmm.coordinator.control import job_records
 from privmm.coordinator.control.disk_space import DiskSpace, count_unstored_bytes
-from privmm.coordinator.control.job_planner import JobPlanner
+from privmm.coordinator.control.job_planner import SETTLE_TIMEOUT_S, JobPlanner, PlanDeferredError
 from privmm.coordinator.control.job_table import ActiveJob, JobTable
 from privmm.coordinator.control.link_rates import LinkRateKeeper
 from privmm.coordinator.control.mask_writer import MaskWriter
@@ -24,6 +24,8 @@ from privmm.metadata.records import JobRecord, Plan, SharingSetRecord
 from privmm.protocol.api import MAX_MANIFEST_BYTES
 from privmm.protocol.specs import JobSpec, Run
 
+_MIN_DEFERRAL_S, _MAX_DEFERRAL_S = 0.25, 8.0
+"""A job that waits for workers with more memory is planned again after a delay that doubles."""
 _logger = logging.getLogger(__name__)
 
 
@@ -78,7 +80,7 @@ class JobStarter:
             await self._hand_over(job)
 
     async def _prepare_job(self, job: ActiveJob, group: WriteGroup, new_sets: list[SharingSetRecord]) -> bool:
-        """Return False if the job has to wait for its masks."""
+        """Return False if the job has to wait for its masks, or for workers with more memory."""
         record = replace(job.record, worker_limit=job.worker_limit or job.record.worker_limit)
         masks_result = self.masks.take_result(job)
         group.expect(JobRecord, record.id)
@@ -89,7 +91,9 @@ class JobStarter:
                 if masks_result:
                     plan, sets = masks_result.result()
                 else:
-                    plan, sets = self._planner.plan_job(record, new_sets, job.has_reported_block)
+                    may_wait = job.deferred_s < SETTLE_TIMEOUT_S
+                    plan, sets = self._planner.plan_job(record, new_sets, job.has_reported_block, may_wait)
+                    job.deferred_s = 0.0
                     device = get_policy(self._catalog).entropy_device
                     if device is not None and any(count_mask_bytes(item.partition) for item in sets):
                         await self.masks.request_masks(job, Path(device), plan, sets)
@@ -105,6 +109,11 @@ class JobStarter:
                     )
             except ClusterUnavailableError:
                 raise
+            except PlanDeferredError as error:
+                delay_s = min(max(job.deferred_s, _MIN_DEFERRAL_S), _MAX_DEFERRAL_S)
+                job.deferred_s += delay_s
+                self._table.delay_job(job, str(error), delay_s)
+                return False
             except Exception as error:  # It would end this leader, and then each successor.
                 record, sets = (
                     job_records.build_ended_job(

@@ -203,7 +203,6 @@ class Term:
                 len(fleet.live_shards),
                 memory_bytes,
                 self._is_settled,
-                len(fleet.usable & fleet.unresponsive),
             )
         )
 

@@ -14,6 +14,10 @@ from privmm.protocol.connection import PeerError, encode_frame
 from privmm.scheduling.scheduler import Scheduler
 
 SILENCE_TIMEOUT_S = 4 * messages.STATUS_INTERVAL_S
+_LISTED_SHARING_COST_S = 1.5e-5
+"""Of each ID in a Register: its record here, its look-up in the main process, and its Forget."""
+_KNOWN_SHARING_COST_S = 2e-6
+"""Of each sharing that the scheduler knows, when a worker leaves."""
 _logger = logging.getLogger(__name__)
 
 
@@ -24,6 +28,8 @@ class WorkerLinks:
         self._scheduler, self._on_event, self._send_to_main = scheduler, on_event, send_to_main
         self.table = SessionTable(self, messages.ControlReport)
         self._access_replica: messages.AccessReplica | None = None
+        self._registrations: dict[str, tuple[float, int]] = {}
+        """By key: the time of the worker's Register, and its count of sharing IDs."""
 
     def set_access_replica(self, replica: messages.AccessReplica) -> None:
         self._access_replica = replica
@@ -55,6 +61,7 @@ class WorkerLinks:
                 worker in fleet.usable,
                 session.identity.expires_at,
                 session.identity.serial,
+                worker not in fleet.unresponsive,
             )
             for worker in fleet.workers.values()
             for session in [self.table.active[worker.key]]
@@ -76,8 +83,19 @@ class WorkerLinks:
     def remove_session(self, session: WorkerSession) -> None:
         if session.key in self._scheduler.fleet.workers:
             _logger.info("worker_disconnected", extra={"worker": session.identity.name})
+            self._charge_registration(session)
             self._scheduler.remove_worker(session.key)
             self._on_event()
+
+    def _charge_registration(self, session: WorkerSession) -> None:
+        """Only the next connection waits, and only for the cost that the session's length has not repaid.
+
+        A charge at the Register would delay every worker with a large cache after a failover.
+        """
+        registered_at, listed_count = self._registrations.pop(session.key)
+        cost_s = listed_count * _LISTED_SHARING_COST_S
+        cost_s += self._scheduler.count_sharings() * _KNOWN_SHARING_COST_S
+        session.account.budget.add_past_cost(cost_s, registered_at, time.monotonic())
 
     def begin_piece(self, session: WorkerSession, cell_id: int, size_bytes: int) -> memoryview | None:
         raise PeerError("the scheduler takes no piece")
@@ -104,7 +122,8 @@ class WorkerLinks:
                 if self._access_replica:
                     session.send_message(self._access_replica)
                 _logger.info("worker_connected", extra={"worker": session.identity.name})
-                scheduler.add_worker(key, status, sharing_ids)
+                scheduler.add_worker(key, status, sharing_ids, session.identity.point)
+                self._registrations[key] = time.monotonic(), len(sharing_ids)
                 self._send_to_main(SetsReported(set(map(get_set_id, sharing_ids))))
             case _:
                 return

@@ -21,7 +21,6 @@ from privmm.planning.planner import (
     Factor,
     Problem,
     get_min_recovery_threshold,
-    plan_product,
 )
 from privmm.protocol import messages
 from privmm.protocol.commands import Message, ShardCommand, Task, WorkerCommand
@@ -30,6 +29,7 @@ from privmm.protocol.specs import JobSpec, Run, SegmentSpec
 from privmm.scheduling.fleet import summarize_fleet
 from privmm.scheduling.job_queue import JobQueue
 from privmm.scheduling.scheduler import Scheduler
+from privmm.scheduling.sizing import MemorySizes
 from privmm.testing.simulator.clock import Clock
 from privmm.testing.simulator.links import UNLIMITED_RATES, Link, SimulatedClient
 from privmm.testing.simulator.shard import SimulatedShard
@@ -354,7 +354,11 @@ class SimulatedCluster:
             settings.shard_count,
             settings.shard_memory_bytes,
         )._replace(shard_rates=settings.shard_rates)
-        choice = self.choices[run_id] = plan_product(
+        sizes = MemorySizes(
+            [worker.status.memory_bytes for worker in fleet.iterate_workers(fleet.usable)],
+            get_min_recovery_threshold(left.mask_count, right.mask_count),
+        )
+        choice = self.choices[run_id] = sizes.choose_plan(
             Problem(
                 left,
                 right,
@@ -365,6 +369,7 @@ class SimulatedCluster:
                 has_consumer=job.consumer_id is not None,
             ),
             summary,
+            has_stalled=active.worker_limit is not None,
         )
         layout, position = choice.layout, self._queue.get_position(run_id)
         if usable_count >= responsive_count and layout.code != batch_code:

@@ -18,10 +18,13 @@ if TYPE_CHECKING:
 
 TIMED_BEHAVIORS = ("stall_until_late", "stall_until_overdue")
 """They read the scheduler's state, and answer just before the deadline."""
+EVASIVE_BEHAVIORS = ("paused", "release", "release_when_late", "reconnect", "misreport_memory")
+"""They deliver nothing and send no wrong piece. docs/scheduling.md describes each."""
+_RECONNECT_DELAY_S = 0.05
 _HONEST_PIECE_COUNTS = {"late": 3, "replay": 1} | dict.fromkeys(
     ("random", "single_entry", "malformed", "coordinated"), 0
 )
-_DEAF_BEHAVIORS = ("hoard", "refetch", "paused")
+_DEAF_BEHAVIORS = ("hoard", "refetch", "paused", "reconnect")
 """They take no task, and keep no tile."""
 _DISK_BYTES_PER_SECOND = 5e8
 
@@ -52,7 +55,7 @@ class SimulatedWorker:
         self.state.record_speed_probe(profile.macs_per_second)
         self.downlink, self._disk = Resource(self._clock), Resource(self._clock)
         self._uploads = deque[tuple[str, Task]]()
-        self._piece_count, self._reported_at = 0, 0.0
+        self._piece_count, self._reported_at, self._reconnect_at = 0, 0.0, 0.0
 
     def set_profile(self, profile: SimulatedProfile) -> None:
         self._piece_count *= profile.behavior == self.profile.behavior
@@ -64,6 +67,8 @@ class SimulatedWorker:
             self.send_report(messages.PieceHeld(command.cell_id))
             if command.shard:
                 self.send_offer(command.shard, messages.Offer(command.cell_id, 1e15))
+        elif isinstance(command, Task) and self.profile.behavior.startswith("release"):
+            self._release_task(command.cell_id)
         elif not (isinstance(command, Task) and self.profile.behavior in _DEAF_BEHAVIORS):
             self.state.receive_command(command)
 
@@ -71,6 +76,11 @@ class SimulatedWorker:
         tiles = range(segment.first_tile, segment.stop_tile)
         if self.profile.behavior == "refetch":
             self.send_report(messages.ShareLost(spec.sharing_id))
+        if self.profile.behavior == "reconnect" and self._clock.now >= self._reconnect_at:
+            self._reconnect_at = self._clock.now + _RECONNECT_DELAY_S
+            self._clock.call_at(
+                self._reconnect_at, self.send_report, messages.Register(self.get_status(), [])
+            )
         if self.profile.behavior not in _DEAF_BEHAVIORS and (share := self.cache.begin_tiles(spec, tiles)):
             self.cache.finish_tiles(share, tiles)
 
@@ -93,6 +103,8 @@ class SimulatedWorker:
     def get_status(self) -> WorkerStatus:
         profile = self.profile
         speeds = self.state.compute_rate.get_rate(), profile.link_bytes_per_second
+        if profile.behavior == "misreport_memory":
+            return WorkerStatus(64, 0, profile.thread_count, *speeds)
         status = WorkerStatus(profile.memory_bytes, self.cache.disk_bytes, profile.thread_count, *speeds)
         return falsify_status(status, int(self.key)) if profile.behavior == "misreport" else status
 
@@ -123,6 +135,10 @@ class SimulatedWorker:
             if len(self._uploads) == 1:
                 self._start_upload()
 
+    def _release_task(self, cell_id: int) -> None:
+        if self._is_answer_due(cell_id, self._release_task, cell_id):
+            self.send_report(messages.Release(cell_id))
+
     def _reserve_disk(self, share: CachedShare) -> float:
         return self._disk.reserve_time(share.spec.resident_bytes / _DISK_BYTES_PER_SECOND)
 
@@ -135,16 +151,15 @@ class SimulatedWorker:
 
     def _is_answer_due(self, cell_id: int, retry: Callable[..., None], *arguments: object) -> bool:
         """Return False, and call `retry` later, while a timed behavior can still delay its answer."""
-        if self.profile.behavior not in TIMED_BEHAVIORS:
+        if self.profile.behavior not in (*TIMED_BEHAVIORS, "release_when_late"):
             return True
         scheduler = self._cluster.scheduler
         cell, worker = scheduler.window.cells.get(cell_id), scheduler.fleet.workers.get(self.key)
         if not (cell and worker and worker in cell.assignments):
             return False
         assignment = cell.assignments[worker]
-        deadline = scheduler.deadlines.get_deadlines(cell, assignment)[
-            TIMED_BEHAVIORS.index(self.profile.behavior)
-        ]
+        late_at, overdue_at = scheduler.deadlines.get_deadlines(cell, assignment)
+        deadline = overdue_at if self.profile.behavior == "stall_until_overdue" else late_at
         upload_s = get_piece_size(cell.task.a, cell.task.b) / self.profile.link_bytes_per_second
         wait_s = deadline - 0.05 * (deadline - assignment.assigned_at) - upload_s - self._clock.now
         if wait_s > MESSAGE_LATENCY_S:  # The deadline may move while it waits.

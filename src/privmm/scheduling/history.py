@@ -1,0 +1,29 @@
+"""A worker's penalties. They belong to its name, so a new connection or process does not reset them."""
+
+from dataclasses import dataclass
+
+from privmm.scheduling import tuning
+
+
+@dataclass(eq=False)
+class WorkerHistory:
+    loss_count: int = 0
+    """Shares lost while in use. It is negative while the worker has credit."""
+    paused_until: float = 0.0
+    """It gets no share before this time."""
+    interruption_count: int = 0
+    """The times that it gave up work, by a Release or by closing a connection."""
+    excused_count: int = 0
+    """`interruption_count` at its last verified piece."""
+    was_unresponsive: bool = False
+    """Whether it was in `Fleet.unresponsive` when it last left, and has had no piece verified since."""
+
+    @property
+    def is_unreliable(self) -> bool:
+        """Whether it has given up work repeatedly since its last verified piece."""
+        return self.interruption_count - self.excused_count > tuning.FREE_INTERRUPTION_COUNT
+
+    def record_verified_piece(self) -> None:
+        """Excuse the interruptions. Halve the count of losses, or earn the credit for one."""
+        self.excused_count, self.was_unresponsive = self.interruption_count, False
+        self.loss_count = max(-tuning.MAX_LOSS_CREDIT, min(self.loss_count // 2, self.loss_count - 1))
