@@ -9,6 +9,8 @@ import pytest
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.metadata import sqlite as sqlite_store
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.checksums import has_checksum
+from privmm.metadata.migration import add_checksums
 from privmm.metadata.records import Record
 from privmm.metadata.sqlite import SqliteStore
 from privmm.metadata.store import Write
@@ -135,6 +137,20 @@ async def test_no_flipped_bit_changes_or_hides_a_record(catalog):
         damaged = entry._replace(key=data[:key_bytes].decode(errors="replace"), value=bytes(data[key_bytes:]))
         with contextlib.suppress(PrivmmError):
             assert [item[2:] for item in catalog._decode_entries([damaged])] == [("a", CountRecord(count=4))]
+
+
+async def test_old_records_get_checksums_and_keep_their_values(store):
+    counts = {str(index): CountRecord(count=index) for index in range(300)}
+    for name, record in counts.items():
+        await store.transact({}, [create_write(name, record.count)])
+    catalogs = [Catalog(store), Catalog(store)]
+    for catalog in catalogs:
+        await catalog.start()
+    await asyncio.gather(*map(add_checksums, catalogs))
+    assert all(has_checksum(entry.value) for entry in (await store.read_all())[0])
+    for catalog in catalogs:
+        assert catalog.get_all(CountRecord) == counts
+        await catalog.close()
 
 
 async def test_sqlite_file_with_a_corrupt_index_is_refused(tmp_path):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import re
 
 import msgspec
 import pytest
@@ -38,10 +39,11 @@ async def join_quorum(cluster, node, peer):
     return await member._join_quorum(cluster.stack, Quorum(peer.client_url, RangeReply()))
 
 
-@pytest.mark.parametrize(("damage", "message"), [("record", "fails its checksum"), ("header", "etcd ended")])
-async def test_member_with_a_corrupt_database_does_not_lead_a_cold_start(cluster, damage, message):
-    catalog, (damaged, *intact) = await cluster.open_catalog(), cluster.nodes
+async def start_on_damaged_database(cluster, damage):
+    """Change the database of the member with the best log. Return RECORD as read after a cold start."""
+    catalog, intact = await cluster.open_catalog(), cluster.nodes[1:]
     paths = [list_directories(node, "data-*/member/snap/db")[0] for node in cluster.nodes]
+    await catalog.store.transact({}, [Write("data/filler", bytes(2000))])  # The keys then have own pages.
     await catalog.transact({}, {(ExclusionRecord, "worker"): RECORD})
     await wait_until_async(lambda: all(b"original evidence" in path.read_bytes() for path in paths))
     for node in intact:
@@ -49,13 +51,38 @@ async def test_member_with_a_corrupt_database_does_not_lead_a_cold_start(cluster
     await catalog.store.transact({}, [Write("data/later", b"x")])
     await wait_until_async(lambda: b"data/later" in paths[0].read_bytes())
     await asyncio.gather(*(node.kill() for node in cluster.nodes))
-    for node in intact:  # The damaged member then has the most advanced log.
+    for node in intact:
         node.restore_disk()
-    content = paths[0].read_bytes().replace(b"original evidence", b"originam evidence")
-    paths[0].write_bytes(content if damage == "record" else b"x" * len(content))
+    paths[0].write_bytes(damage(paths[0].read_bytes()))
     await cluster.start_nodes()
-    assert message in damaged.log_path.read_text()
-    assert (await cluster.open_catalog("later")).get(ExclusionRecord, "worker") == RECORD
+    return (await cluster.open_catalog("later")).get(ExclusionRecord, "worker")
+
+
+@pytest.mark.parametrize(
+    ("damage", "message"),
+    [
+        (lambda content: content.replace(b"original evidence", b"originam evidence"), "fails its checksum"),
+        (lambda content: b"x" * len(content), "etcd ended"),
+    ],
+    ids=["record", "header"],
+)
+async def test_member_with_a_corrupt_database_does_not_lead_a_cold_start(cluster, damage, message):
+    assert await start_on_damaged_database(cluster, damage) == RECORD
+    assert message in cluster.nodes[0].log_path.read_text()
+
+
+@pytest.mark.xfail(strict=True, reason="no checksum shows that a record is missing from etcd's database")
+async def test_member_whose_database_lacks_a_record_does_not_lead_a_cold_start(cluster):
+    def change_key(content):
+        """Like a damaged page header, this hides the record and its checksum together."""
+        return re.sub(
+            rb"exclusions/worker(.{,200}?)\xa8checksum",
+            rb"exclusionr/worker\1" + b"\xa8checksul",
+            content,
+            flags=re.S,
+        )
+
+    assert await start_on_damaged_database(cluster, change_key) == RECORD
 
 
 async def test_joining_member_keeps_its_log_if_the_copy_is_corrupt(cluster):

@@ -29,6 +29,7 @@ from privmm.metadata.access_records import ErasureRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.etcd.access import check_anonymous_access
 from privmm.metadata.etcd.store import EtcdStore
+from privmm.metadata.migration import add_checksums
 from privmm.metadata.store import MetadataStore
 from privmm.runtime import run_until_stopped
 
@@ -44,6 +45,7 @@ async def serve_coordinator(
     try:
         await retry_until_available(catalog.start)
         await _check_external_etcd(config, store)
+        await add_checksums(catalog)
         await retry_until_available(lambda: restore_access_state(config, catalog))
         check_not_revoked(config, catalog)
         await retry_until_available(lambda: admit_coordinator(config, catalog))

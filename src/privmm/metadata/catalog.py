@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from privmm.errors import ClusterUnavailableError, PrivmmError
-from privmm.metadata.checksums import encode_record, verify_record
+from privmm.metadata.checksums import encode_record, has_checksum, verify_record
 from privmm.metadata.records import Record
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS, Entry, MetadataStore, Write
 
@@ -46,6 +46,8 @@ class Catalog:
 
     def __init__(self, store: MetadataStore) -> None:
         self.store = store
+        self.unverified_keys: set[RecordKey] = set()
+        """The records that are stored without a checksum."""
         self._types = {record_type.PREFIX: record_type for record_type in _find_record_types(Record)}
         self._tables: defaultdict[type[Record], _Table] = defaultdict(_Table)
         self._key_revisions: dict[str, int] = {}
@@ -175,6 +177,10 @@ class Catalog:
         changes = list(self._decode_entries(entries))
         for entry, record_type, name, record in changes:
             self._tables[record_type].set_record(name, record)
+            if entry.value is None or has_checksum(entry.value):
+                self.unverified_keys.discard((record_type, name))
+            else:
+                self.unverified_keys.add((record_type, name))
             if record is None:
                 self._key_revisions.pop(entry.key, None)
             else:

@@ -24,10 +24,13 @@ def encode_record(key: str, record: msgspec.Struct) -> bytes:
     return content + _compute_checksum(key, content)
 
 
+def has_checksum(value: bytes) -> bool:
+    return value.endswith(_FIELD_PREFIX, 0, -_CHECKSUM_BYTES)
+
+
 def verify_record(key: str, value: bytes) -> None:
     """Call this for keys of unknown types too, because a corrupt key can look like one."""
-    content, checksum = value[:-_CHECKSUM_BYTES], value[-_CHECKSUM_BYTES:]
-    if content.endswith(_FIELD_PREFIX) and checksum != _compute_checksum(key, content):
+    if has_checksum(value) and value[-_CHECKSUM_BYTES:] != _compute_checksum(key, value[:-_CHECKSUM_BYTES]):
         raise CorruptRecordError(f"the metadata store is corrupt: the record {key!r} fails its checksum")
 
 
