@@ -98,6 +98,28 @@ async def test_unbuffered_laggards_share_a_second_pass(laggard_count, buffered_b
     assert builds == Counter(2 * TILES)
 
 
+@pytest.mark.parametrize(("frozen_count", "wait_count"), [(1, 1), (4, len(TILES))])
+async def test_only_one_tile_waits_for_a_frozen_tenth_of_the_fleet(monkeypatch, frozen_count, wait_count):
+    """If more lack room, their links are the limit, and each wait may save a second pass."""
+    clock, waited_tiles = SimpleNamespace(now=0.0), []
+    healthy = [Session(1 + index) for index in range(5)]
+    frozen = [Session(9 + index, False, int(LINK_BYTES_PER_SECOND)) for index in range(frozen_count)]
+
+    async def pass_deadline(_):
+        clock.now += 1000
+        waited_tiles.append(len(healthy[0].tiles))
+
+    module = "privmm.coordinator.shard.distributor"
+    monkeypatch.setattr(f"{module}.time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(f"{module}.asyncio", SimpleNamespace(**vars(asyncio) | {"sleep": pass_deadline}))
+    distributor, _ = await start_transfer(healthy + frozen)
+    assert [index for index in waited_tiles if index in TILES] == TILES[:wait_count]
+    for session in frozen:
+        session.is_writable = True
+    distributor.wake_transfers()
+    await wait_until_async(lambda: all(session.tiles == TILES for session in frozen))
+
+
 async def test_a_laggard_beyond_the_holder_limit_gets_no_tile():
     laggard = Session(9, is_writable=False)
     await start_transfer([Session(1), laggard], refused_sessions=[laggard])

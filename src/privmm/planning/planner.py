@@ -193,7 +193,7 @@ def is_within_limits(a_range_count: int, b_range_count: int, part_count: int) ->
 
 def build_limit_error(fleet: FleetSummary) -> PlanLimitError:
     return PlanLimitError(
-        f"no plan stays within {MAX_CELL_COUNT} stripes, {MAX_BLOCK_COUNT} result blocks and "
+        f"no plan stays within {MAX_CELL_COUNT} cells, {MAX_BLOCK_COUNT} result blocks and "
         f"{MAX_SHARING_COUNT} sharings, with workers that report {fleet.worker_memory_bytes} bytes of memory "
         f"and shard_memory_bytes {fleet.shard_memory_bytes}: raise the smaller, or split the matrices"
     )

@@ -8,6 +8,7 @@ or late recipient gets the tiles that it missed in the next cycle. If few lag, t
 import asyncio
 import contextlib
 import itertools
+import math
 import time
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
@@ -32,6 +33,7 @@ from privmm.protocol.counters import Counters
 from privmm.protocol.messages import Tile
 from privmm.protocol.specs import Run, SegmentSpec, ShareSpec
 from privmm.runtime import wait_for_event
+from privmm.scheduling.tuning import MALICIOUS_FRACTION
 
 _SENDER_COUNT = 2  # One encodes while the other sends.
 _FULL_WAVE_FRACTION = 0.9
@@ -94,6 +96,8 @@ class Distributor:
         self._sequence = itertools.count()
         self._senders = MemoryBudget(_SENDER_COUNT)
         self._window = SendWindow()
+        self._stalled: set[WorkerSession] = set()
+        """The few that a tile has waited for in vain, and that have completed no transfer since."""
         self._max_buffered_bytes = BUFFER_MEMORY_FRACTION * memory_bytes
 
     def send_segment(self, command: SendSegment) -> None:
@@ -138,6 +142,7 @@ class Distributor:
                 transfer.wakeup.set()
 
     def remove_session(self, session: WorkerSession) -> None:
+        self._stalled.discard(session)
         for transfer in self._transfers.values():
             transfer.awaited_tiles.pop(session, None)
         self.wake_transfers()
@@ -186,6 +191,7 @@ class Distributor:
                     tile_index, sessions = transfer.take_tile(
                         sessions, self._list_laggards(transfer, segment)
                     )
+                    self._stalled.difference_update(s for s in sessions if s not in transfer.awaited_tiles)
                     coefficients = await run_computation(
                         work, _build_tile, segment, projector, source, tile_index
                     )
@@ -222,11 +228,18 @@ class Distributor:
         return False
 
     async def _wait_for_wave(self, transfer: _Transfer, build_s: float) -> None:
+        """A frozen tenth of the fleet may be over a tenth of the recipients, so it is awaited only once."""
         deadline = time.monotonic() + _MAX_WAIT_FACTOR * build_s
-        while (
-            len(transfer.list_ready_sessions()) < _FULL_WAVE_FRACTION * len(transfer.awaited_tiles)
-            and time.monotonic() < deadline
-        ):
+        max_count = math.ceil(MALICIOUS_FRACTION * len(self._sessions.active))
+        while True:
+            blocked = {session for session in transfer.awaited_tiles if not session.is_writable}
+            awaited_count = len(transfer.awaited_tiles) - min(len(blocked & self._stalled), max_count)
+            if len(transfer.awaited_tiles) - len(blocked) >= _FULL_WAVE_FRACTION * awaited_count:
+                return
+            if time.monotonic() >= deadline:
+                if len(blocked) <= max_count:  # Otherwise the workers' links are the limit.
+                    self._stalled |= blocked
+                return
             await asyncio.sleep(max(build_s, 0.001))
 
     async def _record_holders(self, transfer: _Transfer, segment: Segment) -> None:
