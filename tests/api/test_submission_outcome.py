@@ -3,7 +3,9 @@
 import asyncio
 import json
 import time
+from unittest.mock import AsyncMock
 
+import pandas as pd
 import pytest
 
 from privmm.coordinator.api import submission
@@ -118,3 +120,12 @@ def test_repeated_forget_and_renewal_change_nothing(harness):
     assert list(post_twice("/v1/workers/forget", {"names": ["w"]}, WorkerRecord, worker)) == [None, worker]
     first, second = post_twice("/v1/renewals", {"names": ["w"], "lifetime_s": 3600}, RenewalRecord, renewal)
     assert first.expires_at > renewal.expires_at and second == renewal
+
+
+def test_labels_of_a_grid_are_read_once_for_each_matrix(harness, client, monkeypatch):
+    cohorts = [client.upload([[1, 2]]) for _ in range(5)]
+    models = [client.upload(pd.DataFrame({"risk": [1, -2]}, ["age", "visits"])) for _ in range(5)]
+    chunks = harness.nodes[0].chunks
+    monkeypatch.setattr(chunks, "read_bytes", AsyncMock(wraps=chunks.read_bytes))
+    assert submit_jobs(harness, [{"a": a.id, "b": b.id} for a in cohorts for b in models])[0] == 200
+    assert chunks.read_bytes.call_count == len(models)

@@ -303,3 +303,29 @@ def test_bound_covers_every_conversion_to_float64(client, case, convert):
     exact_scores = np.array(features, object) @ np.array(weights, object)
     assert 0 < np.abs(convert_to_fractions(scores["a", "b"]) - exact_scores).max() <= summary.error_bound
     assert_within_default_tolerance(scores["a", "b"], exact_scores)
+
+
+def score_changes(client, directory, after_suffix, before_suffix, weight, other_text):
+    """Four fifths of the rows have two cells that differ only in their suffixes."""
+    rows = [
+        f"{1 + row % 7}{before_suffix},{1 + row % 7 + (row % 5 == 0)}{after_suffix},{other_text}\n"
+        for row in range(100)
+    ]
+    (directory / "a.csv").write_text("before,after,bmi\n" + "".join(rows))
+    (directory / "m.csv").write_text(f"feature,change\nbefore,-{weight}\nafter,{weight}\nbmi,0\n")
+    return client.multiply(directory / "a.csv", directory / "m.csv", as_float=True)[:, 0]
+
+
+@pytest.mark.parametrize(
+    ("suffix", "weight", "other_text"),
+    [("", 1, "27.3"), ("", 0.3, "27.300000000000004"), (".4", 1, "27.3"), (".4", 0.3, "27.3")],
+)
+def test_text_whose_terms_cancel_to_0_is_scored(client, tmp_path, suffix, weight, other_text):
+    scores = score_changes(client, tmp_path, suffix, suffix, weight, other_text)
+    np.testing.assert_allclose(scores, [weight * (row % 5 == 0) for row in range(100)], 1e-3)
+
+
+@pytest.mark.parametrize("suffix", [".0", ".4"])
+def test_long_text_is_not_taken_for_the_short_one_with_its_float(client, tmp_path, suffix):
+    with pytest.raises(InvalidInputError, match="above the tolerance"):
+        score_changes(client, tmp_path, f"{suffix}00000000000000000001", suffix, 1, "27.3")

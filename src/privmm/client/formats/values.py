@@ -7,7 +7,7 @@ from collections.abc import Callable
 from decimal import Decimal
 from fractions import Fraction
 from numbers import Integral
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -44,6 +44,21 @@ def create_missing_value_error(location: str) -> InvalidInputError:
     return InvalidInputError(
         f"{location}: missing value. Fill in the value, remove the row, or set fill_missing."
     )
+
+
+class Exactness(NamedTuple):
+    """Which true values follow from the converted ones. Any other is only nearest to its float64."""
+
+    is_exact: bool
+    are_whole_numbers_exact: bool = False
+    """Of those below 2^53."""
+    are_reprs_exact: bool = False
+    """Whether each true value is the shortest decimal that gives its float64."""
+
+    def find_true_value(self, value: float) -> Fraction | None:
+        if self.is_exact or (self.are_whole_numbers_exact and value.is_integer() and abs(value) < 2.0**53):
+            return Fraction(value)
+        return Fraction(repr(value)) if self.are_reprs_exact else None
 
 
 class ValueConverter:
@@ -169,6 +184,14 @@ class ValueConverter:
             )
         return rounded
 
+    def convert_parsed_block(self, values: NDArray[np.float64], locate: CellLocator) -> NDArray[Any]:
+        """`values` are the floats nearest to cells of text."""
+        return self.convert_block(values, locate)
+
+    def get_exactness(self) -> Exactness:
+        """Of the values converted so far."""
+        return Exactness(not self.max_rounding_error)
+
     def record_rounding_error(self, error: float, underflow_sum: float = math.inf) -> None:
         """`underflow_sum` is the sum of the magnitudes that were rounded to 0, if it is known."""
         with self._lock:
@@ -186,8 +209,17 @@ class FloatConverter(ValueConverter):
         super().__init__(MAX_VALUE_BITS, None)
         self.dtype = np.dtype(np.float64)
         self.has_seen_decimal_dtype = False
+        self.are_whole_numbers_exact = self.are_reprs_exact = True
+
+    def get_exactness(self) -> Exactness:
+        return Exactness(not self.max_rounding_error, self.are_whole_numbers_exact, self.are_reprs_exact)
 
     def convert_block(self, values: NDArray[Any], locate: CellLocator) -> NDArray[Any]:
+        if values.dtype.kind == "f":
+            self.are_reprs_exact = False
+        return self.convert_parsed_block(values, locate)
+
+    def convert_parsed_block(self, values: NDArray[Any], locate: CellLocator) -> NDArray[Any]:
         if np.ma.is_masked(values):
             return super().convert_block(values, locate)  # Raises the error that names the cell.
         values = np.asarray(values)
@@ -199,6 +231,7 @@ class FloatConverter(ValueConverter):
             if magnitude <= MAX_FLOAT_MAGNITUDE:
                 if values.dtype.kind != "f" and magnitude >= 2.0**53:
                     self.record_rounding_error(magnitude * 2.0**-53)
+                    self.are_reprs_exact = False
                 return block
             cells = np.argwhere(~(np.abs(block) <= MAX_FLOAT_MAGNITUDE))[:1].tolist()
         else:
@@ -215,6 +248,10 @@ class FloatConverter(ValueConverter):
             )
         if float(number) != number:
             self.record_rounding_error(max(abs(float(number)) * 2.0**-53, sys.float_info.min))
+            if float(number).is_integer() and abs(float(number)) < 2.0**53:
+                self.are_whole_numbers_exact = False
+        if self.are_reprs_exact and Fraction(repr(float(number))) != number:
+            self.are_reprs_exact = False
         return float(number)
 
 

@@ -250,14 +250,14 @@ class Preparer:
     ) -> Generator[Inputs]:
         source, values = self.read_weights(weights, self.get_layout(features))
         weights.check_unchanged()
-        for block, is_exact in self._cohort_cache.iterate_blocks(features, (row_count, len(values)), height):
-            yield Inputs(block, values, is_exact and not source.max_rounding_error)
+        for block, exactness in self._cohort_cache.iterate_blocks(features, (row_count, len(values)), height):
+            yield Inputs(block, values, exactness, source.converter.get_exactness())
 
     def _read_sample(self, features: Factor, weights: Factor, row_count: int, height: int) -> Inputs:
         source, values = self.read_weights(weights, self.get_layout(features))
         weights.check_unchanged()
-        sample, is_exact = self._cohort_cache.get_sample(features, row_count, height)
-        return Inputs(sample, values, is_exact and not source.max_rounding_error)
+        sample, exactness = self._cohort_cache.get_sample(features, row_count, height)
+        return Inputs(sample, values, exactness, source.converter.get_exactness())
 
     def _get_factors(self, layout: Layout) -> Floats | None:
         """Return None if the features keep their units."""

@@ -1,12 +1,14 @@
 """Scores that the client computes from the unrounded inputs, each with a proven bound on its error."""
 
 import math
+from collections.abc import Iterable
 from fractions import Fraction
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.client.formats.values import Exactness
 from privmm.client.scoring.feature_scales import EPSILON
 from privmm.errors import InvalidInputError
 from privmm.tolerance import RELATIVE_LIMIT, Floats, Indexes, bound_spreads
@@ -20,12 +22,30 @@ class Inputs(NamedTuple):
 
     features: Floats
     weights: Floats
-    is_exact: bool
-    """Whether float64 holds all their values. Otherwise each is the float64 nearest to its true value."""
+    features_exactness: Exactness
+    weights_exactness: Exactness
+
+    @property
+    def is_exact(self) -> bool:
+        return self.features_exactness.is_exact and self.weights_exactness.is_exact
 
 
 def _get_magnitudes(values: Floats) -> Floats:
     return np.asarray(np.maximum(np.abs(values), _MIN_MAGNITUDE) * (values != 0))
+
+
+def _sum_terms(inputs: Inputs, pairs: Iterable[tuple[float, float]]) -> tuple[float, float]:
+    """Return the sum of the pairs' products, and its error bound. Only an unknown true value adds to that."""
+    total, error = Fraction(0), 0.0
+    for feature, weight in pairs:
+        true_feature = inputs.features_exactness.find_true_value(feature)
+        true_weight = inputs.weights_exactness.find_true_value(weight)
+        if true_feature is None or true_weight is None:
+            total += Fraction(feature) * Fraction(weight)
+            error += 2 * EPSILON * max(abs(feature), _MIN_MAGNITUDE) * max(abs(weight), _MIN_MAGNITUDE)
+        else:
+            total += true_feature * true_weight
+    return float(total), error + (math.ulp(total) if total else 0.0)
 
 
 def recompute_scores(
@@ -40,14 +60,13 @@ def recompute_scores(
     features, weights = inputs.features[np.ix_(rows, used)], inputs.weights[np.ix_(used, columns)]
     is_needed = is_selected[np.ix_(rows, columns)]
     values, term_sums = features @ weights, _get_magnitudes(features) @ _get_magnitudes(weights)
-    errors = (len(weights) + 2) * EPSILON * term_sums
+    errors = (len(weights) + 2 + 2 * (not inputs.is_exact)) * EPSILON * term_sums
     is_imprecise = errors > np.maximum(limits[columns], RELATIVE_LIMIT / 2 * np.abs(values))
     for row, column in np.argwhere(is_needed & is_imprecise):
         terms = np.flatnonzero((features[row] != 0) & (weights[:, column] != 0))
         pairs = zip(features[row, terms].tolist(), weights[terms, column].tolist(), strict=True)
-        total = sum(Fraction(feature) * Fraction(weight) for feature, weight in pairs)
-        values[row, column], errors[row, column] = total, math.ulp(total) if total else 0.0
-    values, errors = values[is_needed], (errors + 2 * EPSILON * term_sums * (not inputs.is_exact))[is_needed]
+        values[row, column], errors[row, column] = _sum_terms(inputs, pairs)
+    values, errors = values[is_needed], errors[is_needed]
     if (np.abs(values - scores[is_selected]) > errors + bounds[is_selected]).any():
         raise InvalidInputError("the inputs changed while they were read")
     scores[is_selected], bounds[is_selected] = values, errors

@@ -8,6 +8,7 @@ from collections.abc import Generator
 
 import numpy as np
 
+from privmm.client.formats.values import Exactness
 from privmm.client.scoring.factors import Factor
 from privmm.client.scoring.sources import FixedFeatures
 from privmm.errors import InvalidInputError
@@ -16,8 +17,7 @@ from privmm.tolerance import SPREAD_ROW_COUNT, Floats, select_evenly
 _MAX_CACHED_COHORT_BYTES = 256 << 20
 _CACHED_SAMPLE_COUNT = 4
 
-Values = tuple[Floats, bool]
-"""With whether float64 holds them exactly."""
+Values = tuple[Floats, Exactness]
 
 
 class CohortCache:
@@ -43,18 +43,19 @@ class CohortCache:
         """Return the rows that define the spreads."""
         with self._lock:
             if features not in self._samples:
-                rows, parts, start, is_exact = select_evenly(row_count, SPREAD_ROW_COUNT), [], 0, True
-                for block, is_block_exact in self._read_blocks(features, height):
+                rows, parts, start = select_evenly(row_count, SPREAD_ROW_COUNT), [], 0
+                exactness = Exactness(True)
+                for block, exactness_so_far in self._read_blocks(features, height):
                     parts.append(block[rows[(start <= rows) & (rows < start + len(block))] - start])
-                    start, is_exact = start + len(block), is_exact and is_block_exact
+                    start, exactness = start + len(block), exactness_so_far
                 if start != row_count:
                     raise InvalidInputError("the features changed while they were read")
                 self._samples = dict(list(self._samples.items())[1 - _CACHED_SAMPLE_COUNT :])
-                self._samples[features] = np.concatenate(parts), is_exact
+                self._samples[features] = np.concatenate(parts), exactness
             return self._samples[features]
 
     def _read_blocks(self, features: Factor, height: int) -> Generator[Values]:
         with features.open_source(as_float=True) as source:
             for block in FixedFeatures(source, self._intercept).iterate_blocks(height):
-                yield block, not source.max_rounding_error
+                yield block, source.converter.get_exactness()
         features.check_unchanged()

@@ -6,6 +6,7 @@ labels that a reader recognized, so the other side is looked up in its label chu
 
 import re
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import msgspec
 
@@ -35,27 +36,53 @@ def _are_unsorted_positions(labels: list[str]) -> bool:
     return is_complete and positions != sorted(positions)
 
 
-def _may_misalign(features: _Labels, weights: _Labels, match_by_position: bool) -> bool:
-    is_named = features.has_default_column_names and _is_counter(weights.row_ids or [""], (0,))
+class _Summary(NamedTuple):
+    """What the check needs of a matrix's labels. A request can have thousands of matrices."""
+
+    may_hide_ids: bool
+    has_id_like_column: bool
+    has_default_column_names: bool
+    column_name_count: int | None
+    column_counter_start: int | None
+    """0 or 1, if the column names count up from that."""
+    row_counter_start: int | None
+    has_position_as_id: bool
+    has_numeric_or_unsorted_ids: bool
+
+
+def _summarize_labels(labels: _Labels, is_weights: bool) -> _Summary:
+    def find_counter_start(names: list[str] | None) -> int | None:
+        return next((start for start in (0, 1) if names and _is_counter(names, (start,))), None)
+
+    row_ids = (labels.row_ids or []) if is_weights else []
+    row_counter_start = find_counter_start(row_ids)
+    has_numeric_ids = (
+        bool(row_ids) and all(map(_NUMBER_PATTERN.fullmatch, row_ids)) and row_counter_start != 0
+    )
+    return _Summary(
+        labels.may_hide_ids,
+        labels.has_id_like_column,
+        labels.has_default_column_names,
+        None if labels.column_names is None else len(labels.column_names),
+        find_counter_start(labels.column_names),
+        row_counter_start,
+        not set(row_ids).isdisjoint(map(str, range(len(row_ids)))),
+        has_numeric_ids or _are_unsorted_positions(row_ids),
+    )
+
+
+def _may_misalign(features: _Summary, weights: _Summary, match_by_position: bool) -> bool:
+    is_named = features.has_default_column_names and weights.row_counter_start == 0
     if weights.has_id_like_column and not (match_by_position or is_named):
         return True
-    if features.column_names is not None:
-        header = weights.column_names or []
-        is_numbered = _is_counter(features.column_names, (0,)) and (
-            len(header) < 2 or _is_counter(header, (0, 1))
+    if features.column_name_count is not None:
+        is_numbered = (features.column_counter_start == 0 or not features.column_name_count) and (
+            (weights.column_name_count or 0) < 2 or weights.column_counter_start is not None
         )
         return weights.may_hide_ids and not is_numbered and not match_by_position
-    row_ids = weights.row_ids or []
     if features.has_default_column_names:
-        return not (_is_counter(row_ids, (0, 1)) or set(row_ids).isdisjoint(map(str, range(len(row_ids)))))
-    has_numeric_ids = (
-        bool(row_ids) and all(map(_NUMBER_PATTERN.fullmatch, row_ids)) and not _is_counter(row_ids, (0,))
-    )
-    return (
-        features.may_hide_ids
-        and (has_numeric_ids or _are_unsorted_positions(row_ids))
-        and not match_by_position
-    )
+        return weights.row_counter_start is None and weights.has_position_as_id
+    return features.may_hide_ids and weights.has_numeric_or_unsorted_ids and not match_by_position
 
 
 async def check_one_sided_labels(
@@ -63,30 +90,27 @@ async def check_one_sided_labels(
 ) -> None:
     """Each pair comes with its job's `match_by_position`."""
 
-    async def read_labels(matrix: MatrixRecord) -> _Labels:
-        if not matrix.label_chunks:
-            return _Labels()
-        return msgspec.msgpack.decode(await transfer.read_bytes(matrix.label_chunks), type=_Labels)
+    summaries: dict[tuple[str, bool], _Summary] = {}
 
-    features_by_id: dict[str, _Labels] = {}
-    weights_by_id: dict[str, _Labels] = {}
-    for a, b, match_by_position in sorted(pairs, key=lambda pair: pair[0].id):
+    async def read_summary(matrix: MatrixRecord, is_weights: bool) -> _Summary:
+        if (key := (matrix.id, is_weights)) not in summaries:
+            labels = _Labels()
+            if matrix.label_chunks:
+                labels = msgspec.msgpack.decode(await transfer.read_bytes(matrix.label_chunks), type=_Labels)
+            summaries[key] = _summarize_labels(labels, is_weights)
+        return summaries[key]
+
+    for a, b, match_by_position in pairs:
         unlabelled = a if a.column_labels is None else b
         is_one_sided = (a.column_labels is None) != (b.row_labels is None) and unlabelled.label_chunks
         if not is_one_sided:
             if match_by_position or a.column_labels or not b.column_labels:
                 continue
-            if b.id not in weights_by_id:
-                weights_by_id = {b.id: await read_labels(b)}
-            if not weights_by_id[b.id].has_id_like_column:
+            if not (await read_summary(b, True)).has_id_like_column:
                 continue
         if match_by_position and unlabelled is b:
             continue
-        if a.id not in features_by_id:  # One cohort's row IDs are in memory at a time.
-            features_by_id = {a.id: await read_labels(a)}
-        if b.id not in weights_by_id:
-            weights_by_id = {b.id: await read_labels(b)}
-        if _may_misalign(features_by_id[a.id], weights_by_id[b.id], match_by_position):
+        if _may_misalign(await read_summary(a, False), await read_summary(b, True), match_by_position):
             raise InvalidInputError(
                 f"the columns of {a.name!r} and the rows of {b.name!r} have labels that a match by position "
                 "would ignore: submit with the Python client, which aligns them by name or names the cause"

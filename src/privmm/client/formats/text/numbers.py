@@ -15,7 +15,13 @@ import pyarrow.compute as pc
 from privmm.client.formats.columns import UNUSED_ADVICE
 from privmm.client.formats.missing import Substitutes
 from privmm.client.formats.options import ReadOptions
-from privmm.client.formats.values import CellLocator, IntegerBlock, ValueConverter, create_missing_value_error
+from privmm.client.formats.values import (
+    CellLocator,
+    FloatConverter,
+    IntegerBlock,
+    ValueConverter,
+    create_missing_value_error,
+)
 from privmm.errors import InvalidInputError
 
 MISSING_PATTERN = re.compile(r"|-|\.|\?|[+-]?nan|#?n/?a|<na>|null|none|#[a-z/0]+[!?]", re.IGNORECASE)
@@ -169,17 +175,13 @@ def parse_cells(
         inexact_indexes = np.flatnonzero((scaled >= _MAX_EXACT_FLOAT) | is_tie)
     values = values.copy()
     values[inexact_indexes] = 0
-    block = converter.convert_block(values.reshape(shape), locate)
+    block = converter.convert_parsed_block(values.reshape(shape), locate)
     index: Any
     for index, text in zip(inexact_indexes.tolist(), numbers.take(inexact_indexes).to_pylist(), strict=True):
         row, column = divmod(index, shape[1])
         block[row, column] = converter.convert_scalar(Decimal(text), locate, row, column)
-    if (
-        converter.dtype.kind == "f"
-        and not converter.max_rounding_error
-        and not _is_parsed_exactly(numbers, values)
-    ):
-        converter.record_rounding_error(max(np.abs(values).max() * 2.0**-53, sys.float_info.min))
+    if isinstance(converter, FloatConverter):
+        _record_parsing_errors(numbers, values, converter)
     if converter.dtype.kind != "f" and not converter.allows_rounding:  # A float64 may lose a fraction.
         long_indexes = np.flatnonzero(pc.greater(pc.binary_length(numbers), 15))
         has_many_digits = np.asarray(
@@ -196,13 +198,22 @@ def parse_cells(
     return block
 
 
-def _is_parsed_exactly(cells: Any, values: Any) -> bool:
-    """Return True only if each float equals its text. Two numbers of 15 digits never share a float64."""
-    scaled = values * np.where(np.abs(values) < 1e7, 256, 1)
-    if (scaled != np.floor(scaled)).any():
-        return False
-    is_long = pc.greater(pc.binary_length(cells), 15)
-    return not pc.any(pc.match_substring_regex(cells.filter(is_long), _MANY_DIGITS_PATTERN)).as_py()
+def _record_parsing_errors(cells: Any, values: Any, converter: FloatConverter) -> None:
+    """Two numbers of 15 digits never share a float64, so only a longer cell can differ from its repr."""
+
+    def has_many_digits(is_selected: Any) -> bool:
+        return bool(pc.any(pc.match_substring_regex(cells.filter(is_selected), _MANY_DIGITS_PATTERN)).as_py())
+
+    is_long = np.asarray(pc.greater(pc.binary_length(cells), 15))
+    if converter.are_whole_numbers_exact and has_many_digits(is_long & (values == np.floor(values))):
+        converter.are_whole_numbers_exact = False
+    is_inexact = (converter.are_reprs_exact or not converter.max_rounding_error) and has_many_digits(is_long)
+    if is_inexact:
+        converter.are_reprs_exact = False
+    if not converter.max_rounding_error:
+        scaled = values * np.where(np.abs(values) < 1e7, 256, 1)
+        if is_inexact or (scaled != np.floor(scaled)).any():
+            converter.record_rounding_error(max(np.abs(values).max() * 2.0**-53, sys.float_info.min))
 
 
 def _cast_cells(cells: Any) -> Any:
