@@ -39,11 +39,15 @@ class Session:
     def __init__(self, key, clock):
         self.key, self.clock, self.received_at, self.sent_at = key, clock, clock.now, clock.now
         self.is_cut, self.is_writable, self.stalled_count = False, True, 0
+        self.round_trip_s = 0.001
 
     def send_message(self, message):
         self.sent_at = self.clock.now
         if not self.is_cut:
             self.received_at = self.clock.now
+
+    def get_max_round_trip_s(self):
+        return self.round_trip_s
 
     def get_unacknowledged_s(self):
         return self.clock.now - self.received_at if self.sent_at > self.received_at else 0.0
@@ -146,6 +150,16 @@ def test_a_tenth_of_the_workers_causes_no_verdict(clock, process, worker_count, 
     cluster = Cluster(clock, worker_count, 3)
     cluster.cut_links(process, cluster.keys[:cut_count])
     assert {(cluster.run_intervals(1), cluster.isolated_worker_count) for _ in range(40)} == {("abc", None)}
+
+
+@pytest.mark.parametrize(("slow_count", "expected"), [(2, "ac"), (3, "abc")])
+def test_long_round_trips_of_over_a_tenth_of_the_workers_delay_the_verdict(clock, slow_count, expected):
+    cluster = Cluster(clock, 20, 3)
+    for key in cluster.keys[:slow_count]:
+        cluster.tables["b"].active[key].round_trip_s = 5.0
+    cluster.cut_links("b", cluster.keys[10:])
+    assert cluster.run_intervals(20) == expected
+    assert cluster.run_intervals(20) == "ac"
 
 
 def test_workers_that_vanish_cause_no_verdict(clock):
@@ -251,6 +265,7 @@ async def test_kernel_shows_a_connection_whose_packets_are_dropped():
             )
             connection.send_message(Heartbeat())
             await wait_until_async(lambda: connection.get_unacknowledged_s() > HEARTBEAT_INTERVAL_S)
+            assert 0 < connection.get_max_round_trip_s() < 60
             connection.abort()
 
 

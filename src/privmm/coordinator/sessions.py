@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import time
 from collections.abc import Callable, Iterable
@@ -17,6 +18,7 @@ from privmm.protocol import messages
 from privmm.protocol.connection import Connection, PeerError
 from privmm.protocol.identity import Identity, get_peer_identity
 from privmm.scheduling.message_budget import MessageBudget
+from privmm.scheduling.tuning import MALICIOUS_FRACTION
 
 MAX_CONNECTIONS_PER_WORKER = 4
 STALLED_INTERVAL_COUNT = 2
@@ -110,11 +112,18 @@ class SessionTable:
             suspected_count += is_suspected
             if is_quiet and not is_suspected and session.is_writable:
                 idle_sessions.append(session)
-        self.stalled_keys = {k for k, s in self.active.items() if s.stalled_count >= STALLED_INTERVAL_COUNT}
+        min_count = STALLED_INTERVAL_COUNT + (self._count_queueing_intervals() if suspected_count else 0)
+        self.stalled_keys = {key for key, item in self.active.items() if item.stalled_count >= min_count}
         # A connection without data shows nothing, and a fault seldom has one victim.
         count = min(len(idle_sessions), _PROBED_WORKER_COUNT * (1 + suspected_count))
         for session in random.sample(idle_sessions, count):
             session.send_message(messages.Probe())
+
+    def _count_queueing_intervals(self) -> int:
+        """Return the delay of a retransmission on a congested link. No tenth of the workers can set it."""
+        durations_s = sorted((item.get_max_round_trip_s() for item in self.active.values()), reverse=True)
+        index = min(math.ceil(MALICIOUS_FRACTION * len(durations_s)), len(durations_s) - 1)
+        return int(2 * durations_s[index] / HEARTBEAT_INTERVAL_S)
 
     def exclude_worker(self, name: str) -> None:
         self._unconfirmed_names.add(name)

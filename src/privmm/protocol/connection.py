@@ -23,6 +23,7 @@ _WRITE_HIGH_WATER_BYTES = 1 << 18
 _SIOCOUTQNSD = 0x894B
 _TCP_INFO_MIN_RTT = struct.Struct("=148xI")  # tcpi_min_rtt of `struct tcp_info`, in microseconds.
 _TCP_INFO_PROGRESS = struct.Struct("=3xB20xI28xI")  # tcpi_probes, tcpi_unacked and tcpi_last_ack_recv (ms).
+_TCP_INFO_RTT = struct.Struct("=68xII")  # tcpi_rtt and tcpi_rttvar, in microseconds.
 _TLS_RECORD_BYTES = 1 << 14
 _MAX_WAKEUP_BYTES = 1 << 19
 _DEFERRED_FLUSH_S = 0.1
@@ -103,6 +104,11 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
     def get_min_round_trip_s(self) -> float:
         """Return the shortest recent round trip that the kernel has seen, or 0 for a closed connection."""
         return self._read_tcp_info(_TCP_INFO_MIN_RTT)[0] / 1e6
+
+    def get_max_round_trip_s(self) -> float:
+        """Return the longest round trip that the kernel expects, as in RFC 6298. Losses do not raise it."""
+        mean_us, deviation_us = self._read_tcp_info(_TCP_INFO_RTT)
+        return (mean_us + 4 * deviation_us) / 1e6
 
     def get_unacknowledged_s(self) -> float:
         """Return the age of the peer's last acknowledgement, or 0 if no packet awaits one."""

@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+import time
 
 import aiohttp
 
 from privmm.chunks.format import MAX_FRAME_BYTES
 from privmm.chunks.replication import ChunkReplicator
 from privmm.chunks.routing import Peer
-from privmm.coordinator.silence import SilenceLimit
+from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S, SilenceLimit
 
 
 class PeerMonitor:
@@ -27,10 +28,12 @@ class PeerMonitor:
         suspicion = max((peer.suspected_until for peer in peers.values()), default=0.0)
         has_new_failure = suspicion > self._checked_suspicion
         self._checked_suspicion = max(suspicion, self._checked_suspicion)
+        since = time.monotonic() - HEARTBEAT_INTERVAL_S
         self._missed_counts = {
             name: self._missed_counts.get(name, -1) + 1
             for name in peers
-            if has_new_failure or name in self._missed_counts
+            # On a congested link, a request makes progress while a probe cannot even connect.
+            if (has_new_failure or name in self._missed_counts) and peers[name].answered_at < since
         }
         for name in self._missed_counts:
             self._probes.add(probe := asyncio.create_task(self._probe_peer(peers[name])))
