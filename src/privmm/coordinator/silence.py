@@ -12,7 +12,7 @@ _BYTES_PER_INTERVAL = 1 << 30
 class SilenceLimit:
     """Grows with the work that a wrong verdict would discard. Such work also delays heartbeats most.
 
-    A machine that fails whole loses its etcd lease, whatever this limit is. See journal/batch-scheduler.md.
+    A machine that fails whole loses its registration, whatever this limit is. See journal/batch-scheduler.md.
     """
 
     def __init__(self) -> None:

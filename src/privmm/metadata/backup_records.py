@@ -37,6 +37,7 @@ EXCLUDED_TYPES: tuple[type[Record], ...] = (
     records.SharingSetRecord,
     # The coordinators, which a restore replaces.
     records.CoordinatorRecord,
+    records.LivenessRecord,
     records.SeenCoordinatorRecord,
     records.InventoryRecord,
     records.RetirementRecord,

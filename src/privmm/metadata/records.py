@@ -230,6 +230,16 @@ class CoordinatorRecord(Record, frozen=True, kw_only=True):
     """A retiring coordinator serves its chunks, and takes no new chunks or stripes."""
 
 
+class LivenessRecord(Record, frozen=True, kw_only=True):
+    """Named by a coordinator's name. Peers delete a CoordinatorRecord that has lost its own.
+
+    It moves between a short and a long lease. The CoordinatorRecord cannot: its revision is the epoch.
+    """
+
+    PREFIX = "liveness/"
+    lease_id: int
+
+
 class SeenCoordinatorRecord(Record, frozen=True, kw_only=True):
     """A coordinator that has registered before, named by its name. It outlives the lease."""
 

@@ -20,8 +20,8 @@ from privmm.protocol.messages import Heartbeat
 from privmm.runtime import HEAP_ENVIRONMENT
 
 _START_TIMEOUT_S = 600.0  # A shard may compile the kernels.
-_SILENCE_TIMEOUTS_S = {"scheduler": 2.4, "shard": 20.0}
-"""A shard's work moves long before this, but a single coordinator has no other scheduler."""
+SILENCE_TIMEOUT_S = 20.0
+"""A shard's work moves long before this."""
 _MAX_FAILED_START_COUNT = 3
 _logger = logging.getLogger(__name__)
 
@@ -32,6 +32,7 @@ class Child:
         self._connection: messages.TrustedConnection | None = None
         self.is_ready = asyncio.Event()
         """Set while the process listens on its ports."""
+        self.get_silence_timeout_s: Callable[[], float] = lambda: SILENCE_TIMEOUT_S
         self.on_start: Callable[[], None] = lambda: None
         self.on_exit: Callable[[], None] = lambda: None
         self.on_message: Callable[[messages.ChildMessage], None] = lambda message: None
@@ -87,7 +88,7 @@ class Child:
             while (
                 not connection.closed.is_set()
                 and connection.missed_heartbeat_count * HEARTBEAT_INTERVAL_S
-                < (_SILENCE_TIMEOUTS_S[self._kind] if self.is_ready.is_set() else _START_TIMEOUT_S)
+                < (self.get_silence_timeout_s() if self.is_ready.is_set() else _START_TIMEOUT_S)
             ):
                 connection.missed_heartbeat_count += 1
                 with contextlib.suppress(TimeoutError):

@@ -1,21 +1,28 @@
-"""A coordinator's registration: its lease, its fence, and the eviction of peers that have crashed."""
+"""A coordinator's registration: its fence, its leases, and the eviction of peers that have failed.
+
+Safety rests on the fence alone. A lease only decides how soon a silent coordinator's registration ends.
+"""
 
 import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from privmm.config import CoordinatorConfig, Endpoint
+from privmm.coordinator.control.leases import Lease, Leases
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.backup_records import RestoreRecord, is_restoring
 from privmm.metadata.catalog import Catalog, RecordKey
-from privmm.metadata.records import CoordinatorRecord, Record, RetirementRecord
+from privmm.metadata.records import CoordinatorRecord, LivenessRecord, Record, RetirementRecord
+from privmm.runtime import run_until_stopped
 
-LEASE_TTL_S = 4
+STARTUP_TIMEOUT_S = 4.0
+"""How long a registered peer may refuse connections before it has accepted one."""
 RENEWAL_INTERVAL_S = 0.5
-IDLE_RENEWAL_INTERVAL_S = 1.0
-"""Applies while no job is unfinished, so that a lost registration discards no work."""
+"""Of the selected lease."""
+IDLE_RENEWALS_PER_TTL = 4
+"""Applies to the other, and while no job is unfinished, so that a lost registration discards no work."""
 RETRY_DELAY_S = 0.1
 REVOCATION_TIMEOUT_S = 1.0
 PROBE_CONNECTION_LIFETIME_S = 10.0
@@ -43,8 +50,7 @@ class Membership:
         self._catalog = catalog
         self._key: RecordKey = (CoordinatorRecord, config.name)
         self._revision = UNREGISTERED_REVISION
-        self._lease_id = 0
-        self._lease_expires_at = 0.0
+        self.leases = Leases(catalog)
         self._epoch = find_leader(catalog)[1]
         self.epoch_observed_at = time.monotonic()
         """When this process first saw the current epoch."""
@@ -62,7 +68,7 @@ class Membership:
     @property
     def is_leader(self) -> bool:
         """Writes still need the fence."""
-        return self._revision == find_leader(self._catalog)[1] and time.monotonic() < self._lease_expires_at
+        return self._revision == find_leader(self._catalog)[1] and self.leases.select_lease().is_valid
 
     async def end_epoch(self, epoch: int) -> None:
         """Make the next oldest registration lead. The present leader registers again, as the youngest."""
@@ -78,15 +84,18 @@ class Membership:
         """Stay registered until cancelled, and then revoke the registration."""
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._maintain_registration(is_idle))
+                for lease in (self.leases.long, self.leases.short):
+                    await _repeat_until_done(lease.refresh)
+                    tasks.create_task(self._keep_lease(lease, is_idle))
+                tasks.create_task(self._maintain_registration())
                 if self._config.etcd is not None:
                     tasks.create_task(self._monitor_peers())
         finally:
             self._revision = UNREGISTERED_REVISION
-            if self._lease_id:
+            if self.leases.long.id:
                 with contextlib.suppress(ClusterUnavailableError, TimeoutError):
                     async with asyncio.timeout(REVOCATION_TIMEOUT_S):
-                        await self._catalog.store.revoke_lease(self._lease_id)
+                        await self._catalog.store.revoke_lease(self.leases.long.id)
 
     def _observe_epoch(self, record_type: type[Record], name: str, record: Record | None) -> None:
         is_relevant = record_type in (CoordinatorRecord, RestoreRecord)
@@ -105,34 +114,42 @@ class Membership:
         record = self._catalog.get(CoordinatorRecord, self._config.name)
         return not self.is_registered or record != self._build_record()
 
-    async def _maintain_registration(self, is_idle: Callable[[], bool]) -> None:
-        while True:
-            try:
-                await self._refresh_lease()
-                if self._is_record_outdated():
-                    await self._register_record()
-                await self._catalog.wait_until(self._is_record_outdated, RENEWAL_INTERVAL_S)
-                await self._catalog.wait_until(
-                    lambda: self._is_record_outdated() or not is_idle(),
-                    IDLE_RENEWAL_INTERVAL_S - RENEWAL_INTERVAL_S,
-                )
-            except ClusterUnavailableError as error:
-                logger.warning("registration_delayed", extra={"error": str(error)})
-                await asyncio.sleep(RETRY_DELAY_S)
+    def _is_liveness_outdated(self) -> bool:
+        record = self._catalog.get(LivenessRecord, self._config.name)
+        return record is None or record.lease_id != self.leases.select_lease().id
 
-    async def _refresh_lease(self) -> None:
-        started_at = time.monotonic()
-        if not self._lease_id or not await self._catalog.store.renew_lease(self._lease_id):
-            self._revision = UNREGISTERED_REVISION
-            self._lease_id = await self._catalog.store.grant_lease(LEASE_TTL_S)
-        self._lease_expires_at = started_at + LEASE_TTL_S
+    async def _keep_lease(self, lease: Lease, is_idle: Callable[[], bool]) -> None:
+        """Renewals wait for no write, which takes longer on a congested network."""
+        while True:
+            await asyncio.sleep(RENEWAL_INTERVAL_S)
+            await self._catalog.wait_until(
+                lambda: lease is self.leases.select_lease() and not is_idle(),
+                lease.ttl_s / IDLE_RENEWALS_PER_TTL - RENEWAL_INTERVAL_S,
+            )
+            await _repeat_until_done(lease.refresh)
+
+    async def _maintain_registration(self) -> None:
+        while True:
+            await _repeat_until_done(self._update_records)
+            await self._catalog.wait_until(
+                lambda: self._is_liveness_outdated() or self._is_record_outdated(), None
+            )
+
+    async def _update_records(self) -> None:
+        """A write with a lease that has expired fails. `_keep_lease` replaces that lease."""
+        if self._is_liveness_outdated():  # It comes first, or peers would delete the registration.
+            lease = self.leases.select_lease()
+            record = LivenessRecord(lease_id=lease.id)
+            await self._catalog.commit_writes({}, {(LivenessRecord, self._config.name): record}, lease.id)
+        if self._is_record_outdated():
+            await self._register_record()
 
     async def _register_record(self) -> None:
         """Overwrite any earlier registration of this name, which invalidates that registration's fence."""
         revision = await self._catalog.commit_writes(
             {self._key: self._catalog.get_revision(*self._key)},
             {self._key: self._build_record()},
-            self._lease_id,
+            self.leases.long.id,
         )
         if revision is not None:
             self._revision = revision
@@ -153,28 +170,55 @@ class Membership:
                 for registration in monitors.keys() - registrations:
                     monitors.pop(registration).cancel()
                 for registration in registrations - monitors.keys():
-                    monitors[registration] = tasks.create_task(self._evict_after_crash(*registration))
+                    monitors[registration] = tasks.create_task(self._evict_after_failure(*registration))
                 await self._catalog.wait_until(
                     lambda: monitors.keys() != self._get_peer_registrations(), None
                 )
 
-    async def _evict_after_crash(self, name: str, revision: int, endpoint: Endpoint) -> None:
-        """Delete a registration before its lease ends. A wrong eviction costs one new registration."""
-        key = (CoordinatorRecord, name)
+    async def _evict_after_failure(self, name: str, revision: int, endpoint: Endpoint) -> None:
+        """Delete a registration once its port refuses connections or its LivenessRecord has expired.
+
+        A wrong eviction costs one new registration.
+        """
+        catalog, key, liveness_key = self._catalog, (CoordinatorRecord, name), (LivenessRecord, name)
+
+        # An earlier version writes no LivenessRecord, because its registration has the short lease itself.
+        has_had_record = False
+
+        def has_expired() -> bool:
+            nonlocal has_had_record
+            has_had_record |= catalog.get(*liveness_key) is not None
+            return has_had_record and catalog.get(*liveness_key) is None
+
         while True:
-            await _wait_for_refusal(endpoint)
-            logger.warning("coordinator_evicted", extra={"coordinator": name})
-            with contextlib.suppress(ClusterUnavailableError):
-                await self._catalog.transact({key: revision}, {key: None})
+            expiry = catalog.wait_until(has_expired, None)
+            await run_until_stopped(asyncio.Event(), expiry, _wait_for_refusal(endpoint))
+            cause = "its lease expired" if has_expired() else "its port refuses connections"
+            logger.warning("coordinator_evicted", extra={"coordinator": name, "cause": cause})
+            try:
+                await catalog.transact(
+                    {key: revision, liveness_key: catalog.get_revision(*liveness_key)}, {key: None}
+                )
+            except ClusterUnavailableError:
+                await asyncio.sleep(RETRY_DELAY_S)
+
+
+async def _repeat_until_done(step: Callable[[], Awaitable[None]]) -> None:
+    while True:
+        try:
+            return await step()
+        except ClusterUnavailableError as error:
+            logger.warning("registration_delayed", extra={"error": str(error)})
+            await asyncio.sleep(RETRY_DELAY_S)
 
 
 async def _wait_for_refusal(endpoint: Endpoint) -> None:
-    """Return when `endpoint` refuses a connection, after it accepted one or had LEASE_TTL_S to start.
+    """Return when `endpoint` refuses a connection, after it accepted one or had STARTUP_TIMEOUT_S.
 
     The kernel of a crashed process closes the idle connection, so detection needs no polling. A slow or
     paused process never refuses.
     """
-    start_deadline = time.monotonic() + LEASE_TTL_S
+    start_deadline = time.monotonic() + STARTUP_TIMEOUT_S
     while True:
         try:
             async with asyncio.timeout(PROBE_CONNECTION_LIFETIME_S):

@@ -45,6 +45,8 @@ from privmm.runtime import run_until_stopped, wait_for_event
 VIEW_LIFETIME_S = 30.0
 """How long shards serve clients while the store does not answer, and so while a revocation may be unknown."""
 _RETRY_DELAY_S = 0.2
+_SCHEDULER_TIMEOUT_S, _LOADED_SCHEDULER_TIMEOUT_S = 2.4, 12.0
+"""A single coordinator has no other scheduler. But a large load delays heartbeats, and a restart loses it."""
 _RESIGNATION_INTERVAL_S = 15.0
 _RUNNING_RESIGNATION_INTERVAL_S = 3600.0
 """Applies while enough workers for a job reach the leader. The others may reach no successor either."""
@@ -55,6 +57,9 @@ class Supervisor:
     def __init__(self, context: Context) -> None:
         self._context, self._catalog, config = context, context.catalog, context.config
         self._scheduler = Child(config, "scheduler")
+        self._scheduler.get_silence_timeout_s = lambda: (
+            _LOADED_SCHEDULER_TIMEOUT_S if context.membership.leases.has_large_load else _SCHEDULER_TIMEOUT_S
+        )
         self._shards = [Child(config, "shard", index) for index in range(config.shard_count)]
         self._reports: dict[Child, messages.ShardReport] = {}
         self._deleted_set_ids: list[str] = []
