@@ -164,3 +164,14 @@ def test_a_batch_keeps_its_large_code_after_losing_the_liars_and_a_further_tenth
     assert layout.code.recovery_threshold > 0.8 * 240
     reduced_fleet = fleet._replace(usable_count=240, excluded_count=30)
     assert plan_product(add_cached_partitions(NIGHT, layout), reduced_fleet).layout == layout
+
+
+@pytest.mark.parametrize("link_bytes_per_second", [2e6, 1e7])
+def test_a_short_batch_on_slow_links_needs_few_slow_workers_and_gets_narrow_shares_of_b(
+    link_bytes_per_second,
+):
+    """At 2 MB/s, R = 167 with one group takes 2.04x in the simulator. That run is too long for a test."""
+    problem = Problem(Factor(200_000, 2, 30, 8), Factor(4000, 2, 30, 2), 20_000, 4)
+    fleet = FleetSummary(300, 0, 1.3e11, link_bytes_per_second, 5 << 29, 24, 2 << 30)
+    layout = plan_product(problem, fleet).layout
+    assert layout.code.recovery_threshold <= 150 and layout.b.range_count > 1

@@ -109,6 +109,8 @@ class Workload(NamedTuple):
     piece_residue_count: int
     a: Traffic
     b: Traffic
+    first_fraction: float = 1.0
+    """The fraction of the batch's jobs during which all shares of side b must arrive."""
 
 
 class Estimate(NamedTuple):
@@ -129,14 +131,18 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
     s_per_residue = BYTES_PER_RESIDUE / fleet.link_bytes_per_second
     compute_s = cell_counts * [item.task_macs / fleet.macs_per_second for item in workloads]
     upload_s = cell_counts * [item.piece_residue_count * s_per_residue for item in workloads]
+    # By workload, side and fraction of the cells that a worker serves.
     download_s = s_per_residue * np.array([_count_downloaded_residues(item) for item in workloads])
-    startup_s = download_s[:, 0] / job_counts
-    link_s = np.maximum(startup_s[:, None] + np.outer(upload_s, _CELL_FRACTIONS), download_s)
+    startup_s = download_s[:, :, 0].sum(axis=1) / job_counts
+    sending_s = startup_s[:, None] + np.outer(upload_s, _CELL_FRACTIONS)
+    first_fractions = np.c_[[item.first_fraction for item in workloads]]
+    link_s = np.maximum(first_fractions * sending_s, first_fractions * download_s[:, 0] + download_s[:, 1])
+    link_s += (1 - first_fractions) * np.maximum(sending_s, download_s[:, 0])
     # By workload, thread count and fraction: a full-speed worker's time for that fraction of the cells.
     busy_s = np.multiply.outer(np.outer(compute_s, 1 / np.array(fleet.thread_counts)), _CELL_FRACTIONS)
     worker_s = np.maximum(startup_s[:, None, None] + busy_s, link_s[:, None])
     excess_s = s_per_residue * np.c_[[_count_misplaced_residues(item) for item in workloads]]
-    slow_s = _SLOWDOWN * np.maximum(worker_s, (download_s + excess_s)[:, None])
+    slow_s = _SLOWDOWN * np.maximum(worker_s, (download_s.sum(axis=1) + excess_s)[:, None])
     # In a batch of few cells, the busiest worker has a whole number of tasks.
     task_counts = cell_counts * job_counts * [item.code.recovery_threshold for item in workloads]
     fractions = task_counts / (cell_counts * job_counts * fleet.planned_count)
@@ -178,15 +184,14 @@ def compute_cost(estimate: Estimate, fleet: FleetSummary, job_count: int) -> flo
 
 
 def _count_downloaded_residues(workload: Workload) -> NDArray[np.float64]:
-    """Return what a worker downloads for one job, in order to serve each fraction of the batch's cells."""
-    a, b = workload.a, workload.b
-    total = np.zeros_like(_CELL_FRACTIONS)
+    """Return what a worker downloads of each side for one job, to serve each fraction of the cells."""
+    a, b, counts = workload.a, workload.b, []
     for side, other in ((a, b), (b, a)):
         share_count = workload.cell_count * workload.job_count / side.cell_count
         # If both sides are reused, a fraction x of the cells needs about sqrt(x) of each.
         exponent = 1.0 if side.cell_count == 1 or other.cell_count == 1 else 0.5
-        total += side.residue_count * np.maximum(_CELL_FRACTIONS**exponent, min(1.0, 1 / share_count))
-    return total
+        counts.append(side.residue_count * np.maximum(_CELL_FRACTIONS**exponent, min(1.0, 1 / share_count)))
+    return np.array(counts)
 
 
 def _count_misplaced_residues(workload: Workload) -> float:

@@ -11,6 +11,8 @@ BUFFER_MEMORY_FRACTION = 0.05
 """Of a shard's memory: tiles that wait for the links of workers that have fallen behind."""
 FETCH_MEMORY_FRACTION = 0.25
 """Of a worker's memory: shares in transit."""
+MIN_WINDOW_CELL_COUNT = 96
+"""The cells of one size class that may be open at once, however few the shards."""
 _CHECK_ROW_BYTES = 128
 
 

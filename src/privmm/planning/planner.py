@@ -51,6 +51,9 @@ _MAX_CACHED_OVERSIZE_FACTOR = 2
 _INTERLEAVED_CACHE_FRACTION = 0.5
 """Of a worker's cache: the shares of the jobs that advance together."""
 _MAX_BLOCK_WIDTH = 4096
+_SLOW_LINK_GROUP_FACTOR = 3
+"""On slow links, side b is also tried in this many times as many groups. A slow worker then starts sooner,
+and its shares cover the cells more evenly."""
 MAX_BLOCK_INNER = 1 << 15
 _MAX_PART_INNER = 1 << 18
 _MAX_PIECE_BYTES = 4 << 20
@@ -142,20 +145,21 @@ def get_min_recovery_threshold(left_mask_count: int, right_mask_count: int) -> i
 @lru_cache(maxsize=256)
 def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
     """Return the cheapest layout. The fleet must have at least the minimum recovery threshold."""
-    orientations = (problem.previous.a.transposed,) if problem.previous else (False, True)
-    candidates = [
-        candidate
-        for transposed in orientations
-        for code in _iterate_codes(transposed, problem, fleet)
-        for candidate in _iterate_candidates(code, transposed, problem, fleet)
-        if is_within_limits(candidate.stripe_count, candidate.group_count, candidate.part_count)
-    ]
-    if not candidates:
+
+    def get_cost(option: tuple[_Candidate, Estimate]) -> float:
+        return compute_cost(option[1], fleet, problem.job_count) * _get_penalty(option[0], problem)
+
+    if not (options := _estimate_candidates(problem, fleet, is_b_awaited=False)):
         raise build_limit_error(fleet)
-    best, estimate = min(
-        zip(candidates, estimate_workloads([item.workload for item in candidates], fleet), strict=True),
-        key=lambda pair: compute_cost(pair[1], fleet, problem.job_count) * _get_penalty(pair[0], problem),
-    )
+    best, estimate = min(options, key=get_cost)
+    cohort_cell_count = best.workload.cell_count * problem.get_factors(best.transposed)[0].reuse_count
+    if (
+        estimate.limit == "link"
+        and problem.job_count > 1
+        and cohort_cell_count > memory.MIN_WINDOW_CELL_COUNT
+    ):
+        options = _estimate_candidates(problem, fleet, is_b_awaited=True)
+        best, estimate = min(options, key=get_cost)
     layout, code = _build_layout(best, problem), best.workload.code
     if not is_within_limits(layout.a.range_count, layout.b.range_count, layout.a.part_count):
         raise build_limit_error(fleet)  # Subdividing `problem.previous` added ranges.
@@ -166,12 +170,35 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
         f"{fleet.usable_count} usable workers; {layout.block_count} stripes"
         f"{', transposed' if best.transposed else ''}; expected reuse {a.reuse_count} and {b.reuse_count}; "
         f"cached sharings: {'a' * bool(best.a_cached) + 'b' * bool(best.b_cached) or 'none'}; "
-        f"cheapest of {len(candidates)} plans, at an estimated {estimate.healthy_s:.3g} s and "
+        f"cheapest of {len(options)} plans, at an estimated {estimate.healthy_s:.3g} s and "
         f"{(estimate.share_bytes + estimate.piece_bytes) / 1e6:.3g} MB a job, limited by {limit}; "
         f"{estimate.swinging_s:.3g} s on a swinging fleet, and "
         f"{estimate.degraded_s:.3g} s with a tenth lying and half slowed 3x"
     )
     return Choice(layout, estimate, _count_interleaved_jobs(layout, estimate, fleet), reason)
+
+
+def _estimate_candidates(
+    problem: Problem, fleet: FleetSummary, is_b_awaited: bool
+) -> list[tuple[_Candidate, Estimate]]:
+    """`is_b_awaited` is whether the first matrix of side a fills the window while all of side b arrives."""
+    orientations = (problem.previous.a.transposed,) if problem.previous else (False, True)
+    candidates = [
+        candidate
+        for transposed in orientations
+        for code in _iterate_codes(transposed, problem, fleet)
+        for group_factor in ((1, _SLOW_LINK_GROUP_FACTOR) if is_b_awaited else (1,))
+        for candidate in _iterate_candidates(code, transposed, problem, fleet, group_factor)
+        if is_within_limits(candidate.stripe_count, candidate.group_count, candidate.part_count)
+    ]
+    workloads = [
+        item.workload._replace(first_fraction=1 / problem.get_factors(item.transposed)[1].reuse_count)
+        if is_b_awaited
+        else item.workload
+        for item in candidates
+    ]
+    estimates = estimate_workloads(workloads, fleet) if candidates else []
+    return list(zip(candidates, estimates, strict=True))
 
 
 def _count_interleaved_jobs(layout: Layout, estimate: Estimate, fleet: FleetSummary) -> int:
@@ -237,7 +264,7 @@ def _find_cached(factor: Factor, code: Code, side: str, transposed: bool) -> Par
 
 
 def _iterate_candidates(
-    code: Code, transposed: bool, problem: Problem, fleet: FleetSummary
+    code: Code, transposed: bool, problem: Problem, fleet: FleetSummary, group_factor: int
 ) -> Iterator[_Candidate]:
     (a, b), (rows, inner, columns) = problem.get_factors(transposed), code.splits
     a_cached = None if problem.previous else _find_cached(a, code, "a", transposed)
@@ -257,7 +284,9 @@ def _iterate_candidates(
     max_block_width = max(
         1, min(_MAX_BLOCK_WIDTH, fleet.worker_memory_bytes // _MIN_RESIDENT_B_COUNT // share_row_bytes)
     )
-    group_count = divide_up(b.width, columns * max_block_width)
+    group_count = min(
+        group_factor * divide_up(b.width, columns * max_block_width), divide_up(b.width, columns)
+    )
     # Cached shares must still fit the workers, which may be smaller than those that they were made for.
     b_cached = (
         b_cached if b_cached and _MAX_CACHED_OVERSIZE_FACTOR * b_cached.range_count >= group_count else None

@@ -2,6 +2,8 @@
 
 from fractions import Fraction
 
+from privmm.planning import memory
+
 # What the scheduler believes of the fleet.
 
 MALICIOUS_FRACTION = Fraction(1, 10)
@@ -34,7 +36,7 @@ reach it as reach any other, and stays so until half do not."""
 
 # The window of open cells.
 
-MIN_WINDOW_CELL_COUNT = 96
+MIN_WINDOW_CELL_COUNT = memory.MIN_WINDOW_CELL_COUNT
 WINDOW_CELLS_PER_SHARD = 2
 """Their sum bounds the open cells of each size class. Each costs time in every `advance`."""
 CONSUMER_MEMORY_FRACTION = 0.5

@@ -1,0 +1,30 @@
+# Full-size jobs on slow links missed the 2x promise (K4, K27, K31, K38)
+
+**Found by** the developers, models, in the simulator. The docs published the miss, the test omitted the case, and
+docs/architecture.md said "should".
+
+**Symptom.** 2 x 8 full-size jobs on 300 workers, with a silent tenth and a slowed half, took 2.04x on 2 MB/s links and
+1.98x on 10 MB/s.
+
+**Cause.** The first cohort waits for every B, which takes a slow worker 240 s each. The cost model spread those downloads
+over the whole batch, and chose R = 167 with one wide group of B.
+
+**Fix.** Where the links are the limit and one cohort fills the window, the planner estimates again with that wait, and
+also tries three times as many groups. It chooses R = 147 and three groups, which is faster on both fleets:
+
+| link | healthy before | healthy now | ratio now |
+|---|---|---|---|
+| 10 MB/s | 321 s | 300 s | 1.82 |
+| 2 MB/s | 1,525 s | 1,392 s | 1.83 |
+
+Each is the worst of `silent`, `mix` and `stall_until_overdue`, on one seed. Applying the new estimate to every batch made a
+healthy night of 400 small jobs 17% slower, so smaller cohorts keep the old one. The promise says "finish" again.
+
+**Tests.** `test_a_short_batch_on_slow_links_needs_few_slow_workers_and_gets_narrow_shares_of_b` in
+`tests/planning/test_planner.py` fails without the fix. `tests/scheduling/test_slow_fleets.py` runs the omitted case on 60
+workers, since 300 take minutes.
+
+**Still open (K27).** If half of the machines have 8 cores and exactly those slow down 3x, 20 simulated workers take 2.37x.
+The fleet's speed falls from 4.5 to 1.83 cores a worker, which is 2.45x. A plan that kept the ratio would have to leave the large
+machines' cores idle on a healthy fleet too, so none was built. `test_slowing_exactly_the_large_half_of_a_fleet_costs_at_most_2x`
+is an expected failure. The ratios at full size are simulated only.

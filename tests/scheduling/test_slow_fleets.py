@@ -1,0 +1,34 @@
+"""Promise 5 in its hardest simulated cases. They have a file of their own because they take long."""
+
+import pytest
+
+from benchmarks.hostile_fleet.scenarios import (
+    CASES,
+    LARGE_THREAD_COUNT,
+    SLOWDOWN,
+    build_jobs,
+    build_profile,
+    simulate_case,
+)
+from privmm.testing.simulator.cluster import Settings, SimulatedCluster
+
+
+def test_shares_of_full_size_cost_at_most_2x_on_the_slowest_links():
+    case = CASES["full/2/cold"].scale_rates(5)._replace(shape=(40_000, 20_000, 4000), b_count=4)
+    healthy_s, hostile_s = (
+        simulate_case(Settings(6, 24), 60, case, behavior, 0)[0] for behavior in ("honest", "silent")
+    )
+    assert hostile_s <= 2 * healthy_s
+
+
+@pytest.mark.xfail(strict=True, reason="the slowed half has most of the fleet's processors")
+def test_slowing_exactly_the_large_half_of_a_fleet_costs_at_most_2x():
+    case, durations_s = CASES["mixed/50/cold"].scale_rates(15), []
+    for slowdown in 1, SLOWDOWN:
+        profiles = [build_profile(case, 1, index=index) for index in range(20)]
+        profiles = [
+            build_profile(case, slowdown, index=index) if item.thread_count == LARGE_THREAD_COUNT else item
+            for index, item in enumerate(profiles)
+        ]
+        durations_s.append(SimulatedCluster(Settings(2, 2), profiles).run_jobs(build_jobs(case)))
+    assert durations_s[1] <= 2 * durations_s[0]
