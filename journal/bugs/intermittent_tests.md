@@ -8,11 +8,13 @@
 |---|---|---|
 | Copies after a commit, concurrent replicas, their spread, and the stale leader's poll | A hedged attempt after 1 s changed an exact count. | Hedging is off in these four, which have no silent peer. |
 | Two tests of a paused coordinator's held request | The count had to be 1 at once. | They wait for the request. What it may then do is checked as before. |
-| Three tests of the cause of a timeout | Planning and several fsyncs had to fit a deadline of 3 s. | The test makes the deadline pass. |
+| Three tests of the cause of a timeout | Planning and several fsyncs had to fit a deadline of 3 s. | The test makes the deadline pass, and another checks the timer against a patched clock. |
 | `has_voters`, `sort_by_leadership` | One timeout of 2 s counted as an answer. | They ask again. The first answer still decides. |
 | The cold start after a retirement | It slept 1 s for `members.json`. | It waits for the files. |
 | Two tests of collection | One slow listing delayed the next sweep by 50 times as long. | That backoff is off in them. |
 | Cancellation after a forgery | The count of rejected pieces could arrive after the cancellation. | It waits for the count, and then checks that the cancellation keeps it. |
+
+A tester who wrote none of this read each change. It found the held requests' count slightly looser, and accepted that. It asked for the test of the timer.
 
 **Left.** These were read as possible, and have not failed: the third write in `test_slow_disk_is_hedged_only_after_the_busy_delay`, the probes of an idle store,
 a lease of 2 s before its write, certificate lifetimes of 6 to 20 s, jobs of 3 s that must still run, eight exclusions within a deadline of 4 s, and single

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from privmm.chunks import routing, server
 from privmm.chunks.format import MAX_PAYLOAD_BYTES
 from privmm.client import transport
 from privmm.metadata.attempts import CLOCK_MARGIN_S, HORIZON_NAME, HorizonRecord, create_request_id
+from tests.waiting import wait_until
 
 COLUMN = np.arange(2**15, dtype=np.int32).reshape(-1, 1) << 15
 CHUNK_COUNT = 8
@@ -92,3 +94,25 @@ def test_only_a_data_request_takes_a_new_id_after_its_own_has_expired(harness, m
     else:
         with pytest.raises(ClusterUnavailableError, match="deadline has passed"):
             client.exclude_worker("worker", "a reason")
+
+
+def test_request_that_its_shard_never_got_is_abandoned_while_others_progress(
+    harness, client, job, monkeypatch
+):
+    """The first request is lost, as on a connection that a firewall has dropped."""
+    reader = harness.connect().get_job(job.id)
+    session = reader._connection.transport.session
+    send, lost_urls = session._request, []
+
+    async def lose_first_request(method, url, **options):
+        if url.path.startswith("/chunks/") and not lost_urls:
+            lost_urls.append(url)
+            await asyncio.Event().wait()
+        return await send(method, url, **options)
+
+    monkeypatch.setattr(session, "_request", lose_first_request)
+    monkeypatch.setattr(routing, "REQUEST_IDLE_TIMEOUT_S", 3.0)
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(reader.result)
+        wait_until(lambda: job.result().size and future.done(), 60)
+    np.testing.assert_array_equal(future.result(), COLUMN.astype(np.int64) @ ROW)

@@ -2,10 +2,12 @@
 
 import os
 import subprocess
+import time
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 
 import pytest
+from msgspec.structs import replace
 
 from privmm.config import Policy
 from privmm.coordinator import entropy_device, messages
@@ -184,3 +186,29 @@ async def test_plan_just_within_the_limit_of_sharings_starts(leader):
     await leader.wait_until(lambda: leader.get_job(job.id).state != "queued")
     assert leader.get_job(job.id).error is None
     assert leader.get_job(job.id).plan.layout.b.sharing_count > 30_500
+
+
+async def test_job_that_loses_its_workers_during_its_masks_blocks_no_job_that_needs_fewer(leader):
+    async def write_after_loss(*_):
+        leader.set_fleet(range(1, 3))
+        return [Chunk("masks", (0, 1), (0, 1), 2, ())]
+
+    leader.chunks.write_matrix.side_effect = write_after_loss
+    await set_policy(leader, entropy_device="/dev/urandom")
+    [private_job] = await leader.submit_jobs(await leader.create_inputs(TINY_SHAPE))
+    await wait_for_cause(leader, private_job, "workers")
+    a, b = await leader.create_inputs(TINY_SHAPE)
+    await leader.write_records([replace(b, public=True)])
+    await leader.start_job((a, b))
+    assert not leader.list_specs(private_job.run_id)
+    leader.set_fleet(range(1, 6))
+    await leader.wait_for_start(private_job.run_id)
+
+
+async def test_running_job_fails_at_its_own_deadline(leader):
+    """The record's half-way point has passed, and its deadline is checked by the clock."""
+    spec = await leader.start_job(await leader.create_inputs(SHAPE), submitted_at=time.time() - 7200)
+    with patch.object(dispatcher, "time", wraps=time) as clock:
+        clock.time.return_value = leader.get_job(spec.run.job_id).deadline_at + 1
+        await leader.create_inputs(TINY_SHAPE)  # Any change wakes the timers.
+        assert "deadline" in await leader.wait_until(lambda: leader.get_job(spec.run.job_id).error)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from http import HTTPStatus
@@ -19,8 +20,10 @@ from privmm.protocol.tls_sockets import open_tls_connection
 
 SLICE_BYTES = 256 << 10
 PROBE_INTERVAL_S = HEDGE_DELAY_S / 4
+ATTEMPT_HEADER = "Privmm-Attempt"
+"""A random ID of a request, by which a probe asks about it."""
 PROGRESS_HEADER = "Privmm-Progress"
-"""In a probe's response. It changes while the shard moves frames for requests of the probe's `method`."""
+"""In a probe's response, if the shard has that request. It changes while frames of its kind move."""
 _NO_TIMEOUT = aiohttp.ClientTimeout(total=None)
 
 
@@ -92,11 +95,14 @@ async def send_request(
     """Yield the successful response of a data port, or raise the error that it reports."""
     url = attempt.peer.choose_url(path, size_bytes)
     body = None if frame is None else FramePayload(frame, attempt.record_progress)
+    attempt_id = secrets.token_hex(8)
     probe = asyncio.create_task(
-        _probe_shard(session, attempt, url.with_path("/ping").with_query(method=method), needs_peers)
+        _probe_shard(session, attempt, url.with_path("/ping").with_query(attempt=attempt_id), needs_peers)
     )
     try:
-        async with session.request(method, url, params=query, data=body, timeout=_NO_TIMEOUT) as response:
+        async with session.request(
+            method, url, params=query, data=body, headers={ATTEMPT_HEADER: attempt_id}, timeout=_NO_TIMEOUT
+        ) as response:
             await check_response(response)
             yield response
     finally:
@@ -117,7 +123,7 @@ async def _probe_shard(session: aiohttp.ClientSession, attempt: Attempt, url: UR
                     now = attempt.peer.answered_at = time.monotonic()
                     if response.ok or not needs_peers:
                         attempt.probed_at = now
-                    if (progress := response.headers.get(PROGRESS_HEADER)) != last_progress:
+                    if (progress := response.headers.get(PROGRESS_HEADER)) not in (None, last_progress):
                         last_progress, attempt.queue_progressed_at = progress, now
 
 

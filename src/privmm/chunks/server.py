@@ -21,7 +21,7 @@ from privmm.chunks.format import (
     get_item_size,
     verify_frame,
 )
-from privmm.chunks.http import PROGRESS_HEADER, receive_frame, send_frame
+from privmm.chunks.http import ATTEMPT_HEADER, PROGRESS_HEADER, receive_frame, send_frame
 from privmm.chunks.parts import PartQuery, extract_part
 from privmm.chunks.replication import READ_BUFFER_BYTES, ChunkReplicator
 from privmm.chunks.routing import ChunkNotFoundError
@@ -117,6 +117,8 @@ class DataServer:
     def __init__(self, replicator: ChunkReplicator) -> None:
         self._replicator = replicator
         self._request_count = 0
+        self._methods: dict[str, str] = {}
+        """Of the requests in progress, by their ATTEMPT_HEADER."""
         # An upload or repair waits for a peer's replica route, so a shared limiter could deadlock two shards.
         self._upload_limiter = FrameLimiter(FRAME_COUNT, SOURCE_FRAME_COUNT)
         self._download_limiter = FrameLimiter(FRAME_COUNT, SOURCE_FRAME_COUNT)
@@ -127,6 +129,8 @@ class DataServer:
     async def guard_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """Bound the waiting requests, and report errors as JSON."""
         self._request_count += 1
+        if attempt_id := request.headers.get(ATTEMPT_HEADER, ""):
+            self._methods[attempt_id] = request.method
         try:
             if self._request_count > MAX_REQUEST_COUNT:
                 raise PrivmmError(f"the data port already has {MAX_REQUEST_COUNT} requests in progress")
@@ -141,17 +145,19 @@ class DataServer:
             return _create_response({"error": error.reason}, error.status)
         finally:
             self._request_count -= 1
+            self._methods.pop(attempt_id, None)
 
     async def answer_probe(self, request: web.Request) -> web.Response:
         """A shard whose peers are silent can confirm no upload, although it is alive."""
         is_blocked = self._replicator.router.blocked_requests
-        progress_count = request.app[_PROGRESS_KEY][
-            request[IDENTITY_KEY].role, request.query.get("method", "")
-        ]
-        return web.Response(
-            status=HTTPStatus.SERVICE_UNAVAILABLE if is_blocked else HTTPStatus.NO_CONTENT,
-            headers={PROGRESS_HEADER: str(progress_count)},
+        response = web.Response(
+            status=HTTPStatus.SERVICE_UNAVAILABLE if is_blocked else HTTPStatus.NO_CONTENT
         )
+        if method := self._methods.get(request.query.get("attempt", "")):
+            response.headers[PROGRESS_HEADER] = str(
+                request.app[_PROGRESS_KEY][request[IDENTITY_KEY].role, method]
+            )
+        return response
 
     async def upload_chunk(self, request: web.Request) -> web.Response:
         """The server draws the chunk's ID, so a client cannot replace or predefine any chunk."""

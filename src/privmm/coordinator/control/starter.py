@@ -49,19 +49,17 @@ class JobStarter:
         group.expect(*POLICY_KEY)
         new_sets: list[SharingSetRecord] = []
         try:
+            finished_run_ids = self.masks.list_finished_runs()
             for run_id in itertools.chain(
-                self.masks.list_finished_runs(),
+                finished_run_ids,
                 table.queue.iterate_startable_jobs(lambda run_id: self._streams.is_ready(table.jobs[run_id])),
             ):
-                job = table.jobs[run_id]
-                if (
-                    0 not in job.record.shape
-                    and (count := self._planner.get_min_worker_count(job.record)) > self._planner.usable_count
-                ):
-                    table.hold_job(job, count)
+                # Other jobs wait until finished masks are committed, so nothing may hold their job first.
+                job, has_masks = table.jobs[run_id], run_id in finished_run_ids
+                if not has_masks and self._hold_for_workers(job):
                     continue
                 table.queue.set_running(run_id, True)
-                if self._link_rates.hold_for_probe(
+                if not has_masks and self._link_rates.hold_for_probe(
                     job, self._planner.estimate_new_batch_duration(job.record), self._planner.usable_count
                 ):
                     continue
@@ -78,6 +76,15 @@ class JobStarter:
             raise
         for job in taken:
             await self._hand_over(job)
+
+    def _hold_for_workers(self, job: ActiveJob) -> bool:
+        """Return whether the fleet is too small for the job, which then leaves its lane until it grows."""
+        count = 0 if 0 in job.record.shape else self._planner.get_min_worker_count(job.record)
+        if count > self._planner.usable_count:
+            self._table.queue.suspend_job(job.record.run_id)
+            self._table.hold_job(job, count)
+            self._table.may_start.set()
+        return count > self._planner.usable_count
 
     async def _prepare_job(self, job: ActiveJob, group: WriteGroup, new_sets: list[SharingSetRecord]) -> bool:
         """Return False if the job has to wait for its masks, or for workers with more memory."""
@@ -133,6 +140,8 @@ class JobStarter:
         return True
 
     async def _hand_over(self, job: ActiveJob) -> None:
+        if self._get_runnable_plan(job) and self._hold_for_workers(job):
+            return None
         consumer_id = self._streams.choose_consumer(job)
         is_stored = self._get_runnable_plan(job) is not None and not consumer_id
         if is_stored and not self._streams.has_space(job.record):
