@@ -7,8 +7,7 @@ current log, a cold start succeeded without a confirmed job.
 
 **Cause.** Nothing tied a chunk directory to its store. Any invalid record in the last log file ended the log.
 
-**Fix.** K22: the chunk directory saves a checkpoint of the store. A start on a store that lacks it preserves the
-unreferenced files until an operator releases them. Refusing to start was rejected: it would block the restore of an old
+**Fix.** K22: the chunk directory saves a checkpoint of the store. A start on a store that lacks it preserves all files until an operator releases them. Refusing to start was rejected: it would block the restore of an old
 etcd, and a coordinator that returns after a restore. An expiry was rejected as no proof. The checkpoint lags by up to
 0.25 s, and a coordinator that was down cannot know of later writes, so a rollback of only those is not noticed. It
 costs up to four small synced writes a second under load.

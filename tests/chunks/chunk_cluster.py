@@ -87,7 +87,7 @@ class Node:
         await self.catalog.start()
         self.replicator = replicator = ChunkReplicator(self.config)
         self.preserver = Preserver(replicator.store, self.catalog)
-        await self.preserver.load_state()
+        await self.preserver.load_state(self.name)
         coordinators = self.catalog.get_all(CoordinatorRecord)
         self.catalog.subscribe(lambda *_: replicator.set_coordinators(list(coordinators.values())))
         membership = Membership(msgspec.structs.replace(self.config, etcd=None), self.catalog)

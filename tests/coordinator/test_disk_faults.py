@@ -13,13 +13,14 @@ from privmm.chunks import copies, repair_inventory, replication
 from privmm.chunks import store as chunk_store
 from privmm.chunks.format import CorruptChunkError
 from privmm.metadata.catalog import Catalog
-from privmm.metadata.records import InventoryRecord, MatrixRecord
+from privmm.metadata.records import InventoryRecord, MatrixRecord, UploadRecord
 from privmm.metadata.sqlite import SqliteStore
 from tests.chunks.chunk_cluster import ChunkCluster, wait_until_async
 from tests.coordinator.test_maintenance import (
     check_matrix,
     create_matrix,
     list_owners,
+    start_upload,
     wait_for_copies,
     write_chunks,
 )
@@ -190,10 +191,28 @@ async def test_start_on_another_store_deletes_no_chunk(tmp_path, store):
         for _ in range(2):
             await restart_on_store(cluster, other_directory)
             assert list_owners(cluster) == {"first", "m"}
+            await cluster.write_record(MatrixRecord, "first", None)  # As the old store's expiry would.
         await restart_on_store(cluster, tmp_path)
-        await check_matrix(cluster, node)
+        for matrix_id in ("first", "m"):
+            await check_matrix(cluster, node, matrix_id)
+        if store == "empty after an upgrade":  # No checkpoint identifies the store that has returned.
+            (node.chunk_directory / "state" / "preserved.txt").unlink()
+            await wait_until_async(lambda: not node.preserver.chunk_ids)
         await cluster.write_record(MatrixRecord, "m", None)
         await wait_until_async(lambda: list_owners(cluster) == {"first"})
+
+
+async def test_upgrade_preserves_nothing_if_the_store_knows_the_coordinator(tmp_path):
+    async with ChunkCluster(tmp_path, 1, with_maintenance=True) as cluster:
+        [node] = cluster.nodes
+        await start_upload(cluster, "abandoned")
+        await wait_until_async(lambda: cluster.catalog.get(InventoryRecord, node.name))
+        await wait_until_async(lambda: node.preserver._saved_checkpoint == cluster.store.get_checkpoint())
+        await node.stop()
+        (node.chunk_directory / "state" / "checkpoint.json").unlink()
+        await node.start()
+        await cluster.write_record(UploadRecord, "abandoned", None)
+        await wait_until_async(lambda: not list_owners(cluster))
 
 
 async def test_operator_releases_preserved_chunks(tmp_path, monkeypatch):

@@ -158,3 +158,12 @@ def test_erasure_is_accepted_if_a_drained_coordinator_seems_busy_for_a_moment(tm
         monkeypatch.setattr(retirements, "read_reports", read_busy_reports_once)
         client.erase_coordinator("c2")
         assert client.get_retirement_status("c2").erasure_state == "requested"
+
+
+def test_retire_claims_no_erasure_of_a_detached_disk(run_cli, tmp_path):
+    with privmm.LocalCluster(0, 1, 4, shards_per_coordinator=1) as cluster:
+        node = cluster.coordinators[3]
+        (node.directory / "data/chunks").rename(tmp_path / "detached")
+        output = run_cli("coordinator", "retire", node.name, "-d", cluster.data_directory).stdout
+        assert "is detached or unreadable): erase or destroy that disk" in output
+        assert not list(node.directory.rglob("*key.pem"))

@@ -10,7 +10,10 @@ from privmm.deploy.etcd import recovery
 from privmm.deploy.etcd.directory import UNREADABLE_POSITION, MemberDirectory
 from privmm.deploy.etcd.log import LogPosition
 from privmm.deploy.etcd.recovery import StartElection, force_recovery
+from privmm.metadata.access_state import COORDINATOR_FILE_NAME, AccessState, save_access_state
 from privmm.metadata.etcd.gateway import Member, cancel_tasks
+from privmm.protocol.identity import load_certificate
+from privmm.protocol.operations_api import Revocation
 from tests.metadata.etcd_cluster import EtcdCluster
 from tests.waiting import wait_until_async
 
@@ -121,6 +124,20 @@ async def test_members_with_different_lists_elect_one_seed(elections, added_posi
     await elections.check_seeds([])
     elections.start_election(2, EMPTY)
     await elections.check_seeds([expected_index])
+
+
+async def test_revoked_host_that_nobody_lists_takes_no_part(elections):
+    """All nodes share one certificate here, so only the list tells the members from the retired host."""
+    directory = elections.cluster.credential_directory
+    revocation = Revocation(f"{load_certificate(directory).serial_number:x}", "etcd", "node-3")
+    save_access_state(directory / COORDINATOR_FILE_NAME, AccessState(revocations=[revocation]))
+    elections.start_election(3, NEW, listed_indexes=(0, 1, 3))
+    await elections.cluster.wait_until_waiting(elections.cluster.nodes[3])
+    for index in range(2):
+        elections.start_election(index, EMPTY)
+    await elections.check_seeds([])
+    elections.start_election(2, EMPTY)
+    await elections.check_seeds([2])
 
 
 async def test_unreadable_log_is_given_up_only_for_a_majority_or_on_command(elections):

@@ -2,7 +2,8 @@
 
 That no record references a file proves it obsolete only in the store under which it was written. So the chunk
 directory saves a checkpoint of that store. If a coordinator starts on a store that lacks the checkpoint,
-because it is empty, old or another cluster's, collection skips the files that it does not reference.
+because it is empty, old or another cluster's, collection skips every file that exists then. An old store's
+references protect nothing: it expires jobs and matrices that the right store has finished or renewed.
 """
 
 import asyncio
@@ -14,35 +15,51 @@ import msgspec
 from privmm.chunks.index import get_chunk_index
 from privmm.chunks.store import ChunkStore
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import InventoryRecord
 from privmm.metadata.store import Checkpoint
 from privmm.private_files import synchronize_directory, write_private_file
 
 logger = logging.getLogger(__name__)
 
 
+class _Checkpoints(msgspec.Struct):
+    current: Checkpoint
+    absent: Checkpoint | None
+
+
 class Preserver:
     def __init__(self, store: ChunkStore, catalog: Catalog) -> None:
         self.chunk_ids: set[str] = set()
-        """The files that collection must keep. One leaves the set when a record references it."""
+        """The files that collection must keep."""
         self._store = store
         self._catalog = catalog
         self._index = get_chunk_index(catalog)
-        self._checkpoint_path = store.directory / "state" / "checkpoint.json"
+        self._checkpoints_path = store.directory / "state" / "checkpoint.json"
         self._list_path = store.directory / "state" / "preserved.txt"
         self._saved_checkpoint: Checkpoint | None = None
         self._saved_ids: set[str] = set()
-        self._index.subscribe(self.chunk_ids.discard)
+        self._absent_checkpoint: Checkpoint | None = None
+        """That of the store for which the files are kept, until it returns."""
 
-    async def load_state(self) -> None:
+    async def load_state(self, coordinator_name: str) -> None:
         """Call this before any chunk is written, and before any is collected."""
         file_ids = await self._store.list_chunks() | await self._store.list_quarantined_chunks()
         await asyncio.to_thread(self._read_files)
+        store, absent_checkpoint = self._catalog.store, self._absent_checkpoint
         if self._saved_checkpoint is None:  # Version 0.2.0 saved none.
-            is_known_store = not file_ids.isdisjoint(self._index.references)
+            is_known_store = self._catalog.get(InventoryRecord, coordinator_name) is not None
         else:
-            is_known_store = await self._catalog.store.includes_checkpoint(self._saved_checkpoint)
-        candidate_ids = file_ids & self._saved_ids if is_known_store else file_ids
-        self.chunk_ids |= candidate_ids - self._index.references.keys()
+            is_known_store = await store.includes_checkpoint(self._saved_checkpoint)
+        if is_known_store:
+            self.chunk_ids |= file_ids & self._saved_ids
+        elif absent_checkpoint and await store.includes_checkpoint(absent_checkpoint):
+            self.chunk_ids |= file_ids - self._index.references.keys()
+            self._absent_checkpoint = None
+        else:
+            self.chunk_ids |= file_ids
+            self._absent_checkpoint = absent_checkpoint or self._saved_checkpoint
+        with contextlib.suppress(OSError):  # Maintenance tries again.
+            await self.save_state()
         if self.chunk_ids:
             details = {"chunk_count": len(self.chunk_ids), "path": str(self._list_path)}
             logger.warning("unknown_chunks_preserved", extra=details)
@@ -60,7 +77,9 @@ class Preserver:
         with contextlib.suppress(FileNotFoundError):
             self._saved_ids = set(self._list_path.read_text(errors="replace").split())
         try:
-            self._saved_checkpoint = msgspec.json.decode(self._checkpoint_path.read_bytes(), type=Checkpoint)
+            checkpoints = msgspec.json.decode(self._checkpoints_path.read_bytes(), type=_Checkpoints)
+            self._saved_checkpoint = checkpoints.current
+            self._absent_checkpoint = checkpoints.absent if self._saved_ids else None
         except FileNotFoundError:
             pass
         except (msgspec.DecodeError, UnicodeDecodeError):
@@ -73,5 +92,6 @@ class Preserver:
         if chunk_ids != self._saved_ids:
             write_private_file(self._list_path, "".join(f"{item}\n" for item in sorted(chunk_ids)).encode())
             self._saved_ids = chunk_ids
-        write_private_file(self._checkpoint_path, msgspec.json.encode(checkpoint))
+        checkpoints = _Checkpoints(checkpoint, self._absent_checkpoint if chunk_ids else None)
+        write_private_file(self._checkpoints_path, msgspec.json.encode(checkpoints))
         self._saved_checkpoint = checkpoint

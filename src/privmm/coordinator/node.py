@@ -53,7 +53,7 @@ async def serve_coordinator(
         witness = HistoryWitness(config, catalog, chunks.session)
         await retry_until_available(witness.confirm_history)
         preserver = Preserver(chunks.store, catalog)
-        await retry_until_available(preserver.load_state)
+        await retry_until_available(lambda: preserver.load_state(config.name))
         context = Context(
             config,
             catalog,
@@ -76,7 +76,7 @@ async def serve_coordinator(
         )
         check_not_revoked(config, catalog)
         if catalog.get(ErasureRecord, config.name):
-            await retry_until_available(lambda: erase_coordinator(config, catalog, evacuator))
+            await retry_until_available(lambda: erase_coordinator(config, catalog, evacuator, chunks.store))
             await asyncio.Event().wait()  # A service manager would restart a process that exits.
     finally:
         await catalog.close()

@@ -2,9 +2,11 @@
 
 import asyncio
 import logging
+import os
 import shutil
 from collections.abc import Awaitable, Callable, Iterable
 
+from privmm.chunks.store import ChunkStore
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.control.evacuation import Evacuator
 from privmm.coordinator.control.revocations import add_revocations
@@ -61,7 +63,9 @@ def _is_any_revoked(revocations: Iterable[Revocation], catalog: Catalog) -> bool
     return any(catalog.get(RevocationRecord, item.serial) for item in revocations)
 
 
-async def erase_coordinator(config: CoordinatorConfig, catalog: Catalog, evacuator: Evacuator) -> None:
+async def erase_coordinator(
+    config: CoordinatorConfig, catalog: Catalog, evacuator: Evacuator, store: ChunkStore
+) -> None:
     """Call this once the shards and services have stopped."""
     revocations = _list_own_certificates(config)
 
@@ -77,7 +81,7 @@ async def erase_coordinator(config: CoordinatorConfig, catalog: Catalog, evacuat
     await store_record(ErasureRecord(state="started"))
     await _evacuate(config, catalog, evacuator.copy_files)
     try:
-        await asyncio.to_thread(_delete_files, config)
+        await asyncio.to_thread(_delete_files, config, store)
     except OSError as error:
         _logger.error("erasure_failed", extra={"error": str(error)})
         await store_record(ErasureRecord(state="failed", error=str(error)))
@@ -99,7 +103,12 @@ def _list_own_certificates(config: CoordinatorConfig) -> list[Revocation]:
     return revocations
 
 
-def _delete_files(config: CoordinatorConfig) -> None:
+def _delete_files(config: CoordinatorConfig, store: ChunkStore) -> None:
+    try:
+        os.listdir(store.directory)
+        is_attached = store.directory.stat().st_dev == store.device_id
+    except OSError:
+        is_attached = False
     for name in _DATA_DIRECTORY_NAMES:
         directory = config.data_directory / name
         # Errors are checked below: the etcd supervisor may delete the same files, and either may be a mount.
@@ -109,3 +118,6 @@ def _delete_files(config: CoordinatorConfig) -> None:
     key_paths = [config.credential_directory / name for name in (KEY_FILE_NAME, ISSUER_KEY_FILE_NAME)]
     for path in key_paths + ([config.etcd.credential_directory / KEY_FILE_NAME] if config.etcd else []):
         path.unlink(missing_ok=True)
+    if not is_attached:
+        raise OSError(f"the disk of {store.directory} is detached or unreadable")
+    store.directory.resolve().mkdir(mode=0o700, exist_ok=True)  # A repeated erasure checks it again.

@@ -24,6 +24,7 @@ from privmm.config import CoordinatorConfig, EtcdConfig
 from privmm.deploy.etcd.directory import UNREADABLE_POSITION, MemberDirectory, RecoveryRequest, get_client_url
 from privmm.deploy.etcd.log import LogPosition, commit_log, read_cluster_id
 from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.metadata.access_state import load_revocations
 from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Quorum, cancel_tasks, create_prefix_range
 from privmm.metadata.records import RetirementRecord
 from privmm.protocol.identity import create_server_context
@@ -268,7 +269,12 @@ class StartElection:
                 state = msgspec.json.decode(await request.read(), type=WaitingState | None)
             except msgspec.DecodeError as error:
                 return web.json_response({"message": str(error)}, status=400)
-            # The caller may be a new member that is not in this member's list yet.
+            # The caller may be a new member that is not in this member's list yet, or a retired one.
+            if state is not None and state.name not in self._directory.other_client_urls:
+                revocations = await asyncio.to_thread(load_revocations, self._config.credential_directory)
+                serial_number = int(request.get_extra_info("peercert", {}).get("serialNumber", "0"), 16)
+                if not serial_number or serial_number in {int(item.serial, 16) for item in revocations}:
+                    return web.json_response({"message": f"{state.name} is revoked"}, status=403)
             if state is not None and self._is_waiting:
                 self._observe_state(state)
                 caller_urls = self._state.caller_urls | {state.name: state.client_url}
