@@ -8,7 +8,10 @@ cluster did not serve.
 **Cause.** The port of a waiting member checked no revocation. The fix of `added_hosts_split_cluster` made the members
 follow any unlisted caller with a better log.
 
-**Fix.** An unlisted caller with a revoked certificate is refused, so it is neither followed nor elected. A listed one
-still takes part, because a cold start waits for its log until it is retired.
+**Fix.** A caller with a revoked certificate is refused, so it is neither followed nor elected.
 
-**Test.** `tests/metadata/test_etcd_election.py::test_revoked_host_that_nobody_lists_takes_no_part`.
+**Same mistake.** A revoked member that is still listed could be elected too, and nobody could join it: its log now
+counts as unreadable. Unlisted callers counted in the majority that chooses between two clusters, and no longer do. Both
+were shown with real elections and made-up logs.
+
+**Tests.** The tests of revoked and unlisted hosts in `tests/metadata/test_etcd_election.py`.

@@ -215,6 +215,16 @@ async def test_upgrade_preserves_nothing_if_the_store_knows_the_coordinator(tmp_
         await wait_until_async(lambda: not list_owners(cluster))
 
 
+async def test_empty_mount_point_releases_no_chunk_and_gets_a_checkpoint(tmp_path):
+    async with ChunkCluster(tmp_path, 1, with_maintenance=True) as cluster:
+        chunks, [node] = await create_matrix(cluster), cluster.nodes
+        await restart_on_store(cluster, tmp_path / "empty")
+        node.chunk_directory.rename(tmp_path / "unmounted")
+        node.chunk_directory.mkdir()
+        await wait_until_async((node.chunk_directory / "state" / "checkpoint.json").exists)
+        assert node.preserver.chunk_ids == {chunk.id for chunk in chunks}
+
+
 async def test_operator_releases_preserved_chunks(tmp_path, monkeypatch):
     monkeypatch.setattr("privmm.chunks.collection.SWEEP_INTERVAL_S", 0.1)
     async with ChunkCluster(tmp_path, 1, with_maintenance=True) as cluster:

@@ -26,7 +26,9 @@ def test_coordinator_that_never_started_can_be_retired(run_cli):
         directory = cluster.data_directory
         endpoint = Endpoint("127.0.0.1", cluster._ports.reserve_ports(3))
         Deployment.load(directory).add_coordinator("absent", endpoint, hosts_etcd=True)
-        assert "never joined" in run_cli("coordinator", "retire", "absent", "-d", directory).stdout
+        assert (
+            "erase or destroy that disk" in run_cli("coordinator", "retire", "absent", "-d", directory).stdout
+        )
         assert "absent" not in Deployment.load(directory).settings.etcd_members
         assert (
             "no live coordinator"

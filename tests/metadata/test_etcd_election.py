@@ -6,15 +6,16 @@ from collections import Counter
 
 import pytest
 
+from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.deploy.etcd import recovery
 from privmm.deploy.etcd.directory import UNREADABLE_POSITION, MemberDirectory
 from privmm.deploy.etcd.log import LogPosition
 from privmm.deploy.etcd.recovery import StartElection, force_recovery
 from privmm.metadata.access_state import COORDINATOR_FILE_NAME, AccessState, save_access_state
-from privmm.metadata.etcd.gateway import Member, cancel_tasks
+from privmm.metadata.etcd.gateway import EtcdGateway, Member, cancel_tasks
 from privmm.protocol.identity import load_certificate
 from privmm.protocol.operations_api import Revocation
-from tests.metadata.etcd_cluster import EtcdCluster
+from tests.metadata.etcd_cluster import HOST, EtcdCluster
 from tests.waiting import wait_until_async
 
 EMPTY, OLD, NEW = LogPosition(), LogPosition(2, 10), LogPosition(2, 20)
@@ -45,13 +46,15 @@ class Elections:
         monkeypatch.setattr(recovery, "read_cluster_id", lambda path: self._cluster_ids[path.parent.name])
         monkeypatch.setattr(MemberDirectory, "find_best_log", find_best_log)
 
-    def start_election(self, index, position, cluster_id=1, listed_indexes=(0, 1, 2)):
+    def start_election(self, index, position, cluster_id=1, listed_indexes=(0, 1, 2), gateway=None):
         name, nodes = f"node-{index}", self.cluster.nodes
         members = {nodes[listed].name: nodes[listed].config.endpoint for listed in listed_indexes}
         config = self.cluster.create_config(name, members)
         config.data_directory.mkdir(exist_ok=True)
         self._logs[name], self._cluster_ids[name] = position, cluster_id
-        election = StartElection(config, config.etcd, self.cluster.gateway, MemberDirectory(config, members))
+        election = StartElection(
+            config, config.etcd, gateway or self.cluster.gateway, MemberDirectory(config, members)
+        )
         self.tasks[index] = asyncio.create_task(election.decide_start())
 
     async def stop_election(self, index):
@@ -126,12 +129,38 @@ async def test_members_with_different_lists_elect_one_seed(elections, added_posi
     await elections.check_seeds([expected_index])
 
 
-async def test_revoked_host_that_nobody_lists_takes_no_part(elections):
-    """All nodes share one certificate here, so only the list tells the members from the retired host."""
-    directory = elections.cluster.credential_directory
-    revocation = Revocation(f"{load_certificate(directory).serial_number:x}", "etcd", "node-3")
-    save_access_state(directory / COORDINATOR_FILE_NAME, AccessState(revocations=[revocation]))
-    elections.start_election(3, NEW, listed_indexes=(0, 1, 3))
+@pytest.fixture
+async def revoked_gateway(elections):
+    cluster = elections.cluster
+    directory = cluster.directory / "revoked"
+    CertificateAuthority.load(cluster.directory / "authority").issue(directory, "etcd", "revoked", [HOST])
+    revocation = Revocation(f"{load_certificate(directory).serial_number:x}", "etcd", "revoked")
+    state = AccessState(revocations=[revocation])
+    save_access_state(cluster.credential_directory / COORDINATOR_FILE_NAME, state)
+    gateway = EtcdGateway(directory)
+    yield gateway
+    await gateway.close()
+
+
+@pytest.mark.parametrize(("revoked_position", "position"), [(NEW, OLD), (EMPTY, EMPTY)])
+async def test_revoked_member_is_never_the_seed(elections, revoked_gateway, revoked_position, position):
+    elections.start_election(2, revoked_position, gateway=revoked_gateway)
+    for index in range(2):
+        elections.start_election(index, position)
+    await elections.check_seeds([1])
+
+
+async def test_unlisted_hosts_do_not_outvote_the_members(elections):
+    for index in (3, 4):
+        elections.start_election(index, NEW, cluster_id=2, listed_indexes=(0, 3, 4))
+        await elections.cluster.wait_until_waiting(elections.cluster.nodes[index])
+    for index, position in enumerate([OLD, EMPTY]):
+        elections.start_election(index, position)
+    await elections.check_seeds([])
+
+
+async def test_revoked_host_that_nobody_lists_takes_no_part(elections, revoked_gateway):
+    elections.start_election(3, NEW, listed_indexes=(0, 1, 3), gateway=revoked_gateway)
     await elections.cluster.wait_until_waiting(elections.cluster.nodes[3])
     for index in range(2):
         elections.start_election(index, EMPTY)

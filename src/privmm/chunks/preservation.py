@@ -9,6 +9,7 @@ references protect nothing: it expires jobs and matrices that the right store ha
 import asyncio
 import contextlib
 import logging
+import os
 
 import msgspec
 
@@ -66,8 +67,13 @@ class Preserver:
 
     async def save_state(self) -> None:
         """The list precedes the checkpoint: with the old checkpoint, a restart computes the list again."""
-        if self._saved_ids and not await asyncio.to_thread(self._list_path.exists):
-            await self._store.probe_disk()  # An operator has deleted the list, unless the disk has failed.
+        try:
+            names = await asyncio.to_thread(os.listdir, self._list_path.parent)
+        except FileNotFoundError:
+            names = []
+        if self._checkpoints_path.name not in names:  # The disk is new, or its mount point is empty for now.
+            self._saved_checkpoint, self._saved_ids = None, set()
+        elif self._saved_ids and self._list_path.name not in names:  # An operator has deleted the list.
             self.chunk_ids.clear()
         checkpoint, chunk_ids = self._catalog.store.get_checkpoint(), set(self.chunk_ids)
         if (checkpoint, chunk_ids) != (self._saved_checkpoint, self._saved_ids):

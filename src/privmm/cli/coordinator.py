@@ -105,7 +105,8 @@ def retire_coordinator(target: Target, name: str, cancel: bool) -> None:
             revoke_identities(deployment, client, "coordinator", [name])
             deployment.remove_coordinator(name)
     if status is None:
-        print_line(f"{name} has never joined the cluster, and is removed from its settings.")
+        print_line(f"{name} is unknown to the cluster, and is removed from its settings.")
+        print_line("If it has ever run, its disk may hold plaintext and keys: erase or destroy that disk.")
     elif status.erasure_state == "finished":
         print_line(
             f"{name} holds no data and no key, runs no stripe and is no etcd member. It can be stopped."

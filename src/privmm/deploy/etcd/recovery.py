@@ -129,6 +129,8 @@ class StartElection:
         self._deferred_until = 0.0
         self._missing_names = list(directory.other_client_urls)
         self._unlisted_urls: dict[str, str] = {}
+        self._revoked_names: set[str] = set()
+        """etcd refuses their connections, so their logs can lead nobody."""
         self._reached_at: dict[str, float] = {}
         self._request: RecoveryRequest | None = None
         self._required_names: set[str] = set()
@@ -192,6 +194,11 @@ class StartElection:
             started_at = time.monotonic()
             self._state = replace(self._state, recovery_request=self._directory.read_recovery_request())
             peers = await poll_peers(self._gateway, self._get_peer_urls(), self._state)
+            for name in self._revoked_names & peers.keys():
+                if isinstance(peer := peers[name], WaitingState):
+                    peers[name] = WaitingState(
+                        name, min(peer.position, UNREADABLE_POSITION), None, peer.nonce
+                    )
             waiting = [state for state in peers.values() if isinstance(state, WaitingState)]
             requests = filter(None, (state.recovery_request for state in [self._state, *waiting]))
             request = max(requests, key=lambda request: request.requested_at, default=None)
@@ -203,7 +210,8 @@ class StartElection:
                 self._required_names.add(name)
             self._withdraw_unfit_log(waiting, request)
             for state in waiting:
-                self._observe_state(state)
+                if state.name not in self._revoked_names:
+                    self._observe_state(state)
             self._missing_names = self._find_missing_names(peers, is_forced)
             # Two equal polls prove that at one instant between them all of these members were waiting.
             if is_first_poll or peers != previous_peers or peers.keys() != self._get_peer_urls().keys():
@@ -246,7 +254,8 @@ class StartElection:
         Terms of two clusters do not compare. The later one may be a restore, or a start on unmounted disks.
         """
         states = [state for state in (self._state, *waiting) if state.cluster_id]
-        counts = Counter(state.cluster_id for state in states)
+        waiting = [state for state in waiting if state.name in self._directory.other_client_urls]
+        counts = Counter(state.cluster_id for state in (self._state, *waiting) if state.cluster_id)
         chosen_ids = [key for key, count in counts.items() if 2 * count > self._state.member_count] or [
             state.cluster_id for state in states if request and state.name == request.requester_name
         ]
@@ -265,16 +274,19 @@ class StartElection:
     @contextlib.asynccontextmanager
     async def _serve_state(self) -> AsyncIterator[None]:
         async def exchange_states(request: web.Request) -> web.Response:
+            if (certificate := request.get_extra_info("peercert")) is None:  # The caller has disconnected.
+                return await report_wait(request)
+            serial_number = int(certificate["serialNumber"], 16)
             try:
                 state = msgspec.json.decode(await request.read(), type=WaitingState | None)
             except msgspec.DecodeError as error:
                 return web.json_response({"message": str(error)}, status=400)
-            # The caller may be a new member that is not in this member's list yet, or a retired one.
-            if state is not None and state.name not in self._directory.other_client_urls:
-                revocations = await asyncio.to_thread(load_revocations, self._config.credential_directory)
-                serial_number = int(request.get_extra_info("peercert", {}).get("serialNumber", "0"), 16)
-                if not serial_number or serial_number in {int(item.serial, 16) for item in revocations}:
+            # The caller may be a new member that is not in this member's list yet, or a revoked one.
+            if state is not None:
+                if serial_number in revoked_serials:
+                    self._revoked_names.add(state.name)
                     return web.json_response({"message": f"{state.name} is revoked"}, status=403)
+                self._revoked_names.discard(state.name)
             if state is not None and self._is_waiting:
                 self._observe_state(state)
                 caller_urls = self._state.caller_urls | {state.name: state.client_url}
@@ -292,7 +304,8 @@ class StartElection:
                 response.force_close()
             return response
 
-        has_ended = False
+        revocations = await asyncio.to_thread(load_revocations, self._config.credential_directory)
+        has_ended, revoked_serials = False, {int(item.serial, 16) for item in revocations}
         application = web.Application()
         application.router.add_post(f"/v3/{_STATE_PATH}", exchange_states)
         application.router.add_post("/{path:.*}", report_wait)
