@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 import privmm
 from privmm.coordinator.api import retirements
-from privmm.metadata.records import MatrixRecord, SeenCoordinatorRecord
+from privmm.metadata.records import MatrixRecord, RetirementRecord, SeenCoordinatorRecord
 from privmm.protocol.identity import create_client_context
 from tests.api.harness import Harness
 from tests.deploy.helpers import create_factors, send_request
@@ -142,22 +142,26 @@ def test_erasure_loses_no_chunk_of_an_open_upload_or_under_a_hold():
             assert connection.run(connection.transport.chunks.read_bytes([chunk])) == b"abc"
 
 
-def test_erasure_is_accepted_if_a_drained_coordinator_seems_busy_for_a_moment(tmp_path, monkeypatch):
-    read_reports, call_counter = retirements.read_reports, itertools.count()
+@pytest.mark.parametrize("change", [{"is_member_removed": True}, {"requested_at": 1.0}])
+def test_erasure_is_refused_only_if_the_retirement_has_started_again(tmp_path, monkeypatch, change):
+    read_reports = retirements.read_reports
 
-    async def read_busy_reports_once(api):
-        reports = await read_reports(api)
-        if next(call_counter):
-            return reports
-        return [replace(item, coordinator=replace(item.coordinator, is_retiring=False)) for item in reports]
+    async def read_reports_after_change(api):
+        reports, record = await read_reports(api), api.catalog.get(RetirementRecord, "c2")
+        await api.catalog.transact({}, {(RetirementRecord, "c2"): replace(record, **change)})
+        return reports
 
     with Harness(tmp_path, 3) as harness:
         client = harness.connect(harness.nodes[:1])
         client.retire_coordinator("c2")
         wait_until(lambda: client.get_retirement_status("c2").can_stop)
-        monkeypatch.setattr(retirements, "read_reports", read_busy_reports_once)
-        client.erase_coordinator("c2")
-        assert client.get_retirement_status("c2").erasure_state == "requested"
+        monkeypatch.setattr(retirements, "read_reports", read_reports_after_change)
+        if "requested_at" in change:
+            with pytest.raises(privmm.InvalidInputError, match="not drained"):
+                client.erase_coordinator("c2")
+        else:
+            client.erase_coordinator("c2")
+            assert client.get_retirement_status("c2").erasure_state == "requested"
 
 
 def test_retire_claims_no_erasure_of_a_detached_disk(run_cli, tmp_path):

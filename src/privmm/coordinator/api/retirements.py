@@ -1,6 +1,5 @@
 """The retirement of a coordinator."""
 
-import asyncio
 import time
 
 from privmm.chunks.index import get_chunk_index
@@ -24,10 +23,6 @@ from privmm.metadata.records import (
 )
 from privmm.metadata.transactions import ConflictError, Transaction
 from privmm.protocol.operations_api import RetirementStatus
-
-_DRAIN_TIMEOUT_S = 5.0
-"""A drained coordinator can seem busy again for a moment, as when it registers anew."""
-_DRAIN_POLL_INTERVAL_S = 0.25
 
 routes = RouteTable()
 
@@ -126,18 +121,15 @@ async def erase_coordinator(call: Call, name: str) -> None:
     """Order a drained coordinator to delete its data and keys, and to revoke its certificates."""
     catalog = call.api.catalog
     await catalog.synchronize()
-    retirement_revision = catalog.get_revision(RetirementRecord, name)
-    deadline = time.monotonic() + _DRAIN_TIMEOUT_S
-    while not (status := await get_retirement_status(call, name)).can_stop:
-        if not status.is_retiring or status.erasure_state or time.monotonic() > deadline:
-            break
-        await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
+    drained = catalog.get(RetirementRecord, name)
+    can_stop = (await get_retirement_status(call, name)).can_stop
 
     def build(transaction: Transaction) -> None:
         if transaction.get(ErasureRecord, name):
             return
-        transaction.get(RetirementRecord, name)
-        if not status.can_stop or catalog.get_revision(RetirementRecord, name) != retirement_revision:
+        # The record also changes when its etcd member is removed. Only a new retirement needs a new drain.
+        current = transaction.get(RetirementRecord, name)
+        if not (can_stop and current and drained and current.requested_at == drained.requested_at):
             raise ConflictError(f"{name!r} is not drained: retire it, and wait until it can be stopped")
         transaction.put(name, ErasureRecord())
         exclusions.append_audit_record(transaction, "erase", name, call.actor)
