@@ -12,6 +12,7 @@ for that count if it is below R. Counting the workers above the quantile would b
 any fleet whose sizes differ slightly.
 
 **Same mistake.** The count after a hang included workers that do not fit. The fleet report now marks each unresponsive
-worker, so both conditions apply together.
+worker, so both conditions apply together. Cached shares of one or two rows could exceed every worker's memory and still be
+kept; a stalled job now gives them up.
 
 **Test.** `tests/coordinator/test_worker_sizes.py::test_a_stalled_plan_is_not_repeated_for_workers_that_cannot_hold_its_shares`.

@@ -34,8 +34,18 @@ async def test_a_stalled_plan_is_not_repeated_for_workers_that_cannot_hold_its_s
     assert second.code.recovery_threshold < threshold or get_task_bytes(second) <= small_bytes
 
 
+async def test_a_stalled_plan_gives_up_cached_shares_that_no_worker_can_hold(leader):
+    leader.set_fleet(range(1, 4))
+    first = await leader.start_job(await leader.create_inputs((2, 1000, 2)))
+    size_bytes = get_task_bytes(first.layout) - 1
+    leader.set_fleet(range(1, 4), dict.fromkeys(range(1, 4), size_bytes))
+    assert get_task_bytes((await leader.stall_job(first, 3)).layout) <= size_bytes
+
+
 @pytest.mark.parametrize("size_bytes", [TINY_BYTES, 1 << 16])
-async def test_a_small_report_among_the_first_workers_decides_no_plan(leader, size_bytes):
+async def test_a_small_report_among_the_first_workers_decides_no_plan(leader, monkeypatch, size_bytes):
+    for module in "job_planner", "starter":
+        monkeypatch.setattr(f"privmm.coordinator.control.{module}.SETTLE_TIMEOUT_S", 3600.0)
     leader.set_fleet(range(1, 4), {1: size_bytes})
     [job] = await leader.submit_jobs(await leader.create_inputs(SHAPE))
     assert "memory" in await wait_for_delay_cause(leader, job)

@@ -43,9 +43,13 @@ class MemorySizes:
         if choice is None:
             raise planner.build_limit_error(fleet)
         while has_stalled:
-            fleet = self._limit_count(fleet, get_task_bytes(choice.layout))
-            if choice.layout.code.recovery_threshold <= fleet.usable_count:
-                break
+            task_bytes, left, right = get_task_bytes(choice.layout), problem.left, problem.right
+            if task_bytes > needed_bytes and (left.cached or right.cached):
+                problem = problem._replace(left=left._replace(cached=()), right=right._replace(cached=()))
+            else:
+                fleet = self._limit_count(fleet, task_bytes)
+                if choice.layout.code.recovery_threshold <= fleet.usable_count:
+                    break
             choice = planner.plan_product(problem, fleet)
         return choice
 
