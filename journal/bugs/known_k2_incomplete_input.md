@@ -17,5 +17,5 @@ that was not found, were scored.
 
 A Zarr array is now listed when it is opened, and each ancestor of a directory costs three probes.
 
-**Test.** tests/formats/test_directories.py and test_container_labels.py::test_lost_zarr_chunk_is_refused. Two tests of (a) and (c) are expected to
-fail.
+**Test.** tests/formats/test_directories.py and test_container_labels.py::test_lost_zarr_chunk_is_refused. Tests of the open cases of (a) to (d) are
+expected to fail.

@@ -4,7 +4,7 @@
 
 **Cause.** R's layout was recognized only if every row ended in a filled cell. Otherwise the extra cell counted as a final delimiter.
 
-**Fix.** R's quotes with row numbers, or with any filled last cell, are read as R wrote them. Other rows that may start with row names are refused,
+**Fix.** R's quotes with any filled last cell are read as R wrote them (see quoted_final_delimiter_shifts). Other rows that may start with row names are refused,
 and the new option `row_names` decides. Some files whose rows alone end in a delimiter, such as those with the IDs 1, 2, ..., have R's bytes and now
 need it.
 

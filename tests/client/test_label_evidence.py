@@ -29,6 +29,14 @@ def test_weights_that_may_hold_ids_do_not_meet_unnamed_features(score, features,
     assert score(features, weights, match_by_position=True) == expected
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="Two models of integer weights have the same bytes."
+)
+def test_short_ids_in_headerless_weights_are_not_a_model(score):
+    with pytest.raises(InvalidInputError):
+        score(np.array([[54, 2]]), "7;10\n3;1\n")
+
+
 def test_id_column_resolves_short_numeric_ids(client, create_source):
     sources = np.array([[54, 2]]), create_source("concept,risk\n7,10\n3,1\n", "b")
     assert client.multiply(*sources, weights_options={"id_column": "concept"}).tolist() == [[542]]

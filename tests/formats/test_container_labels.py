@@ -1,6 +1,7 @@
 """An array gets its own labels and values from its container, or is refused."""
 
 import http.server
+import posixpath
 import threading
 import tracemalloc
 from functools import partial
@@ -329,3 +330,135 @@ def test_column_of_a_data_array_may_hold_the_row_ids():
     array = xr.DataArray([[54, 907], [61, 311]], {"column": ["age", "patient_id"]}, ("row", "column"))
     rows, matrix = read_matrix(array, id_column="patient_id")
     assert (rows, matrix.row_ids) == ([[54], [61]], ["907", "311"])
+
+
+@pytest.mark.parametrize("dimension", ["obs", "patient"])
+@pytest.mark.parametrize(
+    ("coordinate_name", "values", "has_index"),
+    [("site_id", [3, 1, 1], True), ("site_id", [3, 1, 1], False), ("date", ["d1", "d2", "d3"], True)],
+)
+def test_auxiliary_coordinate_does_not_replace_the_patients(dimension, coordinate_name, values, has_index):
+    coordinates = {coordinate_name: (dimension, values)} | ({dimension: [0, 1, 2]} if has_index else {})
+    assert read_labels(xr.DataArray(VALUES, coordinates, (dimension, "column")))[0] == ["0", "1", "2"]
+
+
+@pytest.mark.parametrize("name", ["", "a.h5", "a.zarr"])
+@pytest.mark.parametrize("is_weights", [False, True])
+def test_coordinate_of_integer_codes_names_the_features(tmp_path, name, is_weights):
+    def read_names(array, **options):
+        array = array.T if is_weights else array
+        if name == "a.h5":
+            array.to_netcdf(tmp_path / name, engine="h5netcdf")
+        elif name:
+            array.to_zarr(tmp_path / name, mode="w", consolidated=False)
+        return read_labels(tmp_path / name if name else array, is_weights=is_weights, **options)[
+            not is_weights
+        ]
+
+    array = xr.DataArray(VALUES, {"concept": ("f", [31, 12]), "age": ("p", [7, 9, 8])}, ("p", "f"), "x")
+    assert read_names(array) == ["31", "12"]
+    array, option_name = array.assign_coords(rank=("f", [2, 1])), "row_ids" if is_weights else "column_names"
+    with pytest.raises(InvalidInputError, match=f"Set {option_name}"):
+        read_names(array)
+    assert read_names(array, **{option_name: "concept"}) == ["31", "12"]
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("group", ["", "site/year"])
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_zarr_array_opened_by_its_own_path_has_its_coordinates(
+    request, tmp_path, zarr_format, group, is_remote
+):
+    root = f"{request.getfixturevalue('bucket_url') if is_remote else tmp_path}/a.zarr"
+    array = xr.DataArray(VALUES, {"patient": [7, 8, 9], "feature": np.array(NAMES, object)}, name="x")
+    array.to_zarr(root, group=group or None, zarr_format=zarr_format, consolidated=False)
+    member = zarr.open_array(posixpath.join(root, group, "x"), mode="r")
+    assert read_labels(member) == (["7", "8", "9"], NAMES)
+
+
+def test_chunk_that_is_absent_from_a_shard_is_refused(tmp_path):
+    values = np.arange(1, 37).reshape(18, 2)
+    for location in ("start", "end"):
+        shards = {"shape": (20, 2), "index_location": location}
+        array = zarr.create_array(tmp_path / location, shape=(18, 2), chunks=(2, 2), shards=shards, dtype=int)
+        array[:16] = values[:16]
+        with pytest.raises(InvalidInputError, match="lacks 1 of the 9 chunks"):
+            read_matrix(array)
+        array[16:] = values[16:]
+        assert read_matrix(array)[0] == values.tolist()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=InvalidInputError,
+    reason="Zarr omits a chunk of zeros, which leaves a lost one's bytes.",
+)
+def test_whole_zarr_array_with_zeros_only_in_omitted_chunks_is_read(tmp_path):
+    values = np.ones((20, 2), int)
+    values[:10, 1] = 0
+    assert read_matrix(zarr.create_array(tmp_path, data=values, chunks=(10, 1)))[0] == values.tolist()
+
+
+def test_default_fill_value_of_zarr_is_a_row_id_unless_it_repeats(tmp_path):
+    root = zarr.open_group(tmp_path / "a.zarr", zarr_format=2)
+    root.create_array("x", data=VALUES, attributes={"_ARRAY_DIMENSIONS": ["patient", "feature"]})
+    root.create_array("patient", data=np.arange(3), attributes={"_ARRAY_DIMENSIONS": ["patient"]})
+    assert read_labels(tmp_path / "a.zarr")[0] == ["0", "1", "2"]
+    (tmp_path / "a.zarr/patient/0").unlink()
+    with pytest.raises(InvalidInputError, match="missing row ID"):
+        read_labels(tmp_path / "a.zarr")
+
+
+@pytest.mark.parametrize("is_soft", [False, True])
+@pytest.mark.parametrize("target", ["/a/labels", "/a/labels/names"])
+def test_groups_share_labels_through_a_link(tmp_path, is_soft, target):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file["a/x"], file["a/labels/names"], file["b/x"] = VALUES, NAMES, VALUES
+        file["b/link"] = h5py.SoftLink(target) if is_soft else file[target]
+        assert read_labels(file["b/x"]) == (None, NAMES)
+    assert read_labels(tmp_path / "a.h5", dataset="b/x") == (None, NAMES)
+
+
+def test_array_of_a_writable_zip_store(tmp_path):
+    with zarr.storage.ZipStore(tmp_path / "a.zip", mode="w") as store:
+        root = zarr.group(store)
+        root.create_array("names", data=np.array(NAMES, "T"))
+        rows, matrix = read_matrix(root.create_array("x", data=VALUES))
+    assert (rows, matrix.column_names) == (VALUES.tolist(), NAMES)
+
+
+def test_read_only_hdf5_file_is_scanned_once_for_each_opening(tmp_path, monkeypatch):
+    scanned_paths, visit = [], h5py.Group.visit
+
+    def record_visit(group, callback):
+        scanned_paths.append(group.name)
+        return visit(group, callback)
+
+    monkeypatch.setattr(h5py.Group, "visit", record_visit)
+    for vector_name in ("names", "features"):
+        with h5py.File(tmp_path / "a.h5", "w") as file:
+            file["a/x"] = file["b/x"] = VALUES
+            assert read_labels(file["a/x"]) == (None, None)
+            file[vector_name] = NAMES
+            assert read_labels(file["a/x"]) == (None, NAMES)
+        scanned_paths.clear()
+        with h5py.File(tmp_path / "a.h5") as file:
+            assert read_labels(file["a/x"]) == read_labels(file["b/x"]) == (None, NAMES)
+        assert scanned_paths == ["/"]
+
+
+def test_lazy_data_array_is_sliced_at_chunk_boundaries(tmp_path, monkeypatch):
+    monkeypatch.setattr("privmm.client.formats.tables._MAX_BATCH_ROW_COUNT", 10)
+    values, slice_lengths, get_item = np.arange(200).reshape(100, 2), [], xr.DataArray.__getitem__
+
+    def record_slice(array, key):
+        if isinstance(key, slice):
+            slice_lengths.append(key.stop - key.start)
+        return get_item(array, key)
+
+    encoding = {"x": {"zlib": True, "chunksizes": (50, 1)}}
+    xr.DataArray(values, name="x").to_netcdf(tmp_path / "a.h5", engine="h5netcdf", encoding=encoding)
+    monkeypatch.setattr(xr.DataArray, "__getitem__", record_slice)
+    with xr.open_dataarray(tmp_path / "a.h5", engine="h5netcdf") as array:
+        assert read_matrix(array)[0] == values.tolist()
+    assert slice_lengths == [50, 50]

@@ -45,10 +45,69 @@ def format_r_table(row_names, last_cells, delimiter="\t", quote='"'):
 
 
 @pytest.mark.parametrize("delimiter", "\t,; ")
-@pytest.mark.parametrize("last_cells", [["", "", ""], ["", "2026-01-02", ""]], ids=["empty", "partly_empty"])
-def test_r_table_with_missing_last_cells(read_text, delimiter, last_cells):
-    rows, matrix = read_text(format_r_table("123", last_cells, delimiter), **USED)
+def test_r_table_with_missing_last_cells(read_text, delimiter):
+    rows, matrix = read_text(format_r_table("123", ["", "2026-01-02", ""], delimiter), **USED)
     assert (rows, matrix.row_ids) == (ROWS, ["907", "311", "640"])
+
+
+@pytest.mark.parametrize("delimiter", "\t,; ")
+def test_r_table_with_an_empty_last_column_needs_row_names(read_text, delimiter):
+    content = format_r_table("123", ["", "", ""], delimiter)
+    with pytest.raises(InvalidInputError, match=r"row_names=True.*row_names=False"):
+        read_text(content, **USED)
+    rows, matrix = read_text(content, row_names=True, **USED)
+    assert (rows, matrix.row_ids) == (ROWS, ["907", "311", "640"])
+
+
+@pytest.mark.parametrize("quote", ['"', ""])
+def test_quoted_ids_before_a_final_delimiter_are_not_row_names(read_text, quote):
+    content = '"id","age","sbp"\n"1",~54~,~120~,\n"2",~61~,~135~,\n'.replace("~", quote)
+    with pytest.raises(InvalidInputError, match="row_names=False"):
+        read_text(content, fill_missing=0)
+    assert read_text(content, fill_missing=0, row_names=False)[0] == [[54, 120], [61, 135]]
+
+
+@pytest.mark.parametrize("quote", ['"', ""])
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "~1~ 907 54  120 7\n~2~ 311 61  135 8\n",
+        "~1~ 907 54 120  \n~2~ 311 61 135  \n",
+        "~1~ 907 54 3 120 \n~2~ 311 61  135 8\n",
+    ],
+    ids=["inner_column", "last_two_columns", "different_columns"],
+)
+def test_spaces_around_an_empty_cell_of_r_are_not_merged(read_text, rows, quote):
+    content = f"~patient_id~ ~age~ ~ldl~ ~sbp~ ~died~\n{rows}".replace("~", quote)
+    with pytest.raises(InvalidInputError, match=r"empty cell.*row_names=False"):
+        read_text(content, "a.txt", used_columns={"age"})
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id age\n1  54\n2  61\n",
+        "id age\n1   54\n2   61\n",
+        "id age\n 1  54\n 2  61\n",
+        "id age\np1  54\np2  61\n",
+    ],
+)
+def test_spaces_that_align_columns_are_merged(read_text, content):
+    assert read_text(content, "a.txt")[0] == [[54], [61]]
+
+
+def test_comma_in_the_name_of_one_column_is_no_delimiter(read_text):
+    values, expected = "\n0,5\n1,75\n", [[2], [7]]
+    rows, matrix = read_text(f"risk, 10 years{values}", "a.tsv", fractional_bits=2)
+    assert (rows, matrix.column_names) == (expected, ["risk, 10 years"])
+    for header, name, option_name, value in (
+        ("risk,10y", "a.tsv", "decimal", ","),
+        ("risk, 10 years", "a.csv", "delimiter", ";"),
+    ):
+        with pytest.raises(InvalidInputError, match=f"{option_name}='{value}' or delimiter=','"):
+            read_text(header + values, name, fractional_bits=2)
+        assert read_text(header + values, name, fractional_bits=2, **{option_name: value})[0] == expected
+        assert read_text(header + values, name, delimiter=",")[0] == [[0, 5], [1, 75]]
 
 
 @pytest.mark.parametrize(("row_names", "quote"), [("123", ""), ("258", ""), ("825", ""), ("825", '"')])
@@ -237,8 +296,13 @@ def test_fraction_beyond_float64_is_not_a_whole_number(read_text):
 @pytest.mark.xfail(strict=True, reason="An ordinary writer gives these bytes another meaning.")
 @pytest.mark.parametrize(
     "content",
-    ["id,age,sbp\np1,54,120\np2,61,1", "age\n54\n\n", "patient_id\tsbp\n8\t907\t\n2\t311\t\n"],
-    ids=["cut_in_last_cell", "missing_last_row", "r_table_with_an_empty_used_column"],
+    [
+        "id,age,sbp\np1,54,120\np2,61,1",
+        "age\n54\n\n",
+        "patient_id\tsbp\n8\t907\t\n2\t311\t\n",
+        "patient_id age ldl\n8 907  3\n2 311  4\n",
+    ],
+    ids=["cut_in_last_cell", "missing_last_row", "r_table_with_an_empty_used_column", "r_table_with_spaces"],
 )
 def test_incomplete_text_that_looks_whole_is_refused(read_text, content):
     with pytest.raises(InvalidInputError):

@@ -41,15 +41,19 @@ def create_slice_reader(
         elif chunk_row_count <= step:
             step -= step % chunk_row_count
         else:
-            step = math.ceil(
-                chunk_row_count / math.ceil(chunk_row_count * row_size_bytes / _MAX_CHUNK_ROW_BYTES)
-            )
+            step = divide_chunk_rows(chunk_row_count, row_size_bytes)
         for start in range(0, row_count, step):
             stop = min(start + step, row_count)
             yield reader.convert_block(converter, read_rows(start, stop), start)
 
     reader = MatrixReader(description, row_count, column_count, get_dtype_bits(dtype), read_blocks)
     return reader
+
+
+def divide_chunk_rows(chunk_row_count: int, row_size_bytes: int) -> int:
+    """Return the row count of the fewest equal slices of a row of chunks that each fit the memory limit."""
+    slice_count = math.ceil(chunk_row_count * max(1, row_size_bytes) / _MAX_CHUNK_ROW_BYTES)
+    return math.ceil(chunk_row_count / slice_count)
 
 
 def open_array(array: Any, description: str = "The array") -> MatrixReader:

@@ -25,6 +25,11 @@ _LEADING_ID_NAME_PATTERN = re.compile(
 _PERSON_NAME_PATTERN = re.compile(
     r"person|(patient|subject|sample|member)(.?(no\.?|number|key))?|record.?(no\.?|number|key)", re.IGNORECASE
 )
+_PERSON_ID_NAME_PATTERN = re.compile(
+    r"(.*[\W_])?(iid|eid|mrn|seqn|pat|pt|patient|person|participant|pseudonym|u?subj|subject|member|enrol)"
+    rf"(.?(id|ids|identifier))?|ids?|id.(patient|person|subject)|{_PERSON_NAME_PATTERN.pattern}",
+    re.IGNORECASE,
+)
 _PLINK_NAMES = ["FID", "IID", "PAT", "MAT", "SEX", "PHENOTYPE"]
 """The columns that precede the genotypes in the .raw format."""
 _INDEX_LEVEL_PATTERN = re.compile(r"__index_level_\d+__|__null_dask_index__")
@@ -42,20 +47,29 @@ class ColumnSelection:
     """Whether id_column is unset and no column with a name holds the row IDs, so a value column might."""
     has_family_ids: bool
     """Whether the row IDs are PLINK's IIDs, which need only be unique within a family."""
+    other_id_names: list[str]
+    """Unread columns that may identify the rows if the row IDs repeat, as those of `site_id` do."""
 
     def create_reader(
         self, description: str, row_count: int | None, dtype_bits: int, read_blocks: BlockReader
     ) -> MatrixReader:
         def read_individuals(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
             yield from read_blocks(converter, preferred_row_count)
-            if duplicates := find_duplicates(reader.row_ids or []):
+            duplicates = find_duplicates(reader.row_ids or [])
+            if duplicates and self.other_id_names:
+                raise InvalidInputError(
+                    f"{description} repeats {format_names(duplicates)} in {self.id_name!r}, so its row IDs "
+                    f"may be in {format_names(self.other_id_names)}. Set id_column to the column that "
+                    "holds them, and list any other that is not a feature in ignore_columns."
+                )
+            if duplicates:
                 raise InvalidInputError(
                     f"{description} repeats the IID {format_names(duplicates)}, so the scores would not "
                     "identify their individuals without the FID. Make each IID unique, or set "
                     "allow_duplicate_ids=True and identify the scores by their order."
                 )
 
-        block_reader = read_individuals if self.has_family_ids else read_blocks
+        block_reader = read_individuals if self.has_family_ids or self.other_id_names else read_blocks
         reader = MatrixReader(description, row_count, len(self.value_indexes), dtype_bits, block_reader)
         reader.column_names, reader.unused_names = self.value_names, self.unused_names
         reader.row_ids, reader.row_id_name = None if self.id_index is None else [], self.id_name
@@ -66,6 +80,11 @@ class ColumnSelection:
 def is_id_name(name: str) -> bool:
     """Return whether a first column with this name holds row IDs, whatever its values."""
     return bool(_ID_NAME_PATTERN.fullmatch(name) or _LEADING_ID_NAME_PATTERN.fullmatch(name))
+
+
+def is_person_id_name(name: str) -> bool:
+    """Return whether `name` identifies a person, who may have several rows, and not a site or a study."""
+    return bool(_PERSON_ID_NAME_PATTERN.fullmatch(name))
 
 
 def select_columns(
@@ -111,11 +130,33 @@ def select_columns(
         is_text = has_only_text or has_text
         value_indexes = [i for i in value_indexes if not is_text(i) or names[i] in listed_columns]
     value_names = [names[index] for index in value_indexes]
+    other_id_names = []
+    if id_column is None and id_name and is_id_name(id_name) and not is_person_id_name(id_name):
+        other_names = [names[index] for index in candidates if index != id_index]
+        other_id_names = _find_other_id_names(description, id_name, other_names, set(value_names), options)
     unused_names, may_hide_ids = find_unused_names(value_names, options), id_column is None and not is_named
     has_family_ids = is_plink and id_name == "IID" and not options.get("allow_duplicate_ids")
     return ColumnSelection(
-        id_index, id_name, value_indexes, value_names, unused_names, may_hide_ids, has_family_ids
+        id_index,
+        id_name,
+        value_indexes,
+        value_names,
+        unused_names,
+        may_hide_ids,
+        has_family_ids,
+        other_id_names,
     )
+
+
+def _find_other_id_names(
+    description: str, id_name: str, names: Sequence[str], value_names: set[str], options: ReadSettings
+) -> list[str]:
+    """Return the unused columns among `names` that are named like a person, and other omitted text."""
+    unused_names = find_unused_names(names, options)
+    text_names = [name for name in names if name not in value_names and name not in unused_names]
+    if person_names := list(filter(is_person_id_name, text_names)):
+        raise _create_id_error(description, [id_name, *person_names])
+    return text_names + sorted(filter(is_person_id_name, unused_names))
 
 
 def find_unused_names(names: Sequence[str], options: ReadSettings) -> set[str]:
@@ -149,11 +190,15 @@ def _detect_id_column(
         matches += [i for i in candidates if i not in matches and _ID_NAME_PATTERN.fullmatch(names[i])]
     matches = matches or list(index_columns)
     if len(matches) > 1:
-        raise InvalidInputError(
-            f"{description} has several possible row ID columns: {format_names([names[i] for i in matches])}."
-            " Set id_column to one, and list any other that is not a feature in ignore_columns."
-        )
+        raise _create_id_error(description, [names[index] for index in matches])
     return matches[0] if matches else None
+
+
+def _create_id_error(description: str, names: Sequence[str]) -> InvalidInputError:
+    return InvalidInputError(
+        f"{description} has several possible row ID columns: {format_names(names)}."
+        " Set id_column to one, and list any other that is not a feature in ignore_columns."
+    )
 
 
 def _may_be_other_label(name: str) -> bool:

@@ -3,7 +3,8 @@
 import posixpath
 import zipfile
 from collections.abc import Mapping
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
+from functools import partial
 from io import BufferedIOBase
 from typing import Any, BinaryIO, cast
 
@@ -14,12 +15,13 @@ from privmm.client.formats.arrays import NpyStream, create_slice_reader
 from privmm.client.formats.columns import is_id_name
 from privmm.client.formats.datasets import open_dataset
 from privmm.client.formats.extras import import_extra
+from privmm.client.formats.hdf5_index import Hdf5Index, build_index, get_index
 from privmm.client.formats.locations import Location
-from privmm.client.formats.names import format_names
+from privmm.client.formats.names import format_label, format_names
 from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.stored_chunks import allow_unlisted, clear_listings
-from privmm.client.formats.vectors import add_labels, get_shape
+from privmm.client.formats.vectors import add_feature_codes, add_labels, get_shape
 from privmm.errors import InvalidInputError
 
 _DIMENSION_ATTRIBUTES = ("_ARRAY_DIMENSIONS", "DIMENSION_LABELS", "DIMENSION_LIST")
@@ -32,39 +34,27 @@ def open_hdf5(
 ) -> MatrixReader:
     h5py = import_extra("h5py", "hdf5")
     file = resources.enter_context(h5py.File(source, "r"))
-    members = _list_hdf5_members(file)
-    if any("pandas_type" in member.attrs for member in members.values()):
+    index = build_index(file)
+    if any("pandas_type" in getattr(member, "attrs", ()) for member in index.members.values()):
         raise InvalidInputError(
             f"{description} is a pandas HDFStore. Pass pandas.read_hdf(path), or use Parquet."
         )
-    return _open_hdf5_member(description, _select_dataset(description, members, options), members, options)
-
-
-def _list_hdf5_members(group: Any, path: str = "") -> dict[str, Any]:
-    """Return the groups and the datasets by their paths, without those behind links. The root's is empty."""
-    names: list[str] = []
-    if hasattr(group, "visit"):
-        group.visit(names.append)
-    return {path: group} | {posixpath.join(path, name): group[name] for name in names}
+    path = _select_dataset(description, index.members, options)
+    return _open_hdf5_member(description, path, file[path], index, options)
 
 
 def _open_hdf5_member(
-    description: str, path: str, members: Mapping[str, Any], options: ReadSettings
+    description: str, path: str, array: Any, index: Hdf5Index, options: ReadSettings
 ) -> MatrixReader:
-    """Labels may also be behind an external link."""
-    h5py = import_extra("h5py", "hdf5")
-    targets = {
-        posixpath.join(group_path, name): None if group.file.driver == "fileobj" else group.get(name)
-        for group_path, group in members.items()
-        if isinstance(group, h5py.Group)
-        for name in group
-        if isinstance(group.get(name, getlink=True), h5py.ExternalLink)
+    """Of the other members, only the vectors that may be labels are opened."""
+    members, file, broken_links = index.linked_members | index.members, array.file, index.broken_links
+    shapes = [(length,) for length in get_shape(array)]
+    vectors = {
+        name: file[name]
+        for name, member in members.items()
+        if get_shape(member) in shapes or (len(get_shape(member)) == 1 and name in _get_vector_names(options))
     }
-    linked_members: dict[str, Any] = {}
-    for link_path, target in targets.items():
-        linked_members |= {} if target is None else _list_hdf5_members(target, link_path)
-    reader = _open_member(description, path, {**linked_members, **members}, options)
-    broken_links = [link_path for link_path, target in targets.items() if target is None]
+    reader = _open_member(description, path, members | vectors | {path: array}, options)
     for name in ("column_names", "row_ids"):
         if broken_links and getattr(reader, name) is None and options.get(name) is None:
             raise InvalidInputError(
@@ -81,34 +71,74 @@ def open_zarr(location: Location, options: ReadSettings) -> MatrixReader:
     storage_options = {"use_listings_cache": False} if location.is_remote else None
     node = zarr.open(description, mode="r", storage_options=storage_options)
     if not isinstance(node, zarr.Group):
-        return _open_member(description, "", {"": node}, options)
+        return _open_zarr_array(description, node, options)
     members = _list_zarr_members(node)
     return _open_member(description, _select_dataset(description, members, options), members, options)
 
 
+def _open_zarr_node(store: Any, zarr_format: int, path: str | None = None, **arguments: Any) -> Any:
+    """Open the root group or the member at `path`. Unlike a store, a StorePath is not reopened read-only."""
+    zarr = import_extra("zarr", "zarr")
+    open_node = zarr.open if path else zarr.open_group
+    return open_node(
+        store=zarr.storage.StorePath(store), path=path, mode="r", zarr_format=zarr_format, **arguments
+    )
+
+
 def _list_zarr_members(root: Any) -> dict[str, Any]:
     """Consolidated metadata is a copy that a later write leaves stale, so each member's own is read."""
-    zarr = import_extra("zarr", "zarr")
-    arguments = {"store": root.store, "mode": "r", "zarr_format": root.metadata.zarr_format}
-    current_root = zarr.open_group(**arguments, use_consolidated=False)
+    open_node = partial(_open_zarr_node, root.store, root.metadata.zarr_format)
+    current_root = open_node(use_consolidated=False)
     members = {}
     with allow_unlisted():
         members = dict(current_root.members(max_depth=None, use_consolidated_for_children=False))
     if not members:
-        members = {name: zarr.open(**arguments, path=name) for name, _ in root.members(max_depth=None)}
+        members = {name: open_node(name) for name, _ in root.members(max_depth=None)}
     return {"": current_root} | dict(sorted(members.items()))
+
+
+def _get_parent_store(store: Any) -> tuple[Any, str]:
+    """Return the store of the directory that holds `store`, or None, and the name of `store` in it."""
+    storage = import_extra("zarr", "zarr").storage
+    if isinstance(store, storage.LocalStore) and (root := store.root.resolve()).name:
+        return storage.LocalStore(root.parent, read_only=True), root.name
+    if isinstance(store, storage.FsspecStore):
+        parent_path, _, name = store.path.rstrip("/").rpartition("/")
+        if parent_path and not parent_path.endswith("/"):
+            return storage.FsspecStore(store.fs, read_only=True, path=parent_path), name
+    return None, ""
+
+
+def _open_zarr_array(description: str, array: Any, options: ReadSettings) -> MatrixReader:
+    """An array that was opened by its own path is its store's root. Its groups end at a `.zarr` path."""
+    path, zarr_format, root = array.path, array.metadata.zarr_format, None
+    clear_listings(array.store)
+    with allow_unlisted():
+        if path:
+            root = _open_zarr_node(array.store, zarr_format)
+        else:
+            store, name = _get_parent_store(array.store)
+            while store is not None and not name.endswith(".zarr"):
+                root, path = _open_zarr_node(store, zarr_format), f"{name}/{path}".rstrip("/")
+                store, name = _get_parent_store(store)
+    members = {} if root is None else _list_zarr_members(root)
+    return _open_member(description, path, members | {path: array}, options)
 
 
 def open_container_array(array: Any, options: ReadSettings) -> MatrixReader:
     """Open an HDF5 dataset or a Zarr array with the labels that it has when its file is opened."""
-    path, members = (array.name or "").strip("/"), {}
+    path = (array.name or "").strip("/")
+    if options.get("row_ids") is False and options.get("column_names") is False:
+        return open_dataset(array, "The array", options)
     if hasattr(array, "file"):
-        return _open_hdf5_member("The array", path, _list_hdf5_members(array.file) | {path: array}, options)
-    if path:
-        clear_listings(array.store)
-        with suppress(FileNotFoundError):
-            members = _list_zarr_members(import_extra("zarr", "zarr").open_group(array.store, mode="r"))
-    return _open_member("The array", path, members | {path: array}, options)
+        return _open_hdf5_member("The array", path, array, get_index(array.file), options)
+    return _open_zarr_array("The array", array, options)
+
+
+def _get_vector_names(options: ReadSettings) -> list[str]:
+    return [
+        value for value in (options.get("row_ids"), options.get("column_names")) if isinstance(value, str)
+    ]
 
 
 def _open_member(
@@ -131,7 +161,10 @@ def _open_member(
         for name in ("row_ids", "column_names")
         if isinstance(value := options.get(name), str) and value in array.attrs and value not in members
     }
-    add_labels(reader, path, vectors, _get_coordinates(array, members), cast(Any, {**options, **paths}))
+    add_labels(reader, path, vectors, _get_coordinates(path, members), cast(Any, {**options, **paths}))
+    auxiliary_names = format_label(array.attrs.get("coordinates", "")).split()
+    auxiliary_paths = [posixpath.join(posixpath.dirname(path), name) for name in auxiliary_names]
+    add_feature_codes(reader, {name: members[name] for name in auxiliary_paths if name in members}, options)
     reader.vector_names = {
         *reader.vector_names,
         *(name for name in array.attrs if posixpath.join(path, name) in vectors),
@@ -139,8 +172,9 @@ def _open_member(
     return reader
 
 
-def _get_coordinates(array: Any, members: Mapping[str, Any]) -> list[Any]:
-    """Return the vector that the format attaches to each axis, or None."""
+def _get_coordinates(path: str, members: Mapping[str, Any]) -> list[Any]:
+    """Return the vector that the format attaches to each axis of the array at `path`, or None."""
+    array = members[path]
     if hasattr(array, "dims"):
         scales = [next(iter(dimension.values()), None) for dimension in array.dims]
         return [
@@ -148,9 +182,7 @@ def _get_coordinates(array: Any, members: Mapping[str, Any]) -> list[Any]:
             for scale in scales
         ]
     names = array.attrs.get("_ARRAY_DIMENSIONS") or getattr(array.metadata, "dimension_names", None)
-    return [
-        members.get(posixpath.join(posixpath.dirname(array.path), name or "/")) for name in names or ("", "")
-    ]
+    return [members.get(posixpath.join(posixpath.dirname(path), name or "/")) for name in names or ("", "")]
 
 
 def open_npz(description: str, file: BinaryIO, options: ReadSettings, resources: ExitStack) -> MatrixReader:

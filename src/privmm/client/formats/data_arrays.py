@@ -4,10 +4,11 @@ from typing import Any
 
 import numpy as np
 
-from privmm.client.formats.columns import is_id_name
+from privmm.client.formats.columns import is_id_name, is_person_id_name
 from privmm.client.formats.names import format_names
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
+from privmm.client.formats.vectors import are_feature_codes
 from privmm.errors import InvalidInputError
 
 _ENCODING_ATTRIBUTES = {"scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned"}
@@ -41,8 +42,11 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
         vector_names.update(coordinates)
         option_name = ("row_ids", "column_names")[axis]
         choice, labels = options.get(option_name), frame.axes[axis]
-        if choice is None and labels.equals(pandas.RangeIndex(len(labels))):
-            choice = _find_coordinate(coordinates, option_name)
+        holds_features = axis == (0 if options.get("is_weights") else 1)
+        # The coordinate 0, 1, ... identifies patients, but would match features by position.
+        is_labeled = dimension in source.coords and axis == 0 and not holds_features
+        if choice is None and not is_labeled and labels.equals(pandas.RangeIndex(len(labels))):
+            choice = _find_coordinate(coordinates, option_name, holds_features)
         if isinstance(choice, str) and choice in coordinates:
             setattr(frame, ("index", "columns")[axis], coordinates[choice])
     reader = open_frame(frame, options, source if is_sliced else None)
@@ -61,15 +65,21 @@ def _decode_values(source: Any, is_array: bool) -> Any:
     return dataset["__values__"].rename(source.name) if is_array else dataset
 
 
-def _find_coordinate(coordinates: dict[str, Any], option_name: str) -> str | None:
-    """Return the one coordinate that holds distinct text, or that has an ID's name."""
+def _find_coordinate(coordinates: dict[str, Any], option_name: str, holds_features: bool) -> str | None:
+    """Return the one coordinate of distinct text or of IDs, or else, with `holds_features`, of codes."""
     distinct_text = [
         name
         for name, labels in coordinates.items()
         if labels.inferred_type in ("string", "bytes") and labels.is_unique
     ]
-    id_names = list(filter(is_id_name, coordinates))
+    id_names = [
+        name
+        for name, labels in coordinates.items()
+        if is_id_name(name) and (labels.is_unique or is_person_id_name(name) or holds_features)
+    ]
     names = list(dict.fromkeys(distinct_text + id_names))
+    if not names and holds_features:
+        names = [name for name, labels in coordinates.items() if are_feature_codes(labels.to_numpy())]
     if len(names) > 1:
         raise InvalidInputError(
             f"The DataArray has several coordinates that may hold its {option_name}: {format_names(names)}. "

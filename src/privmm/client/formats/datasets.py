@@ -37,17 +37,22 @@ def read_vector(vector: Any, description: str, options: ReadSettings) -> list[An
     """Return the labels in `vector`, unpacked, and with None for a missing one."""
     if isinstance(vector, np.ndarray):
         return list(vector.tolist())
-    return list(_Decoder(vector, description, options).read_rows(0, vector.shape[0]).tolist())
+    # 0 is Zarr's default fill value. It is a label, unless it repeats as in a lost chunk.
+    has_zero_label = getattr(vector, "fill_value", None) == 0 and np.count_nonzero(vector[:] == 0) == 1
+    decoder = _Decoder(vector, description, options, ignores_zarr_fill_value=bool(has_zero_label))
+    return list(decoder.read_rows(0, vector.shape[0]).tolist())
 
 
 class _Decoder:
     """Unpacks the stored numbers of an array, and masks the missing ones."""
 
-    def __init__(self, array: Any, description: str, options: ReadSettings) -> None:
+    def __init__(
+        self, array: Any, description: str, options: ReadSettings, ignores_zarr_fill_value: bool = False
+    ) -> None:
         self._array, self._description = array, description
         is_raw = options.get("raw_values") or array.dtype.kind not in "biuf"
         attributes = {} if is_raw else array.attrs
-        self._missing_values = [] if is_raw else _get_missing_values(array)
+        self._missing_values = [] if is_raw else _get_missing_values(array, ignores_zarr_fill_value)
         self._minimum, self._maximum = attributes.get(
             "valid_range", (attributes.get("valid_min"), attributes.get("valid_max"))
         )
@@ -89,11 +94,11 @@ class _Decoder:
         return (values < minimum) | (values > maximum)
 
 
-def _get_missing_values(array: Any) -> list[Any]:
+def _get_missing_values(array: Any, ignores_zarr_fill_value: bool) -> list[Any]:
     values = [array.attrs.get("_FillValue"), *np.ravel(array.attrs.get("missing_value"))]
     if isinstance(values[0], str):  # xarray's encoding of a float in Zarr 3.
         values[0] = struct.unpack("<d", base64.b64decode(values[0]))[0]
-    if "_ARRAY_DIMENSIONS" in array.attrs:  # xarray's _FillValue in Zarr 2.
+    if "_ARRAY_DIMENSIONS" in array.attrs and not ignores_zarr_fill_value:  # xarray's _FillValue in Zarr 2.
         values.append(getattr(array, "fill_value", None))
     values.append(getattr(array, "fillvalue", 0) or None)  # What HDF5 returns for a cell never written.
     return [

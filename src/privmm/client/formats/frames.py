@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.client.formats.arrays import divide_chunk_rows
 from privmm.client.formats.columns import select_columns
 from privmm.client.formats.names import DefaultNames, format_label, format_row_ids
 from privmm.client.formats.options import ReadSettings
@@ -64,8 +65,11 @@ def open_frame(frame: Any, options: ReadSettings, array: Any = None) -> MatrixRe
         return np.ma.array(values, mask=is_missing)
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
-        for start in range(0, len(frame), layout.batch_row_count):
-            rows = range(start, min(start + layout.batch_row_count, len(frame)))
+        step = (
+            layout.batch_row_count if array is None else _get_slice_row_count(array, layout.batch_row_count)
+        )
+        for start in range(0, len(frame), step):
+            rows = range(start, min(start + step, len(frame)))
             yield layout.convert_rows(reader, converter, rows, partial(get_values, rows))
 
     reader = layout.create_reader(len(frame), read_blocks)
@@ -75,6 +79,16 @@ def open_frame(frame: Any, options: ReadSettings, array: Any = None) -> MatrixRe
         ids = get_column(selection.id_index)
         reader.row_ids = format_row_ids(description, ids.astype(object).where(ids.notna(), None).tolist())
     return reader
+
+
+def _get_slice_row_count(array: Any, batch_row_count: int) -> int:
+    """A lazy DataArray decompresses each chunk that a slice touches, so a slice covers whole chunks."""
+    chunk_row_count = array.encoding.get("preferred_chunks", {}).get(array.dims[0])
+    if not isinstance(chunk_row_count, int):
+        return batch_row_count
+    if chunk_row_count <= batch_row_count:
+        return batch_row_count - batch_row_count % chunk_row_count
+    return divide_chunk_rows(chunk_row_count, array.shape[1] * array.dtype.itemsize)
 
 
 def _is_default_index(index: Any) -> bool:

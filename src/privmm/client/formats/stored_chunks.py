@@ -11,6 +11,7 @@ import numpy as np
 from privmm.client.formats.options import ReadSettings
 from privmm.errors import InvalidInputError
 
+_ABSENT_CHUNK_OFFSET = 2**64 - 1
 _H5D_FILL_VALUE_USER_DEFINED = 2
 _MIN_COMPARED_ROW_COUNT = 10
 _RAW_ADVICE = "or set raw_values=True to read the stored numbers, unscaled, with the fill value for the rest."
@@ -19,10 +20,14 @@ _RAW_ADVICE = "or set raw_values=True to read the stored numbers, unscaled, with
 def check_storage(array: Any, description: str, missing_values: list[Any], options: ReadSettings) -> None:
     if options.get("raw_values") or not array.size:
         return
-    if hasattr(array, "nchunks"):
-        _check_zarr_chunks(array, description, missing_values, options)
-    else:
+    if not hasattr(array, "nchunks"):
         _check_hdf5_storage(array, description)
+        return
+    is_stored = _find_stored_chunks(array)
+    _check_zarr_chunks(array, is_stored, array.shards or array.chunks, description, missing_values, options)
+    if array.shards:
+        is_stored = _read_shard_indexes(array, is_stored)
+        _check_zarr_chunks(array, is_stored, array.chunks, description, missing_values, options)
 
 
 def _check_hdf5_storage(dataset: Any, description: str) -> None:
@@ -47,17 +52,22 @@ def _check_hdf5_storage(dataset: Any, description: str) -> None:
 
 
 def _check_zarr_chunks(
-    array: Any, description: str, missing_values: list[Any], options: ReadSettings
+    array: Any,
+    is_stored: Any,
+    chunk_shape: tuple[int, ...],
+    description: str,
+    missing_values: list[Any],
+    options: ReadSettings,
 ) -> None:
     """Zarr omits a chunk that holds only the fill value, so an absent one is not always a lost one."""
-    is_stored, fill_value = _find_stored_chunks(array), array.fill_value
+    fill_value = array.fill_value
     if is_stored.all():
         return
     if fill_value is None:
         problem = "has no fill value"
     elif fill_value and fill_value == fill_value and fill_value not in missing_values:
         problem = f"has the fill value {fill_value}, which it does not declare as missing"
-    elif not options.get("is_weights") and _has_dense_column(array, is_stored):
+    elif not options.get("is_weights") and _has_dense_column(array, is_stored, chunk_shape):
         problem = f"has a column in which no stored cell holds the fill value {fill_value}"
     else:
         return
@@ -109,9 +119,29 @@ def _find_stored_chunks(array: Any) -> Any:
     return is_stored
 
 
-def _has_dense_column(array: Any, is_stored: Any) -> bool:
+def _read_shard_indexes(array: Any, is_shard_stored: Any) -> Any:
+    """Return whether each inner chunk is stored. A shard's index has an offset and a length for each."""
+    from zarr.abc.store import RangeByteRequest, SuffixByteRequest
+    from zarr.core.sync import sync
+
+    codec, counts = array.metadata.codecs[0], _get_grid_shape(array.shards, array.chunks)
+    checksum_bytes = 4 * (len(codec.index_codecs) - 1)  # The bytes codec, and optionally crc32c.
+    size_bytes, is_at_start = 16 * math.prod(counts) + checksum_bytes, codec.index_location.value == "start"
+    byte_range = RangeByteRequest(0, size_bytes) if is_at_start else SuffixByteRequest(size_bytes)
+    is_stored = np.zeros(np.multiply(is_shard_stored.shape, counts), bool)
+    for index in np.argwhere(is_shard_stored).tolist():
+        key = array.store_path / array.metadata.encode_chunk_key(tuple(index))
+        data = sync(key.get(byte_range=byte_range)).to_bytes()
+        data = data[:size_bytes] if is_at_start else data[-size_bytes:]  # A server may ignore the range.
+        offsets = np.frombuffer(data, np.uint64, 2 * math.prod(counts))[::2].reshape(counts)
+        region = tuple(slice(i * count, (i + 1) * count) for i, count in zip(index, counts, strict=True))
+        is_stored[region] = offsets != _ABSENT_CHUNK_OFFSET
+    return is_stored[tuple(map(slice, _get_grid_shape(array.shape, array.chunks)))]
+
+
+def _has_dense_column(array: Any, is_stored: Any, chunk_shape: tuple[int, ...]) -> bool:
     """Return whether a column that crosses an absent chunk never holds the fill value in the other chunks."""
-    height, width = (*(array.shards or array.chunks), 1)[:2]
+    height, width = (*chunk_shape, 1)[:2]
     for band, is_band_stored in enumerate(is_stored.reshape(len(is_stored), -1).T):
         if is_band_stored.all():
             continue

@@ -1,9 +1,13 @@
 """The vectors of a container that label the axes of one of its matrices."""
 
 import posixpath
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import PurePosixPath
 from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
 
 from privmm.client.formats.columns import is_id_name
 from privmm.client.formats.datasets import read_vector
@@ -21,6 +25,12 @@ from privmm.errors import InvalidInputError
 
 def get_shape(member: Any) -> tuple[int, ...]:
     return tuple(getattr(member, "shape", None) or ())
+
+
+def are_feature_codes(values: NDArray[Any]) -> bool:
+    """Return whether a coordinate holds distinct integers other than the positions 0, 1, ..."""
+    is_distinct = values.dtype.kind in "iu" and len(np.unique(values)) == len(values) > 1
+    return is_distinct and not np.array_equal(values, np.arange(len(values)))
 
 
 def format_axis_labels(
@@ -75,16 +85,36 @@ def add_labels(
             setattr(reader, option_name, labels)
 
 
+def add_feature_codes(reader: MatrixReader, coordinates: Mapping[str, Any], options: ReadSettings) -> None:
+    """Label features that have no names with the one vector of codes among the auxiliary `coordinates`."""
+    option_name = "row_ids" if options.get("is_weights") else "column_names"
+    if getattr(reader, option_name) is not None or options.get(option_name) is not None:
+        return
+    length = reader.row_count if options.get("is_weights") else reader.column_count
+    codes = {
+        name: values
+        for name, vector in coordinates.items()
+        if get_shape(vector) == (length,) and vector.dtype.kind in "iu"
+        if are_feature_codes(values := np.array(read_vector(vector, reader.description, options)))
+    }
+    if len(codes) > 1 or (codes and reader.row_count == reader.column_count):
+        raise InvalidInputError(
+            f"{reader.description} has coordinates that may hold its {option_name}: "
+            f"{format_names(list(codes))}. Set {option_name} to the name of one, or to False."
+        )
+    for values in codes.values():
+        setattr(reader, option_name, list(map(str, values)))
+
+
 def _find_candidates(
     path: str, axis: int, vectors: Mapping[str, Any], shapes: Mapping[str, tuple[int, ...]]
 ) -> tuple[list[str], bool]:
     """Return the vectors that may label `axis` of the matrix at `path`, and whether that is ambiguous."""
     shape = shapes[path]
-    owners = {
-        name: _find_owners(name, shape[axis], shapes)
-        for name, vector in vectors.items()
-        if vector.shape == (shape[axis],) and shape[axis]
-    }
+    vector_names = [
+        name for name, vector in vectors.items() if shape[axis] and vector.shape == (shape[axis],)
+    ]
+    owners = _find_owners(vector_names, [name for name in shapes if shape[axis] in shapes[name]])
     text_names = [name for name in owners if _holds_text(vectors[name])]
     names = [name for name in text_names if path in owners[name]]
     if not names:
@@ -102,15 +132,16 @@ def _find_candidates(
     return names, any(other != path and shapes[other] == shape for other in owners[names[0]])
 
 
-def _find_owners(name: str, length: int, shapes: Mapping[str, tuple[int, ...]]) -> list[str]:
-    """Return the matrices with an axis of `length` in the innermost group around `name` that has any."""
-    for group in PurePosixPath(name).parents:
-        paths = [
-            path for path in shapes if length in shapes[path] and PurePosixPath(path).is_relative_to(group)
-        ]
-        if paths:
-            return paths
-    return []
+def _find_owners(vector_names: Sequence[str], matrix_names: Sequence[str]) -> dict[str, set[str]]:
+    """Return for each vector the matrices in the innermost group around it that has any."""
+    matrices_by_group = defaultdict[PurePosixPath, set[str]](set)
+    for name in matrix_names if vector_names else ():
+        for group in (PurePosixPath(name), *PurePosixPath(name).parents):
+            matrices_by_group[group].add(name)
+    return {
+        name: next(filter(None, map(matrices_by_group.get, PurePosixPath(name).parents)), set())
+        for name in vector_names
+    }
 
 
 def _holds_text(vector: Any) -> bool:
@@ -118,7 +149,6 @@ def _holds_text(vector: Any) -> bool:
 
 
 def _is_same_vector(first: Any, second: Any) -> bool:
-    has_same_name = getattr(first, "name", 0) == getattr(second, "name", 1)
-    return first is second or (
-        has_same_name and getattr(first, "file", None) == getattr(second, "file", None)
-    )
+    if hasattr(first, "id") and hasattr(second, "id"):  # An HDF5 dataset may have several names.
+        return bool(first.id == second.id)
+    return first is second or getattr(first, "name", 0) == getattr(second, "name", 1)

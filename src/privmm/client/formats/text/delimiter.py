@@ -11,7 +11,7 @@ from privmm.errors import InvalidInputError
 
 _DELIMITERS = "\t;|, "  # In order of precedence: a later one may be part of a number or a name.
 _NUMBER_PATTERN = re.compile(r"\s*[-+\u2212]?\d+([.,' ]\d+)*(e[-+]?\d+)?\s*", re.IGNORECASE)
-_DECIMAL_COMMA_PATTERN = re.compile(r"-?\d+,\d+")
+_DECIMAL_COMMA_PATTERN = re.compile(r"-?\d+,\d+(e-\d+)?")
 _ODD_PAIR_PATTERN = re.compile(r"-0,\d*[1-9]|-?\d+,0\d+")
 _QUARTERS_PATTERN = re.compile(r"-?\d+,[27]?5")
 
@@ -49,13 +49,32 @@ def detect_delimiter(lines: Sequence[str], options: ReadSettings) -> str:
     return ";" if "," in marks else ","  # The table has one column.
 
 
-def check_decimal_commas(description: str, lines: Sequence[str], options: ReadSettings) -> None:
-    """Refuse lines such as `1,5` without a header, unless they are most plausibly pairs of integers."""
+def has_other_delimiter(description: str, lines: Sequence[str], options: ReadSettings) -> bool:
+    """Return whether the `lines` of a .tsv file have no tab, and are not one column below a name."""
+    rows = [line.strip() for line in lines if line.strip() and not line.startswith("#")]
+    if not rows or any("\t" in line for line in lines):
+        return False
+    values = rows[1:]
+    if values and "," in rows[0] and is_label(rows[0]) and all(map(_NUMBER_PATTERN.fullmatch, values)):
+        has_one_comma = all(value.count(",") == 1 for value in values)
+        # A writer that puts a space after its delimiter does so in every line.
+        if has_one_comma and (", " in rows[0] or "," in (options.get("decimal"), options.get("thousands"))):
+            return False
+        if has_one_comma:
+            check_decimal_commas(description, values, options)
+    return any(all(mark in row for row in rows) for mark in ",;|")
+
+
+def check_decimal_commas(
+    description: str, lines: Sequence[str], options: ReadSettings, one_column_setting: str = "decimal=','"
+) -> None:
+    """Refuse lines such as `1,5`, unless they are most plausibly pairs of integers."""
     if all(map(_DECIMAL_COMMA_PATTERN.fullmatch, lines)) and (
         options.get("expects_decimals")
         or any(map(_ODD_PAIR_PATTERN.fullmatch, lines))
         or (len(lines) > 1 and all(map(_QUARTERS_PATTERN.fullmatch, lines)))
     ):
         raise InvalidInputError(
-            f"{description}: the line {lines[0]!r} is one number or two. Set decimal=',' or delimiter=','."
+            f"{description}: the line {lines[0]!r} is one number or two. "
+            f"Set {one_column_setting} or delimiter=','."
         )

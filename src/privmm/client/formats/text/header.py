@@ -22,6 +22,8 @@ class Record(NamedTuple):
     line_number: int
     cells: list[str]
     first_line: str
+    space_count: int = 0
+    """The spaces outside quotes in the first line, if they are the delimiter and none indents it."""
 
     def get_cell(self, index: int) -> str:
         return self.cells[index] if index < len(self.cells) else ""
@@ -57,6 +59,12 @@ def split_header(
         return None, records
     if (row_names := options.get("row_names")) is not None:
         omits_id_name = row_names
+    elif delimiter == " " and _may_merge_empty_cells(first, rows):
+        raise InvalidInputError(
+            f"{description}, line {rows[0].line_number}: each row has one space more than the header, so "
+            "consecutive spaces may enclose an empty cell after a row name, as in R's write.table with "
+            "na=''. Export it with na='NA' or another delimiter, or set row_names=False if they are padding."
+        )
     elif rows and not all(row.cells[-1] for row in rows):
         omits_id_name = _detect_row_names(description, first, rows, delimiter, options)
     return [""] * omits_id_name + [first.cells[0].removeprefix("#").strip(), *first.cells[1:]], records[1:]
@@ -84,7 +92,7 @@ def _detect_row_names(
         return False
     is_quoted = _is_quoted(header, delimiter) and all(row.first_line.startswith('"') for row in rows)
     has_last_cells, has_row_numbers = any(row.cells[-1] for row in rows), is_counter(first_cells, [1])
-    if is_quoted and (has_last_cells or has_row_numbers):
+    if is_quoted and has_last_cells:
         return True
     may_be_names = all(cell.isdecimal() or is_label(cell) for cell in first_cells)
     may_be_empty = options.get("fill_missing") is not None or options.get("ignore_columns")
@@ -101,6 +109,22 @@ def _detect_row_names(
             "it, or row_names=False if each ends with a delimiter."
         )
     return False
+
+
+def _may_merge_empty_cells(header: Record, rows: list[Record]) -> bool:
+    """Return whether `rows` are R's, with row names, if each space is a delimiter. The parser merges runs."""
+    name_count = len(header.cells)
+    if header.space_count != name_count - 1 or any(row.space_count != name_count for row in rows):
+        return False
+    if all(len(row.cells) > name_count for row in rows):
+        return False
+    is_quoted = _is_quoted(header, " ") and all(row.first_line.startswith('"') for row in rows)
+    is_aligned = all(
+        len(row.first_line) == len(header.first_line)
+        or row.first_line.rfind(" ") == header.first_line.rfind(" ")
+        for row in rows
+    )
+    return is_quoted or (is_counter([row.cells[0] for row in rows], [1]) and not is_aligned)
 
 
 def _is_quoted(record: Record, delimiter: str) -> bool:

@@ -73,8 +73,13 @@ def detect_layout(
     if names and options.get("header") is None:
         skip_count = filled_rows[0].line_number - 1 if filled_rows else first_line
         _check_single_header(description, selection.value_names, skip_count)
-    if not names and not given_delimiter and delimiter == "," and len(indexes) == 2:
-        check_decimal_commas(description, [row.first_line for row in filled_rows], options)
+    if filled_rows and not given_delimiter and delimiter == ",":
+        data_lines = [row.first_line for row in filled_rows]
+        if not names and len(indexes) == 2:
+            check_decimal_commas(description, data_lines, options)
+        elif names and any(", " in line for line in lines[: rows[0].line_number - first_line][-1:]):
+            # The header may be one name, such as `risk, 10 years`, which a space would also split.
+            check_decimal_commas(description, data_lines, {}, "delimiter=';'")
     may_hide_ids = selection.may_hide_ids and selection.id_index is None and len(indexes) > 1
     if len(values) > 1 and may_hide_ids:
         check_first_column(description, indexes[0], values)
@@ -114,11 +119,13 @@ def _parse_records(lines: Sequence[str], first_line: int, delimiter: str) -> lis
     records: list[Record] = []
     line_number = first_line
     for cells in parser:
-        line = lines[line_number - first_line].strip(" \n")
+        raw_line = lines[line_number - first_line]
+        line, is_counted = raw_line.strip(" \n"), delimiter == " " and not raw_line.startswith(" ")
+        space_count = "".join(raw_line.split('"')[::2]).count(" ") if is_counted else 0
         if delimiter == " " and line.startswith("# "):  # The mark of a comment is no cell.
             cells = [f"# {cells[1]}", *cells[2:]]
         if records or line:
-            records.append(Record(line_number, [cell.strip() for cell in cells], line))
+            records.append(Record(line_number, [cell.strip() for cell in cells], line, space_count))
         line_number = first_line + parser.line_num
     return records
 

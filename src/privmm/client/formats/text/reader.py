@@ -22,6 +22,7 @@ from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.provenance import read_fractional_bits
 from privmm.client.formats.source import MatrixReader, check_unscaled
 from privmm.client.formats.suffixes import get_codec, get_suffix
+from privmm.client.formats.text.delimiter import has_other_delimiter
 from privmm.client.formats.text.layout import TextLayout, detect_layout
 from privmm.client.formats.text.numbers import (
     ZERO_PADDED_PATTERN,
@@ -63,7 +64,11 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     while quote_count % 2 and sample_length < max_length and (line := _read_line(file)):
         sample.append(line)  # The sample ends with a whole record.
         quote_count, sample_length = quote_count + line.count('"'), sample_length + len(line)
-    if ".tsv" in suffix and not options.get("delimiter") and not _has_other_delimiter(sample):
+    if (
+        ".tsv" in suffix
+        and not options.get("delimiter")
+        and not has_other_delimiter(description, sample, options)
+    ):
         options = {**options, "delimiter": "\t"}
     layout = detect_layout(description, sample, first_line, options)
     selection = layout.selection
@@ -88,13 +93,6 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     if layout.names is None:
         reader.column_names = reader.row_id_name = None
     return reader
-
-
-def _has_other_delimiter(lines: Sequence[str]) -> bool:
-    """Return whether `lines` have no tab, and are not one column below a name."""
-    rows = [line for line in lines if line.strip() and not line.startswith("#")]
-    has_tab = any("\t" in line for line in lines)
-    return bool(rows) and not has_tab and any(all(mark in row for row in rows) for mark in ",;|")
 
 
 def _check_options(options: ReadSettings) -> ReadSettings:

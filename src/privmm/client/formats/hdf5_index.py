@@ -1,0 +1,68 @@
+"""The index of an HDF5 file's members. It holds no handle, so it may outlive an upload."""
+
+import posixpath
+from dataclasses import dataclass, field
+from types import SimpleNamespace
+from typing import Any
+
+from privmm.client.formats.extras import import_extra
+
+
+@dataclass
+class Hdf5Index:
+    members: dict[str, Any] = field(default_factory=dict)
+    """By path, the `shape` of each dataset and the `attrs` of each group. The root's path is empty."""
+    linked_members: dict[str, Any] = field(default_factory=dict)
+    """Likewise, the members behind external links, and the other paths of vectors that have several."""
+    external_links: list[str] = field(default_factory=list)
+    broken_links: list[str] = field(default_factory=list)
+
+
+_cached_index: tuple[object, Hdf5Index] | None = None
+"""That of the last read-only file, with the number that HDF5 gives to each opening of a file."""
+
+
+def get_index(file: Any) -> Hdf5Index:
+    """Return the index of `file`. A read-only file is scanned once, however many datasets are uploaded."""
+    global _cached_index
+    cached_index, file_number = _cached_index, file.id.fileno
+    if cached_index and cached_index[0] == file_number:
+        return cached_index[1]
+    index = build_index(file)
+    if file.mode == "r" and not file.swmr_mode and not index.external_links:
+        _cached_index = file_number, index
+    return index
+
+
+def build_index(file: Any) -> Hdf5Index:
+    h5py = import_extra("h5py", "hdf5")
+    index, link_names = Hdf5Index(_list_members(file, "")), list[bytes]()
+    file.id.links.visit(link_names.append)
+    for path in (name.decode(errors="surrogateescape") for name in link_names):
+        if path in index.members:
+            continue
+        is_external = isinstance(file.get(path, getlink=True), h5py.ExternalLink)
+        target = None if is_external and file.driver == "fileobj" else file.get(path)
+        members = {} if target is None else _list_members(target, path)
+        if is_external:
+            index.external_links.append(path)
+            index.broken_links += [path] if target is None else []
+        else:  # Another path of a matrix is no other cohort.
+            members = {name: item for name, item in members.items() if len(getattr(item, "shape", ())) == 1}
+        index.linked_members |= members
+    return index
+
+
+def _list_members(root: Any, path: str) -> dict[str, Any]:
+    """Return `root` and each object below it, under one of its paths."""
+    names: list[str] = []
+    if hasattr(root, "visit"):
+        root.visit(names.append)
+    members = {posixpath.join(path, name): _describe_member(root[name]) for name in names}
+    return {path: _describe_member(root)} | members
+
+
+def _describe_member(member: Any) -> SimpleNamespace:
+    if hasattr(member, "shape"):
+        return SimpleNamespace(shape=member.shape or ())
+    return SimpleNamespace(attrs=dict(member.attrs))
