@@ -10,6 +10,7 @@ import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Self, Unpack
 
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from privmm.chunks.manifests import Matrix
@@ -40,6 +41,7 @@ from privmm.errors import InvalidInputError
 from privmm.paths import parse_local_path
 from privmm.protocol.api import (
     DEFAULT_DEADLINE_S,
+    LONG_SCAN_MESSAGE,
     MAX_JOB_COUNT,
     MAX_LARGE_CHECK_COUNT,
     MAX_REQUEST_JOB_COUNT,
@@ -49,6 +51,7 @@ from privmm.protocol.api import (
     SubmitRequest,
     check_name,
     count_sample_rows,
+    estimate_scan_time,
 )
 from privmm.protocol.batch_api import BatchInfo, BatchStatus, ProductList
 
@@ -59,6 +62,8 @@ _READ_ENTRIES_PER_S = 2e7
 _SCAN_ENTRIES_PER_S = 2e8
 _CHECK_MACS_PER_S = 1e9
 _MIN_LARGE_CHECK_TIME_S = 0.1
+_MAX_SHORT_SCAN_TIME_S = 1.0
+"""A submission first allows scans of this length, which its usual timeout covers."""
 
 UseCounts = Mapping[Matrix, int] | Mapping[str, int]
 
@@ -282,9 +287,20 @@ class Client(ClusterOperations):
             check_result_bits(result_bits),
             batch_id,
             consumer,
+            _MAX_SHORT_SCAN_TIME_S,
         )
         wait_s = _estimate_submit_time(pairs)
-        is_large = wait_s - _SUBMIT_TIME_PER_JOB_S * len(pairs) >= _MIN_LARGE_CHECK_TIME_S
+        try:
+            return self._send_submission(request, wait_s)
+        except InvalidInputError as error:
+            if LONG_SCAN_MESSAGE not in str(error):
+                raise
+        # Only the coordinator knows that scans are needed. This wait would delay any other job's failover.
+        wait_s += sum(estimate_scan_time(*a.shape, b.shape[1]) for a, b in pairs)
+        return self._send_submission(replace(request, max_scan_time_s=None), wait_s)
+
+    def _send_submission(self, request: SubmitRequest, wait_s: float) -> list[Job]:
+        is_large = wait_s - _SUBMIT_TIME_PER_JOB_S * len(request.jobs) >= _MIN_LARGE_CHECK_TIME_S
         with self._large_submission_slots if is_large else contextlib.nullcontext():
             infos = self._connection.request(
                 "POST", create_path("jobs"), list[JobInfo], request, wait_s=wait_s

@@ -32,6 +32,9 @@ MAX_SAMPLE_ENTRY_COUNT = 1 << 24
 """Of a rounded job, a coordinator multiplies the right factor by a sample of the left one, of this size."""
 ENTRIES_PER_SAMPLED_SCORE = 4
 """A score of that product takes the memory of this many entries."""
+LONG_SCAN_MESSAGE = "the check of the rounded inputs may take longer than max_scan_time_s"
+_SCANNED_SCORES_PER_S = 5e6
+_SCANNED_MACS_PER_S = 2e9
 MAX_LARGE_CHECK_COUNT = 2
 """The submissions with large rounded inputs that a coordinator checks at once."""
 
@@ -69,6 +72,12 @@ def count_sample_rows(row_count: int, inner_count: int, column_count: int) -> in
     affordable_count = max(64, (1 << 30) // max(1, inner_count * column_count))
     fitting_count = MAX_SAMPLE_ENTRY_COUNT // max(1, inner_count + ENTRIES_PER_SAMPLED_SCORE * column_count)
     return max(1, min(row_count, affordable_count, fitting_count))
+
+
+def estimate_scan_time(row_count: int, inner_count: int, column_count: int) -> float:
+    """Return the seconds that a slow coordinator may take to check every score of a rounded product."""
+    score_count = row_count * column_count
+    return score_count / _SCANNED_SCORES_PER_S + score_count * inner_count / _SCANNED_MACS_PER_S
 
 
 def check_inner_dimension(a_column_count: int, b_row_count: int) -> None:
@@ -134,6 +143,8 @@ class SubmitRequest(Request, frozen=True):
     batch_id: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{1,64}$")] | None = None
     """A batch's job runs even if it misses the tolerance, so that workers do not learn of that."""
     consumer: Consumer | None = None
+    max_scan_time_s: Annotated[float, msgspec.Meta(ge=0)] | None = None
+    """Refuse with LONG_SCAN_MESSAGE if `estimate_scan_time` of the check's scans sums to more."""
 
 
 class RunQuery(Request, frozen=True):

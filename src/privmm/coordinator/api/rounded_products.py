@@ -10,7 +10,7 @@ All quantities are in units of the stored integers, unless a comment says otherw
 import asyncio
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -18,7 +18,9 @@ from numpy.typing import NDArray
 
 from privmm.chunks.scales import RESIDUAL_UNIT, Scales
 from privmm.chunks.transfer import ChunkTransfer
+from privmm.errors import InvalidInputError
 from privmm.metadata.records import MatrixRecord
+from privmm.protocol.api import LONG_SCAN_MESSAGE, estimate_scan_time
 from privmm.tolerance import RELATIVE_LIMIT, Floats, Indexes, LimitCheck
 
 FLOAT_MARGIN = 1 + 2.0**-20
@@ -106,14 +108,27 @@ class RowScan(NamedTuple):
 
     def check_rows(self, a: Operand, rows: Indexes, integers: NDArray[Any], row_units: Floats) -> None:
         """`integers` has the `rows` of `a`, at `inner_indexes`."""
-        height = 1 + _TILE_ENTRY_COUNT // max(self.weights.values.shape)
-        for start in range(0, len(rows), height):
-            tile_rows, tile = rows[start : start + height], integers[start : start + height]
-            products = np.zeros((3, len(tile), len(self.columns)))
-            add_products(products, a.create_block(tile, np.ix_(tile_rows, self.inner_indexes)), self.weights)
-            scores, shifts, bounds = np.abs(products) * np.outer(row_units[tile_rows], self.column_units)
-            limits = RELATIVE_LIMIT * np.maximum(scores, self.spreads)
-            self.check.add_rows(tile_rows, FLOAT_MARGIN * (shifts + bounds), limits, self.columns)
+        if not a.underflow_sum:  # A stored 0 is exact, and so are the scores of a row of them.
+            is_nonzero = integers.any(axis=1)
+            rows, integers = rows[is_nonzero], integers[is_nonzero]
+        products = np.zeros((3, len(rows), len(self.columns)))
+        add_products(products, a.create_block(integers, np.ix_(rows, self.inner_indexes)), self.weights)
+        scores, shifts, bounds = np.abs(products) * np.outer(row_units[rows], self.column_units)
+        limits = RELATIVE_LIMIT * np.maximum(scores, self.spreads)
+        self.check.add_rows(rows, FLOAT_MARGIN * (shifts + bounds), limits, self.columns)
+
+
+class ScanBudget:
+    """Limits the scans of one request. `check_connection` raises once its client has disconnected."""
+
+    def __init__(self, max_time_s: float | None, check_connection: Callable[[], None]) -> None:
+        self._remaining_time_s = math.inf if max_time_s is None else max_time_s
+        self.check_connection = check_connection
+
+    def charge_scan(self, row_count: int, scan: RowScan) -> None:
+        self._remaining_time_s -= estimate_scan_time(row_count, len(scan.inner_indexes), len(scan.columns))
+        if self._remaining_time_s < 0:
+            raise InvalidInputError(LONG_SCAN_MESSAGE)
 
 
 async def read_entries(
@@ -131,7 +146,9 @@ async def read_entries(
     return integers
 
 
-async def run_scans(transfer: ChunkTransfer, a: Operand, scans: Sequence[RowScan]) -> None:
+async def run_scans(
+    transfer: ChunkTransfer, a: Operand, scans: Sequence[RowScan], budget: ScanBudget
+) -> None:
     """Read `a` once, and add every row to each scan's check."""
     inner_indexes, row_units = (
         np.unique(np.concatenate([scan.inner_indexes for scan in scans])),
@@ -144,4 +161,8 @@ async def run_scans(transfer: ChunkTransfer, a: Operand, scans: Sequence[RowScan
             integers = await read_entries(transfer, a.matrix, rows, inner_indexes)
             for scan in scans:
                 selected = integers[:, np.searchsorted(inner_indexes, scan.inner_indexes)]
-                await asyncio.to_thread(scan.check_rows, a, rows, selected, row_units)
+                tile_height = 1 + _TILE_ENTRY_COUNT // max(scan.weights.values.shape)
+                for offset in range(0, len(rows), tile_height):
+                    budget.check_connection()
+                    tile = slice(offset, offset + tile_height)
+                    await asyncio.to_thread(scan.check_rows, a, rows[tile], selected[tile], row_units)

@@ -21,6 +21,7 @@ from privmm.coordinator.api.rounded_products import (
     Block,
     Operand,
     RowScan,
+    ScanBudget,
     add_products,
     get_norms,
     read_entries,
@@ -247,6 +248,7 @@ async def _check_group(
     group: Iterable[tuple[MatrixRecord, int]],
     pairs: dict[tuple[str, str], MatrixPair],
     tolerance: float | None,
+    budget: ScanBudget,
 ) -> dict[tuple[str, str], Verdict]:
     samples_by_id = {a.id: await _read_sample(transfer, a, row_count) for a, row_count in group}
     verdicts: dict[tuple[str, str], Verdict] = {}
@@ -256,7 +258,7 @@ async def _check_group(
     async def finish_scans() -> None:
         while scans:
             a_id, scans_by_b_id = scans.popitem()
-            await run_scans(transfer, samples_by_id[a_id].a, list(scans_by_b_id.values()))
+            await run_scans(transfer, samples_by_id[a_id].a, list(scans_by_b_id.values()), budget)
             for b_id, scan in scans_by_b_id.items():
                 if scan.check.max_ratio:
                     error_bound = verdicts[a_id, b_id].error_bound or 0.0
@@ -264,6 +266,7 @@ async def _check_group(
 
     for b in {b.id: b for a, b in pairs.values() if a.id in samples_by_id}.values():
         a_ids = [a_id for a_id in samples_by_id if (a_id, b.id) in pairs]
+        budget.check_connection()
         operand = await _read_operand(transfer, b)
         weights = _Weights(operand, [samples_by_id[a_id] for a_id in a_ids])
         for chunk in b.chunks:
@@ -274,6 +277,7 @@ async def _check_group(
             verdicts[a_id, b.id] = finding.verdict
             if len(finding.scanned_columns):
                 scans.setdefault(a_id, {})[b.id] = await _create_scan(transfer, operand, finding)
+                budget.charge_scan(samples_by_id[a_id].a.matrix.shape[0], scans[a_id][b.id])
                 sizes = (scan.weights.values.size for items in scans.values() for scan in items.values())
                 if sum(sizes) > _MAX_SCAN_ENTRY_COUNT:
                     await finish_scans()
@@ -295,6 +299,7 @@ async def check_rounding(
     pairs: Iterable[MatrixPair],
     tolerance: float | None,
     reserve_memory: Callable[[int], AbstractAsyncContextManager[None]],
+    budget: ScanBudget,
 ) -> dict[tuple[str, str], Verdict]:
     """Return the verdict on each pair, by matrix IDs. `reserve_memory` gets a count of entries to be read."""
     verdicts: dict[tuple[str, str], Verdict] = {}
@@ -311,5 +316,5 @@ async def check_rounding(
         )
         async with reserve_memory(sum(sizes)):
             for group in _group_left_factors(rounded_pairs.values()):
-                verdicts |= await _check_group(transfer, group, rounded_pairs, tolerance)
+                verdicts |= await _check_group(transfer, group, rounded_pairs, tolerance, budget)
     return verdicts

@@ -14,6 +14,7 @@ import msgspec
 from privmm.coordinator.api.label_checks import check_one_sided_labels
 from privmm.coordinator.api.matrices import require_matrix
 from privmm.coordinator.api.queue_limits import check_job_limits, reserve_jobs
+from privmm.coordinator.api.rounded_products import ScanBudget
 from privmm.coordinator.api.rounding import (
     INT64_MAX,
     MatrixPair,
@@ -134,7 +135,8 @@ class _Submission:
                 for job, pair in zip(jobs, pairs, strict=True)
             ],
         )
-        verdicts = await check_rounding(chunks, pairs, self._body.tolerance, self._reserve_memory)
+        budget = ScanBudget(self._body.max_scan_time_s, self._check_connection)
+        verdicts = await check_rounding(chunks, pairs, self._body.tolerance, self._reserve_memory, budget)
         for verdict in verdicts.values():
             if verdict.refusal and self._body.batch_id is None:
                 raise InvalidInputError(verdict.refusal.describe())
@@ -143,10 +145,13 @@ class _Submission:
     @asynccontextmanager
     async def _reserve_memory(self, entry_count: int) -> AsyncIterator[None]:
         async with self._call.api.rounding_limiter.reserve(entry_count):
-            # A client that has left retries, so its earlier attempts must not lengthen the queue.
-            if self._call.request.transport is None:
-                raise ConnectionResetError
+            self._check_connection()
             yield
+
+    def _check_connection(self) -> None:
+        """A client that has left retries, so its earlier attempts must not hold the slots for checks."""
+        if self._call.request.transport is None:
+            raise ConnectionResetError
 
     @staticmethod
     def _get_pair(transaction: Transaction, job: JobRecord) -> MatrixPair:
