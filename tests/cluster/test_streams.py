@@ -328,6 +328,27 @@ def test_stream_survives_a_fault_of_the_leader(replicated_cluster, kind, fault):
     assert not any("Traceback" in node.log_path.read_text() for node in cluster.coordinators)
 
 
+@pytest.mark.xfail(strict=True, reason="only the leader's memory holds them", raises=AssertionError)
+def test_traffic_counters_of_a_stream_survive_a_restart():
+    counts = []
+    with (
+        start_cluster(4, 1, shard_memory_bytes=SMALL_SHARD_MEMORY_BYTES) as cluster,
+        cluster.connect() as client,
+    ):
+
+        def restart_coordinator(product, blocks):
+            list(blocks)
+            counts.append(product.job.get_status().accepted_piece_count)
+            for node in (*cluster.workers, cluster.coordinators[0]):
+                node.kill()
+            cluster.coordinators[0].start()
+            counts.append(product.job.get_status().accepted_piece_count)
+
+        a, b, _ = draw_inputs(0, *SHAPE)
+        client.run_batch({"a": a}, {"b": b}, consumer=restart_coordinator, deadline_s=TIMEOUT_S)
+    assert counts[1] >= counts[0]
+
+
 def test_jobs_finish_while_any_etcd_member_is_frozen(replicated_cluster):
     """Freezing a follower moves no leadership, so one of the turns freezes etcd's leader."""
     with replicated_cluster.connect() as client:

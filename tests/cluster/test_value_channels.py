@@ -55,5 +55,6 @@ def test_job_that_passes_result_bits_in_its_first_row_computes_every_stripe(
         statuses.append(job.get_status())
     [status] = statuses
     assert "does not fit result_bits=28" in status.error and status.rejected_piece_count == 0
-    assert status.plan.stripe_count >= 20
+    assert status.accepted_piece_count >= status.plan.stripe_count >= 20
+    assert status.sent_bytes > 0 and status.received_bytes > 0
     wait_until(lambda: count_tasks(cluster) >= initial_count + status.plan.stripe_count, 10)

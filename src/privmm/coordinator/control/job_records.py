@@ -77,7 +77,9 @@ def build_ended_job(
     return replace(job, state=state, error=error, finished_at=time.time(), counters=counters)
 
 
-async def record_plan_failure(catalog: Catalog, report: PlanFailed) -> None:
+async def record_plan_failure(
+    catalog: Catalog, report: PlanFailed, uncommitted: Counters | None = None
+) -> None:
     """Queue the job again or fail it. Retire the plan's sharings if required, even if the job has ended."""
     run = report.run
 
@@ -90,10 +92,14 @@ async def record_plan_failure(catalog: Catalog, report: PlanFailed) -> None:
             return
         failure_count = job.check_failure_count + (report.outcome != "retry")
         if report.outcome == "refuse":
-            job = build_ended_job(catalog, job, "failed", error=report.cause)
+            job = build_ended_job(catalog, job, "failed", [uncommitted], report.cause)
         elif failure_count >= _MAX_PLAN_FAILURE_COUNT:
             job = build_ended_job(
-                catalog, job, "failed", error=f"{failure_count} plans failed; the last: {report.cause}"
+                catalog,
+                job,
+                "failed",
+                [uncommitted],
+                f"{failure_count} plans failed; the last: {report.cause}",
             )
         else:
             job = replace(job, state="queued", check_failure_count=failure_count, retry_cause=report.cause)

@@ -214,8 +214,9 @@ class Supervisor:
                 self._start_task(functools.partial(self._send_operand, child.get_reply_channel(), message))
             case messages.InvalidPieceReported(exclusion):
                 self._start_task(lambda: exclude_worker(catalog, exclusion))
-            case messages.PlanFailed():
-                self._start_task(lambda: job_records.record_plan_failure(catalog, message))
+            case messages.PlanFailed(run):
+                counters = self.dispatcher.streams.get_counters(run.run_id) if self.dispatcher else None
+                self._start_task(lambda: job_records.record_plan_failure(catalog, message, counters))
             case AccessReplica() if state := self._access_replicator.find_missing_state(message):
                 if not self._delayed_reports:
                     self._start_task(self._process_delayed_reports)

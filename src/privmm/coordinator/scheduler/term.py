@@ -178,6 +178,7 @@ class Term:
             if block is finished or block.id in self._held_runs:  # A consumer cannot read past the gap.
                 self._scheduler.release_block(block.id)
         if not job.pending and not job.blocks:
+            self._report_traffic()
             self._send_to_main(messages.PlanFailed(job.spec.run, cause, "refuse"))
 
     def _report_traffic(self) -> None:
