@@ -198,6 +198,13 @@ def test_nonlinear_step_that_no_probe_reaches_is_refused(estimator):
         privmm.export_weights(estimator.fit(RAW_COHORT, 1 * TARGETS["binary"]))
 
 
+def test_outputs_of_a_classifier_chain_are_named_by_index():
+    chain = multioutput.ClassifierChain(linear_model.LogisticRegression(), chain_method="decision_function")
+    targets = np.random.default_rng(0).integers(2, size=(len(COHORT), 3))
+    weights = privmm.export_weights(create_scaled_pipeline(chain).fit(COHORT, targets), name="risk")
+    assert list(weights) == ["risk_0", "risk_1", "risk_2"]
+
+
 @pytest.mark.parametrize("classifier_type", [svm.SVC, svm.NuSVC])
 def test_pairwise_outputs_are_named_after_both_classes(classifier_type):
     pipeline = create_scaled_pipeline(classifier_type(kernel="linear", decision_function_shape="ovo"))

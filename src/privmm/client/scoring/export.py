@@ -70,7 +70,8 @@ def export_weights(estimator: Any, name: str = "score", feature_names: Sequence[
             f"the {description}'s {method} is not an affine function of its features: {error}. "
             "Apply any nonlinear step to the cohorts, and export a linear model that was fitted on the result"
         ) from error
-    classes = list(getattr(estimator, "classes_", []))
+    # A multi-output classifier has an array of classes for each output, which names none of them.
+    classes = [item for item in getattr(estimator, "classes_", []) if np.ndim(item) == 0]
     if is_pairwise(steps[-1].estimator):
         classes = [f"{positive}_vs_{negative}" for positive, negative in itertools.combinations(classes, 2)]
     suffixes = classes if len(classes) == weights.shape[1] else range(weights.shape[1])
