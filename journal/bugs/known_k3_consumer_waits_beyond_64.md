@@ -15,6 +15,6 @@
 | Always copy products to the client's disk | No backpressure: a night would write 2.5 TB. |
 | **Detach only during a stall** | A consumer that makes progress writes nothing. |
 
-The timeout doubles after each stall, up to 80 s, so a consumer that is only slow soon stops being detached. The cost is that it has more concurrent calls during a stall. The file takes at most half of the free space, and at most 5,000 jobs are detached. Past that, or if a call waits for a product that failed, the batch raises an error after `deadline_s` without progress.
+The timeout doubles after each stall, up to 80 s, so a consumer that is only slow soon stops being detached. The cost is that it has more concurrent calls during a stall. The file takes at most half of the free space, and at most 5,000 jobs are detached. Past that, or if a call waits for a product that failed, the batch raises an error after `deadline_s` without progress, and [at least 12 hours](slow_consumer_ends_batch.md).
 
 **Test.** `tests/cli/test_batch_consumers.py`.

@@ -1,7 +1,10 @@
 """Calls of a consumer that wait for each other, and batches that share the cluster's queue."""
 
+import gc
 import shutil
 import threading
+import time
+import weakref
 from types import SimpleNamespace
 
 import numpy as np
@@ -11,6 +14,7 @@ import pytest
 from privmm import Client, ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.client.batch import consumer_calls, matrices, plan, stream
 from privmm.protocol.api import QUEUE_FULL_MESSAGE
+from tests.waiting import wait_until
 
 TIMEOUT_S = 60
 
@@ -130,6 +134,52 @@ def test_refusal_that_the_consumer_reads_fails_only_its_product(client, model_co
     inputs = create_inputs(1, model_count, dtype=float)
     summary = client.run_batch(*inputs, consumer=read_product, as_float=True, tolerance=1e-30)
     assert ["tolerance" in cause for cause in summary.failures.values()] == [True] * model_count
+
+
+def test_call_that_outlasts_the_deadline_beside_a_failed_product_succeeds(client, monkeypatch):
+    outcomes, clock_offsets_s, check_offsets_s = [], [0], []
+    check_batch = consumer_calls.ConsumerCalls._check_batch
+
+    def record_check(self):
+        offset_s = clock_offsets_s[-1]
+        try:
+            check_batch(self)
+        finally:
+            check_offsets_s.append(offset_s)
+
+    def consume_slowly(product, blocks):
+        list(blocks)
+        wait_until(lambda: "failed b__m.npy" in outcomes)
+        clock_offsets_s.append(3600)
+        wait_until(lambda: 3600 in check_offsets_s)
+
+    clock = SimpleNamespace(monotonic=lambda: time.monotonic() + clock_offsets_s[-1])
+    monkeypatch.setattr(consumer_calls, "time", clock)
+    monkeypatch.setattr(consumer_calls.ConsumerCalls, "_check_batch", record_check)
+    summary = client.run_batch(
+        {"a": [[1]], "b": [[np.nan]]},
+        {"m": [[1]]},
+        consumer=consume_slowly,
+        deadline_s=TIMEOUT_S,
+        progress=lambda progress: outcomes.append(progress[-1]),
+    )
+    assert (summary.succeeded_count, list(summary.failures)) == (1, ["b__m.npy"])
+
+
+def test_matrices_of_function_sources_are_freed_without_the_cycle_collector(client):
+    references = []
+
+    def load_cohort():
+        references.append(weakref.ref(values := np.ones((5, 3), int)))
+        return values
+
+    gc.disable()
+    try:
+        summary = client.run_batch({"a": load_cohort}, create_inputs(0, 1)[1], "scores")
+        assert summary.computed_count == 1 and references
+        wait_until(lambda: all(reference() is None for reference in references), 5)
+    finally:
+        gc.enable()
 
 
 def test_wait_for_a_failed_product_ends_with_an_error(client, monkeypatch):

@@ -18,6 +18,7 @@ from privmm.client.batch.plan import BatchPlan
 from privmm.client.batch.streamed_job import StreamedJob
 from privmm.client.job import Job
 from privmm.errors import PrivmmError
+from privmm.protocol.api import DEFAULT_DEADLINE_S
 
 if TYPE_CHECKING:
     from privmm.client.client import Client
@@ -40,7 +41,8 @@ class ConsumerCalls:
 
     def __init__(self, client: "Client", budget: JobBudget, plan: BatchPlan) -> None:
         self._client, self._budget = client, budget
-        self._max_wait_s = max(plan.options.deadline_s, MAX_STALL_TIMEOUT_S)
+        # A slow call looks like a deadlocked one, and a short deadline_s is meant for jobs, not for calls.
+        self._max_wait_s = max(plan.options.deadline_s, DEFAULT_DEADLINE_S)
         self._unfinished_count, self._has_failure = len(plan.products), False
         self._calls: dict[Future[None], tuple[DetachableJob, int]] = {}
         """The running ones, each with its job and that job's product count."""

@@ -97,6 +97,7 @@ class MatrixSource:
         self.dtype = converter.dtype
         self._read_blocks: BlockReader | None = reader.read_blocks
         """None once it is consumed or closed, which frees the reader and its buffers."""
+        del reader.read_blocks  # Its closure refers to `reader`, and that cycle would keep the input alive.
         self.converter = converter
         self._resources = resources
         self.check_pass: PassChecker = lambda source, blocks: blocks
