@@ -14,6 +14,6 @@
 | Count attempts under one ID | Two sites still share a record, so one hides the other's failure. |
 | **The cluster chooses, by ledger, destination, content, and then name and time** | Passes all cases. |
 
-The last rule cannot tell two sites with one `--name` from two machines with different exports. If their parts alternate, they are paired wrongly, but every report stays in view.
+The last rule cannot tell two sites with one `--name` from two machines with different exports. If their parts alternate, they are paired wrongly, but every report stays in view: see [sites_with_one_name_are_paired](sites_with_one_name_are_paired.md).
 
 **Test.** `tests/cli/test_batch_identity.py`: `test_part_of_the_previous_night_counts_as_not_started`, and the three tests after it.

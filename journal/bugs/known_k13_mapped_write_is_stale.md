@@ -8,6 +8,6 @@
 
 **Fix.** All bytes of a local input are hashed at the start of a run, and again after its upload. An `fsync` before the `stat` would cost less, but helps neither on tmpfs nor within one clock tick. The cost is that a rerun reads every input once, and that the first job waits for those hashes.
 
-Inputs of up to 1 MiB keep their keys. An older record of a larger one is accepted once by its old key, and rewritten with the new one. The unfinished jobs of such an input are computed again after the upgrade.
+Older records are not used: see [upgrade_keeps_misread_output](upgrade_keeps_misread_output.md).
 
-**Test.** `tests/cli/test_batch_versions.py`: `test_change_past_the_first_mebibyte_needs_no_new_time`, `test_write_during_an_upload_fails_the_product`, `test_record_with_a_prefix_key_is_migrated`.
+**Test.** `tests/cli/test_batch_versions.py`: `test_change_past_the_first_mebibyte_needs_no_new_time`, `test_write_during_an_upload_fails_the_product`.

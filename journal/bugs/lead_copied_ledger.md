@@ -6,6 +6,6 @@
 
 **Cause.** The ledger ID was copied with the directory.
 
-**Fix.** The ledger records its directory's resolved path and inode, and takes a new ID if both differ. A move keeps the inode, and a mount that renumbers inodes keeps the path, so both still resume. The complete outputs of a copy still count. A copy at the same path on another machine is not detected.
+**Fix.** The ledger records its directory's host, resolved path and inode. It takes a new ID if the inode differs, and the host or the path too. A move or a mount on another host keeps the inode, and a mount that renumbers inodes keeps the host and the path, so these still resume. The complete outputs of a copy still count. The host was added later, for a copy at the same path on another machine. A clone of a whole disk has the same inodes, so it cannot be told from that disk on another host.
 
-**Test.** `tests/cli/test_batch_identity.py`: `test_concurrent_runs_share_no_consumer_and_no_job`, `test_moved_output_directory_keeps_its_batch`.
+**Test.** `tests/cli/test_batch_identity.py`: `test_concurrent_runs_share_no_consumer_and_no_job`, `test_moved_output_directory_keeps_its_batch`, `test_directory_at_the_same_path_on_another_host`.

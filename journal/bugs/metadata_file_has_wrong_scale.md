@@ -6,6 +6,6 @@
 
 **Cause.** That of [failed_save_replaces_scale](failed_save_replaces_scale.md). Also, the ledger covered only the table.
 
-**Fix.** The same, and the ledger's file key covers the metadata file, so an edited or deleted one is repaired. A record of build 6515fbe counts only if the file declares the recorded bits.
+**Fix.** The same, and the ledger's file key covers the metadata file, so an edited or deleted one is repaired. No record of build 6515fbe counts.
 
 **Test.** `tests/formats/test_metadata_files.py`, and `tests/cli/test_batch_versions.py`: `test_output_with_a_wrong_metadata_file_is_computed_again`.

@@ -10,7 +10,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from privmm import Client, ClusterUnavailableError, Job
+from privmm import Client, ClusterUnavailableError, InvalidInputError, Job
+from privmm.client.batch.ledger import open_ledger
+from privmm.client.batch.plan import create_plan
 from privmm.client.formats import parse_location
 from tests.waiting import wait_until
 
@@ -60,6 +62,26 @@ def test_part_of_the_previous_night_counts_as_not_started(client, name, run_part
     assert len(client.list_products(batch_id=status.id).products) == 1
     assert get_outcome(run_part(parts[1], directory)) == ("succeeded", 2)
     assert list_problems(client, name) == client.list_matrices() == []
+
+
+@pytest.mark.parametrize("change", ["deletion", "format"])
+def test_part_without_its_outputs_counts_as_not_started(run_part, change):
+    save_cohort(1)
+    for part in ("0/2", "1/2"):
+        run_part(part)
+    for path in Path("scores").glob("a__*") if change == "deletion" else ():
+        path.unlink()
+    options = {"format": "csv"} if change == "format" else {}
+    outcomes = [get_outcome(run_part(part, **options)) for part in ("0/2", "1/2", "0/2")]
+    assert outcomes == [("incomplete", 1), ("succeeded", 2), ("succeeded", 2)]
+
+
+def test_loss_of_one_parts_output_leaves_the_other_parts_report(run_part):
+    save_cohort(1)
+    for part in ("0/2", "1/2"):
+        run_part(part)
+    os.remove("scores/a__m.npy")
+    assert get_outcome(run_part("0/2")) == ("succeeded", 2)
 
 
 def test_changed_model_outdates_only_its_own_part(run_part):
@@ -134,6 +156,43 @@ def test_concurrent_runs_share_no_consumer_and_no_job(client, run_part, monkeypa
     assert [np.load(f"{site}-scores/a__m.npy")[0, 0] for site in ("east", "west")] == [3, 6]
 
 
+@pytest.mark.xfail(strict=True, reason="two sites with one name look like two machines with different copies")
+def test_parts_of_two_sites_with_one_name_form_no_batch(run_part):
+    for value, site in enumerate(["east", "west"]):
+        save_cohort(value, site)
+    wait_until(lambda: time.time() > os.stat("west/a.npy").st_ctime + 2)
+    run_part("0/2", "east-scores", "east")
+    assert get_outcome(run_part("1/2", "west-scores", "west")) == ("incomplete", 1)
+
+
+@pytest.mark.parametrize("is_copy", [False, True], ids=["mount", "copy"])
+def test_directory_at_the_same_path_on_another_host(run_part, monkeypatch, is_copy):
+    save_cohort(1)
+    batch_id = run_part("0/1").id
+    if is_copy:
+        os.rename("scores", "original")
+        shutil.copytree("original", "scores")
+    monkeypatch.setattr("socket.gethostname", lambda: "other-host")
+    save_cohort(2)
+    assert (run_part("0/1").id != batch_id) == is_copy
+
+
+@pytest.mark.xfail(strict=True, reason="a cloned disk looks like the same disk on another host")
+def test_directory_on_a_cloned_disk_is_a_batch_of_its_own(run_part, monkeypatch):
+    save_cohort(1)
+    batch_id = run_part("0/1").id
+    monkeypatch.setattr("socket.gethostname", lambda: "clone")
+    save_cohort(2)
+    assert run_part("0/1").id != batch_id
+
+
+@pytest.mark.xfail(strict=True, reason="an object store has no lock", raises=pytest.fail.Exception)
+def test_second_run_of_a_part_in_an_object_store_is_refused(client, tmp_path):
+    arguments = ({"a": [[1, 1]]}, WEIGHTS, f"memory://{tmp_path.name}")
+    with open_ledger(create_plan(*arguments, {})), pytest.raises(InvalidInputError, match="another privmm"):
+        client.run_batch(*arguments)
+
+
 def test_moved_output_directory_keeps_its_batch(run_part):
     save_cohort(1)
     batch_id = run_part("0/1").id
@@ -152,6 +211,44 @@ def test_repair_with_a_new_ledger_resolves_a_batch(
         for index in range(part_count):
             run_part((index, part_count), directory)
         assert bool(list_problems(client, name)) == (value != 1)
+
+
+def consume_batch(client, features, weights=WEIGHTS, **options):
+    """Return the change in the cluster's count of unresolved failures."""
+    initial_count = client.get_cluster_status().failed_product_count
+    client.run_batch(features, weights, consumer=lambda product, blocks: list(blocks), **options)
+    return client.get_cluster_status().failed_product_count - initial_count
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+@pytest.mark.parametrize("selection", ["features", "weights", "pairs"])
+def test_consumer_batch_of_other_products_leaves_a_failure_in_view(client, name, selection, is_named):
+    def run_batch(stem):
+        arguments = {
+            "features": {"features": {stem: f"cohorts/{stem}.npy"}},
+            "weights": {"features": {"b": "cohorts/b.npy"}, "weights": {stem: f"cohorts/{stem}.npy"}},
+            "pairs": {"features": "cohorts", "pairs": [(stem, "m")]},
+        }
+        return consume_batch(client, **arguments[selection], name=name if is_named else None)
+
+    save_cohort(np.nan)
+    np.save("cohorts/b.npy", np.ones((2, 2), int))
+    assert (failed_count := run_batch("a")) > 0
+    assert run_batch("b") == 0
+    save_cohort(1)
+    assert run_batch("a") == -failed_count
+
+
+def test_unnamed_batch_in_memory_leaves_the_failure_of_another_in_view(client, name):
+    assert [consume_batch(client, {name: [[value, 1]]}) for value in (np.nan, 1)] == [2, 0]
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells this repair from a batch of another cohort")
+def test_repair_of_an_unnamed_batch_in_memory_resolves_it(client, name):
+    cohort = np.array([[np.nan, 1]])
+    consume_batch(client, {name: cohort})
+    cohort[0, 0] = 1
+    assert consume_batch(client, {name: cohort}) == -2
 
 
 def test_repair_of_one_consumer_keeps_the_other_part(run_part):

@@ -17,7 +17,7 @@ import pytest
 import zarr
 
 from privmm import Job
-from privmm.client.batch import ledger, matrices, runner
+from privmm.client.batch import inputs, matrices, runner
 from privmm.client.batch.ledger_store import STORE_NAME
 from privmm.client.formats.locations import FileStatus, LocalLocation
 
@@ -156,22 +156,42 @@ def test_write_during_an_upload_fails_the_product(client, freeze_input_times, mo
     assert "changed while" in summary.failures["a__m.npy"]
 
 
-def test_record_with_a_prefix_key_is_migrated(client, freeze_input_times, monkeypatch):
-    """Build 6515fbe recorded three fields, and hashed only the first MiB of an input."""
-    record_output = ledger.Ledger.record_output
-
-    def record_in_old_format(self, product, *arguments):
-        record_output(self, product, *arguments)
-        version = ledger._compute_version(product.output_keys.prefix, self._get_status(product))
-        self._unwritten_entries["output/a__m.npy"] = [version, 0.0, 0]
-
-    save_large_cohort(1)
+@pytest.mark.parametrize("state", ["complete", "interrupted"])
+def test_work_of_an_earlier_reader_version_is_not_used(client, monkeypatch, state):
+    np.save("a.npy", VERSIONS[0])
+    np.save("m.npy", MODEL["m"])
+    files = {"a": "a.npy"}, {"m": "m.npy"}
     with monkeypatch.context() as patch:
-        patch.setattr(ledger.Ledger, "record_output", record_in_old_format)
-        client.run_batch({"a": "a.npy"}, MODEL, "scores")
-    assert client.run_batch({"a": "a.npy"}, MODEL, "scores").skipped_count == 1
-    save_large_cohort(2)
-    assert client.run_batch({"a": "a.npy"}, MODEL, "scores").computed_count == 1
+        patch.setattr(inputs, "_READER_VERSION", 0, raising=False)
+        patch.setattr(
+            "privmm.client.formats.source.regroup_rows", lambda blocks, _: (-block[::-1] for block in blocks)
+        )
+        if state == "complete":
+            assert client.run_batch(*files, "scores").computed_count == 1
+        else:
+            interrupt_batch(client, monkeypatch, *files)
+    assert client.run_batch(*files, "scores").computed_count == 1
+    np.testing.assert_array_equal(np.load("scores/a__m.npy"), VERSIONS[0] @ MODEL["m"])
+    assert client.list_jobs() == client.list_matrices() == []
+
+
+def test_other_parts_output_with_a_record_of_version_0_2_is_named(client):
+    features, models = {"a": VERSIONS[0]}, MODEL | {"n": -MODEL["m"]}
+    client.run_batch(features, models, "scores", part="1/2")
+    [path] = Path("scores").glob(f"{STORE_NAME}*/*.json")
+    entries = json.loads(path.read_text())
+    path.write_text(json.dumps(entries | {"output/a__n.npy": entries["output/a__n.npy"][:3]}))
+    assert client.run_batch(features, models, "scores", part="0/2").stale_paths == ["scores/a__n.npy"]
+
+
+def test_change_of_one_score_in_a_large_output_needs_no_new_time(client):
+    features, path = {"a": np.ones((300_000, 2), np.int8)}, Path("scores/a__m.npy")
+    client.run_batch(features, MODEL, "scores")
+    status = path.stat()
+    np.load(path, mmap_mode="r+")[10_000] = 0
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert client.run_batch(features, MODEL, "scores").computed_count == 1
+    assert (np.load(path) == 11).all()
 
 
 def test_change_that_rounding_removes_is_a_new_version(client):

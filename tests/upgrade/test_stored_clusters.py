@@ -242,10 +242,10 @@ def test_fixed_point_text_output_keeps_its_scale_and_its_ledger_opens(client):
         client.upload(path)
     stored_text = path.read_text()
     assert stored_text == "patient_id,risk\n007,58\ne2,61\n"
-    for _ in range(2):
+    for counts in ((1, 0), (0, 1)):
         summary = json.loads(run_command(*FIXED_POINT_BATCH_ARGUMENTS, "--json"))
-        assert (summary["succeeded_count"], summary["failures"]) == (1, {})
-    assert summary["skipped_count"] == 1 and path.read_text() == stored_text
+        assert (summary["computed_count"], summary["skipped_count"], summary["failures"]) == (*counts, {})
+    assert path.read_text() == stored_text
 
 
 @pytest.mark.parametrize(

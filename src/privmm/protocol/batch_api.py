@@ -89,15 +89,17 @@ class PartIdentity(msgspec.Struct, frozen=True, kw_only=True):
     shared_id: Key
     """A key of the names and options, on which the parts agree."""
     destination_key: Key
-    """Of the output directory. For a consumer, of the batch's name and its inputs' directories or names."""
+    """Of the output directory. For a consumer, of the batch's name and of the products that it selects."""
     is_resumable: bool
     """Whether the batch has an output directory."""
     input_keys: Annotated[list[Key], msgspec.Meta(max_length=MAX_PART_COUNT)]
-    """For each part, a key of the content of its inputs on this client's machine."""
+    """For each part, a key of the output format and of the content of its inputs on this client's machine."""
     source_key: Key | None
     """Of the batch's name, or else of its features' directories."""
     input_age_s: Annotated[float, msgspec.Meta(ge=0)]
     """The time from the last change of an input to the start of the run."""
+    lost_run_ids: Annotated[list[Key], msgspec.Meta(max_length=MAX_PART_COUNT)] = []
+    """The finished runs of other parts whose outputs have since left this run's output directory."""
 
 
 class PartReport(Request, frozen=True, kw_only=True):

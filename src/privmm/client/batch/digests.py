@@ -2,7 +2,6 @@
 
 import contextlib
 from collections.abc import Mapping
-from typing import NamedTuple
 
 import xxhash
 
@@ -14,37 +13,17 @@ from privmm.client.formats.suffixes import HDF5_SUFFIXES, get_suffix
 from privmm.client.scoring.factors import Factor, iterate_blocks
 from privmm.errors import InvalidInputError
 
-PREFIX_BYTES = 1 << 20
-_SAMPLE_COUNT, _SAMPLE_BYTES = 16, 1 << 16
+_READ_SIZE_BYTES = 1 << 20
 
 
-class FileDigests(NamedTuple):
-    prefix: bytes
-    """Of the first PREFIX_BYTES of each file."""
-    whole: bytes
-    """Of all bytes, and of the files' sizes and paths below the input."""
-
-
-def hash_files(files: Mapping[str, FileStatus]) -> FileDigests:
-    """The keys of `files` are paths that start with the input's own name."""
-    prefix, whole = xxhash.xxh3_128(), xxhash.xxh3_128()
+def hash_files(files: Mapping[str, FileStatus]) -> bytes:
+    """Hash the bytes, sizes and relative paths of `files`, whose keys start with the input's own name."""
+    digest = xxhash.xxh3_128()
     for name, status in files.items():
-        whole.update(ascii((name.partition("/")[2], status.size_bytes)).encode())
+        digest.update(ascii((name.partition("/")[2], status.size_bytes)).encode())
         with status.location.open_input() as file:
-            for offset in range(0, status.size_bytes, PREFIX_BYTES):
-                whole.update(data := file.read(PREFIX_BYTES))
-                if offset == 0:
-                    prefix.update(data)
-    return FileDigests(prefix.digest(), whole.digest())
-
-
-def hash_samples(status: FileStatus) -> bytes:
-    """Hash all of a file of up to 1 MiB, and 16 evenly spaced ranges of a larger one."""
-    digest, last_offset = xxhash.xxh3_128(), max(0, status.size_bytes - _SAMPLE_BYTES)
-    with status.location.open_input(status) as file:
-        for offset in sorted({last_offset * index // (_SAMPLE_COUNT - 1) for index in range(_SAMPLE_COUNT)}):
-            file.seek(offset)
-            digest.update(file.read(_SAMPLE_BYTES))
+            for _ in range(0, status.size_bytes, _READ_SIZE_BYTES):
+                digest.update(file.read(_READ_SIZE_BYTES))
     return digest.digest()
 
 

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, cast
 
 from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
-from privmm.client.batch.digests import PREFIX_BYTES, hash_files, hash_matrix, is_version_known
+from privmm.client.batch.digests import hash_files, hash_matrix, is_version_known
 from privmm.client.formats import INPUT_SUFFIXES, FileStatus, Location, get_stem, parse_location
 from privmm.client.formats.directories import check_directory
 from privmm.client.formats.locations import LocalLocation
@@ -29,6 +29,9 @@ _NON_DATA_PATTERN = re.compile(
 )
 _MAX_COUNTED_ENTRY_COUNT = 1 << 22
 """A table that does not state its row count is read this far to count its rows. A longer one has no size."""
+_READER_VERSION = 1
+"""Part of every key. Increment it when a release reads or scores an unchanged input differently, so that the
+outputs, spools, jobs and matrices of earlier releases are not used."""
 
 
 def compute_key(*fields: object) -> str:
@@ -58,8 +61,6 @@ class InputKeys(NamedTuple):
     """Differs whenever the values, the labels or the options do."""
     portable: str | None
     """Also the same for a copy of the input on another machine. None if the input cannot be read."""
-    prefix: str
-    """Like `local`, but covers only a local file's first MiB. Records without a file key have this one."""
 
 
 class Input(Factor):
@@ -114,8 +115,11 @@ class Input(Factor):
     def _compute_keys(self) -> InputKeys:
         if (version := self._get_version()) is None:
             return _create_random_keys()
-        key = compute_key(self.side, version, self._describe_options())
-        return InputKeys(key, key, key)
+        key = self._compute_key(version)
+        return InputKeys(key, key)
+
+    def _compute_key(self, version: object) -> str:
+        return compute_key(_READER_VERSION, self.side, version, self._describe_options())
 
     def _describe_options(self) -> list[tuple[str, object]]:
         """An option that names a file of labels counts with that file's content."""
@@ -134,8 +138,7 @@ class Input(Factor):
 
 def _create_random_keys() -> InputKeys:
     """An unknown version is a new one. If the input stays unreadable, its upload reports the cause."""
-    key = compute_key(secrets.token_hex())
-    return InputKeys(key, None, key)
+    return InputKeys(compute_key(secrets.token_hex()), None)
 
 
 class TransientInput(Input):
@@ -183,20 +186,12 @@ class FileInput(Input):
         """Sizes and times do not identify a local file: a write through a memory map may change neither."""
         if not is_version_known(self._location, self._files):
             return super()._compute_keys()
-        options = self._describe_options()
         versions = [(name, status.size_bytes, *status.version) for name, status in self._files.items()]
         if not isinstance(self._location, LocalLocation):
-            key = compute_key(self.side, (str(self._location), versions), options)
-            return InputKeys(key, key, key)
-        digests = hash_files(self._files)
-        version = (os.path.realpath(self._location), versions, digests.prefix)
-        prefix_key = compute_key(self.side, version, options)
-        is_large = any(status.size_bytes > PREFIX_BYTES for status in self._files.values())
-        return InputKeys(
-            compute_key(prefix_key, digests.whole) if is_large else prefix_key,
-            compute_key(self.side, get_suffix(self._location), digests.whole, options),
-            prefix_key,
-        )
+            key = self._compute_key((str(self._location), versions))
+            return InputKeys(key, key)
+        portable_key = self._compute_key((get_suffix(self._location), hash_files(self._files)))
+        return InputKeys(compute_key(portable_key, os.path.realpath(self._location), versions), portable_key)
 
     def _list_files(self) -> dict[str, FileStatus]:
         """Return the files by their paths, which start with the input's own name."""
@@ -224,11 +219,14 @@ class InputListing:
         self.failures: dict[str, str] = {}
         """The cause, for each entry of the directory that may hold data and cannot be scored."""
         self.ignored_paths: list[str] = []
+        self.directory: Location | None = None
+        """None if the inputs were given one by one."""
         self._side, self._options = side, options
         if isinstance(sources, Mapping):
             self._add_sources(sources, TransientInput if is_transient else Input)
         elif isinstance(sources, str | os.PathLike | Location):
-            self._add_directory(parse_location(sources), output_directory)
+            self.directory = parse_location(sources)
+            self._add_directory(self.directory, output_directory)
         else:
             raise InvalidInputError(
                 f"{side} must be a directory or a dict from names to sources, not {type(sources).__name__}"

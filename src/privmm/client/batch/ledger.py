@@ -8,11 +8,13 @@ An output that misses the tolerance is never written, and so never recorded.
 import contextlib
 import os
 import secrets
+import socket
 import threading
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
-from privmm.client.batch.digests import hash_samples
+from privmm.client.batch.digests import hash_files
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger_store import Entries, LedgerStore, lock_part, read_stores
 from privmm.client.batch.plan import BatchPlan, Product
@@ -23,9 +25,8 @@ from privmm.client.formats.locations import (
     delete_if_abandoned,
     get_temporary_prefix,
 )
-from privmm.client.formats.provenance import METADATA_SUFFIX, read_fractional_bits, read_metadata
+from privmm.client.formats.provenance import METADATA_SUFFIX, read_metadata
 from privmm.client.formats.suffixes import TEXT_SUFFIXES
-from privmm.errors import InvalidInputError
 
 
 class OutputRecord(NamedTuple):
@@ -34,7 +35,7 @@ class OutputRecord(NamedTuple):
     error_bound: float
     fractional_bits: int
     file_key: str | None = None
-    """Identifies the output file and its metadata file. A record of build 6515fbe has none."""
+    """Identifies the output file and its metadata file. A record of version 0.2.0 has none."""
     portable_key: str | None = None
     """A key of the inputs and the options, which is the same on every machine."""
 
@@ -48,30 +49,22 @@ def _compute_file_key(status: FileStatus) -> str:
     location, digest = status.location, None
     if not location.is_remote:
         with contextlib.suppress(PermissionError):
-            digest = hash_samples(status)
+            digest = hash_files({location.name: status})
     metadata = read_metadata(location) if location.name.endswith(TEXT_SUFFIXES) else None
     return compute_key(status.size_bytes, status.version[0], digest, metadata)
 
 
-def _is_prefix_record_current(record: OutputRecord, product: Product, status: FileStatus) -> bool:
-    """Check a record that has no `file_key`, and so does not cover the metadata file."""
-    if record.file_key or record.version != _compute_version(product.output_keys.prefix, status):
-        return False
-    if not product.output_name.endswith(TEXT_SUFFIXES):
-        return True
-    with contextlib.suppress(InvalidInputError):
-        expected_bits = 0 if product.scoring.as_float else record.fractional_bits
-        return read_fractional_bits(status.location) == expected_bits
-    return False
-
-
 def _describe_origin(directory: Location) -> list[object]:
-    inode = os.stat(directory).st_ino if isinstance(directory, LocalLocation) else None
-    return [str(directory.resolve()), inode]
+    if isinstance(directory, LocalLocation):
+        return [[socket.gethostname(), str(directory.resolve())], os.stat(directory).st_ino]
+    return [str(directory.resolve()), None]
 
 
 def _is_copy(origin: list[object] | None, stored_origin: list[object] | None) -> bool:
-    """A copy must not share jobs with its original. A move keeps the inode, and a new mount the path."""
+    """A copy must not share jobs with its original.
+
+    A move, or a mount on another host, keeps the inode. A new mount on one host keeps the host and the path.
+    """
     if not origin or not stored_origin:
         return False
     return origin[0] != stored_origin[0] and (origin[1] is None or origin[1] != stored_origin[1])
@@ -136,19 +129,38 @@ class Ledger:
         if report_key != self.report_key:
             self._write_entries({"report_key": report_key})
 
+    def record_finished_run(self, run_id: str, plan: BatchPlan) -> None:
+        if plan.part_count > 1:
+            self._write_entries({"finished_run": [run_id, *plan.options.part, len(self.records)]})
+
+    def list_runs_with_lost_outputs(self, plan: BatchPlan) -> list[str]:
+        """Return the IDs of other parts' finished runs that left more outputs here than there are now.
+
+        The stores were read before this listing, so a run that finishes in between is not returned.
+        """
+        if self._directory is None or plan.part_count == 1:
+            return []
+        names = {location.name for location in self._directory.list_children()}
+        indexes = {item: index % plan.part_count for index, item in enumerate(plan.weights)}
+        counts = Counter(indexes[item.weights] for item in plan.other_products if item.output_name in names)
+        runs = (entries["finished_run"] for entries in self._all_entries[1:] if "finished_run" in entries)
+        return [
+            run_id
+            for run_id, index, part_count, output_count in runs
+            if part_count == plan.part_count and counts[index] < output_count
+        ]
+
     def is_complete(self, product: Product) -> bool:
         """Return whether the output is the unchanged product of the current inputs and options.
 
-        No record of format 1 counts: it has no path, so it cannot tell models/v1 from models/v2.
+        No record of version 0.2.0 or earlier counts, because those versions misread some inputs.
         """
         records = _find_records(self._all_entries, product)
         if records and (status := self._get_status(product)):
-            keys = (_compute_version(product.output_keys.local, status), _compute_file_key(status))
-            for record in records:
-                if (record.version, record.file_key) == keys:
-                    self.records[product] = record
-                elif _is_prefix_record_current(record, product, status):
-                    self.record_output(product, record.error_bound, record.fractional_bits)
+            version = _compute_version(product.output_keys.local, status)
+            records = [record for record in records if record.version == version]
+            file_key = _compute_file_key(status) if records else None
+            self.records.update((product, record) for record in records if record.file_key == file_key)
         return product in self.records
 
     def list_outdated_products(self, products: Iterable[Product]) -> list[Product]:
@@ -166,10 +178,7 @@ class Ledger:
         file_key = _compute_file_key(status)
         if keys := [record.portable_key for record in records if record.file_key == file_key]:
             return portable_key not in keys
-        return any(  # Without a portable key, only this part's own record can be compared.
-            not (record.file_key or _is_prefix_record_current(record, product, status))
-            for record in _find_records([self._entries], product)
-        )
+        return any(record.file_key is None for record in records)
 
     def record_output(self, product: Product, error_bound: float, fractional_bits: int) -> None:
         record = OutputRecord(None, error_bound, fractional_bits)
@@ -189,11 +198,7 @@ class Ledger:
         self._write_entries({})
 
     def get_rounding_error(self, item: Input) -> float:
-        keys = item.get_keys()
-        for key in (keys.local, keys.prefix):
-            if errors := [entries[key] for entries in self._all_entries if entries.get(key) is not None]:
-                return float(max(errors))
-        return 0.0
+        return float(max(entries.get(item.key) or 0.0 for entries in self._all_entries))
 
     def record_rounding_error(self, item: Input, max_rounding_error: float) -> None:
         if max_rounding_error != self.get_rounding_error(item):

@@ -95,6 +95,7 @@ class BatchPlan:
             ),
             InputListing(weights, "weights", scoring.weights_options, self.output_directory, is_transient),
         )
+        self.listings = listings
         self.input_failures = listings[0].failures | listings[1].failures
         self.ignored_paths = listings[0].ignored_paths + listings[1].ignored_paths
         all_products = self._list_products(*listings)

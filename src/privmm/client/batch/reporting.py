@@ -108,7 +108,7 @@ class PartReporter:
                     self.send_report()
 
         self._ledger.record_report_key(None)
-        self._identity = create_identity(self._plan)  # Its input_age_s is relative to the first report.
+        self._identity = create_identity(self._plan, self._ledger)  # Its input_age_s is relative to now.
         try:
             self._ledger.record_batch_id(self.send_report().id)
             threading.Thread(target=report_periodically, name="privmm-batch-report", daemon=True).start()
@@ -120,6 +120,7 @@ class PartReporter:
             raise
         finally:
             stop.set()
+        self._ledger.record_finished_run(self._progress.run_id, self._plan)
         self.update_progress(state="finished")
         self.send_report()
         if not self._causes:

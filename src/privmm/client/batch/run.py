@@ -22,6 +22,7 @@ from privmm.client.batch.shared_matrices import SharedMatrices
 from privmm.client.batch.spool import TextFormatter, recover_spooled_products
 from privmm.client.batch.summary import BatchSummary, CpuMeter, measure_blas_speed
 from privmm.client.formats import OUTPUT_SUFFIXES
+from privmm.client.formats.parallel import map_in_threads
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.threads import ThreadPool
 from privmm.client.transport import create_path
@@ -54,7 +55,8 @@ def run_batch(plan: BatchPlan, connect: Connector) -> BatchSummary:
 
 class _Run:
     def __init__(self, plan: BatchPlan, ledger: Ledger) -> None:
-        self.missing = [product for product in plan.products if not ledger.is_complete(product)]
+        outcomes = zip(plan.products, map_in_threads(ledger.is_complete, plan.products), strict=True)
+        self.missing = [product for product, is_complete in outcomes if not is_complete]
         self._spooled = recover_spooled_products(ledger, self.missing)
         self._plan = plan
         self._ledger = ledger

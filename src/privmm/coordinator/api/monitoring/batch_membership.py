@@ -61,6 +61,8 @@ def is_made_outdated(other: BatchPartRecord, previous: BatchPartRecord | None, r
     """
     if (identity := report.identity) is None:
         return False
+    if other.progress.run_id in identity.lost_run_ids:
+        return True
     key = identity.input_keys[other.index]
     has_other_inputs = _get_input_key(other, other.index) != key
     has_seen_change = previous is None or _get_input_key(previous, other.index) != key
