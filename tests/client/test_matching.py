@@ -84,7 +84,7 @@ def test_table_without_the_feature_names_needs_match_by_position(score, features
         ("54,2\n", "feature,risk\nage,5\nvisits,25\n", [320]),
         ("54,2\n", "5\n25\n", [320]),
         (np.array([[54, 2]]), "risk\n5\n25\n", [320]),
-        (pd.DataFrame([[54, 2]]), pd.DataFrame({"risk": [5, -25], "cost": [1, 0]}), [220, 54]),
+        (pd.DataFrame([[54, 2]]), pd.DataFrame({"risk": [5, 25], "cost": [1, 0]}), [320, 54]),
         (pd.DataFrame([[54, 2]]), pd.Series({"age": 5, "visits": 25}), [320]),
         (FROM_ZERO, pd.DataFrame([[2, 0], [3, 0], [1, 1]]), [132, 100]),
         (FROM_ZERO, pd.Series([2, 3, 1], name="risk"), [132]),

@@ -462,3 +462,19 @@ def test_lazy_data_array_is_sliced_at_chunk_boundaries(tmp_path, monkeypatch):
     with xr.open_dataarray(tmp_path / "a.h5", engine="h5netcdf") as array:
         assert read_matrix(array)[0] == values.tolist()
     assert slice_lengths == [50, 50]
+
+
+@pytest.mark.parametrize(
+    ("vectors", "expected_ids"),
+    [
+        ({"sex": list("FMF")}, None),
+        ({"site_id": list("aab")}, None),
+        ({"sex": list("FMF"), "alias": IDS}, IDS),
+        ({"patients": list("aab")}, list("aab")),
+    ],
+    ids=["sex", "site", "sex_and_ids", "visits"],
+)
+def test_vector_of_categories_holds_no_row_ids(save_container, vectors, expected_ids):
+    path = save_container({"x": VALUES} | vectors)
+    root = h5py.File(path) if path.suffix == ".h5" else zarr.open_group(path)
+    assert read_labels(root["x"])[0] == read_labels(path)[0] == expected_ids

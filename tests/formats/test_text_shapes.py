@@ -307,3 +307,25 @@ def test_fraction_beyond_float64_is_not_a_whole_number(read_text):
 def test_incomplete_text_that_looks_whole_is_refused(read_text, content):
     with pytest.raises(InvalidInputError):
         read_text(content)
+
+
+def test_dot_among_hundreds_is_a_decimal_mark_between_commas(read_text):
+    assert read_text("id,spo2\np1,100\np2,41.199\n", fractional_bits=0)[0] == [[100], [41]]
+
+
+@pytest.mark.parametrize(
+    ("notes", "options"),
+    [(['a\\"b'] * 2, {"sep": ";", "decimal": ","}), (["ok", "seen 3, 4, 5\nthen 1, 2, 3"], {})],
+    ids=["backslash_before_a_doubled_quote", "lines_of_numbers"],
+)
+def test_quoted_note_in_a_narrow_table(read_text, notes, options):
+    content = pd.DataFrame({"id": [14, 7], "bmi": [27.5, 25.5], "note": notes}).to_csv(index=False, **options)
+    assert read_text(content, ignore_columns=["note"], fractional_bits=1)[0] == [[55], [51]]
+
+
+def test_empty_last_column_after_a_space_is_not_part_of_a_name(read_text):
+    content = pd.DataFrame({"age": [54, 61], "ldl": np.nan}).to_csv(sep=" ", index=False)
+    with pytest.raises(InvalidInputError, match="delimiter=' '"):
+        read_text(content, fill_missing=9)
+    assert read_text(content, fill_missing=9, delimiter=" ")[0] == [[54, 9], [61, 9]]
+    assert read_text(content, delimiter=",")[0] == read_text("heart rate\n54\n61\n")[0] == [[54], [61]]

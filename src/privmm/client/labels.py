@@ -20,7 +20,7 @@ class Labels(msgspec.Struct, frozen=True, kw_only=True):
     may_hide_ids: bool = False
     """Whether the source was a table that may have labels which the reader took for values."""
     has_id_like_column: bool = False
-    """Whether the first column of values, which has a name, may hold row IDs that are numbers."""
+    """Whether a column of values, which has a name, may hold row IDs that are numbers."""
     has_default_column_names: bool = False
     """Whether the columns are 0, 1, ... of a pandas frame. column_names is then None."""
     residuals: bytes | None = None

@@ -35,7 +35,7 @@ def get_row_order(
     problem = _find_position_problem(features, weights)
     if problem is None and weights.has_id_like_column:
         problem = (
-            "The first column of the weights' values may hold row IDs. Set id_column for the weights, "
+            "A column of the weights' values may hold row IDs. Set id_column for the weights, "
             "to that column if it does, or to False if it is a model"
         )
     if problem and not match_by_position:

@@ -13,6 +13,12 @@ _MISSING_IDS = frozenset(
 )
 """What R, pandas, SQL, SAS and spreadsheets write for a null. The case matters: Na is sodium."""
 FEATURE_ID_NAME_PATTERN = re.compile(r"(feature|variable|covariate)(.?(name|id))?", re.IGNORECASE)
+CODE_NAME_PATTERN = re.compile(
+    r"(.*[\W_])?(concept|code|icd.?(9|10)?|loinc|snomed|rxnorm|cpt|item|feature|variable|covariate|predictor"
+    r"|term|index|key|position|column|field|label|name)(.?(no\.?|num|number|code))?",
+    re.IGNORECASE,
+)
+"""Names of a column of weights that may hold the codes of features."""
 
 
 class DefaultNames(list[str]):

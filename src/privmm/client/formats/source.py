@@ -10,15 +10,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.formats.missing import FillValue, Substitutes
-from privmm.client.formats.names import is_counter
+from privmm.client.formats.names import CODE_NAME_PATTERN, is_counter
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError, PrivmmError
 
 READ_SIZE_BYTES = 32 << 20
 """Target size of the unconverted rows that a reader holds."""
+_MAX_CODE_COLUMN_COUNT = 8
 _MAX_COMPARED_ROW_COUNT = 1 << 16
 _MIN_CODE = 100
+_MIN_DISTINCT_ID_COUNT = 8
+"""Fewer integer weights are often distinct by chance."""
 BlockReader = Callable[[ValueConverter, int], Generator[IntegerBlock, None, None]]
 PassChecker = Callable[["MatrixSource", Iterator[IntegerBlock]], Iterator[IntegerBlock]]
 """Yields the blocks of a pass unchanged. It may raise after the last, so that the pass does not complete."""
@@ -91,7 +94,7 @@ class MatrixSource:
         self.row_ids = reader.row_ids
         self.may_hide_ids = reader.may_hide_ids
         self.has_id_like_column = False
-        """Whether the first named column of values may hold row IDs that the default rules missed."""
+        """Whether a named column of values may hold row IDs that the default rules missed."""
         self.value_bits = converter.value_bits
         self.fractional_bits = converter.fractional_bits
         self.dtype = converter.dtype
@@ -121,11 +124,13 @@ class MatrixSource:
         total_row_count = 0
         has_names = self.column_names is not None and not is_counter(self.column_names, [0])
         may_hold_ids = self.may_hide_ids and has_names and self.column_count > 1
-        first_cells = []
+        names = self.column_names if may_hold_ids and self.column_names else []
+        code_indexes = [index for index, name in enumerate(names) if CODE_NAME_PATTERN.fullmatch(name)]
+        compared_indexes, first_cells = [0, 1, *code_indexes[:_MAX_CODE_COLUMN_COUNT]], []
         with translate_read_errors(self.description):
             for block in self.check_pass(self, regroup_rows(blocks, row_count)):
                 if may_hold_ids and total_row_count < _MAX_COMPARED_ROW_COUNT:
-                    first_cells.append(block[:, :2].copy())
+                    first_cells.append(block[:, compared_indexes])
                 total_row_count += len(block)
                 yield block
         self.row_count = total_row_count
@@ -144,10 +149,25 @@ class MatrixSource:
 
 
 def _may_hold_ids(columns: NDArray[Any]) -> bool:
-    """Return whether the first of two columns holds distinct whole numbers, or codes such as 401.9."""
-    ids, values = columns.T
-    are_codes = ids.min() >= _MIN_CODE and np.abs(values).max() < _MIN_CODE
-    return bool(ids.min() >= 0 and len(np.unique(ids)) == len(ids) and (are_codes or not (ids % 1).any()))
+    """Return whether one of `columns` may hold IDs. They are the first two, then any named like codes."""
+    first, second, *named_columns = columns.T
+    if any(_are_distinct_ids(column) for column in named_columns):
+        return True
+    if not _are_distinct_ids(first):
+        return False
+    if first.min() >= _MIN_CODE and np.abs(second).max() < _MIN_CODE:
+        return True
+    if (first % 1).any():
+        return False
+    return bool((second % 1).any()) or (
+        len(first) >= _MIN_DISTINCT_ID_COUNT and not _are_distinct_ids(second)
+    )
+
+
+def _are_distinct_ids(column: NDArray[Any]) -> bool:
+    """Return whether `column` holds distinct whole numbers, or codes such as 401.9."""
+    is_valid = column.min() >= (_MIN_CODE if (column % 1).any() else 0)
+    return bool(is_valid and len(np.unique(column)) == len(column))
 
 
 def regroup_rows(blocks: Iterable[IntegerBlock], row_count: int) -> Iterator[IntegerBlock]:

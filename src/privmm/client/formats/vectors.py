@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.client.formats.columns import is_id_name
+from privmm.client.formats.columns import is_id_name, is_person_id_name
 from privmm.client.formats.datasets import read_vector
 from privmm.client.formats.names import (
     check_label_count,
@@ -71,7 +71,9 @@ def add_labels(
     for axis, option_name in enumerate(choices):
         vector = selected[axis]
         if vector is None and choices[option_name] is None:
-            names, is_ambiguous = _find_candidates(path, axis, free_vectors, shapes)
+            names, is_ambiguous = _find_candidates(
+                path, axis, free_vectors, shapes, axis == 0 and not options.get("is_weights")
+            )
             if is_ambiguous:
                 raise InvalidInputError(
                     f"{reader.description} holds text that may label axis {axis}: {format_names(names)}. "
@@ -107,7 +109,11 @@ def add_feature_codes(reader: MatrixReader, coordinates: Mapping[str, Any], opti
 
 
 def _find_candidates(
-    path: str, axis: int, vectors: Mapping[str, Any], shapes: Mapping[str, tuple[int, ...]]
+    path: str,
+    axis: int,
+    vectors: Mapping[str, Any],
+    shapes: Mapping[str, tuple[int, ...]],
+    holds_patients: bool,
 ) -> tuple[list[str], bool]:
     """Return the vectors that may label `axis` of the matrix at `path`, and whether that is ambiguous."""
     shape = shapes[path]
@@ -116,6 +122,9 @@ def _find_candidates(
     ]
     owners = _find_owners(vector_names, [name for name in shapes if shape[axis] in shapes[name]])
     text_names = [name for name in owners if _holds_text(vectors[name])]
+    id_names = [name for name in owners if path in owners[name] and is_id_name(posixpath.basename(name))]
+    if holds_patients and set(id_names) <= set(text_names):
+        text_names = [name for name in text_names if not _holds_categories(name, vectors[name])]
     names = [name for name in text_names if path in owners[name]]
     if not names:
         return text_names, bool(text_names)  # Another group's labels may be shared, or not.
@@ -124,10 +133,9 @@ def _find_candidates(
         return names, True
     if axis == 1:
         return names, False
-    if not is_id_name(posixpath.basename(names[0])):
-        id_names = [name for name in owners if path in owners[name] and is_id_name(posixpath.basename(name))]
-        if numeric_names := [name for name in id_names if name not in names]:
-            return names + numeric_names, True
+    numeric_names = [name for name in id_names if name not in text_names]
+    if numeric_names and not is_id_name(posixpath.basename(names[0])):
+        return names + numeric_names, True
     # Cohorts of one shape share their column names, but not their patients.
     return names, any(other != path and shapes[other] == shape for other in owners[names[0]])
 
@@ -142,6 +150,15 @@ def _find_owners(vector_names: Sequence[str], matrix_names: Sequence[str]) -> di
         name: next(filter(None, map(matrices_by_group.get, PurePosixPath(name).parents)), set())
         for name in vector_names
     }
+
+
+def _holds_categories(path: str, vector: Any) -> bool:
+    """Return whether text repeats, like `sex` or `site_id`, under no name of patients or features."""
+    name = posixpath.basename(path).lower().removesuffix("s")
+    if is_person_id_name(name) or name.endswith("name") or (is_id_name(name) and not name.endswith("_id")):
+        return False
+    labels = vector[:].tolist()
+    return len(set(labels)) < len(labels)
 
 
 def _holds_text(vector: Any) -> bool:

@@ -3,10 +3,11 @@
 import csv
 import re
 from collections.abc import Sequence
+from functools import cache
 
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.text.numbers import is_label
-from privmm.client.formats.text.quoting import collapse_quoted_lines, create_parser
+from privmm.client.formats.text.quoting import collapse_quoted_lines, convert_escapes, create_parser
 from privmm.errors import InvalidInputError
 
 _DELIMITERS = "\t;|, "  # In order of precedence: a later one may be part of a number or a name.
@@ -19,7 +20,10 @@ _QUARTERS_PATTERN = re.compile(r"-?\d+,[27]?5")
 def detect_delimiter(lines: Sequence[str], options: ReadSettings) -> str:
     """Return the delimiter that splits off a value in the most records. The header breaks a tie."""
     marks = {options.get("decimal"), options.get("thousands")}
-    lines = [line.strip(" \n") for line in collapse_quoted_lines("".join(lines)).split("\n") if line.strip()]
+
+    @cache
+    def split_records(text: str) -> list[str]:
+        return [line.strip(" \n") for line in collapse_quoted_lines(text).split("\n") if line.strip()]
 
     def split_line(line: str, delimiter: str) -> list[str]:
         if delimiter in marks and _NUMBER_PATTERN.fullmatch(line):
@@ -31,11 +35,12 @@ def detect_delimiter(lines: Sequence[str], options: ReadSettings) -> str:
         return cells if len(cells) > 1 else []
 
     def compute_score(delimiter: str) -> tuple[int, bool, bool]:
+        records = split_records(convert_escapes("".join(lines), delimiter))
         has_values = [
-            delimiter in line and not all(map(is_label, split_line(line, delimiter))) for line in lines
+            delimiter in line and not all(map(is_label, split_line(line, delimiter))) for line in records
         ]
-        header_index = has_values.index(True) - 1 if any(has_values) else len(lines) - 1
-        splits_header = header_index >= 0 and bool(split_line(lines[header_index], delimiter))
+        header_index = has_values.index(True) - 1 if any(has_values) else len(records) - 1
+        splits_header = header_index >= 0 and bool(split_line(records[header_index], delimiter))
         return (
             sum(has_values),
             splits_header and (any(has_values) or delimiter != " "),

@@ -80,6 +80,9 @@ def detect_layout(
         elif names and any(", " in line for line in lines[: rows[0].line_number - first_line][-1:]):
             # The header may be one name, such as `risk, 10 years`, which a space would also split.
             check_decimal_commas(description, data_lines, {}, "delimiter=';'")
+    if names and filled_rows and field_count == 1 and not given_delimiter:
+        data_lines = [lines[row.line_number - first_line] for row in filled_rows]
+        _check_final_spaces(description, names[0], data_lines)
     may_hide_ids = selection.may_hide_ids and selection.id_index is None and len(indexes) > 1
     if len(values) > 1 and may_hide_ids:
         check_first_column(description, indexes[0], values)
@@ -137,6 +140,15 @@ def _check_single_header(description: str, value_names: list[str], skip_count: i
             f"{description} has duplicate or empty column names ({format_names(names)}), as a title or a "
             f"header of two rows does. Set skip_rows={skip_count} for a title, and also header=True if the "
             "next row holds the names. Or set only header=True to keep these names."
+        )
+
+
+def _check_final_spaces(description: str, name: str, lines: list[str]) -> None:
+    """Refuse one column whose `lines` each end in as many spaces as its `name` has."""
+    if {len(line.rstrip("\n")) - len(line.rstrip(" \n")) for line in lines} == {name.count(" ") or None}:
+        raise InvalidInputError(
+            f"{description}: {name!r} is one name, or several above empty cells that spaces separate. "
+            "Set delimiter=',' if it is one, or else delimiter=' '."
         )
 
 

@@ -50,6 +50,8 @@ class NumberFormat:
     """Whether neither an option nor a value of the sample gave the decimal mark."""
     has_decimal_commas: bool = False
     """Whether a cell of the sample has one, in any column. It is False if an option gave the mark."""
+    is_comma_delimited: bool = False
+    """Whether commas separate the cells. A locale that groups digits with dots uses another delimiter."""
 
 
 def is_label(cell: str) -> bool:
@@ -84,7 +86,9 @@ def detect_number_format(
         if (separator == "," and decimal is None) or (separator == "." and is_dot_ambiguous):
             raise _create_mark_error(f"{description}, line {line_number}", cell, separator)
     thousands = next((separator for separator in separators if separator != (decimal or ".")), None)
-    return NumberFormat(decimal or ".", thousands, is_dot_ambiguous, decimal is None, has_commas)
+    return NumberFormat(
+        decimal or ".", thousands, is_dot_ambiguous, decimal is None, has_commas, delimiter == ","
+    )
 
 
 def _has_decimal_comma(cell: str) -> bool:
@@ -102,11 +106,11 @@ def check_dots(cells: Any, column_count: int, number_format: NumberFormat, locat
     may_group = bool(len(indexes) and is_grouped.all())
     if number_format.is_dot_ambiguous:
         indexes = indexes[is_grouped]
-    elif may_group:  # 987 beside 1.234.
+    elif may_group and not number_format.is_comma_delimited:  # 987 beside 1.234.
         is_hundreds = np.asarray(pc.match_substring_regex(cells, _HUNDREDS_PATTERN)).reshape(-1, column_count)
         indexes = indexes[np.isin(indexes % column_count, np.flatnonzero(is_hundreds.any(axis=0)))]
     else:
-        return False
+        return may_group
     if len(indexes):
         index = int(indexes[0])
         raise _create_mark_error(locate(*divmod(index, column_count)), cells[index].as_py(), ".")

@@ -20,7 +20,6 @@ def create_parser(lines: Iterable[str], delimiter: str, *, is_strict: bool = Tru
 
 def collapse_quoted_lines(text: str) -> str:
     """Replace each quoted cell of several lines with a word, so that every line is a record."""
-    text = _double_escaped_quotes(text)
     return _QUOTED_CELL_PATTERN.sub(lambda match: '"text"' if "\n" in match[0] else match[0], text)
 
 

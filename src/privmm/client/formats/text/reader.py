@@ -273,6 +273,7 @@ class _SegmentParser:
         rows = [line.split(self._layout.delimiter) for line in lines if line.strip()]
         if len(rows) > 1 and all(
             len(row) >= self._layout.field_count
+            and not any(map(str.strip, row[self._layout.field_count :]))
             and not any(is_label(row[index].strip()) for index in self._used_indexes)
             and any(row[index].strip() for index in self._used_indexes)
             for row in rows
