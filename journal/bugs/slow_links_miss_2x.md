@@ -20,6 +20,18 @@ also tries three times as many groups. It chooses R = 147 and three groups, whic
 Each is the worst of `silent`, `mix` and `stall_until_overdue`, on one seed. Applying the new estimate to every batch made a
 healthy night of 400 small jobs 17% slower, so smaller cohorts keep the old one. The promise says "finish" again.
 
+**Cost.** The same case on smaller fleets of the same total speed, with `silent`:
+
+| workers | healthy and ratio before | now |
+|---|---|---|
+| 60 | 810 s, 2.10 | 878 s, 1.90 |
+| 120 | 1,158 s, 1.60 | 1,151 s, 1.87 |
+| 200 | not run | 1,202 s, 1.89 |
+
+So 60 healthy workers are 8% slower, which the model does not foresee, and 120 degraded ones 16%. K = 8 would give the 60
+822 s and 1.75. A lower allowed ratio chooses it, but is estimated to slow a whole night on slow links by 12% or more, so it was
+not taken.
+
 **Tests.** `test_a_short_batch_on_slow_links_needs_few_slow_workers_and_gets_narrow_shares_of_b` in
 `tests/planning/test_planner.py` fails without the fix. `tests/scheduling/test_slow_fleets.py` runs the omitted case on 60
 workers, since 300 take minutes.
