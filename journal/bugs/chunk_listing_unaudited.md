@@ -6,6 +6,7 @@
 
 **Cause.** The route had the default role, although only coordinators call it.
 
-**Fix.** It needs the coordinator role.
+**Fix.** An operator's listing is audited as a read of each matrix or product, and omits all other owners, such as stored masks.
+The first fix closed the route to clients, which broke the promise that documented routes stay compatible.
 
-**Test.** `test_chunk_files_are_listed_only_for_coordinators` in `tests/deploy/test_fleet_changes.py`.
+**Test.** `test_operator_lists_chunk_files_only_with_an_audit_event` in `tests/deploy/test_fleet_changes.py`.

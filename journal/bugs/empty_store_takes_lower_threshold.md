@@ -15,4 +15,5 @@ for one that has crashed since. Running workers also [return the policy](image_r
 worker has restarted, those two cannot be told from a whole cluster until a third starts.
 
 **Tests.** `test_stale_file_does_not_lower_the_policy_of_a_new_store` and
-`test_coordinator_waits_for_the_files_of_the_other_founders` in `tests/deploy/test_access_merges.py`.
+`test_coordinator_waits_for_the_files_of_the_other_founders` in `tests/deploy/test_access_merges.py`. The limit is the expected
+failure `test_two_stale_coordinators_do_not_serve_an_empty_external_etcd` in `tests/deploy/test_rollback_limits.py`.

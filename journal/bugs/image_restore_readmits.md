@@ -11,10 +11,16 @@ exclusions and policy, which a worker returns before it registers. The scheduler
 uses the old T. A dishonest worker can return any old copy, so a copy holds no reinstatement and never weakens the policy.
 The operator's registry was rejected, since it holds only revocations, and so was a signed epoch, which cannot repair.
 
+A used join token opened a second join. A worker's certificate has its token's serial, so a join is now refused once a worker with that
+serial is listed. Joins in the copy were rejected: 300 of them do not fit, and each would send a new copy to the whole fleet.
+
 **Cost.** The worker protocol is 4. A change sends up to 128 KiB to each worker, at most once a second.
 
 **Limit.** A revoked client is served until the first worker reconnects. If every worker has restarted too, only the
 registry remains. A copy keeps the newest 48 KiB of exclusions and of revocations, those of clients first.
 
 **Tests.** `test_workers_return_what_images_of_all_coordinators_lack` in `tests/deploy/test_rollback.py`, and
-`tests/coordinator/test_access_replicas.py`.
+`tests/coordinator/test_access_replicas.py`. In `tests/deploy/test_rollback_limits.py`,
+`test_token_of_a_running_worker_stays_used_after_an_image_restore` passes, and
+`test_image_restore_without_running_workers_keeps_later_access_changes` is an expected failure: every byte that a node can read is then
+the same as after a plain restart.

@@ -16,3 +16,7 @@ all fall within a gap of 10 s remain unnoticed by that coordinator. The 4 s leas
 healthy coordinators have lost leases under load.
 
 **Test.** `test_coordinator_that_was_cut_off_across_a_restore_keeps_no_sharing` in `tests/deploy/test_rollback.py`.
+
+**Open.** `test_restore_within_a_short_outage_loses_no_holder` in `tests/deploy/test_rollback_limits.py` is an expected failure. Counting every
+broken connection as a gap would close it, but each restart of etcd would then send all shares again. Untried: record a holder only once
+every registered coordinator has seen it or has lost its lease, and count a lost lease with a broken watch as a gap.

@@ -1,3 +1,4 @@
+import contextlib
 import json
 import logging
 import re
@@ -14,11 +15,17 @@ from privmm.config import Endpoint
 from privmm.coordinator.control import exclusions
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
-from privmm.metadata.records import ExclusionRecord, SeenCoordinatorRecord, SharingSetRecord, WorkerRecord
+from privmm.metadata.records import (
+    ExclusionRecord,
+    RevocationRecord,
+    SeenCoordinatorRecord,
+    SharingSetRecord,
+    WorkerRecord,
+)
 from privmm.protocol.batch_api import FailureCause, PartProgress
 from privmm.protocol.operations_api import Revocation
 from tests.api.harness import wait_until
-from tests.deploy.helpers import send_request
+from tests.deploy.helpers import open_request, send_request
 
 
 def connect_workers(node, count):
@@ -47,6 +54,43 @@ def test_worker_states_agree_on_every_coordinator(replicated_harness):
         ("w2", "offline"),
     ]
     assert client.get_cluster_status().worker_counts == {"active": 1, "offline": 298, "excluded": 1}
+
+
+def test_slow_leader_makes_no_worker_offline(replicated_harness, monkeypatch):
+    monkeypatch.setattr("privmm.coordinator.reports._LEADER_TIMEOUT_S", 120.0)  # For a busy machine.
+    leader, follower, _ = replicated_harness.nodes
+    connect_workers(leader, 2)
+    wait_until(lambda: len(replicated_harness.get_records(WorkerRecord)) == 2)
+    leader.mode, port = "paused", follower.config.endpoint.port
+    request = replicated_harness.credential_directory, port, "GET"
+    with contextlib.closing(open_request(*request, "/v1/workers")) as connection:
+        for _ in range(2):  # Each takes PEER_TIMEOUT_S.
+            assert b"no leader answers" in send_request(*request, "/v1/cluster")[1]
+        leader.mode = "running"
+        workers = json.load(connection.getresponse())
+    assert [worker["state"] for worker in workers] == ["active", "active"]
+
+
+def test_unreachable_leader_leaves_worker_states_unknown(replicated_harness):
+    leader, follower, _ = replicated_harness.nodes
+    connect_workers(leader, 1)
+    wait_until(lambda: replicated_harness.get_records(WorkerRecord))
+    leader.mode = "crashed"
+    request = replicated_harness.credential_directory, follower.config.endpoint.port
+    status, body = send_request(*request, "GET", "/v1/workers")
+    assert status == 503 and b"states are unknown" in body
+    assert send_request(*request, "GET", "/v1/fleet")[0] == 503
+    assert send_request(*request, "POST", "/v1/workers/unlisted/exclude", b"{}")[0] == 503
+    replicated_harness.connect([follower]).exclude_worker("w0")
+    assert "w0" in replicated_harness.get_records(ExclusionRecord)
+
+
+def test_revocation_route_of_version_0_1_is_served(harness):
+    statuses = [
+        harness.send_request("POST", f"/v1/certificates/{text}/revoke")[0] for text in ("00A1", "0", "g")
+    ]
+    assert statuses == [200, 400, 400]
+    assert list(harness.get_records(RevocationRecord)) == ["a1"]
 
 
 def test_exclusion_is_idempotent_and_audited(harness, client):

@@ -12,8 +12,21 @@ from privmm.deploy.ports import PortReserver
 from privmm.runtime import die_with_parent
 
 
-@pytest.mark.parametrize("open_scheme", ["https", "http"])
-def test_an_etcd_with_anonymous_reads_is_refused(run_cli, start_cli, open_scheme):
+@pytest.mark.parametrize(
+    ("open_scheme", "is_advertised"),
+    [
+        ("https", True),
+        ("http", True),
+        pytest.param(
+            "http",
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="etcd's API lists only advertised URLs"
+            ),
+        ),
+    ],
+)
+def test_an_etcd_with_anonymous_reads_is_refused(run_cli, start_cli, open_scheme, is_advertised):
     authority = CertificateAuthority.create(Path("etcd-ca"))
     authority.issue(Path("server"), "etcd", "server", ["127.0.0.1"])
     authority.issue(Path("client"), "etcd", "privmm")
@@ -24,7 +37,8 @@ def test_an_etcd_with_anonymous_reads_is_refused(run_cli, start_cli, open_scheme
         urls = url if open_scheme == "https" else f"{url},{plain_url}"
         options = (
             f"""
-            --name=external --data-dir=etcd-data --listen-client-urls={urls} --advertise-client-urls={urls}
+            --name=external --data-dir=etcd-data --listen-client-urls={urls}
+            --advertise-client-urls={urls if is_advertised else url}
             --listen-peer-urls={peer_url} --initial-advertise-peer-urls={peer_url}
             --initial-cluster=external={peer_url} --cert-file=server/certificate.pem --key-file=server/key.pem
         """.split()
@@ -49,7 +63,11 @@ def test_an_etcd_with_anonymous_reads_is_refused(run_cli, start_cli, open_scheme
                 coordinator = start_cli(
                     "coordinator", "run", "-c", "c/coordinators/coordinator-0", stderr=subprocess.PIPE
                 )
-                errors = coordinator.communicate(timeout=120)[1]
+                errors = ""
+                for line in coordinator.stderr:
+                    assert "coordinator_ready" not in line
+                    errors += line
+                coordinator.wait(120)
             finally:
                 etcd.kill()
     assert coordinator.returncode == 1

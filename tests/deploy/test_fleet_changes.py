@@ -10,13 +10,15 @@ from pathlib import Path
 import pytest
 
 import privmm
+from privmm.chunks.format import get_owner_id
 from privmm.coordinator.api import operations
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.deploy import fleet
 from privmm.deploy.credentials.tokens import decode_token
 from privmm.deploy.deployment import Deployment
 from privmm.deploy.enrollment import join_cluster
-from privmm.metadata.records import CoordinatorRecord, RetirementRecord, WorkerRecord
+from privmm.metadata.audit_records import DataAuditRecord
+from privmm.metadata.records import CoordinatorRecord, MatrixRecord, RetirementRecord, WorkerRecord
 from privmm.protocol.identity import load_identity
 from tests.api.harness import Harness
 from tests.cluster.support import start_cluster
@@ -101,10 +103,27 @@ def test_failed_enrollment_leaves_the_name_and_point_free(deployment, run_cli):
     assert load_identity(Path(directory, "credential")).point == 1
 
 
-def test_chunk_files_are_listed_only_for_coordinators(harness):
-    port = harness.nodes[0].config.endpoint.port
-    directories = harness.credential_directory, harness.nodes[1].config.credential_directory
-    assert [send_request(path, port, "POST", "/v1/copies")[0] for path in directories] == [403, 200]
+def test_operator_lists_chunk_files_only_with_an_audit_event(harness):
+    client, coordinator_directory = harness.connect(), harness.nodes[1].config.credential_directory
+    matrix, unlisted_matrix = client.upload([[1]]), client.upload([[2]])
+    job = client.submit(matrix, matrix)
+    harness.finish_job(job.id)
+    expected_ids = {matrix.id, job.info.run_id}
+    query = {"owner_ids": [*expected_ids, unlisted_matrix.id]}
+    # Like those of stored masks and open uploads, its chunks now belong to no matrix or job.
+    harness.run(harness.catalog.transact({}, {(MatrixRecord, unlisted_matrix.id): None}))
+
+    def list_owner_ids(credential_directory):
+        requests = [
+            (node.config.endpoint.port, "POST", "/v1/copies", json.dumps(query)) for node in harness.nodes
+        ]
+        replies = [json.loads(send_request(credential_directory, *request)[1]) for request in requests]
+        return {get_owner_id(chunk_id) for reply in replies for chunk_id in reply}
+
+    assert list_owner_ids(coordinator_directory) >= expected_ids
+    assert not harness.get_records(DataAuditRecord)
+    assert list_owner_ids(harness.credential_directory) == expected_ids
+    assert {record.object_id for record in harness.get_records(DataAuditRecord).values()} == expected_ids
 
 
 def test_join_makes_the_configuration_durable_before_the_certificate(run_cli, monkeypatch):

@@ -26,6 +26,8 @@ from privmm.protocol.operations_api import CoordinatorInfo
 from privmm.protocol.status_api import Workload
 
 PEER_TIMEOUT_S = 0.75
+_LEADER_TIMEOUT_S = 5.0
+"""For a request that has no answer without the leader. A dead leader's lease ends within this time."""
 _ABSENT_PEER_TIMEOUT_S = 0.2
 """For the etcd member of a coordinator that has lost its registration, and so is probably silent."""
 REPORT_PATH = "/v1/report"
@@ -130,6 +132,19 @@ async def fetch_leader_report(context: Context) -> NodeReport | None:
     return report if report and report.coordinator.is_leader else None
 
 
+async def gather_worker_reports(context: Context) -> list[NodeReport]:
+    """Return the leader's report, which lists the connected workers, or none if no coordinator leads."""
+    leader, _ = find_leader(context.catalog)
+    if leader is None:
+        return []
+    report = await fetch_report(context, leader, _LEADER_TIMEOUT_S)
+    if not report.coordinator.is_leader:
+        raise ClusterUnavailableError(
+            f"{leader.name} does not answer as the leader, so the workers' states are unknown"
+        )
+    return [report]
+
+
 async def fetch_leader_workload(context: Context, history_s: float = 0.0) -> Workload | None:
     """Return None unless another coordinator leads and answers. Only the leader sees streamed rows."""
     leader, _ = find_leader(context.catalog)
@@ -138,19 +153,25 @@ async def fetch_leader_workload(context: Context, history_s: float = 0.0) -> Wor
     return await _fetch_reply(context, leader, URL(WORKLOAD_PATH).with_query(history_s=history_s), Workload)
 
 
-async def fetch_report(context: Context, record: CoordinatorRecord) -> NodeReport:
+async def fetch_report(
+    context: Context, record: CoordinatorRecord, timeout_s: float = PEER_TIMEOUT_S
+) -> NodeReport:
     if record.name == context.config.name:
         return create_local_report(context)
-    report = await _fetch_reply(context, record, URL(REPORT_PATH), NodeReport)
+    report = await _fetch_reply(context, record, URL(REPORT_PATH), NodeReport, timeout_s)
     return report or NodeReport(msgspec.convert(record, CoordinatorInfo, from_attributes=True), Telemetry())
 
 
 async def _fetch_reply(
-    context: Context, peer: CoordinatorRecord, path: URL, reply_type: type[ReplyT]
+    context: Context,
+    peer: CoordinatorRecord,
+    path: URL,
+    reply_type: type[ReplyT],
+    timeout_s: float = PEER_TIMEOUT_S,
 ) -> ReplyT | None:
     url = URL.build(scheme="https", host=peer.endpoint.host, port=peer.endpoint.port).join(path)
     try:
-        async with asyncio.timeout(PEER_TIMEOUT_S), context.chunks.session.get(url) as response:
+        async with asyncio.timeout(timeout_s), context.chunks.session.get(url) as response:
             response.raise_for_status()
             return msgspec.json.decode(await response.read(), type=reply_type)
     except (aiohttp.ClientError, OSError):

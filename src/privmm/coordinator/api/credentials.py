@@ -4,9 +4,12 @@ import time
 from collections.abc import Iterator
 from functools import partial
 
+import msgspec
+
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.exclusions import append_audit_record
 from privmm.coordinator.control.revocations import store_revocations
+from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import JoinRecord, RenewalRecord, RevokedIdentityRecord
 from privmm.metadata.backup_records import HoldRecord
 from privmm.metadata.catalog import Catalog, RecordKey
@@ -14,7 +17,7 @@ from privmm.metadata.records import RevocationRecord
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import Transaction, delete_records
 from privmm.protocol.certificates import DAY_S
-from privmm.protocol.operations_api import RenewalRequest, RevocationRequest
+from privmm.protocol.operations_api import RenewalRequest, Revocation, RevocationRequest
 
 _RENEWAL_BATCH_SIZE = MAX_TRANSACTION_OPERATIONS - 2
 
@@ -27,6 +30,18 @@ async def revoke_certificates(call: Call, body: RevocationRequest) -> None:
     await call.api.catalog.synchronize()
     await store_revocations(call.api.catalog, body.revocations, call.actor)
     await call.api.access_state.save_state()
+
+
+@routes.add("POST", "/v1/certificates/{serial}/revoke")
+async def revoke_certificate(call: Call, serial: str) -> None:
+    """Revoke one certificate permanently, by its hexadecimal serial."""
+    try:
+        revocation = msgspec.convert({"serial": serial.lower().lstrip("0")}, Revocation)
+    except msgspec.ValidationError:
+        raise InvalidInputError(
+            f"serial must be 1 to 40 hexadecimal digits and not 0, not {serial!r}"
+        ) from None
+    await revoke_certificates(call, RevocationRequest([revocation]))
 
 
 @routes.add("POST", "/v1/renewals")

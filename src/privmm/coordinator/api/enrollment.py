@@ -15,6 +15,7 @@ from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.exclusions import append_audit_record
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.access_records import JoinRecord, RenewalRecord
+from privmm.metadata.records import WorkerRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.authorization import IDENTITY_KEY
 from privmm.protocol.certificates import PEM, Signer
@@ -64,13 +65,15 @@ async def join_worker(call: Call, body: CertificateRequest) -> CertificateReply:
 
     def build(transaction: Transaction) -> JoinRecord:
         record = transaction.get(JoinRecord, token.serial)
-        if record is None:
+        worker = call.api.catalog.get(WorkerRecord, token.name)
+        # A restored store may lack the join. A worker's certificate has the serial of its token.
+        if record is None and (worker is None or worker.serial != token.serial):
             record = JoinRecord(
                 public_key=body.public_key, joined_at=time.time(), expires_at=token.expires_at
             )
             transaction.put(token.serial, record)
             append_audit_record(transaction, "join", token.name, token.name, f"from {call.request.remote}")
-        elif record.public_key != body.public_key:
+        elif record is None or record.public_key != body.public_key:
             raise ConflictError(
                 f"the join token of {token.name} is already used: each machine needs a token of its own, "
                 "from `privmm worker token`"

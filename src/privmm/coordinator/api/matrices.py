@@ -19,6 +19,7 @@ from privmm.metadata.backup_records import RESTORE_NAME, RestoreRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
     CoordinatorRecord,
+    JobRecord,
     MatrixNameRecord,
     MatrixRecord,
     RequestRecord,
@@ -217,9 +218,20 @@ def find_committed_matrix(call: Call) -> MatrixRecord | None:
     return find_matrix(Transaction(catalog), request.matrix_id) if request else None
 
 
-@routes.add("POST", COPIES_PATH, role="coordinator")
+@routes.add("POST", COPIES_PATH)
 async def list_copies(call: Call, body: CopyQuery) -> dict[str, int]:
-    """Report the sizes of chunk files on this coordinator's own disk. Coordinators call it."""
+    """Report the sizes of chunk files on this coordinator's own disk."""
+    if body.owner_ids and not call.is_from_coordinator:
+        # A chunk's ID suffices to read it, so a client gets only those of audited matrices and products.
+        catalog, owner_ids = call.api.catalog, set(body.owner_ids)
+        await catalog.synchronize()
+        owners: dict[str, JobRecord | MatrixRecord] = {
+            job.run_id: job for job in catalog.get_all(JobRecord).values() if job.run_id in owner_ids
+        }
+        owners |= {name: item for name in owner_ids if (item := catalog.get(MatrixRecord, name))}
+        for owner in owners.values():
+            await record_read(call, owner)
+        body = CopyQuery(body.chunk_ids, tuple(owners))
     return await list_local_copies(call.api.context.chunks.store, body)
 
 

@@ -16,7 +16,7 @@ from privmm.coordinator.api.monitoring.cluster_status import (
 )
 from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteTable, project_record
 from privmm.coordinator.control import exclusions
-from privmm.coordinator.reports import NodeReport
+from privmm.coordinator.reports import NodeReport, gather_worker_reports
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import get_exclusion_id
 from privmm.metadata.audit_records import DataAuditRecord
@@ -47,8 +47,15 @@ _FORGET_BATCH_SIZE = 40
 routes = RouteTable()
 
 
+_read_worker_reports = partial(read_reports, gather=gather_worker_reports)
+
+
 async def _require_worker(api: ApiState, name: str) -> WorkerInfo:
-    for worker in describe_workers(api.catalog, await read_reports(api)):
+    """Only a worker that the metadata store does not list yet needs an answer from the leader."""
+    reports = await read_reports(api)
+    if not (api.catalog.get(WorkerRecord, name) or api.catalog.get(ExclusionRecord, name)):
+        reports = await _read_worker_reports(api)
+    for worker in describe_workers(api.catalog, reports):
         if worker.name == name:
             return worker
     raise NotFoundError(f"no worker named {name!r} has connected: use a name from the worker list")
@@ -58,8 +65,7 @@ async def _read_settled_reports(api: ApiState) -> list[NodeReport]:
     """Return reports that lack only offline workers. Wait for those that reconnect to a new leader."""
     while True:
         started_at = time.monotonic()
-        reports = await read_reports(api)
-        if not any(report.coordinator.is_leader for report in reports):
+        if not (reports := await _read_worker_reports(api)):
             raise ClusterUnavailableError("no leader answers, so the workers' states are unknown")
         settled_at = api.context.membership.epoch_observed_at + RECONNECTION_PERIOD_S
         if started_at >= settled_at:
@@ -96,7 +102,7 @@ async def list_coordinators(call: Call) -> list[CoordinatorRecord]:
 @routes.add("GET", "/v1/workers", role="analyst")
 async def list_workers(call: Call, query: WorkerQuery) -> list[WorkerInfo]:
     """List the workers that are connected, excluded or were seen in the last 7 days."""
-    reports = await (_read_settled_reports if query.settled else read_reports)(call.api)
+    reports = await (_read_settled_reports if query.settled else _read_worker_reports)(call.api)
     workers = describe_workers(call.api.catalog, reports)
     await call.api.access_state.save_state()  # A listed exclusion survives the loss of the metadata store.
     return workers

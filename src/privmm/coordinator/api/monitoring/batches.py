@@ -13,12 +13,12 @@ from privmm.coordinator.api.monitoring.batch_status import (
     is_running,
 )
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
-from privmm.coordinator.reports import gather_reports
+from privmm.coordinator.reports import gather_worker_reports
 from privmm.errors import InvalidInputError
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord, ProductPageRecord
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.link_records import get_shard_rates
-from privmm.metadata.records import ExclusionRecord
+from privmm.metadata.records import CoordinatorRecord, ExclusionRecord
 from privmm.metadata.transactions import Transaction, delete_records
 from privmm.planning.cost_model import FleetSummary
 from privmm.protocol.api import MAX_MANIFEST_BYTES
@@ -134,7 +134,7 @@ async def report_part(call: Call, batch_id: str, body: PartReport) -> BatchStatu
 async def get_fleet_summary(call: Call) -> FleetSummary:
     """Describe the fleet as the planner sees it, for the estimate of a batch."""
     context = call.api.context
-    reports = await gather_reports(context)
+    reports = await gather_worker_reports(context)
     workers = [
         worker for report in reports for worker in report.telemetry.workers.values() if worker.is_usable
     ]
@@ -142,7 +142,7 @@ async def get_fleet_summary(call: Call) -> FleetSummary:
         measure_pace(cast(list[WorkerStatus], workers)),  # A WorkerReport has the fields that it reads.
         len({worker.point for worker in workers}),
         len(context.catalog.get_all(ExclusionRecord)),
-        sum(report.coordinator.shard_count for report in reports if report.coordinator.is_reachable),
+        sum(record.shard_count for record in context.catalog.get_all(CoordinatorRecord).values()),
         context.config.shard_memory_bytes,
     )._replace(shard_rates=get_shard_rates(context.catalog))
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterator, Sequence
 from typing import get_args
 
 from msgspec.structs import asdict, replace
@@ -16,6 +16,7 @@ from privmm.coordinator.api.monitoring.batch_status import (
     has_stopped_part,
 )
 from privmm.coordinator.api.routing import ApiState, project_record
+from privmm.coordinator.context import Context
 from privmm.coordinator.control.maintenance import get_replication_status
 from privmm.coordinator.reports import (
     NodeReport,
@@ -244,10 +245,12 @@ async def fetch_workload(api: ApiState, history_s: float = 0.0) -> Workload:
     return await fetch_leader_workload(api.context, history_s) or api.workload.describe_workload(history_s)
 
 
-async def read_reports(api: ApiState) -> list[NodeReport]:
+async def read_reports(
+    api: ApiState, gather: Callable[[Context], Awaitable[list[NodeReport]]] = gather_reports
+) -> list[NodeReport]:
     """Gather the reports, and store their nodes first: a node that was listed once stays listed."""
     await api.catalog.synchronize()
-    reports = await gather_reports(api.context)
+    reports = await gather(api.context)
     for report in reports:
         with contextlib.suppress(ClusterUnavailableError):  # A full store can still be described.
             await record_seen_nodes(api.catalog, report.telemetry)

@@ -1,0 +1,162 @@
+"""Rollbacks and losses of which no running node has a record."""
+
+import asyncio
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from privmm import InvalidInputError
+from privmm.coding.parameters import Code, Partition
+from privmm.config import EtcdConfig
+from privmm.coordinator.control import holders
+from privmm.coordinator.control.policy import wait_for_founders
+from privmm.coordinator.control.supervisor import retry_until_available
+from privmm.coordinator.messages import HOLDER_ID_BYTES
+from privmm.deploy.coordinator import open_store
+from privmm.deploy.credentials.tokens import decode_token
+from privmm.deploy.enrollment import join_cluster
+from privmm.errors import ClusterUnavailableError
+from privmm.metadata.access_records import get_policy
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import SharingSetRecord
+from privmm.protocol.identity import load_identity
+from tests.cluster.support import list_worker_names, start_cluster
+from tests.deploy.helpers import enroll_node
+from tests.deploy.test_access_merges import start_coordinator, write_policy_file
+from tests.deploy.test_join import create_tokens
+from tests.deploy.test_policy import catalog, create_config
+from tests.deploy.test_rollback import (
+    external_etcd,
+    get_statuses,
+    restore_disks,
+    save_disks,
+    start_nodes,
+    stop_nodes,
+)
+from tests.waiting import wait_until
+
+__all__ = ["catalog", "external_etcd"]
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@contextlib.contextmanager
+def restore_images_afterwards(cluster):
+    nodes = cluster.coordinators
+    stop_nodes(nodes)
+    save_disks(nodes)
+    start_nodes(cluster, nodes)
+    yield
+    stop_nodes(nodes)
+    restore_disks(nodes, ".")
+    start_nodes(cluster, nodes)
+
+
+@contextlib.asynccontextmanager
+async def open_catalog(config):
+    async with open_store(config) as store, contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((opened := Catalog(store)).close)
+        await retry_until_available(opened.start)
+        yield opened
+
+
+def is_token_accepted(token, directory):
+    try:
+        join_cluster(decode_token(token), Path(directory))
+    except InvalidInputError as error:
+        if "already used" not in str(error):
+            raise
+        return False
+    return True
+
+
+def test_token_of_a_running_worker_stays_used_after_an_image_restore(run_cli, start_cli):
+    with start_cluster(0, 1) as cluster:
+        client, [token] = cluster.connect(), create_tokens(run_cli, "night", "-d", cluster.data_directory)
+        with restore_images_afterwards(cluster):
+            start_cli("worker", "run", "--join", token, "--memory", "64MiB", "--disk", 0)
+            wait_until(lambda: list_worker_names(client, "active") == {"night"})
+        wait_until(lambda: list_worker_names(client, "active") == {"night"})
+        assert not is_token_accepted(token, "second")
+
+
+@mark_known_issue("with no running worker, nothing outlasts the images of all coordinators")
+def test_image_restore_without_running_workers_keeps_later_access_changes(run_cli):
+    with start_cluster(1, 1) as cluster:
+        client, [node] = cluster.connect(), cluster.coordinators
+        alice = enroll_node(run_cli, cluster, "client", "alice")
+        [token] = create_tokens(run_cli, "-d", cluster.data_directory)
+        stop_nodes(cluster.workers)
+        with restore_images_afterwards(cluster):
+            join_cluster(decode_token(token), Path("first"))
+            client.revoke_certificate(load_identity(alice / "credential").serial)
+            client.exclude_worker("worker-0")
+            client.set_policy(collusion_threshold=2)
+        assert (
+            get_statuses(node, alice),
+            list_worker_names(client, "excluded"),
+            client.get_policy().collusion_threshold,
+            is_token_accepted(token, "second"),
+        ) == ((403, 403), {"worker-0"}, 2, False)
+
+
+@mark_known_issue("with an external etcd, a coordinator does not know which others exist")
+async def test_two_stale_coordinators_do_not_serve_an_empty_external_etcd(catalog, tmp_path):
+    etcd = EtcdConfig(credential_directory="credential", external_urls=["https://127.0.0.1:1"])
+    *stale_configs, current_config = (
+        write_policy_file(replace(create_config(name, 2), etcd=etcd), tmp_path / name, threshold, changed_at)
+        for name, threshold, changed_at in (("a", 2, 1.0), ("b", 2, 1.0), ("c", 30, 2.0))
+    )
+    for config in stale_configs:
+        await start_coordinator(config, catalog)
+    wait = asyncio.create_task(wait_for_founders(stale_configs[0], catalog))
+    serves_stale_policy = bool((await asyncio.wait([wait], timeout=2))[0])
+    await start_coordinator(current_config, catalog)
+    await wait
+    assert (serves_stale_policy, get_policy(catalog).collusion_threshold) == (False, 30)
+
+
+@mark_known_issue("a gap in contact of under MAX_CONTACT_GAP_S is taken to hide no restore")
+async def test_restore_within_a_short_outage_loses_no_holder(external_etcd, tmp_path, monkeypatch):
+    monkeypatch.setattr(holders, "MAX_CONTACT_GAP_S", 3600.0)  # The outage is shorter on any machine.
+    etcd = EtcdConfig(
+        credential_directory=external_etcd.credential_directory, external_urls=[external_etcd.url]
+    )
+    config = replace(create_config("a", 1), etcd=etcd, data_directory=tmp_path / "a")
+    partition = Partition(Code(1, 1, 1, 1, 1, 1), "a", False, (0, 1), (0, 1), 1)
+    record = SharingSetRecord(
+        id="s",
+        matrix_id="m",
+        partition=partition,
+        expires_at=time.time() + 3600,
+        keys=bytes(32),
+        holder_limit=1,
+    )
+
+    async def add_holder():
+        async with open_catalog(replace(config, name="b")) as other:
+            await holders.add_holders(other, "s", [bytes(HOLDER_ID_BYTES)])
+            if not holders.count_holders(other.get(SharingSetRecord, "s")):
+                pytest.fail("add_holders stored no holder")
+
+    async with open_catalog(config) as cut_off:
+        witness = holders.HistoryWitness(config, cut_off, None)
+        await witness.confirm_history()
+        await cut_off.transact({}, {(SharingSetRecord, "s"): record})
+        # These calls block the event loop, so `cut_off` receives nothing.
+        external_etcd.save_disk()
+        with ThreadPoolExecutor() as executor:
+            executor.submit(asyncio.run, add_holder()).result()
+        external_etcd.restore_disk()
+        has_diverged = cut_off.store.history.has_diverged
+        while not has_diverged.is_set():
+            with contextlib.suppress(ClusterUnavailableError):
+                await witness.confirm_history()
+                break
+        assert has_diverged.is_set() or cut_off.get(SharingSetRecord, "s") is None
