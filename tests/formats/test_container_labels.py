@@ -447,21 +447,27 @@ def test_read_only_hdf5_file_is_scanned_once_for_each_opening(tmp_path, monkeypa
         assert scanned_paths == ["/"]
 
 
-def test_lazy_data_array_is_sliced_at_chunk_boundaries(tmp_path, monkeypatch):
+@pytest.mark.parametrize("max_memory_bytes", [0, 1 << 20], ids=["through_file", "in_memory"])
+@pytest.mark.parametrize("ignored_columns", [[], [1]])
+def test_lazy_data_array_reads_each_chunk_once(tmp_path, monkeypatch, max_memory_bytes, ignored_columns):
     monkeypatch.setattr("privmm.client.formats.tables._MAX_BATCH_ROW_COUNT", 10)
-    values, slice_lengths, get_item = np.arange(200).reshape(100, 2), [], xr.DataArray.__getitem__
+    monkeypatch.setattr("privmm.client.formats.frames.READ_SIZE_BYTES", 50 * 2 * 8)
+    monkeypatch.setattr("privmm.client.formats.bands.MAX_MEMORY_BYTES", max_memory_bytes)
+    values, slice_shapes, get_item = np.arange(450).reshape(90, 5), [], xr.DataArray.__getitem__
 
     def record_slice(array, key):
-        if isinstance(key, slice):
-            slice_lengths.append(key.stop - key.start)
-        return get_item(array, key)
+        part = get_item(array, key)
+        slice_shapes.append(part.shape)
+        return part
 
     encoding = {"x": {"zlib": True, "chunksizes": (50, 1)}}
     xr.DataArray(values, name="x").to_netcdf(tmp_path / "a.h5", engine="h5netcdf", encoding=encoding)
-    monkeypatch.setattr(xr.DataArray, "__getitem__", record_slice)
     with xr.open_dataarray(tmp_path / "a.h5", engine="h5netcdf") as array:
-        assert read_matrix(array)[0] == values.tolist()
-    assert slice_lengths == [50, 50]
+        monkeypatch.setattr(xr.DataArray, "__getitem__", record_slice)
+        rows = read_matrix(array, ignore_columns=ignored_columns)[0]
+    assert rows == np.delete(values, ignored_columns, axis=1).tolist()
+    widths = [2, 3] if ignored_columns else [1, 2, 2]
+    assert sorted(slice_shapes) == [(height, width) for height in (40, 50) for width in widths]
 
 
 @pytest.mark.parametrize(

@@ -78,5 +78,5 @@ def _write_block(descriptor: int, block: IntegerBlock, offset: int, file_bytes: 
     except OSError as error:
         raise PrivmmError(
             f"cannot write a temporary file of {file_bytes} bytes in {tempfile.gettempdir()} ({error}): "
-            "set TMPDIR, or use smaller Parquet row groups"
+            "set TMPDIR, or use smaller Parquet row groups or shorter chunks"
         ) from error

@@ -1,6 +1,6 @@
 """Reader of pandas frames."""
 
-from collections.abc import Generator
+from collections.abc import Generator, Iterator
 from functools import partial
 from typing import Any
 
@@ -8,10 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.formats.arrays import divide_chunk_rows
+from privmm.client.formats.bands import Band, assemble_rows
 from privmm.client.formats.columns import select_columns
 from privmm.client.formats.names import DefaultNames, format_label, format_row_ids
 from privmm.client.formats.options import ReadSettings
-from privmm.client.formats.source import MatrixReader
+from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader
 from privmm.client.formats.tables import TableLayout, get_arrow_dtype
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 
@@ -51,8 +52,8 @@ def open_frame(frame: Any, options: ReadSettings, array: Any = None) -> MatrixRe
 
     def get_values(rows: range, columns: list[int], dtype: np.dtype[Any]) -> NDArray[Any]:
         if array is not None:
-            values = np.asarray(array[rows.start : rows.stop])
-            return values if len(columns) == column_count else values[:, columns]
+            values = np.asarray(array[rows.start : rows.stop, columns[0] : columns[-1] + 1])
+            return values if len(columns) == values.shape[1] else values[:, np.subtract(columns, columns[0])]
         part = frame.iloc[rows.start : rows.stop].iloc[:, columns]
         if dtype.kind != "O" and all(isinstance(types[column], np.dtype) for column in columns):
             return np.asarray(part.to_numpy())
@@ -65,12 +66,21 @@ def open_frame(frame: Any, options: ReadSettings, array: Any = None) -> MatrixRe
         return np.ma.array(values, mask=is_missing)
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
-        step = (
-            layout.batch_row_count if array is None else _get_slice_row_count(array, layout.batch_row_count)
-        )
-        for start in range(0, len(frame), step):
-            rows = range(start, min(start + step, len(frame)))
-            yield layout.convert_rows(reader, converter, rows, partial(get_values, rows))
+        def read_band(rows: range, columns: range) -> Iterator[IntegerBlock]:
+            yield layout.convert_rows(reader, converter, rows, partial(get_values, rows), columns)
+
+        height, width = layout.batch_row_count, column_count
+        if array is not None:
+            height, width = _get_slice_shape(array, height)
+        columns = range(reader.column_count)
+        for start in range(0, len(frame), height):
+            rows = range(start, min(start + height, len(frame)))
+            if width >= len(columns):
+                yield from read_band(rows, columns)
+                continue
+            ranges = [columns[first : first + width] for first in columns[::width]]
+            bands = [Band(band_columns, partial(read_band, rows, band_columns)) for band_columns in ranges]
+            yield from assemble_rows((len(rows), len(columns)), converter.dtype, bands, preferred_row_count)
 
     reader = layout.create_reader(len(frame), read_blocks)
     if has_default_names:
@@ -81,14 +91,17 @@ def open_frame(frame: Any, options: ReadSettings, array: Any = None) -> MatrixRe
     return reader
 
 
-def _get_slice_row_count(array: Any, batch_row_count: int) -> int:
+def _get_slice_shape(array: Any, batch_row_count: int) -> tuple[int, int]:
     """A lazy DataArray decompresses each chunk that a slice touches, so a slice covers whole chunks."""
-    chunk_row_count = array.encoding.get("preferred_chunks", {}).get(array.dims[0])
-    if not isinstance(chunk_row_count, int):
-        return batch_row_count
-    if chunk_row_count <= batch_row_count:
-        return batch_row_count - batch_row_count % chunk_row_count
-    return divide_chunk_rows(chunk_row_count, array.shape[1] * array.dtype.itemsize)
+    height, width = map(array.encoding.get("preferred_chunks", {}).get, array.dims)
+    column_count, item_size_bytes = array.shape[1], array.dtype.itemsize
+    if not isinstance(height, int) or not isinstance(width, int):
+        return batch_row_count, column_count
+    if height <= batch_row_count:
+        return batch_row_count - batch_row_count % height, column_count
+    if chunk_count := READ_SIZE_BYTES // (height * width * item_size_bytes):
+        return height, chunk_count * width
+    return divide_chunk_rows(height, column_count * item_size_bytes), column_count
 
 
 def _is_default_index(index: Any) -> bool:
