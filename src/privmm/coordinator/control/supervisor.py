@@ -254,18 +254,28 @@ class Supervisor:
         """Depose a silent leader, unless it is this coordinator that was cut off or paused."""
         await self._catalog.synchronize()
         leader, current_epoch = find_leader(self._catalog)
+        if not leader or epoch != current_epoch or await self._is_scheduler_serving(leader):
+            return
+        if await self._is_silence_confirmed(epoch):
+            self._depose_leader(epoch, "its scheduler is silent")
+
+    async def _is_scheduler_serving(self, leader: CoordinatorRecord) -> bool:
+        """A scheduler whose main process is silent completes the handshake, and closes the connection."""
+        address = leader.endpoint.host, leader.endpoint.get_scheduler_port(leader.shard_count)
         try:
-            if leader and epoch == current_epoch:
-                address = leader.endpoint.host, leader.endpoint.get_scheduler_port(leader.shard_count)
-                context = create_transport_context(self._context.config.credential_directory)
-                async with asyncio.timeout(HEARTBEAT_INTERVAL_S):
-                    probe = await open_tls_connection(
-                        lambda: messages.TrustedConnection(Heartbeat, lambda _: None), *address, context
-                    )
-                probe.abort()
+            context = create_transport_context(self._context.config.credential_directory)
+            async with asyncio.timeout(HEARTBEAT_INTERVAL_S):
+                probe = await open_tls_connection(
+                    lambda: messages.TrustedConnection(Heartbeat, lambda _: None), *address, context
+                )
         except OSError:
-            if await self._is_silence_confirmed(epoch):
-                self._depose_leader(epoch, "its scheduler is silent")
+            return False
+        try:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(probe.closed.wait(), HEARTBEAT_INTERVAL_S)
+            return not probe.closed.is_set()
+        finally:
+            probe.abort()
 
     async def _is_silence_confirmed(self, epoch: int) -> bool:
         """Return whether most coordinators hear nothing from the scheduler. Of two, the follower decides."""

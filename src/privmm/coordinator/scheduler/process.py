@@ -42,22 +42,31 @@ class SchedulerProcess:
         await asyncio.get_running_loop().create_unix_connection(lambda: self._main, sock=main_socket)
         config = self._config
         async with serve_tls(
-            lambda: _RoleSwitch(
-                lambda identity: self._term.create_protocol(identity) if self._term else None
-            ),
+            lambda: _RoleSwitch(self._create_protocol),
             config.bind_host,
             config.endpoint.get_scheduler_port(config.shard_count),
             create_transport_context(config.credential_directory),
         ):
             await run_until_stopped(self._main.closed, self._send_heartbeats())
 
+    def _get_serving_term(self) -> Term | None:
+        """Return None while the main process is silent, because the scheduler then gets no jobs.
+
+        The scheduler then sends no heartbeats and closes new connections, so the followers end its epoch.
+        """
+        term = self._term
+        return term if term and self._main.missed_heartbeat_count <= term.silence.interval_count else None
+
+    def _create_protocol(self, identity: Identity) -> asyncio.BaseProtocol | None:
+        term = self._get_serving_term()
+        return term.create_protocol(identity) if term else None
+
     async def _send_heartbeats(self) -> None:
         while True:
             self._main.send_message(Heartbeat())
             self._main.missed_heartbeat_count += 1
-            # Without its main process, the scheduler gets no jobs. Its silence ends its epoch.
-            if self._term and self._main.missed_heartbeat_count <= self._term.silence.interval_count:
-                self._term.check_peers()
+            if term := self._get_serving_term():
+                term.check_peers()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     def _receive_message(self, message: messages.MainMessage) -> None:
