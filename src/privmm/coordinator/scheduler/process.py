@@ -36,6 +36,7 @@ class SchedulerProcess:
         self._config = config
         self._main = messages.TrustedConnection(messages.MainMessage, self._receive_message)
         self._term: Term | None = None
+        self._last_leader: str | None = None
 
     async def run(self, main_socket: socket.socket) -> None:
         """Serve until the main process closes `main_socket`."""
@@ -76,6 +77,8 @@ class SchedulerProcess:
                 self._term.close()
                 self._term = None
             if epoch and not self._term:
-                self._term = Term(self._config.name, epoch, self._main.send_message)
+                predecessor = None if self._last_leader == self._config.name else self._last_leader
+                self._term = Term(self._config.name, epoch, self._main.send_message, predecessor)
+            self._last_leader = message.leader.name if message.leader else None
         if self._term:
             self._term.receive_from_main(message)

@@ -34,7 +34,15 @@ def get_advance_interval(scheduler: Scheduler) -> float:
 
 
 class Term:
-    def __init__(self, coordinator: str, epoch: int, send_to_main: Callable[[Message], None]) -> None:
+    def __init__(
+        self,
+        coordinator: str,
+        epoch: int,
+        send_to_main: Callable[[Message], None],
+        predecessor: str | None = None,
+    ) -> None:
+        """`predecessor` is the other coordinator that led the previous epoch."""
+        self._predecessor = predecessor
         self._coordinator, self.epoch, self._send_to_main = coordinator, epoch, send_to_main
         self._loop = asyncio.get_running_loop()
         # Random, so that a piece for an earlier scheduler's cell matches none of this one's.
@@ -186,13 +194,19 @@ class Term:
             self._send_to_main(messages.TrafficReport(self.epoch, self._scheduler.traffic))
             self._scheduler.traffic.clear()
 
+    def _has_required_shards(self) -> bool:
+        """A leader that is cut off from its peers alone registers again, but its shards cannot connect."""
+        absent_names = self._shards.expected_shards - {
+            item.name for item in self._scheduler.fleet.live_shards
+        }
+        return all(name.rpartition("/")[0] == self._predecessor for name in absent_names)
+
     def _report_fleet(self) -> None:
         fleet, self._reported_at, self._is_report_scheduled = self._scheduler.fleet, time.monotonic(), False
         self._reported_unresponsive = fleet.unresponsive
         linked_count = max((len(shard.worker_keys) for shard in fleet.shards.values()), default=0)
         self._is_settled |= self._reported_at > self._started_at + _SETTLE_TIMEOUT_S or (
-            len(fleet.live_shards) >= len(self._shards.expected_shards)
-            and len(fleet.usable) >= linked_count > 0
+            self._has_required_shards() and len(fleet.usable) >= linked_count > 0
         )
         memory_bytes = min((shard.memory_bytes for shard in fleet.live_shards), default=0)
         reports = self._workers.list_reports()

@@ -8,7 +8,7 @@ import aiohttp
 
 from privmm.chunks.format import MAX_FRAME_BYTES
 from privmm.chunks.replication import ChunkReplicator
-from privmm.chunks.routing import Peer
+from privmm.chunks.routing import SUSPICION_DURATION_S, Peer
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S, SilenceLimit
 
 
@@ -21,6 +21,21 @@ class PeerMonitor:
         """By coordinator: the heartbeat intervals since the first unanswered probe."""
         self._checked_suspicion = 0.0
         self._probes: set[asyncio.Task[None]] = set()
+        self._leader: str | None = None
+        self._former_leader: tuple[str, float] | None = None
+        """The last leader that lost its registration, and when its suspicion ends."""
+
+    def suspect_former_leader(self, leader: str | None) -> None:
+        """Call after each view. Make a leader that lost its registration the last choice for chunks.
+
+        It registers again at once if it is cut off from its peers alone, and requests to it wait for a hedge.
+        """
+        peers = self._chunks.router.peers
+        if self._leader and self._leader not in peers:
+            self._former_leader = self._leader, time.monotonic() + SUSPICION_DURATION_S
+        self._leader = leader
+        if self._former_leader and (peer := peers.get(self._former_leader[0])):
+            peer.suspected_until, self._former_leader = self._former_leader[1], None
 
     def check_peers(self) -> list[str]:
         """Call once an interval. Return the unreachable peers, if they could hold all copies of a chunk."""

@@ -199,6 +199,7 @@ class Shard:
     def _apply_view(self, view: messages.ClusterView) -> None:
         self._sessions.set_view(view)
         self._chunks.set_coordinators(view.coordinators)
+        self._peer_monitor.suspect_former_leader(view.leader.name if view.leader else None)
         shards = {
             messages.get_shard_name(record, index): (record.endpoint, index)
             for record in view.coordinators
