@@ -12,7 +12,7 @@
 | C14 | The audit "checks 1 to 4", but not the failure with too few workers. | Document. `test_job_fails_at_its_deadline_with_too_few_honest_workers` checks that on a real cluster. |
 | C15 | A worker may use no route of the API port, but joins and renews there. | Document. Those two routes are outside the client API. `test_each_role_opens_exactly_its_api_routes` checks both statements. |
 | K28 | One exclusion took 1.04 s, and 1.6 s on the last shard, at a load average above 300. | Unchanged, with the audit's limit. The path was read again: one commit, one watch event and one message to each shard, with nothing to remove. A late shard still checks every piece. |
-| K29 | Three single failures without logs. | **Unexplained.** None was reproduced. A coordinator that served before its member voted has a fix, and the job of 193 GB ran under a scheduler that is gone. |
+| K29 | Three single failures without logs. | **Unexplained.** None was reproduced: 31 kills and restarts under jobs, on a busy machine, logged no traceback. A coordinator that served before its member voted has a fix, and the job of 193 GB ran under a scheduler that is gone. |
 
 **Tests of C3.** `test_revocation_route_of_version_0_1_is_served` in `tests/api/test_operations.py`, and
 `test_operator_lists_chunk_files_only_with_an_audit_event` in `tests/deploy/test_fleet_changes.py`.

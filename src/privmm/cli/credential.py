@@ -116,10 +116,11 @@ def renew_credentials(paths: tuple[Path, ...], lifetime_days: float | None, dire
 @group.command("revoke")
 @click.argument("role", type=click.Choice(["worker", "client", "coordinator"]))
 @click.argument("name")
+@click.option("--force", is_flag=True, help="Revoke a coordinator even if data or the quorum would be lost.")
 @pass_target
-def revoke_credential(target: Target, role: str, name: str) -> None:
+def revoke_credential(target: Target, role: str, name: str, force: bool) -> None:
     """Permanently refuse every certificate of an identity."""
-    from privmm.deploy.fleet import revoke_identities
+    from privmm.deploy.fleet import revoke_coordinator, revoke_identities
     from privmm.protocol.identity import load_identity
 
     with target.connect() as client:
@@ -130,11 +131,10 @@ def revoke_credential(target: Target, role: str, name: str) -> None:
                 "and set --profile to it"
             )
         deployment = target.load_deployment(client)
-        if role == "coordinator" and list(deployment.settings.coordinators) == [name]:
-            raise InvalidInputError(
-                f"{name} is the only coordinator: back the cluster up, and restore it into a new one"
-            )
-        serials = revoke_identities(deployment, client, role, [name])
+        if role == "coordinator":
+            serials = revoke_coordinator(deployment, client, name, is_forced=force)
+        else:
+            serials = revoke_identities(deployment, client, role, [name])
     print_line(f"Revoked every certificate of {name}: {', '.join(serials)}.")
 
 

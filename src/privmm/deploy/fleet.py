@@ -1,6 +1,7 @@
 """Operations that change both the registry and the running cluster. The registry always changes first."""
 
 import math
+import os
 import time
 from collections import defaultdict
 from collections.abc import Collection
@@ -12,8 +13,9 @@ from privmm.client import Client
 from privmm.deploy.credentials.registry import IssuedCertificate
 from privmm.deploy.deployment import Deployment
 from privmm.errors import InvalidInputError
+from privmm.private_files import lock_file
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
-from privmm.protocol.operations_api import WorkerInfo
+from privmm.protocol.operations_api import ClusterStatus, WorkerInfo
 
 _MAX_UNLISTED_FRACTION = 0.1
 """Of the connected workers. A few may be unlisted because they are shutting down, or were stolen."""
@@ -36,6 +38,48 @@ def revoke_identities(deployment: Deployment, client: Client, role: str, names: 
     serials = deployment.revoke_identities(role, names)
     client.revoke_certificates(deployment.list_revocations())
     return serials
+
+
+def revoke_coordinator(deployment: Deployment, client: Client, name: str, *, is_forced: bool) -> list[str]:
+    """A revoked coordinator never starts again, so unless `is_forced`, the others must do without it."""
+    if list(deployment.settings.coordinators) == [name]:
+        raise InvalidInputError(
+            f"{name} is the only coordinator: back the cluster up, and restore it into a new one"
+        )
+    # Two commands must not both pass the check.
+    descriptor = lock_file(deployment.authority.directory / "revocation.lock")
+    try:
+        revoked_names = {item.name for item in deployment.list_revocations() if item.role == "coordinator"}
+        if not is_forced and name not in revoked_names:
+            status, host_names = client.get_cluster_status(), deployment.settings.etcd_members
+            if cause := find_revocation_conflict(status, name, revoked_names, host_names):
+                raise InvalidInputError(f"{name} was not revoked: {cause}. --force revokes it regardless")
+        return revoke_identities(deployment, client, "coordinator", [name])
+    finally:
+        os.close(descriptor)
+
+
+def find_revocation_conflict(
+    status: ClusterStatus, name: str, revoked_names: Collection[str], etcd_host_names: Collection[str]
+) -> str | None:
+    """Return why the cluster cannot lose coordinator `name` for good, beside those of `revoked_names`."""
+    replication, coordinators = status.replication, {info.name: info for info in status.coordinators}
+    holder_names = {holder for holder, count in replication.chunks_by_holder.items() if count}
+    if name not in coordinators and name not in holder_names:
+        return None
+    live_names = {other for other, info in coordinators.items() if info.is_reachable}
+    remaining_names = live_names - {name, *revoked_names}
+    if sum(not coordinators[other].is_retiring for other in remaining_names) < 2:
+        return "two other coordinators must remain, so add or start one first"
+    host_names = coordinators.keys() & etcd_host_names
+    voter_names = (host_names & remaining_names) - set(replication.unavailable_etcd_members)
+    if name in host_names and 2 * len(voter_names) <= len(host_names):
+        return "etcd would lose its quorum, so first replace or start the other hosts of etcd"
+    is_repairing = replication.under_replicated_count or replication.pending_inventories
+    # A coordinator that was just revoked still counts as a holder, and may still take new chunks.
+    if (is_repairing and name in holder_names) or not (live_names | holder_names).isdisjoint(revoked_names):
+        return "it may hold the last copy of a chunk, so repeat this once replication is healthy"
+    return None
 
 
 def renew_workers(deployment: Deployment, client: Client, names: Collection[str], lifetime_s: float) -> None:

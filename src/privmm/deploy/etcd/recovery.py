@@ -190,10 +190,15 @@ class StartElection:
         previous_peers: dict[str, PeerState] = {}
         changed_at = warned_at = time.monotonic()
         is_first_poll = True
+        revocations = await asyncio.to_thread(load_revocations, self._config.credential_directory)
+        revoked_member_names = {item.name for item in revocations if item.role == "etcd"}
         while True:
             started_at = time.monotonic()
             self._state = replace(self._state, recovery_request=self._directory.read_recovery_request())
             peers = await poll_peers(self._gateway, self._get_peer_urls(), self._state)
+            # A revoked member never starts again. It counts as an unreadable log, as it does while it waits.
+            stopped_names = {name for name in revoked_member_names if peers.get(name) == "unreachable"}
+            peers |= {name: WaitingState(name, UNREADABLE_POSITION, None, "") for name in stopped_names}
             for name in self._revoked_names & peers.keys():
                 if isinstance(peer := peers[name], WaitingState):
                     peers[name] = WaitingState(
@@ -210,7 +215,7 @@ class StartElection:
                 self._required_names.add(name)
             self._withdraw_unfit_log(waiting, request)
             for state in waiting:
-                if state.name not in self._revoked_names:
+                if state.name not in self._revoked_names | stopped_names:
                     self._observe_state(state)
             self._missing_names = self._find_missing_names(peers, is_forced)
             # Two equal polls prove that at one instant between them all of these members were waiting.

@@ -1,0 +1,14 @@
+# Revoking two coordinators made data unreadable for good
+
+**Found by** the tester of the access fixes, a model.
+
+**Symptom.** Two of five coordinators were revoked within 10 s. Both commands succeeded, and 4 of 40 matrices had no readable copy.
+
+**Cause.** Since [its fix](revoked_coordinator_serves.md), a revoked coordinator exits and never starts again. The command refused only a sole coordinator.
+
+**Fix.** `credential revoke coordinator` first reads the status, under a lock on the authority. It refuses while chunks lack a copy or an earlier revoked
+coordinator still runs or holds chunks, if fewer than two others would remain, or if etcd would lose its quorum. `--force` skips that.
+
+**Open.** `POST /v1/revocations` takes serials, which the metadata store cannot map to coordinators, so it has no such check.
+
+**Tests.** `tests/deploy/test_coordinator_revocation.py`. `test_api_refuses_to_revoke_every_holder_of_a_chunk` is an expected failure.

@@ -1,0 +1,67 @@
+"""A revoked coordinator never starts again, so its revocation must cost no data and no quorum."""
+
+from types import SimpleNamespace
+
+import pytest
+
+import privmm
+from privmm.deploy.fleet import find_revocation_conflict
+from privmm.protocol.identity import load_identity
+from privmm.protocol.operations_api import ReplicationInfo
+from tests.api.harness import Harness
+from tests.cluster.support import start_cluster
+
+
+def create_status(names="abcde", dead_names="", holder_names="abcde", **replication_fields):
+    coordinators = [
+        SimpleNamespace(name=name, is_reachable=name not in dead_names, is_retiring=False) for name in names
+    ]
+    fields = {"under_replicated_count": 0, "pending_inventories": []} | replication_fields
+    replication = ReplicationInfo(
+        is_healthy=True, chunk_count=9, chunks_by_holder=dict.fromkeys(holder_names, 3), **fields
+    )
+    return SimpleNamespace(coordinators=coordinators, replication=replication)
+
+
+@pytest.mark.parametrize(
+    ("status_fields", "revoked_names", "host_names", "expected"),
+    [
+        ({}, "", "abcde", None),
+        ({"holder_names": ""}, "b", "abcde", "last copy"),
+        ({"dead_names": "b"}, "b", "abcde", "last copy"),
+        ({"under_replicated_count": 1}, "", "abcde", "last copy"),
+        ({"pending_inventories": ["c"]}, "", "abcde", "last copy"),
+        ({"dead_names": "b", "holder_names": "acde"}, "b", "abcde", None),
+        ({"dead_names": "b", "holder_names": "acde"}, "b", "abc", "quorum"),
+        ({"unavailable_etcd_members": ["b"]}, "", "abc", "quorum"),
+        ({"names": "ab", "holder_names": "ab"}, "", "", "two other coordinators"),
+        ({"names": "bc", "holder_names": "bc", "under_replicated_count": 1}, "", "abc", None),
+    ],
+)
+def test_conflicts_of_a_revocation(status_fields, revoked_names, host_names, expected):
+    cause = find_revocation_conflict(create_status(**status_fields), "a", set(revoked_names), set(host_names))
+    assert cause is None if expected is None else expected in cause
+
+
+def test_local_cluster_reopens_after_a_revocation_and_a_refused_second_one(run_cli):
+    arguments = "credential", "revoke", "coordinator", "-d", "cluster"
+    with start_cluster(0, 1, coordinators=3, data_directory="cluster") as cluster:
+        client = cluster.connect()
+        run_cli(*arguments, "coordinator-2")
+        assert "must remain" in run_cli(*arguments, "coordinator-1", exit_code=1).stderr
+        assert cluster.coordinators[2].wait_for_exit(60) == 1
+        client.upload([[7]], name="kept")
+    with privmm.LocalCluster(data_directory="cluster") as cluster:
+        assert [matrix.name for matrix in cluster.connect().list_matrices()] == ["kept"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the API maps no serial to a coordinator"
+)
+def test_api_refuses_to_revoke_every_holder_of_a_chunk(tmp_path):
+    with Harness(tmp_path / "harness", 2) as harness:
+        client = harness.connect()
+        client.upload([[1]])
+        with pytest.raises(privmm.InvalidInputError):
+            for node in harness.nodes:
+                client.revoke_certificate(load_identity(node.config.credential_directory).serial)
