@@ -11,4 +11,7 @@ coordinator still runs or holds chunks, if fewer than two others would remain, o
 
 **Open.** `POST /v1/revocations` takes serials, which the metadata store cannot map to coordinators, so it has no such check.
 
+**Leads, not reproduced.** Images from before the replacement of two coordinators would get both revocations from the workers or the registry, and lose
+the chunks that only those two hold. A revoked coordinator that is started during a cold start waits instead of exiting.
+
 **Tests.** `tests/deploy/test_coordinator_revocation.py`. `test_api_refuses_to_revoke_every_holder_of_a_chunk` is an expected failure.

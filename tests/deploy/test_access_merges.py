@@ -72,6 +72,26 @@ async def test_stale_file_does_not_lower_the_policy_of_a_new_store(catalog, tmp_
     assert get_policy(catalog).collusion_threshold == 30
 
 
+@pytest.mark.parametrize("order", ["abc", "acb", "bac"])
+async def test_change_from_before_a_new_store_lowers_no_founder_policy(catalog, tmp_path, order):
+    """T was 2, 5 and then 30. `a` has an old file, `b` has only its configuration, and `c` missed the 30."""
+    configs = {
+        "a": write_policy_file(create_config("a", 2), tmp_path / "a", 2, 1.0),
+        "b": replace(create_config("b", 30), credential_directory=tmp_path / "b"),
+        "c": write_policy_file(create_config("c", 2), tmp_path / "c", 5, 2.0),
+    }
+    for name in order:
+        await start_coordinator(configs[name], catalog)
+    assert get_policy(catalog).collusion_threshold == 30
+
+
+async def test_old_weakening_does_not_lower_a_policy_that_was_written_back(catalog, tmp_path):
+    for name, threshold, changed_at in (("a", 30, 1.0), ("b", 5, 2.0)):
+        config = write_policy_file(create_config(name, 30), tmp_path / name, threshold, changed_at)
+        await start_coordinator(config, catalog)
+    assert get_policy(catalog).collusion_threshold == 30
+
+
 async def test_file_that_is_newer_than_the_store_sets_the_policy_with_an_audit_event(catalog, tmp_path):
     await admit_coordinator(create_config("a", 30), catalog)
     await start_coordinator(

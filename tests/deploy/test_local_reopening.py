@@ -95,3 +95,15 @@ def test_down_fails_for_a_directory_of_a_local_cluster_object(run_cli, monkeypat
     with privmm.LocalCluster(0, 1, data_directory="cluster"):
         assert "LocalCluster" in run_cli("cluster", "down", "-d", "cluster", exit_code=1).stderr
     assert "No cluster is running" in run_cli("cluster", "down", "-d", "cluster").stdout
+
+
+def test_reopens_after_the_erasure_of_a_killed_coordinator_was_requested():
+    with privmm.LocalCluster(0, 1, 4, "cluster", shards_per_coordinator=1) as cluster:
+        client, coordinator = cluster.connect(), cluster.coordinators[3]
+        coordinator.kill()
+        client.retire_coordinator(coordinator.name)
+        wait_until(lambda: client.get_retirement_status(coordinator.name).can_stop)
+        client.erase_coordinator(coordinator.name)
+    with privmm.LocalCluster(data_directory="cluster") as cluster:
+        cluster.connect().upload([[1]])
+        wait_until(lambda: not (coordinator.config.credential_directory / "key.pem").exists())

@@ -19,8 +19,8 @@ class PolicyRecord(Record, frozen=True, kw_only=True):
     changed_at: float = 0.0
     """When an operator last changed `policy`. It grows with every change."""
     combined_at: float = 0.0
-    """When `policy` was last taken from a configuration or a backup, whose age may be unknown. A change
-    from before then can only make it stricter."""
+    """When `policy` was last taken from a configuration, a file or a backup, whose age may be unknown.
+    A change from before then can only make it stricter."""
 
     @property
     def dated_at(self) -> float:

@@ -104,8 +104,8 @@ async def admit_coordinator(config: CoordinatorConfig, catalog: Catalog) -> None
             return
         record = stored or _create_record(config, catalog)
         is_founder = admission is None and config.name in record.founder_names
-        if is_founder:
-            record = replace(record, policy=combine_policies(record.policy, configured))
+        if is_founder and (policy := combine_policies(record.policy, configured)) != record.policy:
+            record = replace(record, policy=policy, combined_at=max(time.time(), record.combined_at))
         # A sole coordinator may have shared a matrix, and have stopped before its first inventory.
         has_served = config.etcd is None or catalog.get(InventoryRecord, config.name) is not None
         is_upgraded = is_founder and has_served

@@ -91,7 +91,8 @@ async def restore_access_state(config: CoordinatorConfig, catalog: Catalog) -> N
             store_policy_record(transaction, merge_policy_records(stored, saved), config.name)
         elif saved:  # The other hosts of etcd may know a stricter policy only from their configurations.
             founder_names = tuple(sorted(config.etcd.members if config.etcd else saved.founder_names))
-            transaction.put(POLICY_NAME, replace(saved, founder_names=founder_names))
+            combined_at = max(time.time(), saved.combined_at)
+            transaction.put(POLICY_NAME, replace(saved, founder_names=founder_names, combined_at=combined_at))
         admission = transaction.get(AdmissionRecord, config.name)
         if saved and saved.policy == config.policy:  # A copy of a policy that was in force is no edit.
             if admission != AdmissionRecord(policy=config.policy):

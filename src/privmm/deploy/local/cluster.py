@@ -194,7 +194,7 @@ class LocalCluster:
         # Workers that found no shard would back off, and so delay the start.
         deadline = time.monotonic() + READY_TIMEOUT_S
         for coordinator in coordinators:
-            while not is_listening(coordinator.config):
+            while coordinator.should_serve and not is_listening(coordinator.config):
                 self._wait_for_next_poll(deadline, f"{coordinator.name} does not listen")
         with Client.from_file(self.profile_path, retry_timeout_s=READY_TIMEOUT_S) as client:
             policy = client.set_policy(**options.get_policy_changes())
@@ -262,6 +262,9 @@ class LocalCluster:
         return workers
 
     def _wait_for_next_poll(self, deadline: float, cause: str) -> None:
+        for coordinator in self.coordinators:  # One that finds a request for its erasure stops serving.
+            if coordinator.should_serve and is_disabled(coordinator.directory, ()):
+                coordinator.should_serve = False
         nodes: list[Node] = [*self.coordinators, *self.workers]
         exit_codes = self._supervisor.get_exit_codes()
         for node in nodes:
