@@ -5,7 +5,7 @@
 | ID | state |
 |---|---|
 | K31 | See [slow_links_miss_2x](slow_links_miss_2x.md). |
-| K32 | **Open.** The audit's users still pause under the three rollback faults. |
+| K32 | **Open.** The audit's users still pause under the three rollback faults. A rollback rightly loses their acknowledged writes, so the checks of durability would fail. Untried: further users that run through it, checked only for exact products and documented errors. |
 | K33 | Restored. The test again expects exactly two `renew` events. It failed when both runs fell into one second, where the second renewal changes nothing, so each run now starts in a new second. |
 | K34 | Unchanged. It follows the default tolerance of the interface, and was reviewed when it was made. |
 | K35 | The test of parts also runs with the default window of 3. 19bfd43 was read: it replaced one exact list of recipients by two, after the rule that the old one tested was removed. The others were reviewed when they were made. |
