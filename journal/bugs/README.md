@@ -35,6 +35,8 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 | [lead_vanished_part](lead_vanished_part.md) | Ruled out. |
 | [lead_sqlite_full_disk](lead_sqlite_full_disk.md) | No loss found. |
 | [lead_unsynced_writes](lead_unsynced_writes.md) | No loss found, with the lost writes simulated. |
+| [loaded_leader_without_etcd](loaded_leader_without_etcd.md) | Open. The fix of the lost leases caused it. |
+| [revocation_strands_last_copies](revocation_strands_last_copies.md) | Open in part: revocations by serial alone. A fix caused this. |
 
 ## Loss of confirmed data
 
@@ -210,6 +212,7 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 - [follower_partial_link_stops_jobs](follower_partial_link_stops_jobs.md)
 - [follower_without_data_links_stops_jobs](follower_without_data_links_stops_jobs.md)
 - [follower_without_etcd_stops_jobs](follower_without_etcd_stops_jobs.md)
+- [frozen_main_process_slow_failover](frozen_main_process_slow_failover.md)
 - [grid_label_reads_time_out](grid_label_reads_time_out.md)
 - [headerless_first_row_dropped](headerless_first_row_dropped.md)
 - [held_mask_write_blocks_others](held_mask_write_blocks_others.md)
@@ -217,6 +220,8 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 - [lazy_data_array_rereads_chunks](lazy_data_array_rereads_chunks.md)
 - [lazy_xarray_loaded_whole](lazy_xarray_loaded_whole.md)
 - [loader_functions_exhaust_memory](loader_functions_exhaust_memory.md)
+- [local_reopen_after_dead_retirement](local_reopen_after_dead_retirement.md)
+- [local_up_after_coordinator_revocation](local_up_after_coordinator_revocation.md)
 - [long_name_job_id_collision](long_name_job_id_collision.md)
 - [matrix_ignores_column_names_option](matrix_ignores_column_names_option.md)
 - [old_disk_outranks_restored_cluster](old_disk_outranks_restored_cluster.md)
@@ -236,11 +241,13 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 - [retire_failed_disk_claims_erasure](retire_failed_disk_claims_erasure.md)
 - [retired_host_seeds_restore](retired_host_seeds_restore.md)
 - [retirement_erases_upload](retirement_erases_upload.md)
+- [revocation_strands_last_copies](revocation_strands_last_copies.md) (see above)
 - [s3_zarr_cached_listing_reads_zeros](s3_zarr_cached_listing_reads_zeros.md)
 - [shared_points_delay_new_plan](shared_points_delay_new_plan.md)
 - [sharing_limit_blames_entropy_device](sharing_limit_blames_entropy_device.md)
 - [signed_url_text_unreadable](signed_url_text_unreadable.md)
 - [slow_consumer_ends_batch](slow_consumer_ends_batch.md)
+- [stale_file_overrides_founder_policy](stale_file_overrides_founder_policy.md)
 - [unreadable_input_jobs_block_others](unreadable_input_jobs_block_others.md)
 - [upgrade_keeps_abandoned_upload](upgrade_keeps_abandoned_upload.md)
 - [upgrade_keeps_misread_output](upgrade_keeps_misread_output.md)
@@ -300,12 +307,14 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 - [known_k24_outages_need_operator](known_k24_outages_need_operator.md) (see above)
 - [known_k25_shared_disk](known_k25_shared_disk.md) (see above)
 - [known_k30_unused_text_column](known_k30_unused_text_column.md)
+- [loaded_leader_without_etcd](loaded_leader_without_etcd.md) (see above)
 - [lost_message_stalls_cell](lost_message_stalls_cell.md)
 - [object_store_has_no_lock](object_store_has_no_lock.md) (see above)
 - [power_loss_after_join](power_loss_after_join.md)
 - [silent_leader_lists_workers_offline](silent_leader_lists_workers_offline.md)
 - [sites_with_one_name_are_paired](sites_with_one_name_are_paired.md) (see above)
 - [space_before_empty_last_column](space_before_empty_last_column.md)
+- [takeover_waits_for_former_leader](takeover_waits_for_former_leader.md)
 - [unadvertised_etcd_listener](unadvertised_etcd_listener.md) (see above)
 - [unnamed_repair_stays_unresolved](unnamed_repair_stays_unresolved.md) (see above)
 
