@@ -13,7 +13,7 @@ that reach the most workers, while three quarters of them, and 2T + 1, reach all
 while it answers the scheduler, so workers that vanish remove no shard.
 
 The first version deposed a healthy leader behind a queue of 5 s. So the two intervals grow by twice the round trip that the kernel expects, as
-over a tenth of the connections show it.
+over a tenth of the connections show it. For short queues, see `congested_link_drops_healthy_shards.md`.
 
 **Same mistake.** A follower that reaches half of the workers, and one worker that keeps a cut-off shard live, are this
 bug. A tenth of a small fleet could keep a shard from rejoining, because that needed 90%: after 5 s, 80% suffice.

@@ -19,7 +19,8 @@ class Fleet:
     """Five workers, and one shard on each of the coordinators a, b and c."""
 
     def __init__(self, worker_count=5):
-        self.scheduler, self.table = Scheduler(Mock()), Mock(received_at=0.0)
+        self.scheduler, self.table = Scheduler(Mock()), Mock(received_at=0.0, lossy_keys=set())
+        self.table.count_queueing_intervals.return_value = 0
         self.table.probe_keys.return_value = []
         self.links = ShardLinks(EPOCH, self.scheduler, Mock(table=self.table), Mock())
         for name in "abc":
@@ -80,6 +81,18 @@ def test_shard_that_is_cut_off_or_frozen_takes_no_cells_until_it_recovers(fault)
     assert fleet.list_live_coordinators() == "ac"
     fleet.run_checks(1)
     assert fleet.list_live_coordinators() == "abc"
+
+
+def test_answers_behind_a_deep_queue_get_more_time_to_reach_a_shard():
+    fleet = Fleet()
+    fleet.table.count_queueing_intervals.return_value = 10
+    fleet.run_checks(MIN_MISSED_HEARTBEAT_COUNT + 9, cut_off="b")
+    assert fleet.list_live_coordinators() == "abc"
+    fleet.run_checks(1, cut_off="b")
+    assert fleet.list_live_coordinators() == "ac"
+    fleet.table.count_queueing_intervals.return_value = 20
+    fleet.run_checks(1, cut_off="b")
+    assert fleet.list_live_coordinators() == "ac"
 
 
 def test_shards_are_kept_while_the_whole_fleet_is_silent_and_the_last_one_always():

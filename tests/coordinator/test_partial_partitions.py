@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import itertools
 import random
 import socket
 import struct
@@ -39,7 +40,8 @@ class Session:
     def __init__(self, key, clock):
         self.key, self.clock, self.received_at, self.sent_at = key, clock, clock.now, clock.now
         self.is_cut, self.is_writable, self.stalled_count = False, True, 0
-        self.round_trip_s = 0.001
+        self.round_trip_s, self.loss_fraction = 0.001, 0.0
+        self.retransmitted_count = self.sent_count = 0
 
     def send_message(self, message):
         self.sent_at = self.clock.now
@@ -49,6 +51,15 @@ class Session:
     def get_max_round_trip_s(self):
         return self.round_trip_s
 
+    def get_segment_counts(self):
+        if not self.is_cut:
+            self.sent_count += 1000
+            self.retransmitted_count += round(1000 * self.loss_fraction)
+        elif self.get_unacknowledged_s():
+            self.sent_count += 1
+            self.retransmitted_count += 1
+        return self.retransmitted_count, self.sent_count
+
     def get_unacknowledged_s(self):
         return self.clock.now - self.received_at if self.sent_at > self.received_at else 0.0
 
@@ -56,7 +67,7 @@ class Session:
 class Cluster:
     """The leader a and the followers b and c, with one shard each, and a job."""
 
-    def __init__(self, clock, worker_count, min_worker_count):
+    def __init__(self, clock, worker_count, min_worker_count, points=()):
         self.clock, self.scheduler = clock, Scheduler(Mock())
         self.keys = [f"worker-{index}/0" for index in range(worker_count)]
         self.tables = {name: SessionTable(Mock(), Heartbeat) for name in (SCHEDULER, *"abc")}
@@ -66,8 +77,8 @@ class Cluster:
         self.isolated_worker_count = None
         for table in self.tables.values():
             table.active = {key: Session(key, clock) for key in self.keys}
-        for key in self.keys:
-            self.scheduler.add_worker(key, WorkerStatus(1 << 30, 0), [])
+        for key, point in itertools.zip_longest(self.keys, points):
+            self.scheduler.add_worker(key, WorkerStatus(1 << 30, 0), [], point)
         for name in "abc":
             self.connect_shard(name, self.keys)
         self.scheduler.add_job(build_spec("job", 3))
@@ -85,6 +96,13 @@ class Cluster:
             session = self.tables[process].active[key]
             session.is_cut, session.sent_at = is_cut, session.received_at
 
+    def set_loss_fraction(self, process, keys, loss_fraction):
+        for key in keys:
+            self.tables[process].active[key].loss_fraction = loss_fraction
+
+    def collect_verdicts(self, interval_count):
+        return {(self.run_intervals(1), self.isolated_worker_count) for _ in range(interval_count)}
+
     def run_intervals(self, count):
         """Return the coordinators whose shards are live afterwards."""
         for _ in range(count):
@@ -93,7 +111,7 @@ class Cluster:
                 table, connection.missed_heartbeat_count = self.tables[name[0]], 0
                 table.update_stalled_keys(True)
                 answers = table.probe_keys(self.links.reachability.missing_keys, self.clock.now - SUSPICION_S)
-                fields = self.heartbeat_fields[name[0]]
+                fields = self.heartbeat_fields[name[0]] | {"lossy_keys": list(table.lossy_keys)}
                 heartbeat = messages.ShardHeartbeat(0.0, 0, list(table.stalled_keys), answers, **fields)
                 self.links.receive_event(connection, heartbeat)
             self.links.check_shards()
@@ -160,6 +178,65 @@ def test_long_round_trips_of_over_a_tenth_of_the_workers_delay_the_verdict(clock
     cluster.cut_links("b", cluster.keys[10:])
     assert cluster.run_intervals(20) == expected
     assert cluster.run_intervals(20) == "ac"
+
+
+@pytest.mark.parametrize("process", [SCHEDULER, "b"])
+@pytest.mark.parametrize(
+    ("worker_count", "lossy_range", "stalled_count"), [(20, slice(-3, None), 10), (9, slice(1), 1)]
+)
+def test_retransmission_backoff_on_a_congested_link_causes_no_verdict(
+    clock, process, worker_count, lossy_range, stalled_count
+):
+    cluster = Cluster(clock, worker_count, 9)
+    cluster.set_loss_fraction("c", cluster.keys[lossy_range], 0.2)
+    cluster.cut_links(process, cluster.keys[:stalled_count])
+    assert cluster.collect_verdicts(30) == {("abc", None)}
+    cluster.set_loss_fraction("c", cluster.keys, 0.0)
+    assert cluster.collect_verdicts(30) == {("abc", None)}, "the next retransmission may take as long again"
+    cluster.run_intervals(2 * reachability.LOSS_INTERVAL_COUNT + DETECTION_INTERVAL_COUNT)
+    expected = ("ac", None) if process == "b" else ("abc", worker_count - stalled_count)
+    assert cluster.collect_verdicts(1) == {expected}
+
+
+@pytest.mark.parametrize(("lossy_count", "loss_fraction"), [(2, 0.5), (20, 0.01)])
+def test_rare_losses_or_those_of_a_tenth_of_the_workers_delay_no_verdict(clock, lossy_count, loss_fraction):
+    cluster = Cluster(clock, 20, 3)
+    cluster.set_loss_fraction("c", cluster.keys[:lossy_count], loss_fraction)
+    cluster.cut_links("b", cluster.keys[10:])
+    assert cluster.run_intervals(DETECTION_INTERVAL_COUNT) == "ac"
+
+
+def test_congestion_does_not_readmit_a_removed_shard(clock):
+    cluster = Cluster(clock, 20, 3)
+    cluster.cut_links("b", cluster.keys[10:])
+    assert cluster.run_intervals(DETECTION_INTERVAL_COUNT) == "ac"
+    cluster.set_loss_fraction("c", cluster.keys, 0.2)
+    assert cluster.collect_verdicts(40) == {("ac", None)}
+
+
+@pytest.mark.parametrize(("process", "expected"), [("b", ("ac", None)), (SCHEDULER, ("abc", 8))])
+@pytest.mark.parametrize(
+    ("points", "unresponsive_indexes"), [((), [0]), ((), [0, 9, 10, 11]), ((1, 1), [])], ids=str
+)
+def test_workers_that_add_no_piece_do_not_count_toward_the_minimum(
+    clock, process, expected, points, unresponsive_indexes
+):
+    cluster = Cluster(clock, 12, 9, points)
+    fleet = cluster.scheduler.fleet
+    fleet.unresponsive = fleet.find_workers(cluster.keys[index] for index in unresponsive_indexes)
+    cluster.cut_links(process, cluster.keys[9:])
+    cluster.run_intervals(DETECTION_INTERVAL_COUNT)
+    assert cluster.collect_verdicts(20) == {expected}
+
+
+@pytest.mark.parametrize("process", [SCHEDULER, "b"])
+@pytest.mark.parametrize("unresponsive_count", [2, 4])
+def test_unresponsive_workers_cause_no_verdict_that_would_enable_no_job(clock, process, unresponsive_count):
+    cluster = Cluster(clock, 12, 9)
+    fleet = cluster.scheduler.fleet
+    fleet.unresponsive = fleet.find_workers(cluster.keys[:unresponsive_count])
+    cluster.cut_links(process, cluster.keys[-1:])
+    assert cluster.collect_verdicts(20) == {("abc", None)}
 
 
 def test_workers_that_vanish_cause_no_verdict(clock):
@@ -259,6 +336,7 @@ async def test_kernel_shows_a_connection_whose_packets_are_dropped():
             connection.send_message(Heartbeat())
             connection.flush()
             await wait_until_async(lambda: connection.get_unacknowledged_s() == 0)
+            assert connection.get_segment_counts()[1] >= 1
             drop_all = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF: return 0.
             peer.setsockopt(
                 socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop_all))
@@ -266,6 +344,7 @@ async def test_kernel_shows_a_connection_whose_packets_are_dropped():
             connection.send_message(Heartbeat())
             await wait_until_async(lambda: connection.get_unacknowledged_s() > HEARTBEAT_INTERVAL_S)
             assert 0 < connection.get_max_round_trip_s() < 60
+            await wait_until_async(lambda: connection.get_segment_counts()[0] > 0)
             connection.abort()
 
 

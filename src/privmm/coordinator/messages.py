@@ -132,6 +132,8 @@ class ShardHeartbeat(Message, frozen=True):
     """Empty while it reaches enough other coordinators to read and store any chunk."""
     view_lifetime_s: float | None = None
     """Until its main process's last confirmation of the view expires."""
+    lossy_keys: Sequence[str] = ()
+    """The workers whose connections lose packets, and still acknowledge data."""
 
 
 class LinkChanged(Message, frozen=True):

@@ -23,6 +23,8 @@ from privmm.scheduling.tuning import MALICIOUS_FRACTION
 MAX_CONNECTIONS_PER_WORKER = 4
 STALLED_INTERVAL_COUNT = 2
 """A connection is stalled after this many heartbeat intervals without an acknowledgement of sent data."""
+_MIN_LOSS_FRACTION = 0.02
+"""Below this fraction of retransmitted segments, consecutive losses are too rare to stall a connection."""
 _HELLO_TIMEOUT_S = 60.0
 _PROBED_WORKER_COUNT = 16
 _CONNECTION_COST_S = 2e-3
@@ -71,6 +73,10 @@ class SessionTable:
         self.received_at = time.monotonic()
         """When a byte last came from an active worker."""
         self.stalled_keys: set[str] = set()
+        self.lossy_keys: set[str] = set()
+        """The workers that have just acknowledged data after an interval with many retransmissions."""
+        self._segment_counts: dict[WorkerSession, tuple[int, int]] = {}
+        self._retransmitting: set[WorkerSession] = set()
         self._view = ClusterView([], None, 0, set(), set())
         self._unconfirmed_names: set[str] = set()
         """Excluded here, and not yet in the metadata store."""
@@ -103,7 +109,9 @@ class SessionTable:
     def update_stalled_keys(self, has_work: bool) -> None:
         """Call once a heartbeat interval. It asks the kernel, because an answer may queue behind tiles."""
         if not (has_work or self.stalled_keys):
+            self.lossy_keys, self._segment_counts, self._retransmitting = set(), {}, set()
             return
+        self._update_lossy_keys()
         since, idle_sessions, suspected_count = time.monotonic() - HEARTBEAT_INTERVAL_S, [], 0
         for session in self.active.values():
             is_quiet = session.received_at < since
@@ -112,18 +120,31 @@ class SessionTable:
             suspected_count += is_suspected
             if is_quiet and not is_suspected and session.is_writable:
                 idle_sessions.append(session)
-        min_count = STALLED_INTERVAL_COUNT + (self._count_queueing_intervals() if suspected_count else 0)
+        min_count = STALLED_INTERVAL_COUNT + (self.count_queueing_intervals() if suspected_count else 0)
         self.stalled_keys = {key for key, item in self.active.items() if item.stalled_count >= min_count}
         # A connection without data shows nothing, and a fault seldom has one victim.
         count = min(len(idle_sessions), _PROBED_WORKER_COUNT * (1 + suspected_count))
         for session in random.sample(idle_sessions, count):
             session.send_message(messages.Probe())
 
-    def _count_queueing_intervals(self) -> int:
+    def _update_lossy_keys(self) -> None:
+        """A cut link causes retransmissions too, but no acknowledgement follows them."""
+        previous_counts = self._segment_counts
+        self._segment_counts = {session: session.get_segment_counts() for session in self.active.values()}
+        self._retransmitting.intersection_update(self._segment_counts)
+        recovered = {s for s in self._retransmitting if s.get_unacknowledged_s() < HEARTBEAT_INTERVAL_S / 2}
+        self.lossy_keys = {session.key for session in recovered}
+        self._retransmitting -= recovered
+        for session, counts in self._segment_counts.items():
+            previous = previous_counts.get(session, counts)
+            if counts[0] - previous[0] > _MIN_LOSS_FRACTION * abs(counts[1] - previous[1]):
+                self._retransmitting.add(session)
+
+    def count_queueing_intervals(self) -> int:
         """Return the delay of a retransmission on a congested link. No tenth of the workers can set it."""
         durations_s = sorted((item.get_max_round_trip_s() for item in self.active.values()), reverse=True)
         index = min(math.ceil(MALICIOUS_FRACTION * len(durations_s)), len(durations_s) - 1)
-        return int(2 * durations_s[index] / HEARTBEAT_INTERVAL_S)
+        return int(2 * durations_s[index] / HEARTBEAT_INTERVAL_S) if durations_s else 0
 
     def exclude_worker(self, name: str) -> None:
         self._unconfirmed_names.add(name)

@@ -24,6 +24,7 @@ _SIOCOUTQNSD = 0x894B
 _TCP_INFO_MIN_RTT = struct.Struct("=148xI")  # tcpi_min_rtt of `struct tcp_info`, in microseconds.
 _TCP_INFO_PROGRESS = struct.Struct("=3xB20xI28xI")  # tcpi_probes, tcpi_unacked and tcpi_last_ack_recv (ms).
 _TCP_INFO_RTT = struct.Struct("=68xII")  # tcpi_rtt and tcpi_rttvar, in microseconds.
+_TCP_INFO_SEGMENTS = struct.Struct("=100xI52xI")  # tcpi_total_retrans and tcpi_data_segs_out.
 _TLS_RECORD_BYTES = 1 << 14
 _MAX_WAKEUP_BYTES = 1 << 19
 _DEFERRED_FLUSH_S = 0.1
@@ -114,6 +115,11 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
         """Return the age of the peer's last acknowledgement, or 0 if no packet awaits one."""
         probe_count, packet_count, age_ms = self._read_tcp_info(_TCP_INFO_PROGRESS)
         return age_ms / 1e3 if probe_count or packet_count else 0.0
+
+    def get_segment_counts(self) -> tuple[int, int]:
+        """Return how many data segments the kernel has retransmitted, and how many it has sent in all."""
+        retransmitted_count, sent_count = self._read_tcp_info(_TCP_INFO_SEGMENTS)
+        return retransmitted_count, sent_count
 
     def _read_tcp_info(self, fields: struct.Struct) -> tuple[int, ...]:
         """Every field of a closed connection is 0."""

@@ -2,6 +2,7 @@
 
 A worker counts against one process only while it answers another, so a dead or frozen worker counts against
 none. The workers that may be malicious cannot cause a verdict, unless no job can run without them.
+A connection that congestion may have stalled counts against none either.
 """
 
 import math
@@ -18,6 +19,9 @@ from privmm.scheduling.worker_set import NO_WORKERS, WorkerSet
 
 CONNECTION_INTERVAL_COUNT = 12
 """The heartbeat intervals that a worker gets to connect to a new process, or a new worker to all."""
+LOSS_INTERVAL_COUNT = 10
+"""A link counts as congested for this many heartbeat intervals after its last reported loss."""
+_SCHEDULER_NAME = "scheduler"
 _MAX_LOST_FRACTION = 0.25
 _MAX_LOST_FRACTION_AT_RECOVERY = 0.2
 
@@ -32,6 +36,36 @@ def _increment_counts(counts: Counter[str], keys: Iterable[str]) -> Counter[str]
     return Counter({key: counts[key] + 1 for key in keys})
 
 
+class _CongestionFilter:
+    """Ignores the stalls that packet loss explains. TCP's own timeout of 60 s limits the delay."""
+
+    def __init__(self) -> None:
+        self._loss_ages: dict[str, int] = {}
+        self._is_fleet_congested = False
+        self._stall_counts: dict[str, Counter[str]] = {}
+
+    def record_losses(self, lossy_keys: Iterable[str], worker_count: int) -> None:
+        """Call once an interval. Losses of over a tenth of the workers show a congested shared link."""
+        self._loss_ages = {key: age + 1 for key, age in self._loss_ages.items() if age < LOSS_INTERVAL_COUNT}
+        self._loss_ages.update(dict.fromkeys(lossy_keys, 1))
+        max_malicious_count = math.ceil(tuning.MALICIOUS_FRACTION * worker_count)
+        self._is_fleet_congested = _count_names(self._loss_ages) > max_malicious_count
+
+    def filter_stalled_keys(self, process: str, keys: Iterable[str]) -> set[str]:
+        """Return those of `keys` that have been stalled for longer without congestion than with it.
+
+        TCP doubles its retransmission timeout, so only those have retransmitted on an uncongested link.
+        """
+        previous, counts, stalled_keys = self._stall_counts.get(process, Counter()), Counter[str](), set()
+        for key in keys:
+            is_congested = self._is_fleet_congested or key in self._loss_ages
+            counts[key] = previous[key] + (-1 if is_congested else 1)
+            if counts[key] > 0 and not is_congested:
+                stalled_keys.add(key)
+        self._stall_counts[process] = counts
+        return stalled_keys
+
+
 class ReachabilityMonitor:
     """Call each public method once a heartbeat interval, with the last heartbeats of the working shards."""
 
@@ -44,14 +78,19 @@ class ReachabilityMonitor:
         self._partial_counts, self._unregistered_counts = Counter[str](), Counter[str]()
         self._partial_names: set[str] = set()
         self._isolated_count = 0
+        self._congestion = _CongestionFilter()
 
     def find_partial_shards(self, heartbeats: Mapping[str, ShardHeartbeat]) -> dict[str, str]:
         """Return the cause for each shard whose use would make too many workers unusable."""
         fleet = self._fleet
         workers = WorkerSet.from_workers(w for w in fleet.workers.values() if not w.status.is_draining)
         reached, stalled, unlinked = dict[str, WorkerSet](), NO_WORKERS, NO_WORKERS
+        lossy_keys = self._table.lossy_keys.union(*(item.lossy_keys for item in heartbeats.values()))
+        self._congestion.record_losses(lossy_keys, len(fleet.workers))
         for name, heartbeat in heartbeats.items():
-            stalled_here = fleet.find_workers(heartbeat.stalled_keys)
+            keys = self._congestion.filter_stalled_keys(name, heartbeat.stalled_keys)
+            # Congestion that begins after a shard's removal does not readmit it.
+            stalled_here = fleet.find_workers(heartbeat.stalled_keys if name in self._partial_names else keys)
             reached[name] = (workers & fleet.shards[name].workers) - stalled_here
             stalled |= stalled_here
             unlinked |= workers - fleet.shards[name].workers
@@ -76,7 +115,8 @@ class ReachabilityMonitor:
 
     def find_isolation(self, heartbeats: Mapping[str, ShardHeartbeat]) -> int | None:
         """Return how many workers reach the scheduler, if far more have long reached one of these shards."""
-        fleet, stalled_keys = self._fleet, self._table.stalled_keys
+        fleet = self._fleet
+        stalled_keys = self._congestion.filter_stalled_keys(_SCHEDULER_NAME, self._table.stalled_keys)
         shards = [fleet.shards[name] for name in heartbeats]
         unregistered_keys = {
             key
@@ -101,8 +141,22 @@ class ReachabilityMonitor:
             default=0,
         )
         is_isolated = reached_count < self._get_required_count(best_count, _MAX_LOST_FRACTION)
+        if best_count > reached_count:
+            responsive_count = self._count_responsive_points(fleet.find_workers(reached_keys))
+            if responsive_count < self.min_worker_count <= responsive_count + best_count - reached_count:
+                is_isolated, reached_count = True, responsive_count
         self._isolated_count = self._isolated_count + 1 if is_isolated else 0
         return reached_count if self._has_lasted(self._isolated_count) else None
+
+    def _count_responsive_points(self, workers: WorkerSet) -> int:
+        """Return how many pieces a new plan can expect from `workers`."""
+        return self._fleet.count_points(workers - self._fleet.unresponsive)
+
+    def _is_blocking_jobs(self, workers: WorkerSet, reached: WorkerSet) -> bool:
+        """Return whether jobs need `workers` outside `reached`, whose stalls their cut links explain."""
+        candidates = workers - (self._fleet.unresponsive & reached)
+        responsive_count = self._count_responsive_points(workers & reached)
+        return responsive_count < self.min_worker_count <= self._fleet.count_points(candidates)
 
     def _has_lasted(self, interval_count: int) -> bool:
         return interval_count + STALLED_INTERVAL_COUNT >= self._silence.interval_count
@@ -118,10 +172,11 @@ class ReachabilityMonitor:
         """Keep the shards that reach the most of `workers`, while enough workers reach all that are kept."""
         counts = {name: len(reached[name] & workers) for name in reached}
         required_count = self._get_required_count(max(counts.values(), default=0), max_lost_fraction)
-        partial_names = set()
+        partial_names, has_kept_shard = set(), False
         for name in sorted(counts, key=lambda name: (-counts[name], name in self._partial_names, name)):
-            if len(workers & reached[name]) < required_count:
+            is_blocking = has_kept_shard and self._is_blocking_jobs(workers, reached[name])
+            if is_blocking or len(workers & reached[name]) < required_count:
                 partial_names.add(name)
             else:
-                workers &= reached[name]
+                workers, has_kept_shard = workers & reached[name], True
         return partial_names

@@ -146,7 +146,10 @@ class ShardLinks:
             if connection.missed_heartbeat_count > max_count:
                 causes[name] = "it does not answer the leader's scheduler"
             elif connection.failed_probe_count >= max_count:
-                causes[name] = "no worker reaches it"
+                # The answers to a shard queue on the same links as those to the scheduler.
+                queueing_count = self._workers.table.count_queueing_intervals() if shard.is_responsive else 0
+                if connection.failed_probe_count >= max_count + queueing_count:
+                    causes[name] = "no worker reaches it"
         return causes
 
     def _find_disconnected_shards(self) -> dict[str, str]:

@@ -254,6 +254,7 @@ class Shard:
             self._sessions.probe_keys(scheduler.missing_keys, now - SUSPICION_S),
             self._peer_monitor.check_peers(),
             self._view_expires_at - now,
+            list(self._sessions.lossy_keys),
         )
 
     async def _send_heartbeats(self) -> None:
