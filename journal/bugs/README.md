@@ -36,7 +36,6 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 | [lead_sqlite_full_disk](lead_sqlite_full_disk.md) | No loss found. |
 | [lead_unsynced_writes](lead_unsynced_writes.md) | No loss found, with the lost writes simulated. |
 | [loaded_leader_without_etcd](loaded_leader_without_etcd.md) | Open. The fix of the lost leases caused it. |
-| [revocation_strands_last_copies](revocation_strands_last_copies.md) | Open in part: revocations by serial alone. A fix caused this. |
 
 ## Loss of confirmed data
 
@@ -241,7 +240,7 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 - [retire_failed_disk_claims_erasure](retire_failed_disk_claims_erasure.md)
 - [retired_host_seeds_restore](retired_host_seeds_restore.md)
 - [retirement_erases_upload](retirement_erases_upload.md)
-- [revocation_strands_last_copies](revocation_strands_last_copies.md) (see above)
+- [revocation_strands_last_copies](revocation_strands_last_copies.md)
 - [s3_zarr_cached_listing_reads_zeros](s3_zarr_cached_listing_reads_zeros.md)
 - [shared_points_delay_new_plan](shared_points_delay_new_plan.md)
 - [sharing_limit_blames_entropy_device](sharing_limit_blames_entropy_device.md)

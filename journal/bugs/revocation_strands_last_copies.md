@@ -9,9 +9,10 @@
 **Fix.** `credential revoke coordinator` first reads the status, under a lock on the authority. It refuses while chunks lack a copy or an earlier revoked
 coordinator still runs or holds chunks, if fewer than two others would remain, or if etcd would lose its quorum. `--force` skips that.
 
-**Open.** `POST /v1/revocations` takes serials, which the metadata store cannot map to coordinators, so it has no such check.
+The API had no such check, because the store cannot map a serial to a coordinator. Each coordinator now reports its serial, so a bare serial gets
+the same check, and is stored with its name. A revocation that names its role is taken as checked, since the registry sends those. Two requests at the same instant are not serialized.
 
 **Leads, not reproduced.** Images from before the replacement of two coordinators would get both revocations from the workers or the registry, and lose
 the chunks that only those two hold. A revoked coordinator that is started during a cold start waits instead of exiting.
 
-**Tests.** `tests/deploy/test_coordinator_revocation.py`. `test_api_refuses_to_revoke_every_holder_of_a_chunk` is an expected failure.
+**Tests.** `tests/deploy/test_coordinator_revocation.py`.

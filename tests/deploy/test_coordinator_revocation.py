@@ -5,11 +5,13 @@ from types import SimpleNamespace
 import pytest
 
 import privmm
-from privmm.deploy.fleet import find_revocation_conflict
+from privmm.metadata.records import RevocationRecord
 from privmm.protocol.identity import load_identity
-from privmm.protocol.operations_api import ReplicationInfo
+from privmm.protocol.operations_api import ReplicationInfo, Revocation
+from privmm.protocol.revocation_checks import find_revocation_conflict
 from tests.api.harness import Harness
 from tests.cluster.support import start_cluster
+from tests.waiting import wait_until
 
 
 def create_status(names="abcde", dead_names="", holder_names="abcde", **replication_fields):
@@ -55,13 +57,16 @@ def test_local_cluster_reopens_after_a_revocation_and_a_refused_second_one(run_c
         assert [matrix.name for matrix in cluster.connect().list_matrices()] == ["kept"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the API maps no serial to a coordinator"
-)
 def test_api_refuses_to_revoke_every_holder_of_a_chunk(tmp_path):
-    with Harness(tmp_path / "harness", 2) as harness:
-        client = harness.connect()
+    with Harness(tmp_path / "harness", 4) as harness:
+        client = harness.connect(harness.nodes[:1])
         client.upload([[1]])
-        with pytest.raises(privmm.InvalidInputError):
-            for node in harness.nodes:
-                client.revoke_certificate(load_identity(node.config.credential_directory).serial)
+        serials = [load_identity(node.config.credential_directory).serial for node in harness.nodes[2:]]
+        wait_until(lambda: client.get_cluster_status().replication.is_healthy)
+        with pytest.raises(privmm.InvalidInputError, match="last copy"):
+            client.revoke_certificates(list(map(Revocation, serials)))
+        assert not harness.get_records(RevocationRecord)
+        client.revoke_certificate(serials[0])
+        with pytest.raises(privmm.InvalidInputError, match="last copy"):
+            client.revoke_certificate(serials[1])
+        assert list(harness.get_records(RevocationRecord)) == serials[:1]

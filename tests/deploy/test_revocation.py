@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 import privmm
-from privmm.coordinator.api.credentials import delete_lapsed_records
+from privmm.coordinator.api.housekeeping import delete_lapsed_records
 from privmm.coordinator.control.revocations import list_revocations, store_revocations
 from privmm.deploy.deployment import Deployment
 from privmm.protocol.identity import load_identity

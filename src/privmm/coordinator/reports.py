@@ -16,12 +16,13 @@ from yarl import URL
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.membership import find_leader
 from privmm.coordinator.telemetry import Telemetry
-from privmm.errors import ClusterUnavailableError
+from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.machine import count_cores
 from privmm.metadata.access_records import AdmissionRecord
 from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 from privmm.protocol.api import Reply
+from privmm.protocol.identity import load_identity
 from privmm.protocol.operations_api import CoordinatorInfo
 from privmm.protocol.status_api import Workload
 
@@ -44,6 +45,8 @@ class NodeReport(Reply, frozen=True):
     """Coordinators on one host may share a disk."""
     chunk_free_bytes: int = 0
     """What chunks may still use of it."""
+    serial: str = ""
+    """Of the coordinator's certificate."""
 
 
 def _list_child_ids() -> list[int]:
@@ -60,6 +63,13 @@ def _measure_cpu_time() -> float:
             times = psutil.Process(process_id).cpu_times()
             total_s += times.user + times.system + times.children_user + times.children_system
     return total_s
+
+
+def _load_serial(credential_directory: Path) -> str:
+    """The status must also work while the credential is being replaced."""
+    with contextlib.suppress(InvalidInputError):
+        return load_identity(credential_directory).serial
+    return ""
 
 
 def create_local_report(context: Context) -> NodeReport:
@@ -89,7 +99,13 @@ def create_local_report(context: Context) -> NodeReport:
         received_bytes=telemetry.totals.received_bytes,
         open_stripe_count=telemetry.open_stripe_count,
     )
-    return NodeReport(coordinator, telemetry, store.device_id, store.measure_writable_bytes())
+    return NodeReport(
+        coordinator,
+        telemetry,
+        store.device_id,
+        store.measure_writable_bytes(),
+        _load_serial(config.credential_directory),
+    )
 
 
 async def gather_reports(context: Context) -> list[NodeReport]:

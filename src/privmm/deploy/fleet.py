@@ -15,7 +15,8 @@ from privmm.deploy.deployment import Deployment
 from privmm.errors import InvalidInputError
 from privmm.private_files import lock_file
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
-from privmm.protocol.operations_api import ClusterStatus, WorkerInfo
+from privmm.protocol.operations_api import WorkerInfo
+from privmm.protocol.revocation_checks import find_revocation_conflict
 
 _MAX_UNLISTED_FRACTION = 0.1
 """Of the connected workers. A few may be unlisted because they are shutting down, or were stolen."""
@@ -57,29 +58,6 @@ def revoke_coordinator(deployment: Deployment, client: Client, name: str, *, is_
         return revoke_identities(deployment, client, "coordinator", [name])
     finally:
         os.close(descriptor)
-
-
-def find_revocation_conflict(
-    status: ClusterStatus, name: str, revoked_names: Collection[str], etcd_host_names: Collection[str]
-) -> str | None:
-    """Return why the cluster cannot lose coordinator `name` for good, beside those of `revoked_names`."""
-    replication, coordinators = status.replication, {info.name: info for info in status.coordinators}
-    holder_names = {holder for holder, count in replication.chunks_by_holder.items() if count}
-    if name not in coordinators and name not in holder_names:
-        return None
-    live_names = {other for other, info in coordinators.items() if info.is_reachable}
-    remaining_names = live_names - {name, *revoked_names}
-    if sum(not coordinators[other].is_retiring for other in remaining_names) < 2:
-        return "two other coordinators must remain, so add or start one first"
-    host_names = coordinators.keys() & etcd_host_names
-    voter_names = (host_names & remaining_names) - set(replication.unavailable_etcd_members)
-    if name in host_names and 2 * len(voter_names) <= len(host_names):
-        return "etcd would lose its quorum, so first replace or start the other hosts of etcd"
-    is_repairing = replication.under_replicated_count or replication.pending_inventories
-    # A coordinator that was just revoked still counts as a holder, and may still take new chunks.
-    if (is_repairing and name in holder_names) or not (live_names | holder_names).isdisjoint(revoked_names):
-        return "it may hold the last copy of a chunk, so repeat this once replication is healthy"
-    return None
 
 
 def renew_workers(deployment: Deployment, client: Client, names: Collection[str], lifetime_s: float) -> None:

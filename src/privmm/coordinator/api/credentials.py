@@ -1,34 +1,56 @@
 """Revocation and renewal of certificates."""
 
 import time
-from collections.abc import Iterator
 from functools import partial
 
 import msgspec
 
+from privmm.coordinator.api.monitoring.cluster_status import read_cluster_status
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.exclusions import append_audit_record
 from privmm.coordinator.control.revocations import store_revocations
+from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
-from privmm.metadata.access_records import JoinRecord, RenewalRecord, RevokedIdentityRecord
-from privmm.metadata.backup_records import HoldRecord
-from privmm.metadata.catalog import Catalog, RecordKey
-from privmm.metadata.records import RevocationRecord
+from privmm.metadata.access_records import RenewalRecord, RevokedIdentityRecord
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
-from privmm.metadata.transactions import Transaction, delete_records
-from privmm.protocol.certificates import DAY_S
+from privmm.metadata.transactions import ConflictError, Transaction
 from privmm.protocol.operations_api import RenewalRequest, Revocation, RevocationRequest
+from privmm.protocol.revocation_checks import find_revocation_conflict
 
 _RENEWAL_BATCH_SIZE = MAX_TRANSACTION_OPERATIONS - 2
 
 routes = RouteTable()
 
 
+async def _name_coordinators(call: Call, revocations: list[Revocation]) -> list[Revocation]:
+    """Identify the running coordinators among bare serials, and refuse one that the cluster cannot lose.
+
+    A revocation with a role comes from the registry, whose command has made this check.
+    """
+    if all(item.role for item in revocations):
+        return revocations
+    reports, etcd = await gather_reports(call.api.context), call.api.context.config.etcd
+    names_by_serial = {report.serial: report.coordinator.name for report in reports}
+    stored = (record.revocation for record in call.api.catalog.get_all(RevokedIdentityRecord).values())
+    revoked_names, named = {item.name for item in stored if item.role == "coordinator"}, []
+    for item in revocations:
+        if not item.role and (name := names_by_serial.get(item.serial)) and name not in revoked_names:
+            status, _ = await read_cluster_status(call.api)
+            if cause := find_revocation_conflict(status, name, revoked_names, etcd.members if etcd else ()):
+                raise ConflictError(
+                    f"serial {item.serial} is coordinator {name}'s, and was not revoked: {cause}"
+                )
+            item = msgspec.structs.replace(item, role="coordinator", name=name)
+            revoked_names.add(name)
+        named.append(item)
+    return named
+
+
 @routes.add("POST", "/v1/revocations")
 async def revoke_certificates(call: Call, body: RevocationRequest) -> None:
     """Revoke certificates permanently, and record whose they are."""
     await call.api.catalog.synchronize()
-    await store_revocations(call.api.catalog, body.revocations, call.actor)
+    await store_revocations(call.api.catalog, await _name_coordinators(call, body.revocations), call.actor)
     await call.api.access_state.save_state()
 
 
@@ -62,23 +84,3 @@ async def renew_workers(call: Call, body: RenewalRequest) -> None:
 
     starts = range(0, len(names), _RENEWAL_BATCH_SIZE)
     await call.commit_in_steps(partial(build, names[start : start + _RENEWAL_BATCH_SIZE]) for start in starts)
-
-
-async def delete_lapsed_records(catalog: Catalog, now: float) -> None:
-    """Delete the records of certificates and holds that expired over a day ago, as clocks may differ."""
-    await delete_records(catalog, _find_lapsed_records(catalog, now - DAY_S))
-
-
-def _find_lapsed_records(catalog: Catalog, cutoff: float) -> Iterator[RecordKey]:
-    for serial, record in catalog.get_all(RevokedIdentityRecord).items():
-        if record.revocation.has_lapsed(cutoff):
-            yield from ((RevocationRecord, serial), (RevokedIdentityRecord, serial))
-    for name, join in catalog.get_all(JoinRecord).items():
-        if join.expires_at < cutoff:
-            yield JoinRecord, name
-    for name, hold in catalog.get_all(HoldRecord).items():
-        if hold.expires_at < cutoff:
-            yield HoldRecord, name
-    for name, renewal in catalog.get_all(RenewalRecord).items():
-        if renewal.expires_at < cutoff:
-            yield RenewalRecord, name

@@ -9,13 +9,14 @@ from collections.abc import Iterator
 
 import msgspec
 
-from privmm.coordinator.api.credentials import delete_lapsed_records
 from privmm.coordinator.api.matrices import mark_deleted
 from privmm.coordinator.api.routing import ApiState
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError
+from privmm.metadata.access_records import JoinRecord, RenewalRecord, RevokedIdentityRecord
 from privmm.metadata.attempts import HORIZON_NAME, HorizonRecord, parse_deadline
 from privmm.metadata.audit_records import DataAuditRecord
+from privmm.metadata.backup_records import HoldRecord
 from privmm.metadata.batch_records import BatchPartRecord
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.records import (
@@ -26,11 +27,13 @@ from privmm.metadata.records import (
     MatrixRecord,
     Record,
     RequestRecord,
+    RevocationRecord,
     SeenCoordinatorRecord,
     WorkerRecord,
 )
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import Transaction, delete_records
+from privmm.protocol.certificates import DAY_S
 from privmm.runtime import wait_for_event
 
 MIN_INTERVAL_S = 0.5
@@ -169,3 +172,23 @@ def _find_expired_records(api: ApiState, now: float) -> Iterator[RecordKey]:
             (record_type, name)
             for name in itertools.islice(names, max(0, len(names) - MAX_AUDIT_RECORD_COUNT))
         )
+
+
+async def delete_lapsed_records(catalog: Catalog, now: float) -> None:
+    """Delete the records of certificates and holds that expired over a day ago, as clocks may differ."""
+    await delete_records(catalog, _find_lapsed_records(catalog, now - DAY_S))
+
+
+def _find_lapsed_records(catalog: Catalog, cutoff: float) -> Iterator[RecordKey]:
+    for serial, record in catalog.get_all(RevokedIdentityRecord).items():
+        if record.revocation.has_lapsed(cutoff):
+            yield from ((RevocationRecord, serial), (RevokedIdentityRecord, serial))
+    for name, join in catalog.get_all(JoinRecord).items():
+        if join.expires_at < cutoff:
+            yield JoinRecord, name
+    for name, hold in catalog.get_all(HoldRecord).items():
+        if hold.expires_at < cutoff:
+            yield HoldRecord, name
+    for name, renewal in catalog.get_all(RenewalRecord).items():
+        if renewal.expires_at < cutoff:
+            yield RenewalRecord, name
