@@ -12,6 +12,7 @@ under 2T + 1, and the cut-off workers would make up the difference, the shard is
 the cut-off workers themselves are excused, since their link explains them. The job takes 4 s, or 7 s if the leader is cut off.
 
 **Same mistake.** Workers that share a point are fixed with it. Workers too small for every plan of a job still count, because
-the scheduler does not know of a job that has no plan. That case is from reading, and was not reproduced.
+the scheduler does not know of a job that has no plan. That case is open: an expected failure shows it on the scheduler alone, and it was
+not tried on a cluster. Comparing the workers' memory sizes instead would let one false report depose leader after leader.
 
 **Tests.** `tests/coordinator/test_partial_partitions.py`.

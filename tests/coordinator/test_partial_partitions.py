@@ -239,6 +239,14 @@ def test_unresponsive_workers_cause_no_verdict_that_would_enable_no_job(clock, p
     assert cluster.collect_verdicts(20) == {("abc", None)}
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/partial_link_with_silent_worker.md, Same mistake")
+def test_worker_that_fits_no_share_does_not_count_toward_the_minimum(clock):
+    cluster = Cluster(clock, 12, 9)
+    cluster.scheduler.update_worker(cluster.keys[0], WorkerStatus(1 << 10, 0), clock.now)
+    cluster.cut_links("b", cluster.keys[9:])
+    assert cluster.run_intervals(2 * DETECTION_INTERVAL_COUNT) == "ac"
+
+
 def test_workers_that_vanish_cause_no_verdict(clock):
     cluster = Cluster(clock, 300, 61)
     for process in cluster.tables:
