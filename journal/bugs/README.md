@@ -36,6 +36,7 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 | [lead_sqlite_full_disk](lead_sqlite_full_disk.md) | No loss found. |
 | [lead_unsynced_writes](lead_unsynced_writes.md) | No loss found, with the lost writes simulated. |
 | [loaded_leader_without_etcd](loaded_leader_without_etcd.md) | Open. The fix of the lost leases caused it. |
+| [partial_link_with_silent_worker](partial_link_with_silent_worker.md) | Open in part: a worker that is too small for any share. |
 
 ## Loss of confirmed data
 
@@ -194,6 +195,7 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 
 - [absent_part_with_same_inputs](absent_part_with_same_inputs.md)
 - [chain_outputs_share_one_name](chain_outputs_share_one_name.md)
+- [congested_link_drops_healthy_shards](congested_link_drops_healthy_shards.md)
 - [consumer_batch_resolves_other_cohort](consumer_batch_resolves_other_cohort.md)
 - [consumer_invalid_input_continues](consumer_invalid_input_continues.md)
 - [csv_zero_scores_refused](csv_zero_scores_refused.md)
@@ -228,6 +230,7 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 - [one_column_tsv_split_at_decimal_comma](one_column_tsv_split_at_decimal_comma.md)
 - [open_dataset_scans_whole_file](open_dataset_scans_whole_file.md)
 - [ordinary_text_now_refused](ordinary_text_now_refused.md)
+- [partial_link_with_silent_worker](partial_link_with_silent_worker.md) (see above)
 - [patient_column_dropped_for_site_id](patient_column_dropped_for_site_id.md)
 - [quoted_final_delimiter_shifts](quoted_final_delimiter_shifts.md)
 - [r_spaces_empty_column_shifts](r_spaces_empty_column_shifts.md) (see above)
@@ -320,7 +323,8 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 ## Leads that nobody has tried
 
 - **Wrong answers.** A lazily opened `DataArray` may bypass the check for unwritten HDF5 chunks. Remote HDF5 with external storage. Zarr URLs lose their query.
-- **Loss and security.** A worker overwrites its copy of the access state before the merge is durable. Exclusions that workers return have no audit event.
+- **Loss and security.** Restored images that predate the replacement of two coordinators may get both revocations, and strand their chunks.
+  A worker overwrites its copy of the access state before the merge is durable. Exclusions that workers return have no audit event.
   A forger that passes the piece check under `result_bits`. An external etcd of several members.
 - **Hangs.** Two long scans of rare codes may hold both check slots. A job with public weights may wait behind one that lacks workers. A mask write that outlasts
   `sharing_lifetime_s`. `TMPDIR` fills while a consumer's call is detached. A replanned job may lose its disk reservation. An upload takes a started job's disk space.

@@ -1,0 +1,35 @@
+# What the fixes cost
+
+## Measured
+
+6515fbe against 993d7c4, alternated three times on an otherwise idle machine of 32 AMD EPYC cores. Each cell is the median, with the range. The host took much CPU time from the
+first run of 6515fbe, which is in its ranges.
+
+| | 6515fbe | with the fixes |
+|---|---|---|
+| `benchmarks.scoring --workers 12 --collusion-threshold 1 --liars 1`: the batch, s | 3.58 (3.54 to 4.68) | 4.48 (4.32 to 4.65) |
+| The same: the client's CPU, s | 5.17 (5.02 to 6.25) | **6.86** (6.56 to 7.08) |
+| `benchmarks.night --scale 0.1 --cohorts 3 --models 10 --workers 30 --collusion-threshold 3 --liars 3`: the whole command, s | 12.4 (12.1 to 24.4) | 13.1 (11.7 to 15.0) |
+| `benchmarks.latency --cases idle --calls 100`: p50, ms | 85 (82 to 93) | 91 (81 to 91) |
+| `privmm batch` of two int16 cohorts of 100,000 x 1,000 by three models of 500 columns, s | 15.3 (14.2 to 15.7) | 14.6 (13.8 to 17.0) |
+| Its rerun, with nothing to compute, s | 0.72 (0.70 to 0.74) | **1.02** (0.94 to 1.72) |
+| `benchmarks.formats --size-gb 0.1`: decimal CSV, s | 0.57 (0.53 to 0.63) | 0.61 (0.57 to 0.64) |
+| The same: integer CSV, s | 0.48 (0.45 to 0.50) | 0.53 (0.50 to 0.55) |
+
+Decimal batches cost the client about a third more CPU, for the proof of each score. The rerun's files were in the page cache. **From disk, a rerun reads every input and every finished
+output whole:** up to 2.5 TB for the main job. Nothing was measured at that size, or on separate machines.
+
+## Not timed against the release
+
+Each bug's file has the details.
+
+- The first batch after the upgrade computes all its outputs again. The first start writes every record again, with a checksum.
+- The worker protocol is version 4. Records, SQLite, etcd and the chunk directory gain fields, a table, keys and `chunks/state/`.
+- Under a large load, a silent coordinator stays registered for 16 s, not 4.
+- An outage of an external etcd of over 10 s deletes the sharings, so all shares are sent again.
+- A cold start waits for an operator if the logs are damaged or foreign, and no majority settles it.
+- On slow worker links, simulated, 60 healthy workers are 8% slower, and 120 degraded ones 16% slower. That keeps both within 2x.
+- On a saturated link with a short queue, a job took 44 to 49 s against 40 to 41, on a loaded machine.
+- A partial partition that begins on lossy links is found later, at worst after 60 s.
+- A fixed-point submission of models on rare codes checks every row: 7 to 95 s for 200,000 x 300 by 4,000, against 1.3.
+- `worker reconcile` and `worker forget` wait up to 10 s after a failover.
