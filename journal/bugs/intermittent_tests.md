@@ -1,6 +1,6 @@
 # intermittent_tests
 
-**Found by** a tester, a model, who read the suite and injected delays. None had failed by itself, except the two that have their own files.
+**Found by** a tester, a model, who read the suite and injected delays. None had failed by itself, except the two that have their own files. The idle store's failed later, with two suites on one machine.
 
 **Cause.** Each test asserted something that a slow machine can change in a correct system. The replacements are as strict:
 
@@ -12,10 +12,11 @@
 | `has_voters`, `sort_by_leadership` | One timeout of 2 s counted as an answer. | They ask again. The first answer still decides. |
 | The cold start after a retirement | It slept 1 s for `members.json`. | It waits for the files. |
 | Two tests of collection | One slow listing delayed the next sweep by 50 times as long. | That backoff is off in them. |
+| The probes of an idle store | It allowed two reads in the first 3 s, which the start of the watch uses up. One slow reply added a probe. | It waits for 3 s with no read at all. |
 | Cancellation after a forgery | The count of rejected pieces could arrive after the cancellation. | It waits for the count, and then checks that the cancellation keeps it. |
 
-A tester who wrote none of this read each change. It found the held requests' count slightly looser, and accepted that. It asked for the test of the timer.
+A tester who wrote none of this read each change but that of the idle store, which another model checked. It found the held requests' count slightly looser, and accepted that. It asked for the test of the timer.
 
-**Left.** These were read as possible, and have not failed: the third write in `test_slow_disk_is_hedged_only_after_the_busy_delay`, the probes of an idle store,
+**Left.** These were read as possible, and have not failed: the third write in `test_slow_disk_is_hedged_only_after_the_busy_delay`,
 a lease of 2 s before its write, certificate lifetimes of 6 to 20 s, jobs of 3 s that must still run, eight exclusions within a deadline of 4 s, and single
 status reads while a peer takes over 0.75 s.

@@ -215,9 +215,14 @@ async def test_idle_store_sends_no_probes(cluster, monkeypatch):
         paths.append(path)
         return post(gateway, url, path, *arguments)
 
+    async def is_quiet_for_3_s():
+        paths.clear()
+        await catalog.wait_until(lambda: False, 3)
+        return "kv/range" not in paths
+
+    # The watch reads twice as it starts, and a slow reply to either is rightly probed. That is not idle time.
     monkeypatch.setattr(EtcdGateway, "post", record_request)
-    await catalog.wait_until(lambda: False, 3)
-    assert paths.count("kv/range") <= 2
+    await wait_until_async(is_quiet_for_3_s, 30)
 
 
 async def test_retired_member_is_removed_once_its_replacement_votes(cluster):
