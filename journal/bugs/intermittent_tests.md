@@ -15,7 +15,7 @@
 | The probes of an idle store | It allowed two reads in the first 3 s, which the start of the watch uses up. One slow reply added a probe. | It waits for 3 s with no read at all. |
 | Cancellation after a forgery | The count of rejected pieces could arrive after the cancellation. | It waits for the count, and then checks that the cancellation keeps it. |
 
-A tester who wrote none of this read each change but that of the idle store, which another model checked. It found the held requests' count slightly looser, and accepted that. It asked for the test of the timer.
+A tester who wrote none of this read each change but that of the idle store, which another model checked: sound, although a longer burst at the start now passes. It found the held requests' count slightly looser, and accepted that. It asked for the test of the timer.
 
 **Left.** These were read as possible, and have not failed: the third write in `test_slow_disk_is_hedged_only_after_the_busy_delay`,
 a lease of 2 s before its write, certificate lifetimes of 6 to 20 s, jobs of 3 s that must still run, eight exclusions within a deadline of 4 s, and single

@@ -114,7 +114,7 @@ def test_exclusions_and_audit_trail_remain(snapshot, client):
         1: ["revoke", "exclude", "exclude"],
         2: ["set_policy", "exclude", "backup", "revoke", "exclude", "join", "renew"],
     }[min(snapshot.version, 2)]
-    changes = [action for action, _ in events if action not in ("read", "delete")]
+    changes = [action for action, _ in events if snapshot.version < 3 or action not in ("read", "delete")]
     assert changes[: len(expected_actions)] == expected_actions
     assert snapshot.version < 3 or [action for action, _ in events[:2]] == ["read", "delete"]
     status = client.get_cluster_status()
