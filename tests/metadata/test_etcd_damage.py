@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import re
+import time
 
 import msgspec
 import pytest
@@ -34,7 +35,13 @@ def list_directories(node, pattern="data-*"):
 
 
 async def join_quorum(cluster, node, peer):
-    """Run one join of the stopped `node` in this process."""
+    """Run one join of the stopped `node` in this process.
+
+    etcd derives a member's ID from its peer URL and the present second, and refuses the ID of a removed one.
+    A coordinator repeats such a join. This single attempt must start in a later second than the last.
+    """
+    last_second = int(time.time())
+    await wait_until_async(lambda: int(time.time()) > last_second)
     member = HostedMember(node.config, node.config.etcd, cluster.gateway, asyncio.Event())
     return await member._join_quorum(cluster.stack, Quorum(peer.client_url, RangeReply()))
 
