@@ -2,10 +2,23 @@
 
 **Found by** an earlier review, as K30.
 
-**How it showed.** A second run of one part with an output URL is not refused. The two can fail each other's products.
+**How it showed.** A second run of one part with an output URL was not refused. The two could fail each other's products.
 
 **Cause.** The ledger uses only whole-file writes, which give no lock.
 
-**Open.** Not attempted. The part's lease on the cluster is not enough: two first runs have different ledger IDs, and a run writes its ledger before its first report. A lock needs conditional writes, with a lease for killed runs.
+**Fix.** The cluster arbitrates. A run writes its ID into the ledger, and then reports. The cluster does not store that report while another run
+of the part has a lease and the same destination, and names that run instead. Each such check writes one record, so two first runs with different
+ledger IDs cannot both pass.
 
-**Test.** `tests/cli/test_batch_identity.py`: `test_second_run_of_a_part_in_an_object_store_is_refused`, an expected failure.
+The URL alone does not decide, because two sites may each have a store with that bucket. The client looks for the other run's ID in its own
+directory. If it is there, the client waits until that run has reported twice more, and is refused, or until its lease has expired. A run that lost
+its lease in a suspension is checked again, and stops if a later one took over. Until that report, at most about 2 s after it resumes, it can still
+act on the jobs. The spool is now cleaned only after the admission.
+
+**Cost.** A rerun within 15 s of a kill waits for the rest of the lease, unless it holds the same host's file lock.
+
+**Open in part.** Two runs on different clusters, as with `--local`, are both admitted. They share no job, but the second can delete the first's text
+spool. That needs a lease inside the store, which means a write every few seconds all night, each kept by a versioned bucket. It was not built.
+
+**Test.** `tests/cli/test_batch_arbitration.py`. For the open part, `test_second_run_of_a_part_in_an_object_store_is_refused` in
+`tests/cli/test_batch_identity.py` is an expected failure.

@@ -177,17 +177,30 @@ def test_directory_at_the_same_path_on_another_host(run_part, monkeypatch, is_co
     assert (run_part("0/1").id != batch_id) == is_copy
 
 
-@pytest.mark.xfail(strict=True, reason="a cloned disk looks like the same disk on another host")
-def test_directory_on_a_cloned_disk_is_a_batch_of_its_own(run_part, monkeypatch):
+@pytest.mark.parametrize(("part", "hostname"), [("0/1", "original"), ("0/1", "clone"), ("0/2", "clone")])
+def test_directory_on_a_cloned_disk_is_a_batch_of_its_own(run_part, monkeypatch, part, hostname):
+    """The two disks have one path and inode. The first to run after the cloning keeps the batch."""
+    monkeypatch.setattr("socket.gethostname", lambda: "original")
     save_cohort(1)
-    batch_id = run_part("0/1").id
-    monkeypatch.setattr("socket.gethostname", lambda: "clone")
+    batch_id = run_part(part).id
+    shutil.copytree("scores", "image")
     save_cohort(2)
-    assert run_part("0/1").id != batch_id
+    original = run_part(part)
+    for path in Path("scores").glob(".privmm-batch-*/*.json"):
+        path.unlink()
+    shutil.copytree("image", "scores", dirs_exist_ok=True)
+    monkeypatch.setattr("socket.gethostname", lambda: hostname)
+    save_cohort(3)
+    clone = run_part(part)
+    assert original.id == batch_id != clone.id
+    assert original.parts[0].progress.ledger_id != clone.parts[0].progress.ledger_id
+    save_cohort(4)
+    assert run_part(part).id == clone.id
 
 
-@pytest.mark.xfail(strict=True, reason="an object store has no lock", raises=pytest.fail.Exception)
+@pytest.mark.xfail(strict=True, reason="only a common cluster arbitrates", raises=pytest.fail.Exception)
 def test_second_run_of_a_part_in_an_object_store_is_refused(client, tmp_path):
+    """The first run does not report to this cluster."""
     arguments = ({"a": [[1, 1]]}, WEIGHTS, f"memory://{tmp_path.name}")
     with open_ledger(create_plan(*arguments, {})), pytest.raises(InvalidInputError, match="another privmm"):
         client.run_batch(*arguments)
@@ -241,6 +254,14 @@ def test_consumer_batch_of_other_products_leaves_a_failure_in_view(client, name,
 
 def test_unnamed_batch_in_memory_leaves_the_failure_of_another_in_view(client, name):
     assert [consume_batch(client, {name: [[value, 1]]}) for value in (np.nan, 1)] == [2, 0]
+
+
+@pytest.mark.parametrize("is_uploaded", [False, True])
+def test_repair_of_the_weights_resolves_an_unnamed_batch_in_memory(client, name, is_uploaded):
+    cohort, other_cohort = (client.upload(item) if is_uploaded else item for item in ([[1, 1]], [[2, 1]]))
+    assert consume_batch(client, {name: cohort}, {"m": np.full((2, 1), np.nan)}) == 1
+    assert consume_batch(client, {name: other_cohort}, {"m": WEIGHTS["m"]}) == 0
+    assert consume_batch(client, {name: cohort}, {"m": WEIGHTS["m"]}) == -1
 
 
 @pytest.mark.xfail(strict=True, reason="nothing tells this repair from a batch of another cohort")

@@ -47,6 +47,13 @@ class BatchPartRecord(Record, frozen=True, kw_only=True):
         return replace(self, progress=replace(self.progress, failures=failures), is_redacted=True)
 
 
+class PartAdmissionRecord(Record, frozen=True, kw_only=True):
+    """Named "last". Each check for conflicting runs writes it, so two checks cannot miss each other."""
+
+    PREFIX = "batch-admissions/"
+    run_id: str
+
+
 class ProductPageRecord(Record, frozen=True, kw_only=True):
     """A ProductPage, named "<batch ID>/<part index>/<page index>", both indexes with leading zeros."""
 

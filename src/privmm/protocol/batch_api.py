@@ -100,6 +100,8 @@ class PartIdentity(msgspec.Struct, frozen=True, kw_only=True):
     """The time from the last change of an input to the start of the run."""
     lost_run_ids: Annotated[list[Key], msgspec.Meta(max_length=MAX_PART_COUNT)] = []
     """The finished runs of other parts whose outputs have since left this run's output directory."""
+    is_run_recorded: bool = False
+    """Whether the output directory holds the run's ID. Only such runs are checked for conflicts."""
 
 
 class PartReport(Request, frozen=True, kw_only=True):
@@ -115,6 +117,8 @@ class PartReport(Request, frozen=True, kw_only=True):
     identity: PartIdentity | None = None
     is_joining: bool = False
     """Lets the cluster choose the batch by `identity`. The reply has the ID for the run's later reports."""
+    ignored_run_ids: Keys = msgspec.field(default_factory=list)
+    """The runs of earlier conflicts that have ended, or that write to another directory."""
 
 
 class PartStatus(Reply, frozen=True, kw_only=True):
@@ -148,6 +152,19 @@ class BatchInfo(Reply, frozen=True, kw_only=True):
 class BatchStatus(BatchInfo, frozen=True, kw_only=True):
     parts: list[PartStatus]
     """Those that have started with the present inputs."""
+
+
+class RunConflict(Reply, frozen=True):
+    """Another run with the `ledger_id` or `destination_key` of a run that starts or has lost its lease."""
+
+    batch_id: str
+    part: PartStatus
+    has_same_destination: bool
+
+
+class PartReply(BatchStatus, frozen=True, kw_only=True):
+    conflict: RunConflict | None = None
+    """If set, the report was not stored, and the other fields describe the other run's batch."""
 
 
 class ProductQuery(Request, frozen=True):

@@ -1,8 +1,11 @@
 """What tells one run of a batch from others whose inputs have the same names."""
 
+import contextlib
 import socket
 import time
 
+from privmm.chunks.manifests import Matrix
+from privmm.client.batch.digests import hash_matrix
 from privmm.client.batch.inputs import FileInput, Input, InputListing, compute_key
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan
@@ -33,6 +36,7 @@ def create_identity(plan: BatchPlan, ledger: Ledger) -> PartIdentity:
         source_key=compute_key(source) if source else None,
         input_age_s=min(max(0.0, age_s), _MAX_INPUT_AGE_S),
         lost_run_ids=lost_run_ids,
+        is_run_recorded=plan.output_directory is not None,
     )
 
 
@@ -48,14 +52,23 @@ def _compute_destination_key(plan: BatchPlan, ledger: Ledger) -> str:
     sides = [_describe_listing(listing, bool(name)) for listing in plan.listings]
     if name:
         return compute_key(name, sides, pairs)
-    # A name such as "cohort" does not identify features in memory. Only a batch in parts hashes them.
+    # A name such as "cohort" does not identify features in memory, so their content must.
     versions = [
-        item.get_keys().portable if plan.part_count > 1 else ledger.id
+        item.get_keys().portable if plan.part_count > 1 else _describe_content(item) or ledger.id
         for item in plan.features
         if not isinstance(item, FileInput)
     ]
     has_local_file = any(isinstance(item, FileInput) and not item.source.is_remote for item in plan.features)
     return compute_key(has_local_file and socket.gethostname(), sides, pairs, versions)
+
+
+def _describe_content(features: Input) -> object:
+    """Return None for invalid features, and for a function, whose call may load a whole cohort."""
+    if isinstance(features.source, Matrix):
+        return features.source.id
+    with contextlib.suppress(OSError):
+        return None if callable(features.source) else hash_matrix(features)
+    return None
 
 
 def _describe_listing(listing: InputListing, is_batch_named: bool) -> object:

@@ -99,8 +99,29 @@ class Ledger:
         """The cluster chooses that of a batch in parts, at the run's first report."""
         if plan.part_count > 1:
             self.batch_id = self._entries.get(self._batch_id_key, plan.shared_id)
-        self.name_prefix = f"batch-{self.id}-"
+
+    @property
+    def name_prefix(self) -> str:
         """Starts the name of each matrix and job that belongs to this ledger alone."""
+        return f"batch-{self.id}-"
+
+    def replace_id(self) -> None:
+        """Leave `id`, with its jobs and matrices, to a copy of this ledger that has used it since."""
+        old_id, self.id = self.id, secrets.token_hex(6)
+        self._write_entries({"batch_id": self.id})
+        if self.batch_id == old_id:
+            self.batch_id = self.id
+
+    def record_started_run(self, run_id: str) -> None:
+        """Call it before the run's first report, so that the cluster knows no run that the ledger lacks."""
+        self._write_entries({f"run/{run_id}": True, "report_key": None})
+
+    def has_run(self, run_id: str) -> bool:
+        """Return whether the run started in this directory, possibly after this ledger was opened."""
+        key = f"run/{run_id}"
+        return key in self._entries or bool(
+            self._directory and any(key in entries for entries in read_stores(self._directory))
+        )
 
     def record_batch_id(self, batch_id: str) -> None:
         if batch_id != self.batch_id:
@@ -118,16 +139,16 @@ class Ledger:
         return bool(self._entries.get("has_cluster_data"))
 
     def record_cluster_data(self, has_cluster_data: bool) -> None:
-        self._write_entries({"has_cluster_data": has_cluster_data})
+        # A concurrent first run may have written its own ID before the cluster refused it.
+        self._write_entries({"has_cluster_data": has_cluster_data, "batch_id": self.id})
 
     @property
     def report_key(self) -> object:
         """Identifies the last run's final report to the cluster, if all of that run's products succeeded."""
         return self._entries.get("report_key")
 
-    def record_report_key(self, report_key: str | None) -> None:
-        if report_key != self.report_key:
-            self._write_entries({"report_key": report_key})
+    def record_report_key(self, report_key: str) -> None:
+        self._write_entries({"report_key": report_key})
 
     def record_finished_run(self, run_id: str, plan: BatchPlan) -> None:
         if plan.part_count > 1:
@@ -218,7 +239,7 @@ class Ledger:
 def open_ledger(plan: BatchPlan) -> Iterator[Ledger]:
     """On a local disk, lock the part, and remove the partial files that a killed run of it left.
 
-    An object store has no lock. Two runs of one part can fail each other's products there, but corrupt none.
+    An object store has no lock. There, only the part's lease on the cluster excludes a second run.
     """
     if (directory := plan.output_directory) is None:
         yield Ledger(plan)

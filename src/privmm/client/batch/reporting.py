@@ -8,11 +8,12 @@ import concurrent.futures
 import contextlib
 import secrets
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import msgspec
 
+from privmm.client.batch.arbitration import ConcurrentRunError, RunArbiter
 from privmm.client.batch.delivery import Delivery
 from privmm.client.batch.identity import create_identity
 from privmm.client.batch.inputs import FileInput, compute_key
@@ -31,6 +32,7 @@ from privmm.protocol.batch_api import (
     FailureCause,
     PartIdentity,
     PartProgress,
+    PartReply,
     PartReport,
     ProductOutcome,
     ProductPage,
@@ -71,6 +73,9 @@ class PartReporter:
         )
         self._identity: PartIdentity | None = None
         self._batch_id, self._is_joining = ledger.batch_id, plan.part_count > 1
+        self._arbiter = RunArbiter(plan, ledger)
+        self.abort_run: Callable[[], None] = lambda: None
+        """Called on another thread once another run has taken over the part."""
         self._lock = threading.Lock()
         self._send_lock = asyncio.Lock()
         """The cluster drops a report that a later one has overtaken, and its page with it."""
@@ -95,28 +100,47 @@ class PartReporter:
             self._progress = msgspec.structs.replace(self._progress, **fields)
 
     def send_report(self) -> BatchStatus:
-        return self._connection.run(self._send_changes())
+        while conflict := (reply := self._connection.run(self._send_changes())).conflict:
+            self._arbiter.resolve_conflict(conflict)
+            if self._arbiter.started_at is None:  # The ledger may have a new ID.
+                self._batch_id = self._ledger.batch_id
+                self.update_progress(ledger_id=self._ledger.id)
+        return reply
 
     @contextlib.contextmanager
     def hold_lease(self) -> Iterator[None]:
         """Report at the start, periodically, and at the end."""
-        stop = threading.Event()
+        stop, takeover_errors = threading.Event(), list[ConcurrentRunError]()
 
         def report_periodically() -> None:
             while not stop.wait(REPORT_PERIOD_S):
-                with contextlib.suppress(PrivmmError):
+                try:
                     self.send_report()
+                except ConcurrentRunError as error:
+                    takeover_errors.append(error)
+                    self.abort_run()
+                    return
+                except (PrivmmError, OSError):
+                    continue
 
-        self._ledger.record_report_key(None)
+        self._ledger.record_started_run(self._progress.run_id)
         self._identity = create_identity(self._plan, self._ledger)  # Its input_age_s is relative to now.
         try:
             self._ledger.record_batch_id(self.send_report().id)
             threading.Thread(target=report_periodically, name="privmm-batch-report", daemon=True).start()
             yield
-        except BaseException:
+        except ConcurrentRunError:
+            raise
+        except BaseException as error:
+            if takeover_errors and isinstance(error, Exception):
+                raise takeover_errors[0] from error
             self.update_progress(state="interrupted")
-            with contextlib.suppress(PrivmmError):
-                concurrent.futures.wait([self._connection.start(self._send_changes())], CLEANUP_TIMEOUT_S)
+            conflict = None
+            with contextlib.suppress(PrivmmError, TimeoutError, concurrent.futures.CancelledError):
+                conflict = self._connection.start(self._send_changes()).result(CLEANUP_TIMEOUT_S).conflict
+            if conflict and self._arbiter.started_at is not None and isinstance(error, Exception):
+                with contextlib.suppress(OSError):
+                    self._arbiter.resolve_conflict(conflict)  # A takeover may be the cause of `error`.
             raise
         finally:
             stop.set()
@@ -126,21 +150,28 @@ class PartReporter:
         if not self._causes:
             self._ledger.record_report_key(compute_report_key(self._plan))
 
-    async def _send_changes(self) -> BatchStatus:
+    async def _send_changes(self) -> PartReply:
         """Send the progress with each page that has changed, or once without a page."""
         async with self._send_lock:
             page_indexes: list[int | None] = [*self._count_outcomes()]
             for page_index in page_indexes or [None]:
                 path = create_path("batches", self._batch_id)
                 try:
-                    status: BatchStatus = await self._connection.transport.request(
-                        "PUT", path, BatchStatus, self._create_report(page_index)
+                    status: PartReply = await self._connection.transport.request(
+                        "PUT", path, PartReply, self._create_report(page_index)
                     )
                 except BaseException:
                     if page_index is not None:
                         self._changed_page_indexes.add(page_index)
                     raise
+                if status.conflict:
+                    if page_index is not None:
+                        self._changed_page_indexes.add(page_index)
+                    break
                 self._batch_id, self._is_joining = status.id, False
+                if self._arbiter.started_at is None:
+                    start_times = {part.index: part.started_at for part in status.parts}
+                    self._arbiter.started_at = start_times.get(self._plan.part_index, status.updated_at)
         return status
 
     def _count_outcomes(self) -> list[int]:
@@ -177,6 +208,7 @@ class PartReporter:
             page=page,
             identity=self._identity,
             is_joining=self._is_joining,
+            ignored_run_ids=list(self._arbiter.ignored_run_ids),
         )
 
     def _get_outcome(self, product: Product) -> ProductOutcome:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from typing import TYPE_CHECKING
 
+from privmm.client.batch.arbitration import ConcurrentRunError
 from privmm.client.batch.budget import choose_result_limit, get_free_bytes, get_result_size
 from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.delivery import Delivery
@@ -43,8 +44,14 @@ def run_batch(plan: BatchPlan, connect: Connector) -> BatchSummary:
         if run.missing:
             with connect(True) as client:
                 run.compute_missing(client)
-        elif ledger.has_cluster_data or plan.part_count > 1 or ledger.report_key != compute_report_key(plan):
-            run.update_cluster_status(connect)
+        else:
+            if (
+                ledger.has_cluster_data
+                or plan.part_count > 1
+                or ledger.report_key != compute_report_key(plan)
+            ):
+                run.update_cluster_status(connect)
+            recover_spooled_products(ledger, [])  # Empties the spool, also without a cluster.
         summary = run.summarize_outputs()
     summary.elapsed_s, summary.client_cpu_s = (
         time.monotonic() - started_at,
@@ -57,7 +64,6 @@ class _Run:
     def __init__(self, plan: BatchPlan, ledger: Ledger) -> None:
         outcomes = zip(plan.products, map_in_threads(ledger.is_complete, plan.products), strict=True)
         self.missing = [product for product, is_complete in outcomes if not is_complete]
-        self._spooled = recover_spooled_products(ledger, self.missing)
         self._plan = plan
         self._ledger = ledger
         self._lock = threading.Lock()
@@ -78,6 +84,8 @@ class _Run:
         try:
             with connect(False) as client:
                 self.compute_missing(client)
+        except ConcurrentRunError:
+            raise
         except PrivmmError as error:
             self._summary.notices = [f"The cluster's status of this batch was not updated: {error}"]
 
@@ -111,9 +119,12 @@ class _Run:
         ):
             own_client._connection.transport.copy_preferences(client._connection.transport)
             blas_speed = executor.submit(measure_blas_speed)
-            for product, spool in self._spooled.items():
+            reporter.abort_run = own_client.close
+            # Only the holder of the lease may delete from the spool.
+            spooled = recover_spooled_products(ledger, self.missing)
+            for product, spool in spooled.items():
                 report_delivery(product, Delivery(None, None, spool=spool))
-            uncomputed = [product for product in self.missing if product not in self._spooled]
+            uncomputed = [product for product in self.missing if product not in spooled]
             preparer = Preparer(own_client._connection, plan.scoring, plan.features, plan.weights)
             order_checker = OrderChecker(own_client._connection, plan)
             products = pack_products(uncomputed, preparer, order_checker)

@@ -18,7 +18,7 @@ def is_running(part: BatchPartRecord) -> bool:
     return part.progress.state == "running" and time.time() < part.updated_at + PART_LEASE_S
 
 
-def _describe_part(record: BatchPartRecord) -> PartStatus:
+def describe_part(record: BatchPartRecord) -> PartStatus:
     part = msgspec.convert(record, PartStatus, from_attributes=True)
     if record.progress.state == "running" and not is_running(record):
         progress = msgspec.structs.replace(part.progress, state="interrupted", claimed_keys=[])
@@ -39,7 +39,7 @@ def has_stopped_part(batch: BatchStatus) -> bool:
 def describe_batch(catalog: Catalog, batch: BatchRecord) -> BatchStatus:
     """During a restore, a batch may have no part yet."""
     records = _list_parts(catalog, batch.id)
-    parts = sorted(map(_describe_part, records), key=lambda part: part.index)
+    parts = sorted(map(describe_part, records), key=lambda part: part.index)
     progresses = [part.progress for part in parts]
     states = [item.state for item in progresses]
     failed_count = sum(item.failed_count for item in progresses)

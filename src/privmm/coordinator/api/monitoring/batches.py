@@ -5,6 +5,7 @@ from typing import cast
 
 from msgspec.structs import replace
 
+from privmm.coordinator.api.monitoring.batch_conflicts import find_conflict
 from privmm.coordinator.api.monitoring.batch_membership import choose_batch_id, is_made_outdated, is_repair
 from privmm.coordinator.api.monitoring.batch_status import (
     describe_batch,
@@ -15,7 +16,7 @@ from privmm.coordinator.api.monitoring.batch_status import (
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
 from privmm.coordinator.reports import gather_worker_reports
 from privmm.errors import InvalidInputError
-from privmm.metadata.batch_records import BatchPartRecord, BatchRecord, ProductPageRecord
+from privmm.metadata.batch_records import BatchPartRecord, BatchRecord, PartAdmissionRecord, ProductPageRecord
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.link_records import get_shard_rates
 from privmm.metadata.records import CoordinatorRecord, ExclusionRecord
@@ -26,7 +27,9 @@ from privmm.protocol.batch_api import (
     MAX_BATCH_COUNT,
     BatchInfo,
     BatchStatus,
+    PartReply,
     PartReport,
+    RunConflict,
 )
 from privmm.protocol.specs import WorkerStatus
 from privmm.scheduling.fleet import measure_pace, summarize_fleet
@@ -37,10 +40,28 @@ MAX_PRODUCT_LIST_BYTES = 16 << 20
 routes = RouteTable()
 
 
-def _store_report(transaction: Transaction, batch_id: str, report: PartReport, actor: str) -> str:
-    """Return the ID of the batch that the report belongs to."""
-    if report.is_joining and report.identity:
-        batch_id = choose_batch_id(transaction.catalog, report, report.identity)
+def _admit_report(
+    transaction: Transaction, batch_id: str, report: PartReport, actor: str
+) -> tuple[str, RunConflict | None]:
+    """Store `report` unless it has a conflict. Return the ID of the batch to describe, and that conflict."""
+    identity, run_id = report.identity, report.progress.run_id
+    if report.is_joining and identity:
+        batch_id = choose_batch_id(transaction.catalog, report, identity)
+    previous = transaction.get(BatchPartRecord, f"{batch_id}/{report.part_index}")
+    if previous is not None and previous.progress.run_id != run_id:
+        previous = None
+    if previous is not None and previous.progress.sequence_number >= report.progress.sequence_number:
+        return batch_id, None
+    if identity and identity.is_run_recorded and not (previous and is_running(previous)):
+        transaction.get(PartAdmissionRecord, "last")
+        if conflict := find_conflict(transaction.catalog, report, identity):
+            return conflict.batch_id, conflict
+        transaction.put("last", PartAdmissionRecord(run_id=run_id))
+    _store_report(transaction, batch_id, report, actor)
+    return batch_id, None
+
+
+def _store_report(transaction: Transaction, batch_id: str, report: PartReport, actor: str) -> None:
     now, progress, name = time.time(), report.progress, f"{batch_id}/{report.part_index}"
     batch = BatchRecord(
         id=batch_id,
@@ -56,8 +77,6 @@ def _store_report(transaction: Transaction, batch_id: str, report: PartReport, a
         transaction.put(batch_id, batch)
     previous = transaction.get(BatchPartRecord, name)
     if previous is not None and previous.progress.run_id == progress.run_id:
-        if previous.progress.sequence_number >= progress.sequence_number:
-            return batch_id
         record, is_new_run = previous, False
     else:
         record, is_new_run = (
@@ -87,7 +106,6 @@ def _store_report(transaction: Transaction, batch_id: str, report: PartReport, a
         if len(page.products) > MAX_MANIFEST_BYTES:
             raise InvalidInputError(f"the compressed page exceeds {MAX_MANIFEST_BYTES} bytes")
         transaction.put(f"{batch_id}/{report.part_index:02}/{report.page.index:04}", page)
-    return batch_id
 
 
 def _find_obsolete_records(catalog: Catalog) -> list[RecordKey]:
@@ -115,15 +133,17 @@ def require_batch(catalog: Catalog, batch_id: str) -> BatchStatus:
 
 
 @routes.add("PUT", "/v1/batches/{batch_id}")
-async def report_part(call: Call, batch_id: str, body: PartReport) -> BatchStatus:
+async def report_part(call: Call, batch_id: str, body: PartReport) -> PartReply:
     """Store the progress of one part of a batch, and return that of all parts."""
     if "/" in batch_id or body.part_index >= body.part_count:
         raise InvalidInputError("batch_id must have no slash, and part_index must be below part_count")
     if body.identity and (len(body.identity.input_keys) != body.part_count or "/" in body.identity.shared_id):
         raise InvalidInputError("identity must have part_count input_keys, and a shared_id with no slash")
     catalog = call.api.catalog
-    batch_id = await call.commit(lambda transaction: _store_report(transaction, batch_id, body, call.actor))
-    status = require_batch(catalog, batch_id)
+    batch_id, conflict = await call.commit(
+        lambda transaction: _admit_report(transaction, batch_id, body, call.actor)
+    )
+    status = replace(project_record(require_batch(catalog, batch_id), PartReply), conflict=conflict)
     if body.progress.sequence_number == 1 or body.progress.state != "running":
         while (keys := _find_obsolete_records(catalog)) and await delete_records(catalog, keys):
             pass

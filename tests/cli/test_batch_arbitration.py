@@ -1,0 +1,100 @@
+"""Runs of one part whose output directory is in an object store, which has no lock."""
+
+import io
+import signal
+import subprocess
+import threading
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from privmm import Client, InvalidInputError
+from privmm.client.batch.plan import BatchPlan
+from privmm.client.formats import parse_location
+from privmm.client.formats.remote_locations import RemoteLocation
+from tests.formats.conftest import bucket_url, s3
+from tests.waiting import wait_until
+
+__all__ = ["bucket_url", "s3"]
+
+TIMEOUT_S = 120
+INPUTS = {"a": np.array([[1, 1]])}, {"m": np.array([[1], [2]]), "n": np.array([[3], [4]])}
+
+
+@pytest.fixture
+def may_submit(monkeypatch):
+    event, submit_pairs = threading.Event(), Client.submit_pairs
+
+    def submit_when_allowed(self, pairs, **options):
+        assert event.wait(TIMEOUT_S)
+        return submit_pairs(self, pairs, **options)
+
+    monkeypatch.setattr(Client, "submit_pairs", submit_when_allowed)
+    return event
+
+
+def count_running_parts(client):
+    parts = [part for batch in client.list_batches() for part in client.get_batch_status(batch.id).parts]
+    return sum(part.progress.state == "running" for part in parts)
+
+
+@pytest.mark.parametrize("parts", [("0/1", "0/1"), ("0/2", "0/2"), ("0/1", "1/2")], ids="+".join)
+def test_one_of_two_simultaneous_first_runs_is_refused(client, bucket_url, may_submit, monkeypatch, parts):
+    def run_part(part):
+        return client.run_batch(*INPUTS, f"{bucket_url}/scores", part=part, format="csv")
+
+    barrier = threading.Barrier(2)
+    with ThreadPoolExecutor(2) as executor, monkeypatch.context() as patch:
+        patch.setattr(BatchPlan, "compute_keys", lambda plan: barrier.wait(TIMEOUT_S))
+        futures = {executor.submit(run_part, part): part for part in parts}
+        [refused], [admitted] = wait(futures, TIMEOUT_S, FIRST_COMPLETED)
+        may_submit.set()
+    with pytest.raises(InvalidInputError, match="another privmm process runs this part"):
+        refused.result()
+    summary, rerun = admitted.result(), run_part(futures[admitted])
+    assert summary.failures == {}
+    assert (rerun.batch_id, rerun.skipped_count) == (summary.batch_id, summary.computed_count)
+
+
+@pytest.mark.parametrize("difference", ["part", "store"])
+def test_runs_with_one_url_and_other_outputs_are_admitted(client, bucket_url, may_submit, difference):
+    """Two sites may each have an object store with the same bucket name."""
+    location = parse_location(f"{bucket_url}/scores")
+    other_location = RemoteLocation(location.file_system, f"{location.path}-other", str(location))
+    runs = {
+        "part": [(location, "0/2"), (location, "1/2")],
+        "store": [(location, "0/1"), (other_location, "0/1")],
+    }
+    with ThreadPoolExecutor(2) as executor:
+        futures = [
+            executor.submit(client.run_batch, *INPUTS, url, part=part) for url, part in runs[difference]
+        ]
+        wait_until(lambda: count_running_parts(client) == 2 or any(future.done() for future in futures))
+        may_submit.set()
+    assert [future.result().failures for future in futures] == [{}, {}]
+
+
+def test_suspended_run_stops_after_a_takeover(client, cluster, s3, bucket_url, start_cli):
+    for directory, arrays in zip(("features", "weights"), INPUTS, strict=True):
+        Path(directory).mkdir()
+        for name, values in arrays.items():
+            np.save(f"{directory}/{name}.npy", values)
+    url = f"{bucket_url}/scores"
+    for worker in cluster.workers:
+        worker.pause()
+    try:
+        arguments = ("--features=features", "--weights=weights", "--output", url, "--wait-for-workers")
+        process = start_cli("batch", *arguments, stderr=subprocess.PIPE)
+        wait_until(client.list_jobs)
+        process.send_signal(signal.SIGSTOP)
+    finally:
+        for worker in cluster.workers:
+            worker.resume()
+    summary = client.run_batch("features", "weights", url)
+    process.send_signal(signal.SIGCONT)
+    assert "another privmm process took over" in process.communicate(timeout=TIMEOUT_S)[1]
+    assert (summary.computed_count, summary.failures, process.returncode) == (2, {}, 1)
+    assert client.get_batch_status(summary.batch_id).state == "succeeded"
+    assert np.load(io.BytesIO(s3.cat(f"{url}/a__n.npy"))).tolist() == [[7]]
