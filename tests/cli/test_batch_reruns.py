@@ -147,7 +147,7 @@ def test_outputs_of_other_parts_are_not_reported(client):
         assert client.run_batch("cohorts", "v1", "scores", part=(index, 2), name="both").stale_paths == []
 
 
-def write_v1_ledger():
+def write_v1_ledger(batch_id):
     """Write the output and the entries that release 0.1.0 leaves for the exact product with v1/m.npy."""
     Path("scores").mkdir()
     np.save("scores/a__m.npy", FEATURES @ OLD_WEIGHTS)
@@ -158,7 +158,7 @@ def write_v1_ledger():
     ]
     output_key, status = compute_key(*keys, False), os.stat("scores/a__m.npy")
     entries = {
-        "batch_id": "0123456789ab",
+        "batch_id": batch_id,
         compute_key("a__m.npy"): compute_key(output_key, status.st_size, status.st_mtime_ns),
     }
     with closing(sqlite3.connect("scores/.privmm-batch-1.sqlite")) as connection, connection:
@@ -169,10 +169,10 @@ def write_v1_ledger():
 @pytest.mark.parametrize(("directory", "weights"), [("v1", OLD_WEIGHTS), ("v2", NEW_WEIGHTS)])
 def test_output_of_an_old_ledger_is_computed_again_once(client, directory, weights):
     """That ledger has the same entries for both models."""
-    write_v1_ledger()
+    write_v1_ledger(batch_id := f"0123456789a{directory[-1]}")  # With one ID, the second would be a copy.
     summary = client.run_batch("cohorts", directory, "scores")
     check_scores(summary, weights)
-    assert summary.batch_id == "0123456789ab"
+    assert summary.batch_id == batch_id
     check_scores(client.run_batch("cohorts", directory, "scores"), weights, 0)
 
 
