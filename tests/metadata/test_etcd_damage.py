@@ -2,16 +2,20 @@
 
 import asyncio
 import contextlib
+import mmap
 import os
 import re
+import struct
 import time
 
 import msgspec
 import pytest
 
 from privmm.deploy.coordinator import open_store
+from privmm.deploy.etcd import process
 from privmm.deploy.etcd.directory import UNREADABLE_POSITION, MemberDirectory
 from privmm.deploy.etcd.member import HostedMember
+from privmm.deploy.etcd.recovery import Seed
 from privmm.errors import InvalidInputError
 from privmm.metadata.checksums import CorruptRecordError
 from privmm.metadata.etcd.gateway import EtcdError, Quorum, RangeReply, Reply
@@ -78,7 +82,6 @@ async def test_member_with_a_corrupt_database_does_not_lead_a_cold_start(cluster
     assert message in cluster.nodes[0].log_path.read_text()
 
 
-@pytest.mark.xfail(strict=True, reason="no checksum shows that a record is missing from etcd's database")
 async def test_member_whose_database_lacks_a_record_does_not_lead_a_cold_start(cluster):
     def change_key(content):
         """Like a damaged page header, this hides the record and its checksum together."""
@@ -92,6 +95,33 @@ async def test_member_whose_database_lacks_a_record_does_not_lead_a_cold_start(c
     assert await start_on_damaged_database(cluster, change_key) == RECORD
 
 
+def hide_last_entries(content):
+    """End each leaf page before RECORD. Pages have a header and elements of 16 bytes each."""
+    content = bytearray(content)
+    for match in re.finditer(b"original evidence", bytes(content)):
+        start = match.start() - match.start() % 4096
+        offsets = range(start + 16, start + 16 + 16 * content[start + 10], 16)
+        key_offsets = [offset + struct.unpack_from("I", content, offset + 4)[0] for offset in offsets]
+        content[start + 10] = sum(offset < match.start() for offset in key_offsets) - 1
+    return content
+
+
+async def test_member_with_a_changed_entry_count_does_not_lead_a_cold_start(cluster):
+    assert await start_on_damaged_database(cluster, hide_last_entries) == RECORD
+    assert "invalid layout" in cluster.nodes[0].log_path.read_text()
+
+
+async def test_false_alarm_on_every_member_does_not_stop_a_cold_start(cluster, monkeypatch):
+    def report_damage(*_):
+        raise CorruptRecordError("a false alarm")
+
+    await (await cluster.open_catalog()).transact({}, {(ExclusionRecord, "worker"): RECORD})
+    await asyncio.gather(*(node.kill() for node in cluster.nodes))
+    monkeypatch.setattr("privmm.deploy.etcd.recovery.compute_digest", report_damage)
+    await asyncio.gather(*map(cluster.open_store, cluster.members))
+    assert (await cluster.open_catalog("later")).get(ExclusionRecord, "worker") == RECORD
+
+
 async def test_joining_member_keeps_its_log_if_the_copy_is_corrupt(cluster):
     peer, _, node = await cluster.sort_by_leadership()
     catalog = await cluster.open_catalog()
@@ -103,6 +133,33 @@ async def test_joining_member_keeps_its_log_if_the_copy_is_corrupt(cluster):
     with pytest.raises(CorruptRecordError, match="exclusionr/worker"):
         await join_quorum(cluster, node, peer)
     assert set(old_directories) <= set(list_directories(node))
+
+
+async def test_joining_member_refuses_a_copy_that_lacks_a_record(tmp_path, monkeypatch):
+    options = (*process._FIXED_OPTIONS, "--snapshot-count=100")
+    monkeypatch.setattr(process, "_FIXED_OPTIONS", options)
+    async with EtcdCluster(tmp_path, member_count=2) as cluster:
+        voter, node = cluster.nodes
+        config = cluster.create_config(voter.name, {voter.name: voter.config.endpoint})
+        config.data_directory.mkdir()
+        member = HostedMember(config, config.etcd, cluster.gateway, asyncio.Event())
+        _, directory = await member._start_seed(cluster.stack, Seed(None))
+
+        async def post_requests(path, body, count=1):
+            for _ in range(count):
+                await cluster.gateway.post(voter.client_url, path, body, Reply, 60)
+
+        values = [bytes(100)] * 60 + [b"original evidence"] + [bytes(100)] * 60
+        puts = [{"request_put": {"key": b"%d" % index, "value": value}} for index, value in enumerate(values)]
+        await post_requests("kv/txn", {"success": puts})
+        # A learner that is over 5,000 log entries behind gets the database in place of the log.
+        await asyncio.gather(*(post_requests("kv/deleterange", {"key": b"x"}, 170) for _ in range(32)))
+        await post_requests("maintenance/hash", {})  # It commits the database.
+        with (directory / "member/snap/db").open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = hide_last_entries(mapping[:])
+        node.config.data_directory.mkdir()
+        with pytest.raises(CorruptRecordError, match="copied etcd database"):
+            await join_quorum(cluster, node, voter)
 
 
 async def test_log_of_another_cluster_survives_a_join(cluster, tmp_path):

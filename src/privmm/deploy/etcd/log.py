@@ -33,6 +33,10 @@ class LogPosition(NamedTuple):
     term: int = 0
     entry_index: int = 0
 
+    def has_same_recovery(self, other: "LogPosition") -> bool:
+        """Whether no recovery separates two logs of one cluster, so that their committed entries agree."""
+        return abs(self.term - other.term) < _MIN_TERM_INCREMENT // 2
+
 
 @dataclass
 class LogSummary:
@@ -67,7 +71,7 @@ def read_log(data_directory: Path) -> LogSummary:
             if crc != expected_crc and (record_type != _CRC_RECORD or payload):
                 break
             summary.crc, summary.end_offset = crc, end_offset
-            _apply_record(summary, record_type, _parse_fields(payload))
+            _apply_record(summary, record_type, parse_fields(payload))
         has_tail = any(data[summary.end_offset : summary.end_offset + _SECTOR_BYTES])
         if has_tail and not (path == paths[-1] and _is_torn(data, summary.end_offset)):
             raise PrivmmError(f"the etcd log {path} is corrupt at offset {summary.end_offset}")
@@ -80,7 +84,7 @@ def read_cluster_id(data_directory: Path) -> int:
         with contextlib.suppress(OSError, IndexError, ValueError), path.open("rb") as file:
             for record_type, _, payload, _ in _split_records(file.read(_SECTOR_BYTES)):
                 if record_type == _METADATA_RECORD:
-                    return int(_parse_fields(payload).get(2, 0))
+                    return int(parse_fields(payload).get(2, 0))
     return 0
 
 
@@ -141,7 +145,7 @@ def _split_records(data: bytes) -> Iterator[tuple[int, int, bytes, int]]:
         if frame_end > len(data):
             return
         try:
-            fields = _parse_fields(data[offset + 8 : record_end])
+            fields = parse_fields(data[offset + 8 : record_end])
         except (IndexError, ValueError):
             return
         if not isinstance(fields.get(3, b""), bytes) or fields.get(1) not in _RECORD_TYPES:
@@ -161,12 +165,12 @@ def _apply_record(summary: LogSummary, record_type: int, fields: dict[int, Any])
     elif record_type == _ENTRY_RECORD:
         summary.last_entry = LogPosition(second, third)
         if first == _CONFIGURATION_ENTRY:
-            change = _parse_fields(fields.get(4, b""))
+            change = parse_fields(fields.get(4, b""))
             if change.get(3) == summary.member_id and change.get(2) != _UPDATE_CHANGE:
                 summary.is_voter = change.get(2, 0) == _ADD_VOTER_CHANGE
 
 
-def _parse_fields(message: bytes) -> dict[int, Any]:
+def parse_fields(message: bytes) -> dict[int, Any]:
     """Return a protobuf message's integer and bytes fields by number."""
     fields: dict[int, Any] = {}
     offset = 0

@@ -24,7 +24,7 @@ from privmm.deploy.etcd.recovery import (
     force_recovery,
     poll_peers,
 )
-from privmm.deploy.etcd.verification import verify_database
+from privmm.deploy.etcd.verification import verify_copy, verify_database
 from privmm.deploy.etcd.versions import check_external_versions, find_etcd
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.metadata.checksums import CorruptRecordError
@@ -297,7 +297,7 @@ class HostedMember:
                 run_etcd(self._program, self._config, self._etcd, path, options)
             )
             member_id = await self._wait_until_serving(process, quorum.url)
-            await verify_database(self._gateway, self.client_url)
+            await verify_copy(self._gateway, self.client_url, quorum.url)
             await asyncio.to_thread(self.directory.record_members, members, retired_names)
             # From here the log may hold acknowledged writes, even if the promotion's reply is lost.
             learner_stack.pop_all()

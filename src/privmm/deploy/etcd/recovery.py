@@ -21,10 +21,12 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from privmm.config import CoordinatorConfig, EtcdConfig
+from privmm.deploy.etcd.database import DatabaseDigest, check_digests, compute_digest
 from privmm.deploy.etcd.directory import UNREADABLE_POSITION, MemberDirectory, RecoveryRequest, get_client_url
 from privmm.deploy.etcd.log import LogPosition, commit_log, read_cluster_id
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.access_state import load_revocations
+from privmm.metadata.checksums import CorruptRecordError
 from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Quorum, cancel_tasks, create_prefix_range
 from privmm.metadata.records import RetirementRecord
 from privmm.protocol.identity import create_server_context
@@ -41,6 +43,8 @@ DISAPPEARANCE_TIMEOUT_S = 30.0
 WARNING_INTERVAL_S = 5.0
 RETIREMENTS_READ = create_prefix_range(RetirementRecord.PREFIX.encode()) | {"keys_only": False}
 _STATE_PATH = "privmm/waiting"
+_DIGEST_PATH = "privmm/digest"
+_DIGEST_TIMEOUT_S = 60.0
 
 logger = logging.getLogger(__name__)
 
@@ -57,11 +61,13 @@ class WaitingState(msgspec.Struct, frozen=True):
     member_count: int = 0
     caller_urls: dict[str, str] = {}
     """The waiting members that poll this one. Lists of members can differ, so each polls these too."""
+    is_damaged: bool = False
+    """Whether the database has failed its check, which runs only once this member would be the seed."""
 
     @property
-    def rank(self) -> tuple[LogPosition, int, str]:
+    def rank(self) -> tuple[LogPosition, bool, int, str]:
         """Among equal logs the shortest list leads: a longer one has later members, which may be absent."""
-        return self.position, -self.member_count, self.name
+        return self.position, not self.is_damaged, -self.member_count, self.name
 
 
 PeerState = WaitingState | Literal["running", "unreachable"]
@@ -126,6 +132,7 @@ class StartElection:
         )
         self._is_waiting = False
         """Only then is the state served. Before and after, peers count this member as running."""
+        self._data_directory: Path | None = None
         self._deferred_until = 0.0
         self._missing_names = list(directory.other_client_urls)
         self._unlisted_urls: dict[str, str] = {}
@@ -179,7 +186,7 @@ class StartElection:
         position, data_directory = await asyncio.to_thread(self._directory.find_best_log)
         cluster_id = await asyncio.to_thread(read_cluster_id, data_directory) if data_directory else 0
         self._state = replace(self._state, position=position, cluster_id=cluster_id)
-        self._is_waiting = True
+        self._data_directory, self._is_waiting = data_directory, True
         await self._wait_until_elected()
         self._is_waiting = False
         if self._state.position == UNREADABLE_POSITION:
@@ -188,6 +195,7 @@ class StartElection:
 
     async def _wait_until_elected(self) -> None:
         previous_peers: dict[str, PeerState] = {}
+        compared_peers: dict[str, PeerState] | None = None
         changed_at = warned_at = time.monotonic()
         is_first_poll = True
         revocations = await asyncio.to_thread(load_revocations, self._config.credential_directory)
@@ -224,11 +232,50 @@ class StartElection:
             elif self._deferred_until < now < started_at + DEFERRAL_S and not self._missing_names:
                 is_settled = now > changed_at + FORCED_SETTLING_S
                 if not is_forced or is_settled or "unreachable" not in peers.values():
-                    return
+                    if peers == compared_peers:
+                        return
+                    await self._check_database(waiting)
+                    compared_peers = peers  # The check takes time, so another poll must follow it.
             if now > warned_at + WARNING_INTERVAL_S:
                 warned_at = now
                 logger.warning("etcd_quorum_lost", extra={"missing_members": self._missing_names})
             await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _check_database(self, waiting: list[WaitingState]) -> None:
+        """Set `is_damaged` if the database is inconsistent, or lacks records that `waiting` members hold."""
+        path, own_state, urls = self._data_directory, self._state, self._get_peer_urls()
+        if path is None or own_state.is_damaged:
+            return
+
+        async def fetch_digest(state: WaitingState, revision: int) -> DatabaseDigest | None:
+            is_same_cluster = state.cluster_id == own_state.cluster_id
+            if is_same_cluster and state.position.has_same_recovery(own_state.position):
+                with contextlib.suppress(EtcdError):
+                    return await self._gateway.post(
+                        urls[state.name], _DIGEST_PATH, revision, DatabaseDigest, _DIGEST_TIMEOUT_S
+                    )
+            return None
+
+        try:
+            if latest := await asyncio.to_thread(compute_digest, path):
+                replies = await asyncio.gather(*(fetch_digest(state, latest.revision) for state in waiting))
+                peer_digests, own_digests = list(filter(None, replies)), {latest.revision: latest}
+                for revision in {digest.revision for digest in peer_digests} - {latest.revision}:
+                    own_digests[revision] = await asyncio.to_thread(compute_digest, path, revision) or latest
+                check_digests([(own_digests[digest.revision], digest) for digest in peer_digests])
+        except CorruptRecordError as error:
+            logger.error("etcd_database_damaged", extra={"error": str(error)})
+            self._state = replace(self._state, is_damaged=True)
+
+    async def _serve_digest(self, request: web.Request) -> web.Response:
+        revision = msgspec.json.decode(await request.read(), type=int)
+        response = web.Response(status=503)
+        if self._is_waiting and self._data_directory and not self._state.is_damaged:
+            with contextlib.suppress(CorruptRecordError):
+                if digest := await asyncio.to_thread(compute_digest, self._data_directory, revision):
+                    response = web.Response(body=msgspec.json.encode(digest))
+        response.force_close()  # etcd may own the port before the caller's next request.
+        return response
 
     def _find_missing_names(self, peers: Mapping[str, PeerState], is_forced: bool) -> list[str]:
         """Return the members whose logs the election must still wait for."""
@@ -254,7 +301,7 @@ class StartElection:
 
     def _withdraw_unfit_log(self, waiting: list[WaitingState], request: RecoveryRequest | None) -> None:
         """Withdraw this log if a majority, or else the member with `request`, has another cluster's. Do the
-        same if etcd does not start on it, and a majority has readable logs.
+        same if its database is damaged or etcd does not start on it, and a majority has readable logs.
 
         Terms of two clusters do not compare. The later one may be a restore, or a start on unmounted disks.
         """
@@ -265,8 +312,9 @@ class StartElection:
             state.cluster_id for state in states if request and state.name == request.requester_name
         ]
         is_foreign = chosen_ids and self._state.cluster_id not in (0, *chosen_ids)
-        readable_count = sum(state.position > UNREADABLE_POSITION for state in waiting)
-        if is_foreign or (self._fails_as_seed and 2 * readable_count > self._state.member_count):
+        readable_count = sum(item.position > UNREADABLE_POSITION and not item.is_damaged for item in waiting)
+        is_unfit = self._fails_as_seed or self._state.is_damaged
+        if is_foreign or (is_unfit and 2 * readable_count > self._state.member_count):
             self._state = replace(self._state, position=UNREADABLE_POSITION, cluster_id=0)
 
     def _observe_state(self, state: WaitingState) -> None:
@@ -313,6 +361,7 @@ class StartElection:
         has_ended, revoked_serials = False, {int(item.serial, 16) for item in revocations}
         application = web.Application()
         application.router.add_post(f"/v3/{_STATE_PATH}", exchange_states)
+        application.router.add_post(f"/v3/{_DIGEST_PATH}", self._serve_digest)
         application.router.add_post("/{path:.*}", report_wait)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=POLL_INTERVAL_S)
         await runner.setup()
