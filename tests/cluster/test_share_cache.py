@@ -27,7 +27,7 @@ class Product:
 
 
 def list_cache_files(cluster):
-    return {path for worker in cluster.workers for path in worker.config.cache_directory.iterdir()}
+    return {path for worker in cluster.workers for path in worker.config.cache_directory.glob("*.share")}
 
 
 def spill_shares(client):

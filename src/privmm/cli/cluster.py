@@ -223,11 +223,11 @@ def create_backup(client: "Client", output_directory: Path) -> None:
 @pass_target
 def restore_backup(target: Target, backup_directory: Path) -> None:
     """Load a backup into a running, empty cluster. Revocations since the backup stay in force."""
-    from privmm.deploy.fleet import restore_renewals
+    from privmm.deploy.fleet import restore_renewals, send_revocations
 
     with target.connect() as client:
         if deployment := target.find_deployment(client):
-            client.revoke_certificates(deployment.list_revocations())
+            send_revocations(deployment, client)
         summary = client.restore_backup(backup_directory)
         if deployment:
             deployment.save_policy(client.get_policy())

@@ -142,7 +142,13 @@ def revoke_credential(target: Target, role: str, name: str, force: bool) -> None
 @pass_target
 def synchronize_revocations(target: Target) -> None:
     """Send every revocation in the cluster directory to the running cluster."""
+    from privmm.deploy.fleet import send_revocations
+
     with target.connect() as client:
-        revocations = target.load_deployment(client).list_revocations()
-        client.revoke_certificates(revocations)
-    print_line(f"The cluster refuses all {len(revocations)} revoked certificates.")
+        deployment = target.load_deployment(client)
+        if names := send_revocations(deployment, client):
+            raise InvalidInputError(
+                f"every revocation was sent except those of {', '.join(names)}, which may hold the last "
+                "copies of chunks: run `privmm coordinator retire NAME` for each, and repeat this command"
+            )
+    print_line(f"The cluster refuses all {len(deployment.list_revocations())} revoked certificates.")

@@ -241,6 +241,19 @@ class SetsReported(Message, frozen=True):
     set_ids: set[str]
 
 
+class ReplicaReturned(Message, frozen=True):
+    """A worker has sent its replica of the access state. It gets no other until ReplicaMerged answers."""
+
+    key: str
+    request_id: int
+    replica: AccessReplica
+
+
+class ReplicaMerged(Message, frozen=True):
+    key: str
+    request_id: int
+
+
 class SchedulerHeartbeat(Message, frozen=True):
     open_bytes: int
     """The open cells and the shares in transit, over all shards."""
@@ -254,6 +267,7 @@ MainMessage = (
     ClusterView
     | ViewConfirmed
     | AccessReplica
+    | ReplicaMerged
     | SetsDeleted
     | Heartbeat
     | OperandReply
@@ -272,7 +286,7 @@ ChildMessage = (
     | SchedulerIsolated
     | ShardFaults
     | SetsReported
-    | AccessReplica
+    | ReplicaReturned
     | SchedulerReport
 )
 ShardEvent = (

@@ -16,7 +16,11 @@ from privmm.errors import InvalidInputError
 from privmm.private_files import lock_file
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
 from privmm.protocol.operations_api import WorkerInfo
-from privmm.protocol.revocation_checks import find_revocation_conflict
+from privmm.protocol.revocation_checks import (
+    COORDINATOR_ROLES,
+    find_revocation_conflict,
+    omit_required_coordinators,
+)
 
 _MAX_UNLISTED_FRACTION = 0.1
 """Of the connected workers. A few may be unlisted because they are shutting down, or were stolen."""
@@ -37,8 +41,21 @@ def revoke_identities(deployment: Deployment, client: Client, role: str, names: 
     """Revoke every certificate of these identities, and return the serials."""
     client.get_policy()  # A profile that may not revoke, or a stopped cluster, fails before any change.
     serials = deployment.revoke_identities(role, names)
-    client.revoke_certificates(deployment.list_revocations())
+    send_revocations(deployment, client, serials)
     return serials
+
+
+def send_revocations(
+    deployment: Deployment, client: Client, requested_serials: Collection[str] = ()
+) -> list[str]:
+    """Send the registry's revocations. Return the coordinators that were omitted, unless requested."""
+    revocations, serials = deployment.list_revocations(), set(requested_serials)
+    revoked_names = {item.name for item in revocations if item.role in COORDINATOR_ROLES}
+    coordinators = client.get_cluster_status().coordinators if len(revoked_names) > 1 else []
+    selected, omitted_names = omit_required_coordinators(revocations, {info.name for info in coordinators})
+    serials.update(item.serial for item in selected)
+    client.revoke_certificates([item for item in revocations if item.serial in serials])
+    return omitted_names
 
 
 def revoke_coordinator(deployment: Deployment, client: Client, name: str, *, is_forced: bool) -> list[str]:

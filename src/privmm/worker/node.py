@@ -24,6 +24,7 @@ from privmm.runtime import configure_logging, run_service, run_until_stopped
 from privmm.worker.budgets import choose_budgets
 from privmm.worker.connector import Connector, CoordinatorConnection
 from privmm.worker.meters import LinkMeter
+from privmm.worker.replica_file import ReplicaFile
 from privmm.worker.share_files import ShareFiles
 from privmm.worker.share_store import ShareStore
 from privmm.worker.state import WorkerState, WorkerTask
@@ -54,7 +55,7 @@ class Worker:
         self._is_draining = self._has_probed_link = False
         self._is_refused = asyncio.Event()
         self._refusal = ""
-        self._access_replica: messages.AccessReplica | None = None
+        self._replica_file = ReplicaFile(config.cache_directory)
         self.on_peers: Callable[[messages.Peers], None] = lambda _: None
 
     async def run(self, stop: asyncio.Event) -> None:
@@ -138,8 +139,8 @@ class Worker:
     def add_connection(self, connection: CoordinatorConnection) -> None:
         self.connector.add_connection(connection)
         if connection.is_control:
-            if self._access_replica:
-                connection.send_message(self._access_replica)
+            if self._replica_file.replica:
+                connection.send_message(self._replica_file.replica)
             self._state.register()
         elif not self._has_probed_link:
             self._has_probed_link = True
@@ -166,7 +167,7 @@ class Worker:
                 self.connector.update_peers(connection, message)
                 self.on_peers(message)
             case messages.AccessReplica():
-                self._access_replica = message
+                self._replica_file.save_replica(message)
             case messages.Probe(shard):
                 for peer in filter(None, (connection, self.connector.shards.get(shard or ""))):
                     peer.send_message(messages.Heartbeat())

@@ -1,6 +1,6 @@
 """Encrypted copies of the revocations, exclusions and policy, which workers keep for the leader.
 
-Images of whole machines restore every file of the coordinators, but not the memory of the workers. A worker
+Images of whole machines restore every file of the coordinators, but not the copies of the workers. A worker
 returns its replica before it registers. It can neither read nor forge one, but it can return an old one. So
 a replica holds no reinstatement, and never weakens the policy.
 """
@@ -24,6 +24,7 @@ from privmm.coordinator.control.policy import combine_policies, merge_policy_rec
 from privmm.coordinator.control.revocations import (
     SAVED_TYPES,
     get_access_state,
+    select_replayable_revocations,
     store_exclusions,
     store_revocations,
 )
@@ -105,8 +106,9 @@ class AccessReplicator:
         return replace(state, revocations=revocations, exclusions=exclusions) if is_missing else None
 
     async def merge_state(self, state: AccessState) -> None:
-        await store_revocations(self._catalog, state.revocations, self._name)
-        await store_exclusions(self._catalog, state.exclusions, ())
+        revocations = select_replayable_revocations(self._catalog, state.revocations)
+        await store_revocations(self._catalog, revocations, self._name)
+        await store_exclusions(self._catalog, state.exclusions, (), self._name)
         await run_transaction(self._catalog, lambda transaction: self._tighten_policy(state, transaction))
 
     def _tighten_policy(self, state: AccessState, transaction: Transaction) -> None:

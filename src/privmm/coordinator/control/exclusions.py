@@ -2,6 +2,7 @@
 
 import secrets
 import time
+from functools import partial
 
 from privmm.metadata.access_records import ReinstatementRecord, get_exclusion_id
 from privmm.metadata.catalog import Catalog
@@ -32,11 +33,20 @@ def add_exclusion(transaction: Transaction, record: ExclusionRecord) -> bool:
     return True
 
 
-def add_reinstatement(transaction: Transaction, exclusion_id: str) -> None:
-    """End that exclusion, and no later one of its worker."""
+def add_audited_exclusion(transaction: Transaction, record: ExclusionRecord, actor: str) -> None:
+    if add_exclusion(transaction, record):
+        append_audit_record(transaction, "exclude", record.worker_name, actor, record.evidence, record.job_id)
+
+
+def add_reinstatement(
+    transaction: Transaction, exclusion_id: str, actor: str | None = None, reason: str = ""
+) -> None:
+    """End that exclusion, and no later one of its worker. With an `actor`, its end gets an audit entry."""
     record = transaction.get(ExclusionRecord, exclusion_id.rpartition("@")[0])
     if record is not None and get_exclusion_id(record) == exclusion_id:
         transaction.delete(ExclusionRecord, record.worker_name)
+        if actor:
+            append_audit_record(transaction, "reinstate", record.worker_name, actor, reason)
     if transaction.get(ReinstatementRecord, exclusion_id) is None:
         transaction.put(exclusion_id, ReinstatementRecord())
 
@@ -45,14 +55,7 @@ async def exclude_worker(
     catalog: Catalog, record: ExclusionRecord, actor: str = "verification", attempt: Attempt | None = None
 ) -> None:
     """Store `record` and its audit entry atomically. An existing exclusion keeps its evidence."""
-
-    def build(transaction: Transaction) -> None:
-        if add_exclusion(transaction, record):
-            append_audit_record(
-                transaction, "exclude", record.worker_name, actor, record.evidence, record.job_id
-            )
-
-    await run_transaction(catalog, build, attempt)
+    await run_transaction(catalog, partial(add_audited_exclusion, record=record, actor=actor), attempt)
 
 
 async def reinstate_worker(
@@ -60,7 +63,6 @@ async def reinstate_worker(
 ) -> None:
     def build(transaction: Transaction) -> None:
         if record := transaction.get(ExclusionRecord, name):
-            add_reinstatement(transaction, get_exclusion_id(record))
-            append_audit_record(transaction, "reinstate", name, actor, reason)
+            add_reinstatement(transaction, get_exclusion_id(record), actor, reason)
 
     await run_transaction(catalog, build, attempt)

@@ -11,11 +11,17 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from privmm.config import CoordinatorConfig
-from privmm.coordinator.control.exclusions import add_exclusion, add_reinstatement, append_audit_record
+from privmm.coordinator.control.exclusions import (
+    add_audited_exclusion,
+    add_exclusion,
+    add_reinstatement,
+    append_audit_record,
+)
 from privmm.coordinator.control.policy import merge_policy_records, store_policy_record
 from privmm.metadata.access_records import (
     POLICY_NAME,
     AdmissionRecord,
+    ErasureRecord,
     JoinRecord,
     PolicyRecord,
     ReinstatementRecord,
@@ -31,9 +37,17 @@ from privmm.metadata.access_state import (
 )
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.etcd.access import save_revocation_list
-from privmm.metadata.records import ExclusionRecord, Record, RevocationRecord
+from privmm.metadata.records import (
+    CoordinatorRecord,
+    ExclusionRecord,
+    Record,
+    RetirementRecord,
+    RevocationRecord,
+    SeenCoordinatorRecord,
+)
 from privmm.metadata.transactions import Transaction, run_transaction
 from privmm.protocol.operations_api import Revocation
+from privmm.protocol.revocation_checks import omit_required_coordinators
 from privmm.runtime import wait_for_event
 
 _BATCH_SIZE = 40
@@ -78,11 +92,28 @@ async def store_revocations(catalog: Catalog, revocations: Iterable[Revocation],
         await run_transaction(catalog, partial(add_revocations, missing[start : start + _BATCH_SIZE], actor))
 
 
+def list_coordinator_names(catalog: Catalog) -> set[str]:
+    """Return those that have served on this store and are not retired."""
+    seen_names = catalog.get_all(SeenCoordinatorRecord).keys() - catalog.get_all(RetirementRecord).keys()
+    return (seen_names | catalog.get_all(CoordinatorRecord).keys()) - catalog.get_all(ErasureRecord).keys()
+
+
+def select_replayable_revocations(catalog: Catalog, revocations: list[Revocation]) -> list[Revocation]:
+    """Return those of a file's or a replica's `revocations` that this store can take without losing data."""
+    known = revocations + list_revocations(catalog)
+    selected, omitted_names = omit_required_coordinators(known, list_coordinator_names(catalog))
+    serials = {item.serial for item in selected} | catalog.get_all(RevocationRecord).keys()
+    if any(item.serial not in serials for item in revocations):
+        _logger.error("revoked_coordinators_not_retired", extra={"coordinators": omitted_names})
+    return [item for item in revocations if item.serial in serials]
+
+
 async def restore_access_state(config: CoordinatorConfig, catalog: Catalog) -> None:
     """Store what this coordinator's files hold and the metadata store lacks."""
-    await store_revocations(catalog, load_revocations(config.credential_directory), config.name)
+    revocations = select_replayable_revocations(catalog, load_revocations(config.credential_directory))
+    await store_revocations(catalog, revocations, config.name)
     state = load_access_state(config.credential_directory / COORDINATOR_FILE_NAME)
-    await store_exclusions(catalog, state.exclusions, state.reinstatements)
+    await store_exclusions(catalog, state.exclusions, state.reinstatements, config.name)
     await _add_in_batches(catalog, _add_join, list(state.joins.items()))
 
     def build(transaction: Transaction) -> None:
@@ -110,11 +141,18 @@ def _add_join(transaction: Transaction, item: tuple[str, JoinRecord]) -> None:
 
 
 async def store_exclusions(
-    catalog: Catalog, exclusions: Sequence[ExclusionRecord], reinstatements: Sequence[str]
+    catalog: Catalog,
+    exclusions: Sequence[ExclusionRecord],
+    reinstatements: Sequence[str],
+    actor: str | None = None,
 ) -> None:
-    """The reinstatements go first: an ended exclusion would keep out a later one of its worker."""
-    await _add_in_batches(catalog, add_reinstatement, reinstatements)
-    await _add_in_batches(catalog, add_exclusion, exclusions)
+    """The reinstatements go first: an ended exclusion would keep out a later one of its worker.
+
+    Without an `actor`, no audit entry is written, as for a backup that holds the original entries.
+    """
+    await _add_in_batches(catalog, partial(add_reinstatement, actor=actor), reinstatements)
+    add_record = partial(add_audited_exclusion, actor=actor) if actor else add_exclusion
+    await _add_in_batches(catalog, add_record, exclusions)
 
 
 def get_access_state(catalog: Catalog) -> AccessState:

@@ -38,7 +38,7 @@ from privmm.planning.planner import get_min_recovery_threshold
 from privmm.protocol.commands import Message
 from privmm.protocol.counters import sum_counters
 from privmm.protocol.identity import create_transport_context
-from privmm.protocol.messages import AccessReplica, Heartbeat
+from privmm.protocol.messages import Heartbeat
 from privmm.protocol.tls_sockets import open_tls_connection
 from privmm.runtime import run_until_stopped, wait_for_event
 
@@ -64,7 +64,7 @@ class Supervisor:
         self._reports: dict[Child, messages.ShardReport] = {}
         self._deleted_set_ids: list[str] = []
         self._access_replicator = AccessReplicator(config, context.catalog)
-        self._delayed_reports = deque[AccessState | messages.SchedulerReport]()
+        self._delayed_reports = deque[AccessState | messages.ReplicaMerged | messages.SchedulerReport]()
         """Empty unless a worker's replica is being merged."""
         self._tasks: set[asyncio.Task[None]] = set()
         self._epoch = self._deposed_epoch = 0
@@ -217,18 +217,25 @@ class Supervisor:
             case messages.PlanFailed(run):
                 counters = self.dispatcher.streams.get_counters(run.run_id) if self.dispatcher else None
                 self._start_task(lambda: job_records.record_plan_failure(catalog, message, counters))
-            case AccessReplica() if state := self._access_replicator.find_missing_state(message):
-                if not self._delayed_reports:
-                    self._start_task(self._process_delayed_reports)
-                self._delayed_reports.append(state)
+            case messages.ReplicaReturned(key, request_id, replica):
+                if state := self._access_replicator.find_missing_state(replica):
+                    if not self._delayed_reports:
+                        self._start_task(self._process_delayed_reports)
+                    self._delayed_reports.append(state)
+                self._dispatch_after_merges(messages.ReplicaMerged(key, request_id))
             case _ if isinstance(message, messages.SchedulerReport):
-                if self._delayed_reports:
-                    self._delayed_reports.append(message)
-                else:
-                    self._dispatch_report(message)
+                self._dispatch_after_merges(message)
 
-    def _dispatch_report(self, report: messages.SchedulerReport) -> None:
-        if self.dispatcher and report.epoch == self._epoch:
+    def _dispatch_after_merges(self, report: messages.ReplicaMerged | messages.SchedulerReport) -> None:
+        if self._delayed_reports:
+            self._delayed_reports.append(report)
+        else:
+            self._dispatch_report(report)
+
+    def _dispatch_report(self, report: messages.ReplicaMerged | messages.SchedulerReport) -> None:
+        if isinstance(report, messages.ReplicaMerged):
+            self._scheduler.send_message(report)
+        elif self.dispatcher and report.epoch == self._epoch:
             self.dispatcher.receive_report(report)
 
     async def _process_delayed_reports(self) -> None:
@@ -236,6 +243,7 @@ class Supervisor:
         while self._delayed_reports:
             if isinstance(item := self._delayed_reports[0], AccessState):
                 await self._access_replicator.merge_state(item)
+                self._scheduler.send_message(self._access_replicator.create_replica())
             else:
                 try:
                     self._dispatch_report(item)
@@ -302,6 +310,7 @@ class Supervisor:
         if request.holder_ids:
             self._context.check_witness()
             await add_holders(catalog, request.set_id, request.holder_ids)
+        self._context.check_witness()  # The mirror may have followed a restored store since the last check.
         sharing_set = catalog.get(SharingSetRecord, request.set_id)
         matrix = catalog.get(MatrixRecord, sharing_set.matrix_id) if sharing_set else None
         operand = (

@@ -107,6 +107,8 @@ class Term:
                         self._shards.remove_connection(connection)
             case AccessReplica():
                 self._workers.set_access_replica(message)
+            case messages.ReplicaMerged(key, request_id):
+                self._workers.finish_merge(key, request_id)
             case messages.StartJob(spec):
                 scheduler.add_job(spec)
             case messages.PromoteJob(run_id, size_class, group):

@@ -1,11 +1,12 @@
 """The scheduler's control connections to workers."""
 
 import logging
+import secrets
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from privmm.coding.geometry import get_set_id
-from privmm.coordinator.messages import SetsReported
+from privmm.coordinator.messages import ReplicaReturned, SetsReported
 from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.protocol import messages
@@ -28,12 +29,24 @@ class WorkerLinks:
         self._scheduler, self._on_event, self._send_to_main = scheduler, on_event, send_to_main
         self.table = SessionTable(self, messages.ControlReport)
         self._access_replica: messages.AccessReplica | None = None
+        self._merge_request_ids: dict[str, int] = {}
+        """By key, for the workers whose replica the metadata store may not include yet."""
         self._registrations: dict[str, tuple[float, int]] = {}
         """By key: the time of the worker's Register, and its count of sharing IDs."""
 
     def set_access_replica(self, replica: messages.AccessReplica) -> None:
         self._access_replica = replica
-        self.send_message(list(self._scheduler.fleet.workers), replica)
+        self._send_replica(self._scheduler.fleet.workers)
+
+    def finish_merge(self, key: str, request_id: int) -> None:
+        if self._merge_request_ids.get(key) == request_id:
+            del self._merge_request_ids[key]
+            self._send_replica(self._scheduler.fleet.workers.keys() & {key})
+
+    def _send_replica(self, keys: Iterable[str]) -> None:
+        if self._access_replica:
+            merged_keys = [key for key in keys if key not in self._merge_request_ids]
+            self.send_message(merged_keys, self._access_replica)
 
     def send_message(self, keys: Sequence[str], message: Message) -> None:
         frame = encode_frame(message) if keys else b""
@@ -81,6 +94,7 @@ class WorkerLinks:
             )
 
     def remove_session(self, session: WorkerSession) -> None:
+        self._merge_request_ids.pop(session.key, None)
         if session.key in self._scheduler.fleet.workers:
             _logger.info("worker_disconnected", extra={"worker": session.identity.name})
             self._charge_registration(session)
@@ -117,10 +131,10 @@ class WorkerLinks:
             case messages.StatusReport(status) if worker and status != worker.status:
                 scheduler.update_worker(key, status, time.monotonic())
             case messages.AccessReplica() if not worker:
-                self._send_to_main(message)
+                request_id = self._merge_request_ids[key] = secrets.randbits(63)
+                self._send_to_main(ReplicaReturned(key, request_id, message))
             case messages.Register(status, sharing_ids) if not worker:
-                if self._access_replica:
-                    session.send_message(self._access_replica)
+                self._send_replica([key])
                 _logger.info("worker_connected", extra={"worker": session.identity.name})
                 scheduler.add_worker(key, status, sharing_ids, session.identity.point)
                 self._registrations[key] = time.monotonic(), len(sharing_ids)

@@ -103,7 +103,7 @@ def compute_digest(data_directory: Path, max_revision: int | None = None) -> Dat
             buckets = dict(tree.read_rows(tree.read_page(root_id), holds_buckets=True))
             settings = dict(tree.read_bucket(buckets[b"meta"]))
             return _digest_rows(tree.read_bucket(buckets[b"key"]), settings, max_revision)
-    except (OSError, LookupError, ValueError, RecursionError, struct.error) as error:
+    except (OSError, LookupError, TypeError, ValueError, RecursionError, struct.error) as error:
         raise CorruptRecordError(f"the etcd database {path} is corrupt: {error!r}") from error
 
 
@@ -113,7 +113,8 @@ def check_digests(pairs: Sequence[tuple[DatabaseDigest, DatabaseDigest]]) -> Non
     Each pair holds this member's digest and one peer's, at the same revision of the same log.
     """
     for own, peer in pairs:
-        if own.applied_index >= peer.applied_index and own.last_revision < peer.last_revision:
+        is_behind = peer.compacted_revision <= own.last_revision < peer.last_revision
+        if is_behind and own.applied_index >= peer.applied_index:
             raise CorruptRecordError(f"the etcd database lacks the revisions after {own.last_revision}")
     pairs = [pair for pair in pairs if all(item.compacted_revision <= item.revision for item in pair)]
     confirmed_revision = max(
@@ -145,6 +146,7 @@ def _digest_rows(
 ) -> DatabaseDigest:
     compacted_revision = int.from_bytes(settings.get(b"scheduledCompactRev", b"")[:8])
     records: dict[bytes, tuple[int, int]] = {}
+    versions: dict[bytes, int] = {}
     last_revision, last_index = 1, 0  # An empty store has revision 1.
     for name, row in rows:
         revision, _, index = _ROW_NAME.unpack_from(name)
@@ -159,6 +161,12 @@ def _digest_rows(
         is_valid = type(key) is type(value) is bytes and (is_deletion or fields[3] == revision)
         _check_invariant(is_valid, f"a row of revision {revision} is invalid")
         verify_record(decode_key(key), value)
+        previous_version, versions[key] = versions.get(key, 0), 0 if is_deletion else fields[4]
+        is_next_version = previous_version > 0 if is_deletion else versions[key] == previous_version + 1
+        _check_invariant(
+            is_next_version or revision <= compacted_revision,
+            f"a write before revision {revision} is missing",
+        )
         last_revision, last_index = revision, index
         if max_revision is None or revision <= max_revision:
             if is_deletion:

@@ -261,7 +261,9 @@ class StartElection:
                 replies = await asyncio.gather(*(fetch_digest(state, latest.revision) for state in waiting))
                 peer_digests, own_digests = list(filter(None, replies)), {latest.revision: latest}
                 for revision in {digest.revision for digest in peer_digests} - {latest.revision}:
-                    own_digests[revision] = await asyncio.to_thread(compute_digest, path, revision) or latest
+                    digest = await asyncio.to_thread(compute_digest, path, revision)
+                    assert digest is not None
+                    own_digests[revision] = digest
                 check_digests([(own_digests[digest.revision], digest) for digest in peer_digests])
         except CorruptRecordError as error:
             logger.error("etcd_database_damaged", extra={"error": str(error)})

@@ -1,0 +1,97 @@
+"""What workers and the registry return to restored images of all coordinators."""
+
+from privmm.deploy.local.nodes import Node
+from tests.cluster.support import check_result, draw_inputs, list_events, list_worker_names, start_cluster
+from tests.deploy.helpers import check_product
+from tests.deploy.test_rollback import (
+    external_cluster,
+    external_etcd,
+    restore_disks,
+    save_disks,
+    start_nodes,
+    stop_nodes,
+)
+from tests.waiting import wait_until
+
+__all__ = ["external_cluster", "external_etcd"]
+
+
+def save_images(cluster):
+    stop_nodes(cluster.coordinators)
+    save_disks(cluster.coordinators)
+    start_nodes(cluster, cluster.coordinators)
+
+
+def restore_images(cluster, field, replicated_count):
+    """Wait until the workers' replicas have `replicated_count` in `field`. The coordinators stay stopped."""
+    nodes = cluster.coordinators
+    wait_until(
+        lambda: any(
+            item[field] >= replicated_count
+            for node in nodes
+            for item in list_events(node, "access_replicated")
+        )
+    )
+    check_product(cluster.connect())  # Its tasks follow the replica on each worker's connection.
+    stop_nodes(nodes)
+    restore_disks(nodes, ".")
+
+
+def test_restarted_workers_return_an_exclusion():
+    with start_cluster(4, 1) as cluster:
+        save_images(cluster)
+        cluster.connect().exclude_worker("worker-3", "after the image")
+        restore_images(cluster, "exclusion_count", 1)
+        for worker in cluster.workers:
+            worker.terminate()
+            worker.wait_for_exit(60)
+        start_nodes(cluster, [*cluster.coordinators, *cluster.workers[:3]])
+        check_product(client := cluster.connect())
+        assert list_worker_names(client, "excluded") == {"worker-3"}
+        [event] = [event for event in client.list_audit_events() if event.action == "exclude"]
+        assert (event.subject, event.actor, event.detail) == ("worker-3", "coordinator-0", "after the image")
+
+
+def test_workers_keep_their_replicas_until_the_merge_is_stored(external_etcd, external_cluster):
+    cluster, nodes = external_cluster, external_cluster.coordinators
+
+    def count_connections():
+        return sum(len(list_events(node, "worker_connected")) for node in nodes)
+
+    external_etcd.save_disk()
+    save_images(cluster)
+    cluster.connect().revoke_certificate("abc")
+    restore_images(cluster, "revocation_count", 1)
+    external_etcd.restore_disk()
+    for worker in cluster.workers:
+        worker.pause()
+    start_nodes(cluster, nodes)
+    expected_count = count_connections() + len(cluster.workers)
+    with external_etcd.stop_temporarily():
+        for worker in cluster.workers:
+            worker.resume()
+        wait_until(lambda: count_connections() >= expected_count)
+        stop_nodes(nodes)
+    start_nodes(cluster, nodes)
+    check_product(client := cluster.connect())
+    assert [event.subject for event in client.list_audit_events() if event.action == "revoke"] == ["abc"]
+
+
+def test_images_from_before_two_retirements_keep_their_chunks(run_cli):
+    with start_cluster(3, 1, coordinators=5, shards_per_coordinator=1) as cluster:
+        client, nodes = cluster.connect(), cluster.coordinators
+        inputs = [draw_inputs(seed, 3, 2, 2) for seed in range(10)]
+        products = [(client.upload(a), client.upload(b), expected) for a, b, expected in inputs]
+        save_images(cluster)
+        for node in nodes[3:]:
+            run_cli("coordinator", "retire", node.name, "-d", cluster.data_directory)
+        restore_images(cluster, "revocation_count", 4)
+        for node in nodes:
+            Node.start(node)  # An image lacks the registry's later revocations.json.
+        wait_until(lambda: sum(item.is_reachable for item in client.get_cluster_status().coordinators) == 5)
+        check_product(client)
+        result = run_cli("credential", "sync", "-d", cluster.data_directory, exit_code=1)
+        assert "coordinator-3, coordinator-4" in result.stderr
+        for a, b, expected in products:
+            check_result(client.submit(a, b), expected)
+        assert not [event for event in client.list_audit_events() if event.action == "revoke"]
