@@ -1,7 +1,7 @@
 """Faults that lose acknowledged writes: of the whole metadata store, or of a batch's output directory.
 
-While the store can go back, the users wait between their cycles, and the fault runs a load of its own. That
-load deletes what it creates after the saved state, so the checks of durability still apply to all the rest.
+While the store can go back, other users replace those of the load. They and the fault delete what they
+create, so the checks of durability still apply to all the rest.
 """
 
 import contextlib
@@ -14,7 +14,9 @@ from pathlib import Path
 
 from audit import disks
 from audit.compound_faults import CompoundFault
+from audit.gate import Gate
 from audit.observer import fetch_path
+from audit.rollback_load import run_rollback_users
 from audit.session import LONG_DEADLINE_S, Session
 from privmm import Job, Matrix
 from privmm.deploy import fleet
@@ -26,11 +28,14 @@ _REVOCATION_LIMIT_S = 1.0
 
 
 class RollbackFault(CompoundFault):
+    _saved_at = 0.0
+    """A rollback must keep each write that was acknowledged before this time."""
+
     def restore_old_disks(self) -> None:
         """All disks go back to before a liar was caught, and before newcomers became holders."""
         nodes, session = self._cluster.coordinators, self._create_session()
         with (
-            self._load.gate.suspend_cycles(),
+            self._replace_users(),
             self._workers.log_all_shares(),
             self._reuse_inputs(session) as inputs,
         ):
@@ -54,7 +59,7 @@ class RollbackFault(CompoundFault):
         self._monitor.wait_for_recovery()
         name = session.create_job_id()
         credential = self._cluster.deployment.enroll_nodes("client", {name: None})[name] / "credential"
-        with self._load.gate.suspend_cycles(), self._reuse_inputs(session) as inputs:
+        with self._replace_users(), self._reuse_inputs(session) as inputs:
             jobs = self._submit_jobs(session, inputs)
             self._save_disks(members)
             for _ in range(self._random.choice([1, 4])):  # The recovery's own writes may outnumber these.
@@ -77,10 +82,15 @@ class RollbackFault(CompoundFault):
 
     def restore_backup(self) -> None:
         """Restore a backup from the middle of a batch that has since ended. Lose an output, and rerun."""
-        with self._load.gate.suspend_cycles(), tempfile.TemporaryDirectory() as backup_directory:
+        with self._replace_users() as upload_gate, tempfile.TemporaryDirectory() as backup_directory:
+
+            def create_backup(output_directory: Path) -> None:
+                self._saved_at = time.time()
+                self._monitor.client.create_backup(backup_directory)
 
             def restore_cluster(output_directory: Path) -> set[str]:
-                with self._workers.reinstatement_lock:  # An empty cluster rightly refuses a worker's name.
+                # An empty cluster rightly refuses a worker's name, and one with a matrix refuses the restore.
+                with self._workers.reinstatement_lock, upload_gate.suspend_cycles():
                     self._replace_disks(self._cluster.coordinators, is_empty=True)
                     self._monitor.wait_for_recovery()
                     self._monitor.client.restore_backup(backup_directory)
@@ -90,7 +100,7 @@ class RollbackFault(CompoundFault):
                 return {path.name for path in paths if path.exists()}
 
             self._load.create_batch_user(self._create_session()).run_rolled_back_batch(
-                lambda _: self._monitor.client.create_backup(backup_directory),
+                create_backup,
                 restore_cluster,
                 is_killed=False,
             )
@@ -111,6 +121,9 @@ class RollbackFault(CompoundFault):
                 restore_directory,
                 is_killed,
             )
+
+    def _replace_users(self) -> contextlib.AbstractContextManager[Gate]:
+        return run_rollback_users(self._load, self._cluster.profile_path, self._random)
 
     @contextlib.contextmanager
     def _reuse_inputs(self, session: Session) -> Iterator[tuple[Matrix, Matrix]]:
@@ -142,6 +155,7 @@ class RollbackFault(CompoundFault):
         self._monitor.wait_until(is_excluded, f"the exclusion of {name}")
 
     def _save_disks(self, nodes: Sequence[CoordinatorNode]) -> None:
+        self._saved_at = time.time()
         for node in nodes:
             node.pause()
         for node in nodes:
@@ -153,7 +167,7 @@ class RollbackFault(CompoundFault):
     def _replace_disks(self, nodes: Sequence[CoordinatorNode], *, is_empty: bool) -> None:
         for node in nodes:
             node.kill()
-        self._load.history.record_fact("rollback")
+        self._load.history.record_fact("rollback", saved_at=self._saved_at)
         for node in nodes:
             if not is_empty:
                 disks.copy_directory(disks.get_snapshot_path(node), node.directory / "data")

@@ -10,13 +10,21 @@ from audit.checks.jobs import check_jobs
 from audit.checks.matrices import check_matrices
 from audit.checks.privacy import check_holders, check_rollbacks, check_shares
 from audit.checks.report import Report
+from audit.checks.rollbacks import check_rollback_users
 from audit.history import Event, select_events
 from audit.shares import read_summaries
 
 
 def check_history(events: Sequence[Event], share_directory: Path | None) -> Report:
     report = Report()
-    for check in (check_completion, check_jobs, check_matrices, check_batches, check_exclusions):
+    for check in (
+        check_completion,
+        check_jobs,
+        check_matrices,
+        check_batches,
+        check_exclusions,
+        check_rollback_users,
+    ):
         check(events, report)
     if share_directory and (starts := select_events(events, "load_start")):
         check_shares(read_summaries(share_directory), starts[0].request["collusion_threshold"], report)

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Sequence
 
 from audit.checks.report import Report
+from audit.checks.rollbacks import ROLLBACK_CALL_KINDS
 from audit.history import Event, select_events
 
 _ALLOWED_ERRORS = {
@@ -29,7 +30,7 @@ def check_completion(events: Sequence[Event], report: Report) -> None:
         elif event.kind == "timeout":
             is_download = event.request["call"] == "result" and "chunk" in event.request["cause"]
             report.require("durable" if is_download else "terminates", False, f"no answer: {event.request}")
-        elif event.error:
+        elif event.error and event.kind not in ROLLBACK_CALL_KINDS:
             allowed = _ALLOWED_ERRORS.get(event.kind)
             is_allowed = event.error in (allowed or ()) or (
                 event.error == "ClusterUnavailableError" and allowed != ()

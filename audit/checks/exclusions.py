@@ -79,10 +79,12 @@ def _check_reinstatements(events: Sequence[Event], calls: Sequence[Event], repor
     for event in select_events(events, "list_audit_events"):
         for item in (item for item in event.reply or () if item["action"] == "reinstate"):
             name, recorded_at = item["subject"], item["recorded_at"]
+            # A coordinator writes a reinstatement back if the store has lost it.
+            is_written_back = item.get("actor", "").startswith("coordinator-")
             is_requested = any(
                 call.request["name"] == name
                 and call.start <= recorded_at
-                and (call.error or recorded_at <= call.end)
+                and (call.error or recorded_at <= call.end or is_written_back)
                 for call in calls
             )
             report.require(

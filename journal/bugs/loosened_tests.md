@@ -5,7 +5,7 @@
 | ID | state |
 |---|---|
 | K31 | See [slow_links_miss_2x](slow_links_miss_2x.md). |
-| K32 | **Open.** The audit's users still pause under the three rollback faults. A rollback rightly loses their acknowledged writes, so the checks of durability would fail. Untried: further users that run through it, checked only for exact products and documented errors. |
+| K32 | Two users now upload, submit, read and delete through the three rollback faults. The checker excuses only the loss of a write between the saved state and the rollback, and jobs that return must end and be exact. Nine rollbacks under 1,095 reads showed no violation. The usual users still wait, since their listings are checked against every earlier write. Reinstatements and uploads wait while a cluster awaits its restore, which rightly refuses the former and is rightly refused after the latter. Tests: `tests/audit/test_rollback_checks.py`. |
 | K33 | Restored. The test again expects exactly two `renew` events. It failed when both runs fell into one second, where the second renewal changes nothing, so each run now starts in a new second. |
 | K34 | Unchanged. It follows the default tolerance of the interface, and was reviewed when it was made. |
 | K35 | The test of parts also runs with the default window of 3. 19bfd43 was read: it replaced one exact list of recipients by two, after the rule that the old one tested was removed. The others were reviewed when they were made. |
