@@ -162,6 +162,21 @@ async def test_sqlite_file_with_a_corrupt_index_is_refused(tmp_path):
         SqliteStore(path)
 
 
+async def test_sqlite_loses_no_commit_with_a_damaged_write_ahead_log(tmp_path):
+    store = SqliteStore(tmp_path / "running")
+    for index in range(30):
+        await store.transact({}, [Write(f"key-{index}", b"value")])
+    log = (tmp_path / "running-wal").read_bytes()
+    for offset in (16, 100, len(log) // 2, log.rindex(b"key-29")):
+        (tmp_path / f"crashed-{offset}").write_bytes((tmp_path / "running").read_bytes())
+        damaged_log = log[:offset] + bytes([log[offset] ^ 1]) + log[offset + 1 :]
+        (tmp_path / f"crashed-{offset}-wal").write_bytes(damaged_log)
+        restarted = SqliteStore(tmp_path / f"crashed-{offset}")
+        assert await restarted.read_all() == await store.read_all()
+        await restarted.close()
+    await store.close()
+
+
 async def test_sqlite_keeps_records_and_revisions_but_no_lease_across_a_restart(tmp_path):
     path = tmp_path / "metadata.sqlite"
     store = SqliteStore(path)

@@ -179,6 +179,8 @@ def _open_database(path: Path) -> sqlite3.Connection:
             "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
             "PRAGMA secure_delete = ON;"
         )
+        # SQLite silently discards its log from the first damaged frame, so no commit may exist only there.
+        connection.execute("PRAGMA wal_autocheckpoint = 1").fetchall()
         version = connection.execute("PRAGMA user_version").fetchone()[0]
         if version not in (0, FORMAT_VERSION):
             raise sqlite3.DatabaseError(f"its format version is {version}, expected {FORMAT_VERSION}")
