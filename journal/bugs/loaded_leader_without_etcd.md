@@ -1,15 +1,20 @@
-# Under a large load, a leader that loses only etcd delays commits for 16 s (open)
+# Under a large load, a leader that lost only etcd delayed commits for 16 s
 
-**Found by** a model, as the cost of [the longer lease](leases_lost_under_load.md). It misses the target of 5 s after a partition.
+**Found by** a model, as the cost of [the longer lease](leases_lost_under_load.md). It missed the target of 5 s after a partition.
 
-**Trigger.** The unfinished jobs have 2^28 entries or more. The leader reaches its peers and the workers, but no etcd member.
+**Symptom.** The unfinished jobs had 2^28 entries or more. The leader reached its peers and the workers, but no etcd member. No job started or
+committed until its lease of 16 s expired.
 
-**Effect.** No job starts or commits until its lease of 16 s expires. Nothing is lost, and nothing stale is committed.
+**Cause.** Its scheduler still sent heartbeats, so no follower deposed it.
 
-**Cause.** Its scheduler still sends heartbeats, so no follower deposes it.
+**Rejected.** The leader could resign when its short lease expires. But saturated links expire that lease too, so healthy leaders would be deposed again.
 
-**Considered, not built.** The leader could fall silent when its short lease expires. But saturated links expire that lease too, so healthy
-leaders would be deposed again, which is the worse bug. A fix needs evidence that separates a cut link from a congested one, such as
-etcd connections that acknowledge nothing while those to the peers do.
+**Fix.** A leader that no member has answered for 1 s asks its peers for linearizable reads. If five in a row each return within 0.4 s while
+etcd stays silent, its links are not congested and there is a quorum, so it asks a peer to end its epoch. Any reply of etcd counts, also to
+a probe on another connection, so one connection's retransmissions do not. With the leader's packets to etcd's client ports dropped by nftables,
+three takeovers took 3.1 to 3.4 s on a busy machine.
 
-**Test.** `test_leadership_ends_within_5_s_of_losing_the_store` in `tests/metadata/test_leases.py`, a strict expected failure under a large load.
+**Cost.** Two routes between coordinators. A leader whose other links are congested as well still waits for the lease.
+
+**Tests.** `tests/cluster/test_resignation.py`. It replaces the expected failure in `tests/metadata/test_leases.py`, which had no peer and so
+could not tell a cut link from a congested one.

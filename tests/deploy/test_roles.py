@@ -57,7 +57,7 @@ def test_each_role_opens_exactly_its_api_routes(cluster, run_cli, role):
             "worker": False,
             "monitor": route.path in MONITOR_PATHS,
             "analyst": route.path in MONITOR_PATHS or is_for_analyst,
-            "operator": True,
+            "operator": (route.method, route.path) != ("DELETE", "/v1/epoch"),
         }[role]
         assert (get_status(cluster, directory, route.method, route.path) != 403) == expected, route.path
     statuses = {route.role: get_status(cluster, directory, "POST", route.path) for route in enrollment.routes}

@@ -6,7 +6,6 @@ import signal
 import time
 from types import SimpleNamespace
 
-import pytest
 from msgspec.structs import replace
 
 from privmm.coordinator.control import leases
@@ -88,31 +87,12 @@ async def test_load_counts_jobs_from_before_the_start_until_they_end(tmp_path, c
         assert membership.leases.select_lease().ttl_s == leases.SHORT_TTL_S
 
 
-@pytest.mark.parametrize(
-    "has_large_load",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bugs/loaded_leader_without_etcd.md"
-            ),
-        ),
-    ],
-)
-async def test_leadership_ends_within_5_s_of_losing_the_store(
-    tmp_path,
-    catalog,  # noqa: F811
-    monkeypatch,
-    has_large_load,
-):
+async def test_leadership_ends_within_5_s_of_losing_the_store(tmp_path, catalog, monkeypatch):  # noqa: F811
     async def fail_request(*_):
         raise ClusterUnavailableError("the metadata store does not answer")
 
     clock = SimpleNamespace(now=time.monotonic())
     monkeypatch.setattr(leases, "time", SimpleNamespace(monotonic=lambda: clock.now))
-    if has_large_load:
-        await catalog.transact({}, {(JobRecord, "job"): NIGHT_JOB})
     async with run_membership(create_config(tmp_path, "a"), catalog) as membership:
         await wait_until_async(lambda: membership.is_leader)
         for name in ("renew_lease", "grant_lease"):

@@ -21,6 +21,7 @@ from privmm.coordinator.control.holders import HistoryWitness
 from privmm.coordinator.control.maintenance import run_maintenance
 from privmm.coordinator.control.membership import Membership
 from privmm.coordinator.control.policy import admit_coordinator, wait_for_founders
+from privmm.coordinator.control.resignation import resign_without_store
 from privmm.coordinator.control.revocations import restore_access_state
 from privmm.coordinator.control.supervisor import Supervisor, retry_until_available
 from privmm.coordinator.serving import serve_application
@@ -109,5 +110,6 @@ async def _serve_cluster(
         services = (
             context.membership.run(lambda: not application[JOBS_KEY].unfinished_count),
             run_maintenance(context, preserver),
+            resign_without_store(context),
         )
         await run_until_stopped(asyncio.Event(), *services)

@@ -166,7 +166,7 @@ async def fetch_leader_workload(context: Context, history_s: float = 0.0) -> Wor
     leader, _ = find_leader(context.catalog)
     if leader is None or leader.name == context.config.name:
         return None
-    return await _fetch_reply(context, leader, URL(WORKLOAD_PATH).with_query(history_s=history_s), Workload)
+    return await fetch_reply(context, leader, URL(WORKLOAD_PATH).with_query(history_s=history_s), Workload)
 
 
 async def fetch_report(
@@ -174,20 +174,21 @@ async def fetch_report(
 ) -> NodeReport:
     if record.name == context.config.name:
         return create_local_report(context)
-    report = await _fetch_reply(context, record, URL(REPORT_PATH), NodeReport, timeout_s)
+    report = await fetch_reply(context, record, URL(REPORT_PATH), NodeReport, timeout_s)
     return report or NodeReport(msgspec.convert(record, CoordinatorInfo, from_attributes=True), Telemetry())
 
 
-async def _fetch_reply(
+async def fetch_reply(
     context: Context,
     peer: CoordinatorRecord,
     path: URL,
     reply_type: type[ReplyT],
     timeout_s: float = PEER_TIMEOUT_S,
+    method: str = "GET",
 ) -> ReplyT | None:
     url = URL.build(scheme="https", host=peer.endpoint.host, port=peer.endpoint.port).join(path)
     try:
-        async with asyncio.timeout(timeout_s), context.chunks.session.get(url) as response:
+        async with asyncio.timeout(timeout_s), context.chunks.session.request(method, url) as response:
             response.raise_for_status()
             return msgspec.json.decode(await response.read(), type=reply_type)
     except (aiohttp.ClientError, OSError):

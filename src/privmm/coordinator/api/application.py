@@ -12,6 +12,7 @@ from privmm.coordinator.api import (
     backups,
     credentials,
     enrollment,
+    epochs,
     jobs,
     matrices,
     npy_streams,
@@ -60,6 +61,7 @@ ROUTES = RouteTable(
         credentials,
         backups,
         retirements,
+        epochs,
         metrics,
     )
     for route in module.routes

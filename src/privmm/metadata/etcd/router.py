@@ -56,6 +56,8 @@ class EtcdRouter:
         self.gateway = gateway
         self.revision = 0
         """The store's revision in the latest reply. That of a lease request may lag."""
+        self.replied_at = time.monotonic()
+        """When any member last answered a request or a probe."""
         self._initial_urls = list(urls)
         self._discovered_urls: list[str] = []
         self._members_listed_at = 0.0
@@ -135,7 +137,7 @@ class EtcdRouter:
             # Voters were counted for the route's term only, and a recovery starts a term with one voter.
             if reply.header.raft_term != route.raft_term:
                 raise EtcdError(f"{route.url}: the leader changed")
-            self.revision = reply.header.revision
+            self.revision, self.replied_at = reply.header.revision, time.monotonic()
             return reply
 
     async def post_with_retries(self, path: str, body: object, reply_type: type[ReplyT]) -> ReplyT:
@@ -199,7 +201,7 @@ class EtcdRouter:
 
     async def _probe_member(self, url: str) -> Route:
         header = (await self.gateway.post(url, "kv/range", PROBE_READ, RangeReply)).header
-        route = Route(url, header.raft_term)
+        route, self.replied_at = Route(url, header.raft_term), time.monotonic()
         if route != self._route or time.monotonic() > self._members_listed_at + MEMBER_LIST_INTERVAL_S:
             voters = [member for member in await self.gateway.list_members(url) if not member.is_learner]
             if len(voters) < self._minimum_voter_count:

@@ -88,6 +88,10 @@ class EtcdStore:
         self.history.check_reply(position, reply.header.revision, reply)
         return reply.header.revision
 
+    @property
+    def replied_at(self) -> float:
+        return self._router.replied_at
+
     async def list_members(self) -> list[Member]:
         await self.get_revision()  # A member list is current only after a linearizable read.
         return (await self._router.post_with_retries("cluster/member/list", {}, MembersReply)).members

@@ -1,0 +1,27 @@
+"""The routes through which a leader that has lost etcd resigns."""
+
+import msgspec
+
+from privmm.coordinator.api.routing import Call, RouteTable
+from privmm.coordinator.control.membership import find_leader
+from privmm.coordinator.control.resignation import EPOCH_PATH
+
+routes = RouteTable()
+
+
+class EpochQuery(msgspec.Struct, frozen=True):
+    epoch: int
+
+
+@routes.add("GET", EPOCH_PATH)
+async def get_epoch(call: Call) -> int:
+    """Return the leader's epoch, after a linearizable read."""
+    await call.api.catalog.synchronize()
+    return find_leader(call.api.catalog)[1]
+
+
+@routes.add("DELETE", EPOCH_PATH, role="coordinator")
+async def end_epoch(call: Call, query: EpochQuery) -> int:
+    """End this epoch unless it has ended, and return the current one."""
+    await call.api.context.membership.end_epoch(query.epoch)
+    return find_leader(call.api.catalog)[1]
