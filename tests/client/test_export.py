@@ -263,3 +263,11 @@ def test_exported_file_gives_the_scores_of_every_class(harness, client, tmp_path
     cohort = RAW_COHORT.iloc[:, ::-1]
     scores = client.multiply(cohort, tmp_path / "model.csv", as_float=True, intercept="intercept")
     np.testing.assert_allclose(scores, pipeline.decision_function(RAW_COHORT), atol=1e-6)
+
+
+@pytest.mark.parametrize("copies", [False, True])
+def test_scaler_before_a_model_without_an_intercept(copies):
+    features, weights = 60 + 12 * COHORT.to_numpy(), [0.5, -2, 1, 3]
+    model = make_pipeline(preprocessing.StandardScaler(copy=copies), linear_model.LinearRegression())
+    model.fit(features.copy(), features @ weights)
+    assert privmm.export_weights(model)["score"].tolist() == pytest.approx([*weights, 0], abs=1e-9)

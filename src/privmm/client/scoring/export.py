@@ -57,6 +57,7 @@ def export_weights(estimator: Any, name: str = "score", feature_names: Sequence[
     names = _get_feature_names(first.n_features_in_, fitted_names, feature_names)
 
     def compute_scores(rows: Floats) -> Floats:
+        rows = rows.copy()  # A step with copy=False overwrites its input.
         features = rows if fitted_names is None else pandas.DataFrame(rows, columns=fitted_names, copy=False)
         return np.asarray(getattr(estimator, method)(features), np.float64).reshape(len(rows), -1)
 
@@ -127,6 +128,8 @@ def _measure_weights(compute_scores: Callable[[Floats], Floats], feature_count: 
     expected = np.vstack([compute_scores(rows), negative_scores])
     errors = np.abs(np.vstack([rows @ weights, -_STEP * weights]) + intercepts - expected)
     term_sums = np.vstack([np.abs(rows) @ np.abs(weights), _STEP * np.abs(weights)]) + np.abs(intercepts)
+    # A step that subtracts a mean has larger terms than the folded weights show for a tiny row.
+    term_sums += np.abs(weights).sum(axis=0)
     if not ((errors <= _MAX_RELATIVE_ERROR * term_sums).all() and np.isfinite(term_sums).all()):
         raise ValueError("no weights reproduce its scores")
     return np.vstack([weights, intercepts])
