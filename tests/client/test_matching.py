@@ -142,3 +142,16 @@ def test_error_advises_only_options_that_give_right_scores(client, create_source
     assert all(f"{name}={value!r}" in str(error.value) for name, value in options.items())
     if options:
         assert client.multiply(*sources, **options).tolist() == [[expected]]
+
+
+@pytest.mark.parametrize("ignored_columns", [[], [2]], ids=str)
+def test_default_names_are_kept_after_a_column_is_left_out(client, ignored_columns):
+    frame, options = pd.DataFrame([["p1", 1, 10, 100]]), {"ignore_columns": ignored_columns}
+    weights = pd.Series({3: 2, 1: 5, 2: 7}).drop(ignored_columns)
+    expected = [[frame[weights.index].dot(weights).item()]]
+    features = client.upload(frame, **options)
+    for model in (weights, weights.sort_index(), weights.sort_index().reset_index(drop=True)):
+        assert client.multiply(frame, model, features_options=options).tolist() == expected
+        assert client.submit(features, client.upload(model)).result().tolist() == expected
+    sparse_model = pd.Series({1: 5}).rename_axis("feature")
+    assert client.multiply(frame, sparse_model, features_options=options, missing_weights="zero") == 5

@@ -23,11 +23,15 @@ class Labels(msgspec.Struct, frozen=True, kw_only=True):
     """Whether a column of values, which has a name, may hold row IDs that are numbers."""
     has_default_column_names: bool = False
     """Whether the columns are 0, 1, ... of a pandas frame. column_names is then None."""
+    default_column_names: list[str] | None = None
+    """Those names, if a column was left out so that they are no longer the positions."""
     residuals: bytes | None = None
     """See Scales."""
 
     def __post_init__(self) -> None:
         if isinstance(self.column_names, DefaultNames):
+            if not is_counter(self.column_names, [0]):
+                msgspec.structs.force_setattr(self, "default_column_names", list(self.column_names))
             msgspec.structs.force_setattr(self, "column_names", None)
             msgspec.structs.force_setattr(self, "has_default_column_names", True)
 

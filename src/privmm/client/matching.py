@@ -3,7 +3,7 @@
 import re
 from collections.abc import Sequence
 
-from privmm.client.formats.names import check_unique_names, format_names, is_counter
+from privmm.client.formats.names import DefaultNames, check_unique_names, format_names, is_counter
 from privmm.client.labels import Labels
 from privmm.errors import InvalidInputError
 
@@ -15,14 +15,17 @@ _PARTITION_ADVICE = "List a key of key=value directories in partition_columns to
 
 
 def get_feature_names(features: Labels, column_count: int) -> list[str] | None:
-    return list(map(str, range(column_count))) if features.has_default_column_names else features.column_names
+    if features.has_default_column_names:
+        return DefaultNames(features.default_column_names or map(str, range(column_count)))
+    return features.column_names
 
 
 def is_matched_by_name(names: Sequence[str] | None, row_ids: Sequence[str] | None) -> bool:
     """Return whether the sides share a label, and are not merely pandas' counter and R's."""
     if not names or not row_ids or set(names).isdisjoint(row_ids):
         return False
-    return names == row_ids or not (len(names) == len(row_ids) and is_counter(names) and is_counter(row_ids))
+    is_numbered = isinstance(names, DefaultNames) or is_counter(names)
+    return names == row_ids or not (len(names) == len(row_ids) and is_numbered and is_counter(row_ids))
 
 
 def get_row_order(

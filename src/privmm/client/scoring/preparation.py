@@ -56,11 +56,13 @@ class Layout(NamedTuple):
     column_names: tuple[str, ...] | None
     has_default_column_names: bool
     may_hide_header: bool
+    default_column_names: tuple[str, ...] = ()
 
     def create_labels(self) -> Labels:
         return Labels(
             column_names=None if self.column_names is None else list(self.column_names),
             has_default_column_names=self.has_default_column_names,
+            default_column_names=list(self.default_column_names) or None,
             may_hide_ids=self.may_hide_header,
         )
 
@@ -201,6 +203,7 @@ class Preparer:
             None if names is None else tuple(names),
             labels.has_default_column_names,
             labels.may_hide_ids and names is None,
+            tuple(labels.default_column_names or ()),
         )
         return self._layouts.setdefault(layout, layout)
 

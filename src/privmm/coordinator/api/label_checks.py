@@ -4,6 +4,7 @@ The Python client aligns or refuses such pairs itself (client/matching.py). A re
 labels that a reader recognized, so the other side is looked up in its label chunks.
 """
 
+import math
 import re
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -15,6 +16,7 @@ from privmm.errors import InvalidInputError
 from privmm.metadata.records import MatrixRecord
 
 _NUMBER_PATTERN = re.compile(r"[-+]?[0-9.,]+")
+_DEFAULT_NAME_PATTERN = re.compile(r"0|[1-9][0-9]{0,9}")
 _POSITION_PATTERN = re.compile(r"[xXV]?([0-9]{1,10})")
 
 
@@ -24,6 +26,7 @@ class _Labels(msgspec.Struct, frozen=True):
     may_hide_ids: bool = False
     has_id_like_column: bool = False
     has_default_column_names: bool = False
+    default_column_names: list[str] | None = None
 
 
 def _is_counter(labels: list[str], starts: tuple[int, ...]) -> bool:
@@ -46,15 +49,20 @@ class _Summary(NamedTuple):
     column_counter_start: int | None
     """0 or 1, if the column names count up from that."""
     row_counter_start: int | None
-    has_position_as_id: bool
+    min_position: float
+    """The smallest row ID that is a position, or infinity."""
+    max_default_name: int
+    names_hash: int
+    """Of the weights' row IDs, or of the features' default_column_names."""
     has_numeric_or_unsorted_ids: bool
 
 
-def _summarize_labels(labels: _Labels, is_weights: bool) -> _Summary:
+def _summarize_labels(labels: _Labels, column_count: int, is_weights: bool) -> _Summary:
     def find_counter_start(names: list[str] | None) -> int | None:
         return next((start for start in (0, 1) if names and _is_counter(names, (start,))), None)
 
     row_ids = (labels.row_ids or []) if is_weights else []
+    default_names = labels.default_column_names or []
     row_counter_start = find_counter_start(row_ids)
     has_numeric_ids = (
         bool(row_ids) and all(map(_NUMBER_PATTERN.fullmatch, row_ids)) and row_counter_start != 0
@@ -66,7 +74,9 @@ def _summarize_labels(labels: _Labels, is_weights: bool) -> _Summary:
         None if labels.column_names is None else len(labels.column_names),
         find_counter_start(labels.column_names),
         row_counter_start,
-        not set(row_ids).isdisjoint(map(str, range(len(row_ids)))),
+        min(map(int, filter(_DEFAULT_NAME_PATTERN.fullmatch, row_ids)), default=math.inf),
+        max(map(int, filter(_DEFAULT_NAME_PATTERN.fullmatch, default_names)), default=column_count - 1),
+        hash(tuple(row_ids if is_weights else default_names)),
         has_numeric_ids or _are_unsorted_positions(row_ids),
     )
 
@@ -81,7 +91,8 @@ def _may_misalign(features: _Summary, weights: _Summary, match_by_position: bool
         )
         return weights.may_hide_ids and not is_numbered and not match_by_position
     if features.has_default_column_names:
-        return weights.row_counter_start is None and weights.has_position_as_id
+        is_same_order = weights.row_counter_start is not None or weights.names_hash == features.names_hash
+        return not is_same_order and weights.min_position <= features.max_default_name
     return features.may_hide_ids and weights.has_numeric_or_unsorted_ids and not match_by_position
 
 
@@ -97,7 +108,7 @@ async def check_one_sided_labels(
             labels = _Labels()
             if matrix.label_chunks:
                 labels = msgspec.msgpack.decode(await transfer.read_bytes(matrix.label_chunks), type=_Labels)
-            summaries[key] = _summarize_labels(labels, is_weights)
+            summaries[key] = _summarize_labels(labels, matrix.shape[1], is_weights)
         return summaries[key]
 
     for a, b, match_by_position in pairs:
