@@ -329,3 +329,15 @@ def test_empty_last_column_after_a_space_is_not_part_of_a_name(read_text):
         read_text(content, fill_missing=9)
     assert read_text(content, fill_missing=9, delimiter=" ")[0] == [[54, 9], [61, 9]]
     assert read_text(content, delimiter=",")[0] == read_text("heart rate\n54\n61\n")[0] == [[54], [61]]
+
+
+@pytest.mark.parametrize(
+    ("content", "options"),
+    [
+        ('"p1","54"\n"p2",\n"p3","47"\n', {}),
+        ("p1,54,F,north\np2,9,,\np3,47,M,south\n", {"ignore_columns": [2, 3]}),
+    ],
+    ids=["quoted", "ignored_text"],
+)
+def test_later_missing_cell_does_not_make_the_first_row_a_header(read_text, content, options):
+    assert read_text(content, fill_missing=9, **options)[0] == [[54], [9], [47]]

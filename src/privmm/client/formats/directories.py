@@ -1,31 +1,28 @@
 """The data files of a table that is a directory. It is read only if it is plainly whole and current."""
 
-import itertools
 import json
 import posixpath
 import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection
 from contextlib import suppress
 from typing import NamedTuple
 from urllib.parse import unquote
 
 from privmm.client.formats.locations import FileStatus, Location
+from privmm.client.formats.part_names import UUID, check_part_names
 from privmm.client.formats.suffixes import PARQUET_SUFFIXES, TEXT_SUFFIXES, get_suffix
 from privmm.errors import InvalidInputError
 
 _NULL_PARTITIONS = ("", "__HIVE_DEFAULT_PARTITION__")
 _LOG_DIRECTORIES = ("_delta_log", "_spark_metadata", ".hoodie")
-_UUID = r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 _TABLE_LOG_PATTERN = re.compile(
     r"_delta_log|_spark_metadata|\.hoodie.*"  # Delta Lake, Spark's streams and Hudi.
     r"|.*\.metadata\.json(\.gz)?"  # Iceberg.
-    rf"|(\d{{5,}}-\d+|ducklake)-{_UUID}.*\.parquet"  # The data files of Iceberg and DuckLake.
+    rf"|(\d{{5,}}-\d+|ducklake)-{UUID}.*\.parquet"  # The data files of Iceberg and DuckLake.
     r"|(base|(delete_)?delta_\d{7})_\d{7}(_v?\d+)*"  # Hive's transactional tables.
 )
 _UNFINISHED_PATTERN = re.compile(r"_temporary|\.(spark|hive)-staging.*|__magic.*|\..*\.inprogress.*")
-_NUMBERED_PART_PATTERN = re.compile(r"(part[.-])(0|[1-9][0-9]{0,8})(\.[a-z].*)")
-"""The names of Dask and Arrow, which skip no number. Spark pads its numbers, and skips empty parts."""
 _HIDDEN_PATTERN = re.compile(r"\..*|_[^=]*")
 _NON_DATA_PATTERN = re.compile(
     r".*\.crc|\._.*|\.git|\.ipynb_checkpoints|.*_\$folder\$|.*-metadata\.json|README(\.md|\.txt)?|Thumbs\.db"
@@ -53,12 +50,13 @@ def list_parts(directory: Location) -> list[Part]:
     for parent, names in names_by_parent.items():
         _check_entries(directory / parent if parent else directory, names)
     _check_ancestors(directory)
-    parts = []
+    parts, paths = [], []
     for path in sorted(tree, key=_get_sort_key):
         if (status := tree[path]) and _holds_rows(path, status):
             pairs = [map(unquote, name.split("=", 1)) for name in path.split("/")[:-1] if "=" in name]
             keys = {key: None if value in _NULL_PARTITIONS else value for key, value in pairs}
             parts.append(Part(status, keys))
+            paths.append(path)
     if not parts:
         raise InvalidInputError(f"{directory} is a directory with no Parquet or text file.")
     if other := next((part for part in parts if list(part.keys) != list(parts[0].keys)), None):
@@ -66,22 +64,8 @@ def list_parts(directory: Location) -> list[Part]:
             f"{parts[0].status.location} and {other.status.location} have different partition keys, "
             "so they come from different writes. Write the table to an empty directory."
         )
-    _check_part_count(directory, [part.status.location.name for part in parts])
-    _check_part_numbers(directory, names_by_parent[""])
+    check_part_names(directory, paths, tree)
     return parts
-
-
-def check_single_series(directory: Location, parts: list[Part]) -> None:
-    """Refuse a file beside a writer's numbered parts. It is for tables whose rows have no IDs to compare."""
-    names = [part.status.location.name for part in parts]
-    series = [match and (match[1], match[3]) for match in map(_NUMBERED_PART_PATTERN.fullmatch, names)]
-    if (first := next(filter(None, series), None)) and len(set(series)) > 1:
-        other_name = next(name for name, key in zip(names, series, strict=True) if key != first)
-        raise InvalidInputError(
-            f"{directory} holds {other_name!r} beside the files {first[0]}N{first[1]} of another write, and "
-            "has no row IDs that would show a stale file. Write the table to an empty directory, "
-            "or set allow_duplicate_ids=True if every file is current."
-        )
 
 
 def _get_sort_key(path: str) -> list[str | int]:
@@ -189,29 +173,3 @@ def _check_manifest(directory: Location, manifest_name: str, expected: set[str],
             f"{directory} {verb} {path!r}, which its {manifest_name} {state} as current. "
             "Write the table again, to an empty directory."
         )
-
-
-def _check_part_count(directory: Location, names: list[str]) -> None:
-    """Beam and Hugging Face name their files like part-00001-of-00003."""
-    matches = filter(None, (re.fullmatch(r"(.*)-\d+-of-(\d+)(.*)", name) for name in set(names)))
-    for (prefix, total, _), file_count in Counter(match.groups() for match in matches).items():
-        if file_count < int(total):
-            raise InvalidInputError(
-                f"{directory} holds {file_count} of {int(total)} files {prefix}-*-of-{total}. Add the others."
-            )
-
-
-def _check_part_numbers(directory: Location, names: list[str]) -> None:
-    """Below a key=value directory, Dask skips the number of each part that has no rows for it."""
-    if "=" in directory.resolve().name:
-        return
-    numbers_by_series = defaultdict[str, set[int]](set)
-    for match in filter(None, map(_NUMBERED_PART_PATTERN.fullmatch, names)):
-        numbers_by_series[match[1]].add(int(match[2]))
-    for prefix, numbers in numbers_by_series.items():
-        absent_number = next(number for number in itertools.count(min(numbers)) if number not in numbers)
-        if absent_number < max(numbers):
-            raise InvalidInputError(
-                f"{directory} lacks {prefix}{absent_number}, but holds {prefix}{max(numbers)}. "
-                "Add the missing file, or number the files consecutively if the table is whole."
-            )

@@ -2,6 +2,7 @@
 
 import io
 import math
+import os
 from collections.abc import Generator, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -39,7 +40,7 @@ class _ReaderPool:
 
     def _open_file(self, reads_ahead: bool) -> Any:
         if not self._status.location.is_remote:
-            return self._resources.enter_context(pa.OSFile(str(self._status.location)))
+            return self._resources.enter_context(pa.OSFile(os.fsencode(str(self._status.location))))
         file = self._status.location.open_input(self._status, reads_ahead=reads_ahead)
         if isinstance(file, io.BytesIO):
             return pa.py_buffer(file.getvalue())

@@ -11,12 +11,13 @@ from typing import NamedTuple
 import numpy as np
 
 from privmm.client.formats.columns import is_id_name
-from privmm.client.formats.directories import Part, check_single_series, list_parts
+from privmm.client.formats.directories import Part, list_parts
 from privmm.client.formats.locations import FileStatus, Location
 from privmm.client.formats.missing import get_column_fill
 from privmm.client.formats.names import check_text_ids, check_unique_names, format_names, format_row_ids
 from privmm.client.formats.options import PartitionKey, ReadSettings, convert_to_list
 from privmm.client.formats.parallel import map_in_threads
+from privmm.client.formats.part_names import check_single_series
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader, translate_read_errors
 from privmm.client.formats.values import MAX_VALUE_BITS, FloatConverter, IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
@@ -57,7 +58,7 @@ class PartitionedTable:
             unused_keys = [key for key in keys if key not in (*value_keys, *ignore_columns)]
             self._id_key = self._detect_id_key(unused_keys, has_one_row)
         if self._first.row_ids is None and not self._id_key and not options.get("allow_duplicate_ids"):
-            check_single_series(directory, self._parts)
+            check_single_series(directory, [part.status.location.name for part in self._parts])
         if value_keys and self._first.column_names is None:
             raise InvalidInputError(
                 f"partition_columns needs files with a header, but {self._first.description} has none."

@@ -7,7 +7,12 @@ from typing import NamedTuple
 from privmm.client.formats.columns import find_unused_names, is_id_name
 from privmm.client.formats.names import FEATURE_ID_NAME_PATTERN, format_names, is_counter
 from privmm.client.formats.options import ReadSettings, convert_to_list
-from privmm.client.formats.text.numbers import QUANTITY_PATTERN, ZERO_PADDED_PATTERN, is_label
+from privmm.client.formats.text.numbers import (
+    MISSING_PATTERN,
+    QUANTITY_PATTERN,
+    ZERO_PADDED_PATTERN,
+    is_label,
+)
 from privmm.errors import InvalidInputError
 
 _COMMENT_PATTERN = re.compile(r"#(\s|#|$)")
@@ -169,7 +174,12 @@ def _count_title_records(records: list[Record], has_header: bool) -> int:
 def _has_r_names(first: Record, rows: list[Record], delimiter: str, omits_id_name: bool) -> bool:
     """R's names may all be numbers, but it quotes them, or writes none above the IDs."""
     if _is_quoted(first, delimiter):
-        return bool(rows) and not rows[0].first_line.endswith('"') and "," not in first.cells[-1]
+        # Another writer quotes every cell but a null, so only a number without quotes shows R.
+        last_cells = (row.first_line.rpartition('"')[2].split(delimiter) for row in rows)
+        has_bare_number = any(QUANTITY_PATTERN.fullmatch(cell) for cells in last_cells for cell in cells)
+        has_only_names = not any(map(QUANTITY_PATTERN.fullmatch, first.cells))
+        is_last_bare = bool(rows) and not rows[0].first_line.endswith('"')
+        return is_last_bare and (has_bare_number or has_only_names) and "," not in first.cells[-1]
     is_short_row = _is_id(first.cells[0]) and not is_label(first.cells[-1])
     return omits_id_name and _is_id(rows[0].cells[0]) and not is_short_row
 
@@ -193,7 +203,7 @@ def _is_header(description: str, first: Record, rows: list[Record], options: Rea
     ignored_indexes = set(map(str, convert_to_list(options.get("ignore_columns"))))
     # Text above a column of text may be data, and so may that of an ignored column in the only row.
     name_count = sum(
-        _is_name(cell) and not (rows and all(is_label(row.get_cell(index)) for row in rows))
+        _is_name(cell) and not _is_text_column(rows, index, allows_missing=number_count > 0)
         for index, cell in enumerate(first.cells)
         if not (is_only_row and str(index) in ignored_indexes)
     )
@@ -216,6 +226,12 @@ def _is_header(description: str, first: Record, rows: list[Record], options: Rea
     if not is_header and not is_data:
         raise _create_header_error(description, first)
     return bool(is_header)
+
+
+def _is_text_column(rows: list[Record], index: int, allows_missing: bool) -> bool:
+    cells = (row.get_cell(index) for row in rows)
+    filled_cells = (cell for cell in cells if not (allows_missing and MISSING_PATTERN.fullmatch(cell)))
+    return is_label(next(filled_cells, "")) and all(map(is_label, filled_cells))
 
 
 def _may_be_weight(first: Record, options: ReadSettings) -> bool:

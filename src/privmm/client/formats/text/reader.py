@@ -6,6 +6,7 @@ grow with the column count. The csv module splits the lines that need its quotin
 
 import csv
 import io
+import os
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import ExitStack
 from functools import partial
@@ -32,6 +33,7 @@ from privmm.client.formats.text.numbers import (
     parse_cells,
 )
 from privmm.client.formats.text.quoting import MAX_LINE_LENGTH, convert_escapes, create_parser
+from privmm.client.formats.text.truncation import check_last_line
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
 
@@ -46,7 +48,8 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     check_unscaled(description, read_fractional_bits(status.location), options)
     options = _check_options(options)
     is_remote = not isinstance(status.location, LocalLocation)
-    source = resources.enter_context(status.location.open_input(status)) if is_remote else description
+    source = status.location.open_input(status) if is_remote else pa.OSFile(os.fsencode(description))
+    resources.enter_context(source)
     stream = resources.enter_context(pa.input_stream(source, get_codec(status.location)))
     file = io.TextIOWrapper(
         io.BufferedReader(stream, _SEGMENT_LENGTH), options.get("encoding") or "utf-8-sig"
@@ -74,7 +77,7 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     selection = layout.selection
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
-        segments = _read_segments(file, "".join(sample[layout.first_data_line - first_line :]), layout)
+        segments = _read_segments(description, file, sample[layout.first_data_line - first_line :], layout)
         parser = _SegmentParser(reader, layout, converter, options)
         for block, row_ids in map_in_threads(parser.parse_segment, segments):
             if reader.row_ids is not None:
@@ -116,9 +119,11 @@ def _read_line(file: TextIO) -> str:
     return line
 
 
-def _read_segments(file: TextIO, prefix: str, layout: TextLayout) -> Iterator[tuple[int, str]]:
+def _read_segments(
+    description: str, file: TextIO, sample_lines: list[str], layout: TextLayout
+) -> Iterator[tuple[int, str]]:
     """Yield (first line number, whole records without the final newline), omitting empty rows at the end."""
-    line_number = layout.first_data_line
+    line_number, prefix = layout.first_data_line, "".join(sample_lines)
     blank_characters = f" \n{layout.delimiter}" if layout.skips_empty_rows else " \n"
     while text := prefix + file.read(_SEGMENT_LENGTH) + _read_line(file):
         prefix, lines, length = "", [text], len(text)
@@ -134,6 +139,8 @@ def _read_segments(file: TextIO, prefix: str, layout: TextLayout) -> Iterator[tu
             quote_count += line.count('"')
             length += len(line)
         text = "".join(lines)
+        if last_line := text[text.rfind("\n") + 1 :]:
+            check_last_line(description, last_line, sample_lines, layout.delimiter)
         end = text.find("\n", len(text.rstrip(blank_characters)))
         is_kept = bool(line) or layout.keeps_blank_lines
         text = text.removesuffix("\n") if is_kept or end < 0 else text[:end]

@@ -1,0 +1,41 @@
+"""Evidence that a text file without a final line break was cut inside its last cell."""
+
+import posixpath
+import re
+from collections.abc import Sequence
+
+from privmm.client.formats.part_names import SPARK_PART_PATTERN
+from privmm.errors import InvalidInputError
+
+_MIN_COMPARED_ROW_COUNT = 100
+"""A writer that omits final zeros gives this many cells the same decimals with a chance of 0.9**100."""
+_NUMBER_PATTERN = re.compile(r"\s*[-+]?\d+((?:[.,]\d*)?(?:[eE][-+]?\d*)?)")
+_SAVETXT_FORMAT = f"{0:.18e}"[1:]
+
+
+def check_last_line(description: str, line: str, sample_lines: Sequence[str], delimiter: str) -> None:
+    """`line` ends the file without a line break, and `sample_lines` are the first lines of data."""
+    formats = [_get_cell_format(other[:-1], delimiter) for other in sample_lines if other.endswith("\n")]
+    common_format = formats[0] if len(set(formats)) == 1 else None
+    last_format = _get_cell_format(line, delimiter)
+    if SPARK_PART_PATTERN.fullmatch(posixpath.basename(description)):
+        evidence = "which Spark writes after every row"
+    elif (
+        common_format
+        and (len(formats) >= _MIN_COMPARED_ROW_COUNT or common_format == _SAVETXT_FORMAT)
+        and last_format is not None
+        and common_format[:-1].startswith(last_format)
+    ):
+        evidence = "and its last number lacks digits that those above it have"
+    else:
+        return
+    raise InvalidInputError(
+        f"{description} seems to be truncated: it has no final line break, {evidence}. "
+        "Copy it again, or add the line break if it is whole."
+    )
+
+
+def _get_cell_format(line: str, delimiter: str) -> str | None:
+    """Return what follows the integer digits of the last cell, such as `.00e+00`, if that is a number."""
+    match = _NUMBER_PATTERN.fullmatch(line.rpartition(delimiter)[2])
+    return re.sub(r"\d", "0", match[1]).replace("-", "+") if match else None

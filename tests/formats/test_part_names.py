@@ -1,0 +1,82 @@
+"""A lost or truncated part is refused if the writer's conventions show it. Spark 3.5 writes these names."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from privmm.client.formats import parse_location
+from privmm.errors import InvalidInputError
+from tests.formats.reading import read_matrix
+from tests.formats.test_directories import UUID, write_files
+
+FRAME, TEXT, CHECKSUMS = pd.DataFrame({"age": [54]}), b"age\n54\n", bytes(12)
+FIRST, SECOND = f"part-00000-{UUID}-c000", f"part-00002-{UUID}-c000"
+
+
+@pytest.mark.parametrize(
+    ("files", "message"),
+    [
+        ({f"{FIRST}.csv": TEXT, f".{SECOND}.csv.crc": CHECKSUMS}, "checksum file"),
+        ({f"{FIRST}.csv": TEXT, f"{SECOND}.csv": b"", f".{SECOND}.csv.crc": CHECKSUMS}, "checksum file"),
+        ({f"s=a/{FIRST}.csv": TEXT, f"s=b/.{FIRST}.csv.crc": CHECKSUMS}, "checksum file"),
+        ({f"{SECOND}.snappy.parquet": FRAME}, "lacks part-00000"),
+        ({f"{FIRST}.csv": TEXT, f"{FIRST[:-1]}2.csv": TEXT}, r"lacks part-00000\S*c001"),
+        ({f"{FIRST}.csv": TEXT, f"{SECOND}.csv": TEXT[:-2]}, "truncated"),
+        ({f"part-{number:02}.csv": TEXT for number in range(12) if number != 5}, "lacks part-5"),
+        (
+            {"part.1.parquet": FRAME.rename_axis("__null_dask_index__").to_parquet(index=True)},
+            r"lacks part\.0",
+        ),
+    ],
+    ids=["last", "emptied", "partition", "first", "within_task", "cut", "padded", "dask_first"],
+)
+def test_incomplete_table_is_refused(tmp_path, files, message):
+    write_files(parse_location(tmp_path), files)
+    with pytest.raises(InvalidInputError, match=message):
+        read_matrix(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {f"{FIRST}.parquet": FRAME, f"{SECOND}.parquet": FRAME, f".{FIRST}.parquet.crc": CHECKSUMS},
+        {"cohort.csv": TEXT, f"{SECOND}.csv": TEXT, f".{FIRST}.csv.crc": CHECKSUMS},
+        {f"{FIRST}.csv": TEXT, f".{FIRST}.csv.gz.crc": CHECKSUMS},
+        {f"{FIRST}.csv": TEXT, f".{SECOND.replace('d9', 'e0')}.csv.crc": CHECKSUMS},
+        {f"{SECOND}.csv": TEXT, f".{FIRST}.csv.crc": CHECKSUMS[:8]},
+        {f"part-00002-{UUID}.c000.parquet": FRAME},
+        {f"part-{number:02}.csv": TEXT for number in range(12)},
+        {"part-00000.csv": TEXT, "part-00002.csv": TEXT},
+        {"part-2020.csv": TEXT, "part-2022.csv": TEXT},
+        {"part.1.csv": TEXT, "part.2.csv": TEXT},
+    ],
+    ids=[
+        "empty_task",
+        "renamed",
+        "decompressed",
+        "earlier_write",
+        "empty_first",
+        "partition",
+        "padded",
+        "hadoop",
+        "years",
+        "from_one",
+    ],
+)
+def test_whole_table_is_read(tmp_path, files):
+    write_files(parse_location(tmp_path), files)
+    assert read_matrix(tmp_path)[0] == [[54] for name in files if not name.endswith(".crc")]
+
+
+@pytest.mark.parametrize(("number_format", "row_count"), [("%.18e", 3), ("%.2f", 150), ("%.2f", 300)])
+def test_last_number_that_lacks_digits_is_refused(tmp_path, number_format, row_count):
+    path, values = tmp_path / "a.csv", np.full((row_count, 2), 120)
+    np.savetxt(path, values, number_format, ",")
+    text = path.read_text()
+    for cut_length in range(2, 7):
+        path.write_text(text[:-cut_length])
+        with pytest.raises(InvalidInputError, match="truncated"):
+            read_matrix(path, fractional_bits=0)
+    for whole_text in (text[:-1], f"{text.rpartition(',')[0]},120\n"):
+        path.write_text(whole_text)
+        assert read_matrix(path)[0] == values.tolist()
