@@ -8,6 +8,7 @@ import zarr
 
 from privmm.client.threads import ThreadPool
 from privmm.config import save_config
+from tests.formats.http_server import serve_directory
 
 SCRIPT = """
 import sys, threading
@@ -27,19 +28,20 @@ STATEMENTS = {
     "batch": "client.run_batch({'a': features}, {'b': weights}, 'out', as_float=True, format='csv'); "
     "print(np.loadtxt('out/a__b.csv', delimiter=',').sum())",
     "zarr": "print(client.multiply('a.zarr', weights, as_float=True).sum())",
+    "url": "print(client.multiply(sys.argv[2] + '/a.npy', weights, as_float=True).sum())",
 }
-ZARR_FAILURE = pytest.mark.xfail(
-    strict=True, reason="thread_after_main_returns: Zarr decodes on a ThreadPoolExecutor of its own"
-)
 
 
-@pytest.mark.parametrize("call", ["multiply", "batch", pytest.param("zarr", marks=ZARR_FAILURE)])
+@pytest.mark.parametrize("call", STATEMENTS)
 def test_thread_can_score_after_the_main_thread_has_returned(harness, client, tmp_path, call):
     harness.finishes_jobs = True
     save_config(tmp_path / "client.toml", client.config)
     zarr.save_array(tmp_path / "a.zarr", np.full((40_000, 8), 0.5))
     command = [sys.executable, "-c", SCRIPT.format(statement=STATEMENTS[call]), tmp_path / "client.toml"]
-    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=120)
+    np.save(tmp_path / "a.npy", np.full((40_000, 8), 0.5))
+    with serve_directory(tmp_path) as url:
+        command.append(url.replace("127.0.0.1", "localhost"))  # A host name is resolved on a thread.
+        result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=120)
     assert (result.stdout, result.stderr) == (f"{40_000 * 8 * 4.0}\n", "")
 
 

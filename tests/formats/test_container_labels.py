@@ -388,11 +388,6 @@ def test_chunk_that_is_absent_from_a_shard_is_refused(tmp_path):
         assert read_matrix(array)[0] == values.tolist()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=InvalidInputError,
-    reason="Zarr omits a chunk of zeros, which leaves a lost one's bytes.",
-)
 def test_whole_zarr_array_with_zeros_only_in_omitted_chunks_is_read(tmp_path):
     values = np.ones((20, 2), int)
     values[:10, 1] = 0

@@ -18,6 +18,7 @@ from privmm.client.formats import (
     write_matrix,
 )
 from privmm.errors import InvalidInputError
+from tests.formats.http_server import serve_directory
 from tests.formats.reading import read_matrix
 from tests.formats.s3_server import run_s3_server
 from tests.formats.test_binary_inputs import VALUES, WRITERS
@@ -268,3 +269,16 @@ def test_body_that_ends_early_is_refused(tmp_path):
                 read_matrix(f"http://127.0.0.1:{server.server_port}/a.csv")
         finally:
             server.shutdown()
+
+
+@pytest.mark.parametrize("status", [400, 409])
+def test_unsigned_request_may_fail_with_another_status(tmp_path, status):
+    FRAME.to_csv(tmp_path / "a.csv")
+    with serve_directory(tmp_path, lambda request: None if "?" in request.path else status) as url:
+        assert read_matrix(f"{url}/a.csv?signature=a")[0] == VALUES.tolist()
+
+
+@pytest.mark.parametrize("name", TABLE_WRITERS)
+def test_path_need_not_be_utf8(tmp_path, name):
+    TABLE_WRITERS[name](tmp_path / name, VALUES)
+    assert read_matrix((tmp_path / name).rename(tmp_path / f"\udcfc{name}"))[0] == VALUES.tolist()

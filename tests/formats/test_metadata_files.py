@@ -70,3 +70,9 @@ def test_name_without_room_for_the_metadata_suffix_holds_only_an_unscaled_table(
     with pytest.raises(InvalidInputError, match="exceeds 255 bytes"):
         save_score(path, 4)
     assert read_score(path) == 3
+
+
+def test_link_has_the_scale_of_its_target(tmp_path):
+    save_score(tmp_path / "scores.csv", 4)
+    (tmp_path / "latest.csv").symlink_to("scores.csv")
+    assert read_score(tmp_path / "latest.csv") == 3

@@ -2,13 +2,17 @@
 
 import math
 import mmap
+import shutil
+import tempfile
 from collections.abc import Callable, Generator
+from contextlib import ExitStack
 from io import BufferedIOBase
 from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.client.formats.bands import translate_temporary_file_errors
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader
 from privmm.client.formats.values import IntegerBlock, ValueConverter, get_dtype_bits
 from privmm.errors import InvalidInputError
@@ -112,9 +116,25 @@ class NpyStream:
         order: Literal["C", "F"] = "F" if self.is_column_major else "C"
         return self.read_elements(math.prod(self.shape)).reshape(self.shape, order=order)
 
-    def open_matrix(self, description: str) -> MatrixReader:
+    def open_matrix(self, description: str, spool_resources: ExitStack | None = None) -> MatrixReader:
+        """With `spool_resources`, column-major data is first copied to a temporary file that they own.
+
+        That is for a member of a ZIP file, which is read again from its start after each backward seek.
+        """
+
+        def read_rows(start: int, stop: int) -> NDArray[Any]:
+            if spool_resources and self.is_column_major and start == 0 and stop < self.shape[0]:
+                spool = spool_resources.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+                with translate_temporary_file_errors(
+                    math.prod(self.shape) * self.dtype.itemsize, "save the array row-major"
+                ):
+                    shutil.copyfileobj(self._file, spool)
+                    spool.flush()
+                self._file, self._data_offset = spool, 0
+            return self._read_rows(start, stop)
+
         chunk_row_count = 1 if self.is_column_major else None
-        return create_slice_reader(description, self.shape, self.dtype, self._read_rows, chunk_row_count)
+        return create_slice_reader(description, self.shape, self.dtype, read_rows, chunk_row_count)
 
     def _read_rows(self, start: int, stop: int) -> NDArray[Any]:
         row_count, column_count = self.shape

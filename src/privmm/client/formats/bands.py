@@ -4,6 +4,7 @@ import itertools
 import os
 import tempfile
 from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -72,11 +73,17 @@ def _assemble_through_file(
 
 def _write_block(descriptor: int, block: IntegerBlock, offset: int, file_bytes: int) -> None:
     data, written_bytes = block.data.cast("B"), 0
-    try:
+    with translate_temporary_file_errors(file_bytes, "use smaller Parquet row groups or shorter chunks"):
         while written_bytes < len(data):
             written_bytes += os.pwrite(descriptor, data[written_bytes:], offset + written_bytes)
+
+
+@contextmanager
+def translate_temporary_file_errors(file_bytes: int, advice: str) -> Iterator[None]:
+    try:
+        yield
     except OSError as error:
         raise PrivmmError(
             f"cannot write a temporary file of {file_bytes} bytes in {tempfile.gettempdir()} ({error}): "
-            "set TMPDIR, or use smaller Parquet row groups or shorter chunks"
+            f"set TMPDIR, or {advice}"
         ) from error

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from contextlib import ExitStack
 from functools import partial
 from io import BufferedIOBase
+from pathlib import PurePosixPath
 from typing import Any, BinaryIO, cast
 
 import numpy as np
@@ -15,13 +16,14 @@ from privmm.client.formats.arrays import NpyStream, create_slice_reader
 from privmm.client.formats.columns import is_id_name
 from privmm.client.formats.datasets import open_dataset
 from privmm.client.formats.extras import import_extra
-from privmm.client.formats.hdf5_index import Hdf5Index, build_index, get_index
+from privmm.client.formats.hdf5_index import Hdf5Index, build_index, flatten_text, get_index
 from privmm.client.formats.locations import Location
 from privmm.client.formats.names import format_label, format_names
 from privmm.client.formats.options import ReadOptions, ReadSettings
+from privmm.client.formats.parallel import prepare_zarr_loop
 from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.stored_chunks import allow_unlisted, clear_listings
-from privmm.client.formats.vectors import add_feature_codes, add_labels, get_shape
+from privmm.client.formats.vectors import add_auxiliary_labels, add_labels, get_shape, select_scale
 from privmm.errors import InvalidInputError
 
 _DIMENSION_ATTRIBUTES = ("_ARRAY_DIMENSIONS", "DIMENSION_LABELS", "DIMENSION_LIST")
@@ -50,7 +52,7 @@ def _open_hdf5_member(
     members, file, broken_links = index.linked_members | index.members, array.file, index.broken_links
     shapes = [(length,) for length in get_shape(array)]
     vectors = {
-        name: file[name]
+        name: flatten_text(file[name])
         for name, member in members.items()
         if get_shape(member) in shapes or (len(get_shape(member)) == 1 and name in _get_vector_names(options))
     }
@@ -67,9 +69,15 @@ def _open_hdf5_member(
 def open_zarr(location: Location, options: ReadSettings) -> MatrixReader:
     zarr = import_extra("zarr", "zarr")
     description = str(location)
-    # With a cached listing, a chunk that was written later is absent, and reads as the fill value.
-    storage_options = {"use_listings_cache": False} if location.is_remote else None
-    node = zarr.open(description, mode="r", storage_options=storage_options)
+    prepare_zarr_loop()
+    if description.startswith(("http://", "https://")):
+        from privmm.client.formats.http_stores import open_http_store
+
+        node = zarr.open(open_http_store(description, cast(Any, location).path), mode="r")
+    else:
+        # With a cached listing, a chunk that was written later is absent, and reads as the fill value.
+        storage_options = {"use_listings_cache": False} if location.is_remote else None
+        node = zarr.open(description, mode="r", storage_options=storage_options)
     if not isinstance(node, zarr.Group):
         return _open_zarr_array(description, node, options)
     members = _list_zarr_members(node)
@@ -128,6 +136,8 @@ def _open_zarr_array(description: str, array: Any, options: ReadSettings) -> Mat
 def open_container_array(array: Any, options: ReadSettings) -> MatrixReader:
     """Open an HDF5 dataset or a Zarr array with the labels that it has when its file is opened."""
     path = (array.name or "").strip("/")
+    if not hasattr(array, "file"):
+        prepare_zarr_loop()
     if options.get("row_ids") is False and options.get("column_names") is False:
         return open_dataset(array, "The array", options)
     if hasattr(array, "file"):
@@ -162,9 +172,7 @@ def _open_member(
         if isinstance(value := options.get(name), str) and value in array.attrs and value not in members
     }
     add_labels(reader, path, vectors, _get_coordinates(path, members), cast(Any, {**options, **paths}))
-    auxiliary_names = format_label(array.attrs.get("coordinates", "")).split()
-    auxiliary_paths = [posixpath.join(posixpath.dirname(path), name) for name in auxiliary_names]
-    add_feature_codes(reader, {name: members[name] for name in auxiliary_paths if name in members}, options)
+    add_auxiliary_labels(reader, _get_auxiliary_coordinates(path, members), options)
     reader.vector_names = {
         *reader.vector_names,
         *(name for name in array.attrs if posixpath.join(path, name) in vectors),
@@ -176,13 +184,53 @@ def _get_coordinates(path: str, members: Mapping[str, Any]) -> list[Any]:
     """Return the vector that the format attaches to each axis of the array at `path`, or None."""
     array = members[path]
     if hasattr(array, "dims"):
-        scales = [next(iter(dimension.values()), None) for dimension in array.dims]
         return [
-            None if scale is None or _NETCDF_PLACEHOLDER in str(scale.attrs.get("NAME")) else scale
-            for scale in scales
+            select_scale(
+                {
+                    scale.name: flatten_text(scale)
+                    for scale in dimension.values()
+                    if _NETCDF_PLACEHOLDER not in str(scale.attrs.get("NAME"))
+                }
+            )
+            for dimension in array.dims
         ]
-    names = array.attrs.get("_ARRAY_DIMENSIONS") or getattr(array.metadata, "dimension_names", None)
-    return [members.get(posixpath.join(posixpath.dirname(path), name or "/")) for name in names or ("", "")]
+    axes = zip(_get_dimension_names(array), array.shape, strict=True)
+    return [members.get(_resolve_vector(path, name, length, members) or "/") for name, length in axes]
+
+
+def _get_auxiliary_coordinates(path: str, members: Mapping[str, Any]) -> list[dict[str, Any]]:
+    """Return for each axis, by path, its vectors among those that the attribute `coordinates` lists."""
+    array = members[path]
+    names = format_label(array.attrs.get("coordinates", "")).split()
+    return [
+        {
+            vector_path: members[vector_path]
+            for name in names
+            if (vector_path := _resolve_vector(path, name, length, members))
+            and get_shape(members[vector_path]) == (length,)
+            and (not dimension or _get_dimension_names(members[vector_path])[0] in ("", dimension))
+        }
+        for dimension, length in zip(_get_dimension_names(array), array.shape, strict=True)
+    ]
+
+
+def _get_dimension_names(array: Any) -> list[str]:
+    """An axis without a name has the empty one."""
+    if hasattr(array, "dims"):
+        return [dimension[0].name if len(dimension) else "" for dimension in array.dims]
+    names = None
+    if hasattr(array, "attrs"):
+        names = array.attrs.get("_ARRAY_DIMENSIONS") or getattr(array.metadata, "dimension_names", None)
+    return [name or "" for name in names or [""] * array.ndim]
+
+
+def _resolve_vector(path: str, name: str, length: int, members: Mapping[str, Any]) -> str | None:
+    """Return the path of `name` beside `path`, or else in the nearest ancestor where it has `length`."""
+    for depth, group in enumerate(PurePosixPath(path).parents if name else ()):
+        vector_path = posixpath.normpath(group / name).lstrip("/")
+        if vector_path in members and (not depth or get_shape(members[vector_path]) == (length,)):
+            return vector_path
+    return None
 
 
 def open_npz(description: str, file: BinaryIO, options: ReadSettings, resources: ExitStack) -> MatrixReader:
@@ -193,11 +241,14 @@ def open_npz(description: str, file: BinaryIO, options: ReadSettings, resources:
         name: NpyStream(cast(BufferedIOBase, resources.enter_context(archive.open(f"{name}.npy"))))
         for name in names
     }
+    for member in members.values():
+        if member.dtype.kind in "SU" and len(member.shape) == 2 and 1 in member.shape:
+            member.shape = (member.shape[0] * member.shape[1],)
     if {"format", "shape", "data"} <= members.keys():
         path, reader = "data", _open_sparse_members(description, members)
     else:
         path = _select_dataset(description, members, options)
-        reader = members[path].open_matrix(description)
+        reader = members[path].open_matrix(description, spool_resources=resources)
     vectors = {
         name: member.read_array()
         for name, member in members.items()

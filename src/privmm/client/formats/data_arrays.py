@@ -4,12 +4,10 @@ from typing import Any
 
 import numpy as np
 
-from privmm.client.formats.columns import is_id_name, is_person_id_name
-from privmm.client.formats.names import format_names
-from privmm.client.formats.options import ReadSettings
+from privmm.client.formats.columns import find_unused_names, is_id_name
+from privmm.client.formats.options import ReadSettings, convert_to_list
 from privmm.client.formats.source import MatrixReader
-from privmm.client.formats.vectors import are_feature_codes
-from privmm.errors import InvalidInputError
+from privmm.client.formats.vectors import find_coordinate
 
 _ENCODING_ATTRIBUTES = {"scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned"}
 
@@ -20,8 +18,16 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
     import xarray
 
     from privmm.client.formats.frames import open_frame
+    from privmm.client.formats.lazy_variables import add_read_checks
 
     is_array = isinstance(source, xarray.DataArray)
+    source = source.copy(deep=False)
+    variables = {source.name: source.variable} if is_array else source.data_vars.variables
+    unread_names = find_unused_names(list(map(str, variables)), options)
+    unread_names.update(convert_to_list(options.get("ignore_columns")))
+    for name, variable in variables.items():
+        if is_array or str(name) not in unread_names or is_id_name(str(name)):
+            add_read_checks(variable, name, options)
     source = source if options.get("raw_values") else _decode_values(source, is_array)
     # An array that xarray opened lazily may not fit the memory, so it is read by slices of rows.
     is_sliced = (
@@ -46,7 +52,8 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
         # The coordinate 0, 1, ... identifies patients, but would match features by position.
         is_labeled = dimension in source.coords and axis == 0 and not holds_features
         if choice is None and not is_labeled and labels.equals(pandas.RangeIndex(len(labels))):
-            choice = _find_coordinate(coordinates, option_name, holds_features)
+            others = {name: index.tolist() for name, index in coordinates.items() if name != dimension}
+            choice = find_coordinate("The DataArray", others, option_name, holds_features)
         if isinstance(choice, str) and choice in coordinates:
             setattr(frame, ("index", "columns")[axis], coordinates[choice])
     reader = open_frame(frame, options, source if is_sliced else None)
@@ -63,26 +70,3 @@ def _decode_values(source: Any, is_array: bool) -> Any:
         return source
     dataset = xarray.decode_cf(dataset, concat_characters=False, decode_times=False, decode_timedelta=False)
     return dataset["__values__"].rename(source.name) if is_array else dataset
-
-
-def _find_coordinate(coordinates: dict[str, Any], option_name: str, holds_features: bool) -> str | None:
-    """Return the one coordinate of distinct text or of IDs, or else, with `holds_features`, of codes."""
-    distinct_text = [
-        name
-        for name, labels in coordinates.items()
-        if labels.inferred_type in ("string", "bytes") and labels.is_unique
-    ]
-    id_names = [
-        name
-        for name, labels in coordinates.items()
-        if is_id_name(name) and (labels.is_unique or is_person_id_name(name) or holds_features)
-    ]
-    names = list(dict.fromkeys(distinct_text + id_names))
-    if not names and holds_features:
-        names = [name for name, labels in coordinates.items() if are_feature_codes(labels.to_numpy())]
-    if len(names) > 1:
-        raise InvalidInputError(
-            f"The DataArray has several coordinates that may hold its {option_name}: {format_names(names)}. "
-            f"Set {option_name} to the name of one, or to False."
-        )
-    return names[0] if names else None

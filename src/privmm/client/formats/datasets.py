@@ -2,34 +2,42 @@
 
 import base64
 import struct
-from pathlib import Path
+from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.formats.arrays import create_slice_reader
-from privmm.client.formats.extras import import_extra
+from privmm.client.formats.hdf5_sources import check_external_files, iterate_virtual_sources
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
-from privmm.client.formats.stored_chunks import check_storage
+from privmm.client.formats.stored_chunks import find_absent_chunks
 from privmm.errors import InvalidInputError
+
+_PACKING_DEFAULTS = {"scale_factor": 1, "add_offset": 0}
+_VALUE_ATTRIBUTES = (*_PACKING_DEFAULTS, "valid_range", "valid_min", "valid_max", "_Unsigned")
+_NETCDF_BYTE_FILL_VALUES = {"int8": -127, "uint8": 255}
+"""The library sets these by default, but its conventions count every byte as valid."""
 
 
 def open_dataset(array: Any, description: str, options: ReadSettings) -> MatrixReader:
     """Open an array whose attributes follow the CF conventions, as xarray and netCDF write them."""
-    if getattr(array, "is_virtual", False):
-        _check_virtual_sources(array, description)
+    decoder = ArrayDecoder(array, description, options)
     is_raw = options.get("raw_values")
     categories = {} if is_raw else (array.dtype.metadata or {}).get("enum")
-    if categories or (not is_raw and "_Unsigned" in array.attrs):
+    if categories or "_Unsigned" in decoder.attributes:
         raise InvalidInputError(
             f"{description} stores its values as {'an enumeration' if categories else '_Unsigned'}. "
             "Save plain numbers, or set raw_values=True to read the stored integers."
         )
-    decoder = _Decoder(array, description, options)
+    decoder.check_selection()
     return create_slice_reader(
-        description, array.shape, decoder.dtype, decoder.read_rows, array.chunks and array.chunks[0]
+        description,
+        array.shape,
+        decoder.dtype,
+        partial(decoder.read_rows, array),
+        array.chunks and array.chunks[0],
     )
 
 
@@ -39,51 +47,106 @@ def read_vector(vector: Any, description: str, options: ReadSettings) -> list[An
         return list(vector.tolist())
     # 0 is Zarr's default fill value. It is a label, unless it repeats as in a lost chunk.
     has_zero_label = getattr(vector, "fill_value", None) == 0 and np.count_nonzero(vector[:] == 0) == 1
-    decoder = _Decoder(vector, description, options, ignores_zarr_fill_value=bool(has_zero_label))
-    return list(decoder.read_rows(0, vector.shape[0]).tolist())
+    decoder = ArrayDecoder(vector, description, options, ignores_zarr_fill_value=bool(has_zero_label))
+    decoder.check_selection()
+    return list(decoder.read_rows(vector, 0, vector.shape[0]).tolist())
 
 
-class _Decoder:
-    """Unpacks the stored numbers of an array, and masks the missing ones."""
+class ArrayDecoder:
+    """Unpacks the stored numbers of an array, and masks the missing ones. It holds no handle of the file."""
 
     def __init__(
         self, array: Any, description: str, options: ReadSettings, ignores_zarr_fill_value: bool = False
     ) -> None:
-        self._array, self._description = array, description
+        self.description = description
         is_raw = options.get("raw_values") or array.dtype.kind not in "biuf"
-        attributes = {} if is_raw else array.attrs
-        self._missing_values = [] if is_raw else _get_missing_values(array, ignores_zarr_fill_value)
+        names = () if is_raw else _VALUE_ATTRIBUTES
+        attributes = self.attributes = {name: array.attrs[name] for name in names if name in array.attrs}
+        self._marked_values = [] if is_raw else _get_marked_values(array, ignores_zarr_fill_value)
+        self._missing_values = [] if is_raw else self._marked_values + _get_hdf5_fill_values(array)
+        self._ambiguous_values: list[Any] = []
+        """Those that only some sources of a virtual dataset declare as missing."""
+        check_external_files(array, description)
+        sources = []
+        for source, bounds in iterate_virtual_sources(array, description):
+            sources.append(ArrayDecoder(source, f"{description}: its source {source.file.filename}", options))
+            sources[-1].check_selection(bounds)
+        if sources:
+            self._inherit_declarations(sources)
         self._minimum, self._maximum = attributes.get(
             "valid_range", (attributes.get("valid_min"), attributes.get("valid_max"))
         )
         self._scale, self._offset = (
             np.asarray(attributes.get(name, default), float).item()
-            for name, default in (("scale_factor", 1), ("add_offset", 0))
+            for name, default in _PACKING_DEFAULTS.items()
         )
         self._is_packed = (self._scale, self._offset) != (1, 0)
         self.dtype = np.dtype(float) if self._is_packed else array.dtype
-        check_storage(array, description, self._missing_values, options)
+        self._absent_chunks = list(find_absent_chunks(array, description, self._missing_values, options))
 
-    def read_rows(self, start: int, stop: int) -> NDArray[Any]:
-        stored = np.asarray(self._array[start:stop])
+    def _inherit_declarations(self, sources: "list[ArrayDecoder]") -> None:
+        """A virtual dataset returns the stored numbers of its sources, and has none of their attributes."""
+        for name in _VALUE_ATTRIBUTES:
+            if not any(name in source.attributes for source in sources):
+                continue
+            default = self.attributes.get(name, _PACKING_DEFAULTS.get(name))
+            values: list[Any] = [source.attributes.get(name, default) for source in sources]
+            if all(np.array_equal(value, values[0]) for value in values):
+                self.attributes.setdefault(name, values[0])
+            elif not name.startswith("valid_"):
+                raise InvalidInputError(
+                    f"{self.description} is a virtual dataset whose sources differ in {name}. "
+                    "Save them with the same, or score each source by itself."
+                )
+        values_by_source = [{value.item() for value in source._missing_values} for source in sources]
+        shared_values = set.intersection(*values_by_source)
+        other_values = set().union(*values_by_source, *(source._ambiguous_values for source in sources))
+        self._missing_values += map(np.asarray, shared_values)
+        self._ambiguous_values = [
+            value for value in other_values if value == value and value not in self._missing_values
+        ]
+
+    def check_selection(self, key: tuple[Any, ...] = ()) -> None:
+        """Refuse the cells of `key`, by default all, if a chunk of theirs may be lost."""
+        for chunks in self._absent_chunks:
+            chunks.check_selection(key)
+
+    def has_unmarked_missing_values(self, stored: NDArray[Any]) -> bool:
+        """Return whether a cell is missing although it is neither `_FillValue` nor `missing_value`."""
+        masks = self._find_missing(stored)
+        return bool(masks) and not np.isin(stored[np.logical_or.reduce(masks)], self._marked_values).all()
+
+    def read_rows(self, array: Any, start: int, stop: int) -> NDArray[Any]:
+        stored = np.asarray(array[start:stop])
         values = stored.astype(float) * self._scale + self._offset if self._is_packed else stored
+        masks = self._find_missing(stored)
+        return np.ma.array(values, mask=np.logical_or.reduce(masks)) if masks else values
+
+    def _find_missing(self, stored: NDArray[Any]) -> list[Any]:
+        """Return a mask for each rule that makes a cell missing."""
+        for value in self._ambiguous_values:
+            if (stored == value).any():
+                raise InvalidInputError(
+                    f"{self.description} holds {value}, which only some of its sources declare as missing. "
+                    "Give it the attribute missing_value, or set raw_values=True to read the stored numbers."
+                )
         masks = [stored == value for value in self._missing_values]
         limits = [np.asarray(limit) for limit in (self._minimum, self._maximum) if limit is not None]
         if limits:
             is_outside = self._find_outside(stored)
             # CF gives the range in stored units, and in the stored type. Another type may mean real units.
             if self._is_packed and limits[0].dtype.name != stored.dtype.name:
-                differs = is_outside != self._find_outside(values)
+                differs = is_outside != self._find_outside(stored.astype(float) * self._scale + self._offset)
                 differs &= is_outside | (limits[0].dtype.kind == "f")
                 if (differs & ~np.logical_or.reduce(masks)).any():
                     raise InvalidInputError(
-                        f"{self._description} is packed, and its valid_range ({self._minimum} to "
+                        f"{self.description} is packed, and its valid_range ({self._minimum} to "
                         f"{self._maximum}) may be in stored or in real units, which changes the cells that "
                         f"are missing. Remove that attribute, save it as {stored.dtype.name} in stored "
                         "units, or save the array without scale_factor and add_offset."
                     )
             masks.append(is_outside)
-        return np.ma.array(values, mask=np.logical_or.reduce(masks)) if masks else values
+        return masks
 
     def _find_outside(self, values: NDArray[Any]) -> Any:
         minimum = -np.inf if self._minimum is None else self._minimum
@@ -94,64 +157,23 @@ class _Decoder:
         return (values < minimum) | (values > maximum)
 
 
-def _get_missing_values(array: Any, ignores_zarr_fill_value: bool) -> list[Any]:
+def _get_hdf5_fill_values(array: Any) -> list[Any]:
+    """Return what HDF5 reads for a cell that was never written, unless that may be a value."""
+    fill_value = getattr(array, "fillvalue", 0)
+    is_default = fill_value == _NETCDF_BYTE_FILL_VALUES.get(array.dtype.name)
+    if not fill_value or (is_default and "_NCProperties" in array.file.attrs):
+        return []
+    return [np.asarray(fill_value)]
+
+
+def _get_marked_values(array: Any, ignores_zarr_fill_value: bool) -> list[Any]:
     values = [array.attrs.get("_FillValue"), *np.ravel(array.attrs.get("missing_value"))]
     if isinstance(values[0], str):  # xarray's encoding of a float in Zarr 3.
         values[0] = struct.unpack("<d", base64.b64decode(values[0]))[0]
     if "_ARRAY_DIMENSIONS" in array.attrs and not ignores_zarr_fill_value:  # xarray's _FillValue in Zarr 2.
         values.append(getattr(array, "fill_value", None))
-    values.append(getattr(array, "fillvalue", 0) or None)  # What HDF5 returns for a cell never written.
     return [
         np.asarray(value, array.dtype if array.dtype.kind == "f" else None)
         for value in values
         if value is not None
     ]
-
-
-def _count_mapped_cells(spaces: list[Any]) -> int:
-    """Return the size of the union of the selections, which may overlap."""
-    h5py = import_extra("h5py", "hdf5")
-    if any(space.get_select_type() == h5py.h5s.SEL_ALL for space in spaces):
-        return int(max(space.get_select_npoints() for space in spaces))
-    slabs = [space for space in spaces if space.get_select_type() == h5py.h5s.SEL_HYPERSLABS]
-    if not slabs:
-        return 0
-    union = slabs[0].copy()
-    for slab in slabs[1:]:
-        union.modify_select(slab, h5py.h5s.SELECT_OR)
-    return int(union.get_select_npoints())
-
-
-def _check_virtual_sources(dataset: Any, description: str) -> None:
-    """HDF5 returns the fill value, with no error, for a cell whose source is absent."""
-    h5py = import_extra("h5py", "hdf5")
-    if dataset.file.driver == "fileobj":
-        raise InvalidInputError(
-            f"{description} is a virtual dataset, whose sources must be local. Copy them."
-        )
-    sources = dataset.virtual_sources()
-    if _count_mapped_cells([source.vspace for source in sources]) < dataset.size:
-        raise InvalidInputError(
-            f"{description} is a virtual dataset with cells that have no source. Map each."
-        )
-    own_path = Path(dataset.file.filename)
-    for source in sources:
-        path = own_path if source.file_name == "." else own_path.parent / source.file_name
-        if not path.exists():  # HDF5 also looks beside a virtual dataset that was moved.
-            path = own_path.with_name(path.name)
-        try:
-            with h5py.File(path, "r") as file:
-                part = file[source.dset_name]
-                is_whole = source.src_space.get_select_type() == h5py.h5s.SEL_ALL
-                last_index = () if is_whole else source.src_space.get_select_bounds()[1]
-                if part.size < source.vspace.get_select_npoints() or any(
-                    map(int.__ge__, last_index, part.shape)
-                ):
-                    raise KeyError("it is smaller than its mapping")
-                if part.is_virtual:
-                    _check_virtual_sources(part, description)
-        except (OSError, KeyError) as error:
-            raise InvalidInputError(
-                f"{description} is a virtual dataset whose source {source.dset_name!r} in "
-                f"{source.file_name!r} cannot be read ({error}). Restore the source."
-            ) from error

@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 from types import SimpleNamespace
 from typing import Any
 
+import numpy as np
+
 from privmm.client.formats.extras import import_extra
 
 
@@ -62,7 +64,31 @@ def _list_members(root: Any, path: str) -> dict[str, Any]:
     return {path: _describe_member(root)} | members
 
 
+def _holds_characters(member: Any) -> bool:
+    """netCDF stores a vector of byte strings as a matrix of single characters."""
+    return len(getattr(member, "shape", None) or ()) == 2 and member.dtype == "S1" and member.size > 0
+
+
+def _is_text_row_or_column(member: Any) -> bool:
+    """MATLAB has no vectors, and saves labels with the shape (n, 1) or (1, n)."""
+    shape = getattr(member, "shape", None) or ()
+    return (
+        len(shape) == 2 and 1 in shape and bool(import_extra("h5py", "hdf5").check_string_dtype(member.dtype))
+    )
+
+
+def flatten_text(dataset: Any) -> Any:
+    """Return the strings of a vector of text that has 2 dimensions, or any other dataset unchanged."""
+    if _holds_characters(dataset):
+        return np.array([row.tobytes().partition(b"\0")[0].rstrip() for row in dataset[:]])
+    return dataset[:].ravel() if _is_text_row_or_column(dataset) else dataset
+
+
 def _describe_member(member: Any) -> SimpleNamespace:
+    if _holds_characters(member):
+        return SimpleNamespace(shape=member.shape[:1])
+    if _is_text_row_or_column(member):
+        return SimpleNamespace(shape=(member.size,))
     if hasattr(member, "shape"):
         return SimpleNamespace(shape=member.shape or ())
     return SimpleNamespace(attrs=dict(member.attrs))

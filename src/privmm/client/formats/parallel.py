@@ -1,10 +1,12 @@
-"""An ordered parallel map with a bounded queue."""
+"""An ordered parallel map with a bounded queue, and the threads on which libraries read."""
 
+import asyncio
 import itertools
 import os
 from collections import deque
 from collections.abc import Callable, Generator, Iterable
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import cache
 from typing import TypeVar
 
 from privmm.client.threads import ThreadPool
@@ -28,3 +30,23 @@ def map_in_threads(function: Callable[[_Input], _Output], items: Iterable[_Input
                 yield futures.popleft().result()
         while futures:
             yield futures.popleft().result()
+
+
+class _LoopExecutor(ThreadPool, ThreadPoolExecutor):  # type: ignore[misc]
+    """asyncio accepts only a ThreadPoolExecutor. ThreadPool overrides each of its public methods."""
+
+
+@cache
+def replace_default_executor(loop: asyncio.AbstractEventLoop, thread_count: int | None = None) -> None:
+    """Give a library's `loop` an executor that, unlike its own, works after the main thread has returned."""
+    loop.set_default_executor(_LoopExecutor(thread_count or min(32, 4 + (os.cpu_count() or 1))))
+
+
+def prepare_zarr_loop() -> None:
+    import zarr
+    from zarr.core.sync import sync
+
+    async def get_loop() -> asyncio.AbstractEventLoop:
+        return asyncio.get_running_loop()
+
+    replace_default_executor(sync(get_loop()), zarr.config.get("threading.max_workers", None))

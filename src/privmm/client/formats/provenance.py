@@ -69,10 +69,14 @@ def read_metadata(location: Location) -> bytes | None:
     return None
 
 
+def _read_target_metadata(location: Location) -> bytes | None:
+    return read_metadata(target) if (target := location.resolve()) != location else None
+
+
 def read_fractional_bits(location: Location) -> int:
     """Return the fractional bits that the metadata file of a text output declares, or else 0."""
     try:
-        notes = json.loads(read_metadata(location) or b"")["notes"][0]
+        notes = json.loads(read_metadata(location) or _read_target_metadata(location) or b"")["notes"][0]
         if _INCOMPLETE_KEY not in notes:
             return int(notes[FRACTIONAL_BITS_KEY])
     except (ValueError, LookupError, TypeError):

@@ -10,15 +10,18 @@ from pathlib import PurePosixPath
 from typing import Any, BinaryIO, cast
 
 import fsspec
+import fsspec.asyn
 
 from privmm.client.formats.locations import FileStatus, Location, create_temporary_name
-from privmm.client.formats.parallel import map_in_threads
+from privmm.client.formats.parallel import map_in_threads, replace_default_executor
 from privmm.errors import InvalidInputError
 
 REQUEST_SIZE_BYTES = 8 << 20
 """A sequential read stays four requests ahead. A file of up to two is fetched whole, with no range."""
 _VERSION_FIELDS = ("ETag", "etag", "generation", "LastModified", "Last-Modified", "mtime", "created")
 _QUERY_PATTERN = re.compile(r"\?\S+=\S*")  # It may hold a signature.
+_DENIED_STATUSES = (400, 401, 403, 409)
+"""What HTTP servers answer to a request that lacks a signature."""
 
 
 def parse_url(text: str) -> Location:
@@ -37,6 +40,7 @@ def parse_url(text: str) -> Location:
     except (ImportError, ValueError) as error:
         hint = ' Run `pip install ".[s3]"` in a clone of privmm.' if url.startswith("s3:") else ""
         raise InvalidInputError(f"Cannot open {scheme}:// URLs: {error}.{hint}") from error
+    replace_default_executor(fsspec.asyn.get_loop())  # It resolves host names.
     url = re.sub(r"(?<=://)([^/:@]*):[^/]*@", r"\1@", url)
     return RemoteLocation(file_system, path, url.partition("?")[0] if scheme.startswith("http") else url)
 
@@ -176,7 +180,7 @@ class RemoteLocation(Location):
         except (FileNotFoundError, PermissionError) as error:
             raise type(error)(f"{self}: {_QUERY_PATTERN.sub('', str(error))}") from error
         except Exception as error:
-            error_type = PermissionError if getattr(error, "status", None) in (401, 403) else OSError  # HTTP.
+            error_type = PermissionError if getattr(error, "status", None) in _DENIED_STATUSES else OSError
             raise error_type(f"{self}: {_QUERY_PATTERN.sub('', str(error))}") from error
 
 

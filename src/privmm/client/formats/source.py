@@ -1,5 +1,6 @@
 """The one-pass stream of integer row blocks that every reader provides."""
 
+import re
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass, field
@@ -17,6 +18,7 @@ from privmm.errors import InvalidInputError, PrivmmError
 
 READ_SIZE_BYTES = 32 << 20
 """Target size of the unconverted rows that a reader holds."""
+_URL_QUERY_PATTERN = re.compile(r"(https?://[^\s?]*)\?\S*")  # A query may hold a signature.
 _MAX_CODE_COLUMN_COUNT = 8
 _MAX_COMPARED_ROW_COUNT = 1 << 16
 _MIN_CODE = 100
@@ -209,4 +211,5 @@ def translate_read_errors(description: str) -> Iterator[None]:
             "or set encoding (for example 'cp1252' or 'utf-16')."
         ) from error
     except Exception as error:
-        raise InvalidInputError(f"Cannot read {description}: {error}") from error
+        cause = _URL_QUERY_PATTERN.sub(r"\1", str(error))
+        raise InvalidInputError(f"Cannot read {description}: {cause}") from error

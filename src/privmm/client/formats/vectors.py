@@ -6,9 +6,6 @@ from collections.abc import Iterable, Mapping, Sequence
 from pathlib import PurePosixPath
 from typing import Any
 
-import numpy as np
-from numpy.typing import NDArray
-
 from privmm.client.formats.columns import is_id_name, is_person_id_name
 from privmm.client.formats.datasets import read_vector
 from privmm.client.formats.names import (
@@ -17,6 +14,7 @@ from privmm.client.formats.names import (
     format_column_names,
     format_names,
     format_row_ids,
+    is_counter,
 )
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
@@ -27,10 +25,49 @@ def get_shape(member: Any) -> tuple[int, ...]:
     return tuple(getattr(member, "shape", None) or ())
 
 
-def are_feature_codes(values: NDArray[Any]) -> bool:
-    """Return whether a coordinate holds distinct integers other than the positions 0, 1, ..."""
-    is_distinct = values.dtype.kind in "iu" and len(np.unique(values)) == len(values) > 1
-    return is_distinct and not np.array_equal(values, np.arange(len(values)))
+def _are_codes(labels: list[Any]) -> bool:
+    """Return whether `labels` are distinct integers other than the positions 0, 1, ..."""
+    is_distinct = all(type(label) is int for label in labels) and len(set(labels)) == len(labels) > 1
+    return is_distinct and labels != list(range(len(labels)))
+
+
+def _are_distinct_text(labels: list[Any]) -> bool:
+    return all(isinstance(label, str | bytes) for label in labels) and len(set(labels)) == len(labels) > 0
+
+
+def find_coordinate(
+    description: str, coordinates: Mapping[str, list[Any]], option_name: str, holds_features: bool
+) -> str | None:
+    """Return the one coordinate of distinct text or of IDs, or else, with `holds_features`, of codes."""
+    names = [
+        path
+        for path, labels in coordinates.items()
+        if _are_distinct_text(labels)
+        or (
+            is_id_name(name := posixpath.basename(path))
+            and (is_person_id_name(name) or holds_features or len(set(labels)) == len(labels))
+        )
+    ]
+    if not names and holds_features:
+        names = [path for path, labels in coordinates.items() if _are_codes(labels)]
+    if len(names) > 1:
+        raise InvalidInputError(
+            f"{description} has several coordinates that may hold its {option_name}: {format_names(names)}. "
+            f"Set {option_name} to the name of one, or to False."
+        )
+    return names[0] if names else None
+
+
+def select_scale(scales: Mapping[str, Any]) -> Any:
+    """Return the one of an HDF5 axis's dimension `scales` that identifies its entries, or else the first."""
+    if len(scales) > 1:
+        for path, scale in scales.items():
+            if is_person_id_name(posixpath.basename(path).removesuffix("s")):
+                return scale
+        for scale in scales.values():
+            if _are_distinct_text(labels := scale[:].tolist()) or _are_codes(labels):
+                return scale
+    return next(iter(scales.values()), None)
 
 
 def format_axis_labels(
@@ -87,25 +124,33 @@ def add_labels(
             setattr(reader, option_name, labels)
 
 
-def add_feature_codes(reader: MatrixReader, coordinates: Mapping[str, Any], options: ReadSettings) -> None:
-    """Label features that have no names with the one vector of codes among the auxiliary `coordinates`."""
-    option_name = "row_ids" if options.get("is_weights") else "column_names"
-    if getattr(reader, option_name) is not None or options.get(option_name) is not None:
-        return
-    length = reader.row_count if options.get("is_weights") else reader.column_count
-    codes = {
-        name: values
-        for name, vector in coordinates.items()
-        if get_shape(vector) == (length,) and vector.dtype.kind in "iu"
-        if are_feature_codes(values := np.array(read_vector(vector, reader.description, options)))
-    }
-    if len(codes) > 1 or (codes and reader.row_count == reader.column_count):
-        raise InvalidInputError(
-            f"{reader.description} has coordinates that may hold its {option_name}: "
-            f"{format_names(list(codes))}. Set {option_name} to the name of one, or to False."
+def add_auxiliary_labels(
+    reader: MatrixReader, coordinates_by_axis: Sequence[Mapping[str, Any]], options: ReadSettings
+) -> None:
+    """Label patients and features that have no labels yet. For features, 0, 1, ... count as none."""
+    option_names = ("row_ids",) if options.get("is_weights") else ("row_ids", "column_names")
+    for axis, option_name in enumerate(option_names):
+        labels, holds_features = getattr(reader, option_name), option_name == option_names[-1]
+        is_labeled = labels is not None and not (holds_features and is_counter(labels, [0]))
+        if is_labeled or options.get(option_name) is not None:
+            continue
+        coordinates = {
+            path: read_vector(vector, reader.description, options)
+            for path, vector in coordinates_by_axis[axis].items()
+            if is_id_name(posixpath.basename(path)) or (holds_features and vector.dtype.kind != "f")
+        }
+        if not (path := find_coordinate(reader.description, coordinates, option_name, holds_features)):
+            continue
+        if path in coordinates_by_axis[1 - axis]:
+            raise InvalidInputError(
+                f"{reader.description} is square, so {path!r} may label either axis. "
+                f"Set {option_name} to the name of its labels, or to False."
+            )
+        setattr(
+            reader,
+            option_name,
+            format_axis_labels(reader.description, option_name, coordinates[path], options),
         )
-    for values in codes.values():
-        setattr(reader, option_name, list(map(str, values)))
 
 
 def _find_candidates(

@@ -1,0 +1,205 @@
+"""Only the values that were written to a container are read, however it is opened."""
+
+import io
+import shutil
+from collections import Counter
+
+import h5netcdf
+import h5netcdf.legacyapi
+import h5py
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+from privmm.client.formats.locations import LocalLocation
+from privmm.errors import InvalidInputError
+from tests.formats.http_server import serve_directory
+from tests.formats.reading import read_matrix
+
+VALUES = np.arange(11, 71, dtype="int16").reshape(30, 2)
+
+
+def save_with_xarray(path, values, zarr_format):
+    encoding = {"x": {"chunks": (10, 2)}}
+    xr.DataArray(values, name="x").to_zarr(
+        path, zarr_format=zarr_format, encoding=encoding, consolidated=False
+    )
+    return xr.open_dataarray(path, engine="zarr", consolidated=False)
+
+
+@pytest.mark.parametrize("zarr_format", [None, 2, 3])
+def test_lazy_data_array_is_refused_only_if_it_selects_a_lost_chunk(tmp_path, zarr_format):
+    if zarr_format:
+        array = save_with_xarray(tmp_path / "a.zarr", VALUES, zarr_format)
+        (tmp_path / "a.zarr/x" / ("2.0" if zarr_format == 2 else "c/2/0")).unlink()
+    else:
+        with h5netcdf.File(tmp_path / "a.h5", "w") as file:
+            file.dimensions = {"p": 30, "f": 2}
+            file.create_variable("x", ("p", "f"), int, chunks=(10, 2))[:20] = VALUES[:20]
+        array = xr.open_dataarray(tmp_path / "a.h5", engine="h5netcdf")
+    with array:
+        for source in (array, array.T, array[[3, 25]], xr.Dataset({"age": array[:, 0]})):
+            with pytest.raises(InvalidInputError, match="1 of the 3 chunks"):
+                read_matrix(source)
+        assert read_matrix(array[:20].T)[0] == VALUES[:20].T.tolist()
+        assert read_matrix(array[[13, 2]])[0] == VALUES[[13, 2]].tolist()
+        assert read_matrix(array, raw_values=True)[0] == array.values.tolist()
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_sparse_lazy_data_array_is_read(tmp_path, zarr_format):
+    values = np.eye(30, 2, dtype=int)
+    assert read_matrix(save_with_xarray(tmp_path / "a.zarr", values, zarr_format))[0] == values.tolist()
+
+
+def test_lazy_data_array_has_the_valid_range_of_its_file(tmp_path):
+    array = xr.DataArray([[54, np.nan], [61, -999]], name="x", attrs={"valid_range": [0, 300]})
+    array.to_netcdf(tmp_path / "a.h5", engine="h5netcdf", encoding={"x": {"_FillValue": -1}})
+    with xr.open_dataarray(tmp_path / "a.h5", engine="h5netcdf") as array:
+        with pytest.raises(InvalidInputError, match="valid_range"):
+            read_matrix(array, fill_missing=9)
+        assert read_matrix(array[:1], fill_missing=9)[0] == [[54, 9]]
+        assert read_matrix(array[:1] - 60, fill_missing=9)[0] == [[-6, 9]]
+
+
+def save_virtual_dataset(directory, fill_values, attributes=({}, {}), mapped_row_count=20):
+    """Map two sources of 20 rows, of which the second has only 10 written ones."""
+    layout = h5py.VirtualLayout((20 + mapped_row_count, 2), "int16")
+    for index, row_count in enumerate((20, mapped_row_count)):
+        with h5py.File(directory / f"part{index}.h5", "w") as file:
+            part = file.create_dataset("x", (20, 2), "int16", chunks=(10, 2), fillvalue=fill_values[index])
+            part[: 20 - 10 * index] = VALUES[20 * index : 20 * index + 20]
+            part.attrs.update(attributes[index])
+            layout[20 * index : 20 * index + row_count] = h5py.VirtualSource(part)[:row_count]
+    with h5py.File(directory / "a.h5", "w") as file:
+        file.create_virtual_dataset("x", layout)
+    return directory / "a.h5"
+
+
+@pytest.mark.parametrize(
+    ("fill_values", "message"),
+    [((None, None), "never written"), ((-9, -9), "missing value"), ((None, -9), "only some of its sources")],
+)
+def test_unwritten_cells_of_a_virtual_source_are_refused(tmp_path, fill_values, message):
+    with pytest.raises(InvalidInputError, match=message):
+        read_matrix(save_virtual_dataset(tmp_path, fill_values))
+    assert read_matrix(save_virtual_dataset(tmp_path, fill_values, mapped_row_count=10))[0] == VALUES.tolist()
+
+
+def test_virtual_dataset_has_the_packing_of_its_sources(tmp_path):
+    packing = {"scale_factor": 2}
+    assert (
+        read_matrix(save_virtual_dataset(tmp_path, (0, 0), (packing, packing), 10))[0]
+        == (2 * VALUES).tolist()
+    )
+    with pytest.raises(InvalidInputError, match="differ in scale_factor"):
+        read_matrix(save_virtual_dataset(tmp_path, (0, 0), (packing, {}), 10))
+
+
+def test_external_file_of_another_directory_is_not_read(tmp_path, monkeypatch):
+    (tmp_path / "north").mkdir()
+    monkeypatch.chdir(tmp_path / "north")
+    with h5py.File("a.h5", "w") as file:
+        file.create_dataset("x", data=VALUES, external="values.bin")
+    assert read_matrix("a.h5")[0] == VALUES.tolist()
+    monkeypatch.chdir(tmp_path)
+    shutil.copy("north/values.bin", ".")
+    assert read_matrix("north/a.h5")[0] == VALUES.tolist()
+    np.ones(100).tofile("values.bin")
+    with pytest.raises(InvalidInputError, match="working directory"):
+        read_matrix("north/a.h5")
+    with serve_directory(tmp_path) as url, pytest.raises(InvalidInputError, match="local path"):
+        read_matrix(f"{url}/north/a.h5")
+    with h5py.File("north/a.h5") as file:
+        dataset = file.require_dataset("x", VALUES.shape, VALUES.dtype, efile_prefix="${ORIGIN}")
+        assert read_matrix(dataset, row_ids=False, column_names=False)[0] == VALUES.tolist()
+
+
+@pytest.mark.parametrize(("dtype", "value"), [("int8", -127), ("uint8", 255)])
+def test_default_fill_value_of_netcdf_bytes_is_a_value(tmp_path, dtype, value):
+    with h5netcdf.legacyapi.Dataset(tmp_path / "a.h5", "w") as file:
+        file.createDimension("p", 3)
+        file.createDimension("f", 2)
+        for name, row_count in (("whole", 3), ("unfinished", 2)):
+            file.createVariable(name, dtype, ("p", "f"), chunksizes=(1, 2))[:row_count] = value
+    assert read_matrix(tmp_path / "a.h5", dataset="whole", fill_missing=0)[0] == [[value] * 2] * 3
+    with pytest.raises(InvalidInputError, match="never written"):
+        read_matrix(tmp_path / "a.h5", dataset="unfinished")
+
+
+@pytest.mark.parametrize(
+    ("values", "options"),
+    [
+        (np.hstack([VALUES, np.eye(3, dtype=int).repeat(10, axis=0)]), {"chunks": (10, 1)}),
+        (np.arange(30)[:, None] // 10, {"chunks": (10, 1)}),
+        (np.arange(30)[:, None] % 4 * [1, 0], {"chunks": (1, 2)}),
+        (1 + np.eye(30, 2, dtype=int), {"chunks": (10, 2), "fill_value": 1}),
+        (2 - np.eye(30, 2, dtype=int), {"chunks": (10, 2), "fill_value": 2}),
+    ],
+    ids=["indicators", "site_codes", "counts", "ones", "genotypes"],
+)
+def test_whole_zarr_array_with_omitted_chunks_is_read(tmp_path, values, options):
+    array = zarr.create_array(tmp_path, data=values, **options)
+    assert array.nchunks_initialized < array.nchunks
+    assert read_matrix(array)[0] == values.tolist()
+
+
+@pytest.mark.parametrize("values", [VALUES, VALUES % 3 * [0, 1] + [1, 0]], ids=["measurements", "intercept"])
+@pytest.mark.parametrize("chunks", [(1, 2), (10, 1)], ids=str)
+def test_unfinished_zarr_array_is_refused(tmp_path, values, chunks):
+    array = zarr.create_array(tmp_path, shape=values.shape, dtype=int, chunks=chunks)
+    array[:20] = values[:20]
+    with pytest.raises(InvalidInputError, match="lacks"):
+        read_matrix(array)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InvalidInputError, reason="An array that lost a chunk has these files."
+)
+def test_whole_zarr_array_with_a_block_of_zero_measurements_is_read(tmp_path):
+    values = VALUES.copy()
+    values[:10, 1] = 0
+    assert read_matrix(zarr.create_array(tmp_path, data=values, chunks=(10, 1)))[0] == values.tolist()
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+def test_each_zarr_request_has_the_password_and_the_query(tmp_path):
+    def get_error_status(request):
+        is_signed = request.path.endswith("?signature=a%2Bsecret") and request.headers["Authorization"]
+        return None if is_signed and not request.path.startswith(denied_prefixes) else 403
+
+    xr.DataArray(VALUES, name="x").to_zarr(tmp_path / "a b.zarr")
+    with serve_directory(tmp_path, get_error_status) as root_url:
+        url, denied_prefixes = (
+            root_url.replace("//", "//user:secret@") + "/a%20b.zarr?signature=a%2Bsecret",
+            (),
+        )
+        assert read_matrix(url)[0] == VALUES.tolist()
+        denied_prefixes = ("/a%20b.zarr/",)
+        with pytest.raises(InvalidInputError, match="403") as error:
+            read_matrix(url)
+    assert "secret" not in str(error.value)
+
+
+def test_zarr_chunk_behind_http_is_probed_once(tmp_path):
+    zarr.create_array(tmp_path / "a.zarr", data=VALUES, chunks=(10, 2))
+    paths = []
+    with serve_directory(tmp_path, lambda request: paths.append(request.path)) as url:
+        assert read_matrix(f"{url}/a.zarr")[0] == VALUES.tolist()
+    assert Counter(path for path in paths if "/c/" in path) == {f"/a.zarr/c/{row}/0": 2 for row in range(3)}
+
+
+@pytest.mark.parametrize("save", [np.savez, np.savez_compressed])
+def test_column_major_npz_is_read_once(tmp_path, monkeypatch, save):
+    class CountingFile(io.FileIO):
+        def read(self, size=-1):
+            read_sizes.append(len(data := super().read(size)))
+            return data
+
+    values, read_sizes = np.random.default_rng(0).integers(0, 2**40, (20, 2000)).T, []
+    save(tmp_path / "a.npz", x=values)
+    monkeypatch.setattr("privmm.client.formats.arrays.READ_SIZE_BYTES", values.nbytes // 20)
+    monkeypatch.setattr(LocalLocation, "open_input", lambda location, status: CountingFile(location))
+    assert read_matrix(tmp_path / "a.npz")[0] == values.tolist()
+    assert sum(read_sizes) < 2 * values.nbytes

@@ -1,0 +1,70 @@
+"""The coordinates that netCDF, xarray and HDF5 attach to an array are its labels."""
+
+import h5py
+import numpy as np
+import pytest
+import xarray as xr
+
+from tests.formats.test_container_labels import IDS, NAMES, VALUES, read_labels
+
+
+@pytest.fixture(params=["memory", "a.h5", "a.zarr"])
+def save_array(request, tmp_path):
+    def save(values, **coordinates):
+        array, path = xr.DataArray(values, coordinates, ("row", "feature"), "x"), tmp_path / request.param
+        if path.suffix == ".h5":
+            array.to_netcdf(path, engine="h5netcdf")
+        elif path.suffix:
+            array.to_zarr(path, mode="w", consolidated=False)
+        return path if path.suffix else array
+
+    return save
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_zarr_group_inherits_coordinates(tmp_path, zarr_format):
+    site = xr.DataArray(VALUES, {"patient": [9, 7, 8], "feature": [31, 12]}, name="x").to_dataset()
+    tree = xr.DataTree.from_dict({"/": site.coords.to_dataset(), "/north/2026": site})
+    tree.to_zarr(tmp_path / "a.zarr", zarr_format=zarr_format, consolidated=False)
+    assert read_labels(tmp_path / "a.zarr") == (["9", "7", "8"], ["31", "12"])
+
+
+@pytest.mark.parametrize("labels", [[31, 12], np.array(NAMES, object)], ids=["codes", "names"])
+def test_positions_do_not_hide_the_names_of_features(save_array, labels):
+    source = save_array(VALUES, feature=[0, 1], concept=("feature", labels))
+    assert read_labels(source)[1] == list(map(str, labels))
+    source = save_array(VALUES, feature=[0, 1], unit=("feature", np.array(["mg", "mg"], object)))
+    assert read_labels(source)[1] == ["0", "1"]
+
+
+@pytest.mark.parametrize("row_count", [2, 3])
+def test_auxiliary_coordinate_of_integers_holds_the_row_ids(save_array, row_count):
+    patient_ids = [907, 311, 640][:row_count]
+    source = save_array(VALUES[:row_count], patient_id=("row", patient_ids), concept=("feature", [31, 12]))
+    assert read_labels(source) == (list(map(str, patient_ids)), ["31", "12"])
+
+
+def test_character_arrays_of_netcdf_are_labels(tmp_path):
+    coordinates = {"patient": np.array(["p3", "p10", "p2"], "S"), "label": ("f", np.array(NAMES, "S"))}
+    xr.DataArray(VALUES, coordinates, ("patient", "f"), "x").to_netcdf(tmp_path / "a.h5", engine="h5netcdf")
+    assert read_labels(tmp_path / "a.h5") == (["p3", "p10", "p2"], NAMES)
+
+
+@pytest.mark.parametrize("names", [("site", "alias"), ("alias", "site"), ("age", "patient_id")], ids=str)
+def test_scale_that_identifies_the_rows_is_chosen(tmp_path, names):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file["x"] = VALUES
+        for name in names:
+            file[name] = {"site": [1, 2, 1], "age": [54, 61, 47]}.get(name, IDS)
+            file[name].make_scale(name)
+            file["x"].dims[0].attach_scale(file[name])
+    assert read_labels(tmp_path / "a.h5")[0] == IDS
+
+
+@pytest.mark.parametrize("name", ["a.h5", "a.npz"])
+def test_text_of_one_row_or_column_is_a_vector(tmp_path, name):
+    members = {"x": VALUES, "ids": np.array([IDS], "S").T, "names": np.array([NAMES], "S")}
+    np.savez(tmp_path / "a.npz", **members)
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.update(members)
+    assert read_labels(tmp_path / name, dataset="x") == (IDS, NAMES)
