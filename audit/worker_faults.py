@@ -70,7 +70,10 @@ class WorkerFaults:
             max_count = len(self._honest) // 2 if name == "slow" else self._max_absent_count
             nodes = self._random.sample(self._honest, self._random.randint(min(1, max_count), max_count))
             duration_s = self._random.uniform(1, 4)
-            with self._lock, self._history.record_call("worker_fault", name=name, worker_count=len(nodes)):
+            with (
+                self._lock,
+                self._history.record_call("worker_fault", name=name, names=[node.name for node in nodes]),
+            ):
                 if name == "lie":
                     self.reinstate_liar(monitor.client, self._random)
                     continue

@@ -31,5 +31,8 @@ def check_history(events: Sequence[Event], share_directory: Path | None) -> Repo
         for fleet in select_events(events, "fleet"):
             check_holders(read_summaries(share_directory), fleet.request["max_holder_count"], report)
         if rollback_times := [event.start for event in select_events(events, "rollback")]:
-            check_rollbacks(read_summaries(share_directory), rollback_times, report)
+            pauses = [
+                event for event in select_events(events, "worker_fault") if event.request["name"] == "pause"
+            ]
+            check_rollbacks(read_summaries(share_directory), rollback_times, report, pauses)
     return report

@@ -7,11 +7,13 @@ missing or reused mask makes the shares of T workers linearly dependent, and tho
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
 from audit.checks.report import Report
+from audit.history import Event
 from audit.shares import SAMPLE_LENGTH, ShareSummary
 
 _RANK_MARGIN = 8
@@ -90,15 +92,27 @@ def check_holders(
 
 
 def check_rollbacks(
-    messages: Iterable[tuple[str, ShareSummary]], rollback_times: Sequence[float], report: Report
+    messages: Iterable[tuple[str, ShareSummary]],
+    rollback_times: Sequence[float],
+    report: Report,
+    pauses: Sequence[Event] = (),
 ) -> None:
     """A store that went back may lack holders. `rollback_times` are from while no etcd member ran."""
-    received_times: dict[str, list[float]] = defaultdict(list)
-    for _, share in messages:
-        received_times[share.sharing_id].append(share.received_at)
-    for sharing_id, times in received_times.items():
-        for time_s in rollback_times:
-            spans_rollback = min(times) < time_s < max(times) - _LOGGING_DELAY_S
+    arrivals: dict[str, list[tuple[float, str]]] = defaultdict(list)
+    for worker, share in messages:
+        arrivals[share.sharing_id].append((share.received_at, Path(worker).name))
+    for time_s in rollback_times:
+        # A paused worker reads its socket's buffer only when it resumes.
+        resumed_at = {
+            name: pause.end
+            for pause in pauses
+            if pause.start < time_s + _LOGGING_DELAY_S and time_s < pause.end
+            for name in pause.request.get("names", ())
+        }
+        for sharing_id, items in arrivals.items():
+            spans_rollback = min(items)[0] < time_s and any(
+                received_at > resumed_at.get(name, time_s) + _LOGGING_DELAY_S for received_at, name in items
+            )
             report.require(
                 "holders", not spans_rollback, f"sharing {sharing_id} outlived the rollback at {time_s:.3f}"
             )

@@ -6,6 +6,7 @@ import pytest
 
 from audit.checks.privacy import check_holders, check_rollbacks, check_shares
 from audit.checks.report import Report
+from audit.history import Event
 from audit.shares import SAMPLE_LENGTH, ShareSummary
 
 PRIME, THRESHOLD, POINTS = 4093, 3, (5, 17, 900, 4000)
@@ -99,4 +100,21 @@ def test_sharing_that_outlives_a_rollback_is_reported(rollback_time, promises):
     share, report = create_share(0, create_masks()[0], POINTS[0]), Report()
     messages = [("old", share), ("new", msgspec.structs.replace(share, received_at=10))]
     check_rollbacks(messages, [rollback_time], report)
+    assert set(report.violations) == promises
+
+
+@pytest.mark.parametrize(
+    ("name", "start", "end", "promises"),
+    [
+        ("new", 4, 9, set()),
+        ("old", 4, 9, {"holders"}),
+        ("new", 4, 7, {"holders"}),
+        ("new", 8, 9, {"holders"}),
+    ],
+)
+def test_only_a_worker_that_was_paused_at_the_rollback_may_log_later(name, start, end, promises):
+    share, report = create_share(0, create_masks()[0], POINTS[0]), Report()
+    messages = [("shares/old", share), ("shares/new", msgspec.structs.replace(share, received_at=10))]
+    pause = Event(kind="worker_fault", start=start, end=end, request={"names": [name]})
+    check_rollbacks(messages, [5], report, [pause])
     assert set(report.violations) == promises
