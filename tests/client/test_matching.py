@@ -155,3 +155,10 @@ def test_default_names_are_kept_after_a_column_is_left_out(client, ignored_colum
         assert client.submit(features, client.upload(model)).result().tolist() == expected
     sparse_model = pd.Series({1: 5}).rename_axis("feature")
     assert client.multiply(frame, sparse_model, features_options=options, missing_weights="zero") == 5
+
+
+def test_row_numbers_do_not_replace_a_column_of_codes(score):
+    features = "id,1,2,3\np1,1,10,100\n"
+    with pytest.raises(InvalidInputError, match="may hold row IDs"):
+        score(features, ",concept,risk\n1,2,5\n2,3,7\n3,1,5\n")
+    assert score(features, ",risk,cost\n1,2,5\n2,3,7\n3,1,5\n") == [132, 575]

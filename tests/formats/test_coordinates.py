@@ -4,7 +4,10 @@ import h5py
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
+from privmm.errors import InvalidInputError
+from tests.formats.http_server import serve_directory
 from tests.formats.test_container_labels import IDS, NAMES, VALUES, read_labels
 
 
@@ -68,3 +71,17 @@ def test_text_of_one_row_or_column_is_a_vector(tmp_path, name):
     with h5py.File(tmp_path / "a.h5", "w") as file:
         file.update(members)
     assert read_labels(tmp_path / name, dataset="x") == (IDS, NAMES)
+
+
+@pytest.mark.parametrize("status", [403, 404, 429])
+@pytest.mark.parametrize("failing_suffix", ["/", ".zarr/zarr.json"], ids=["listing", "group"])
+def test_failed_request_drops_no_coordinate_of_an_open_array(tmp_path, status, failing_suffix):
+    array = xr.DataArray(VALUES, {"patient": [9, 7, 8], "feature": [31, 12]}, name="x")
+    array.to_zarr(tmp_path / "a.zarr", consolidated=False)
+    with serve_directory(tmp_path, lambda request: request.path.endswith(failing_suffix) and status) as url:
+        member = zarr.open_array(f"{url}/a.zarr", path="x", mode="r")
+        if status == 429:
+            with pytest.raises(InvalidInputError, match="429"):
+                read_labels(member)
+        else:
+            assert read_labels(member) == (["9", "7", "8"], ["31", "12"])

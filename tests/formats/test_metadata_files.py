@@ -11,7 +11,9 @@ import pytest
 from privmm.client.formats import write_matrix
 from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.provenance import read_fractional_bits
+from privmm.client.formats.remote_locations import RemoteLocation
 from privmm.errors import InvalidInputError
+from tests.formats.reading import read_matrix
 
 BIT_PAIRS = [(2, 4), (0, 4), (2, 0), (None, 4)]
 """The fractional bits of the old table, if there is one, and of the new table."""
@@ -76,3 +78,16 @@ def test_link_has_the_scale_of_its_target(tmp_path):
     save_score(tmp_path / "scores.csv", 4)
     (tmp_path / "latest.csv").symlink_to("scores.csv")
     assert read_score(tmp_path / "latest.csv") == 3
+
+
+@pytest.mark.parametrize("old_bits", [None, 4])
+def test_credential_that_may_not_read_leaves_no_old_scale(bucket_url, monkeypatch, old_bits):
+    def deny_access(location):
+        raise PermissionError(str(location))
+
+    save_score(url := f"{bucket_url}/c.csv", old_bits)
+    with monkeypatch.context() as patch:
+        for name in ("read_bytes", "get_status"):
+            patch.setattr(RemoteLocation, name, deny_access)
+        save_score(url, 0)
+    assert read_matrix(url)[0] == [[3]]

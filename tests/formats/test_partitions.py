@@ -345,3 +345,9 @@ def test_row_of_missing_values_is_not_a_part_with_only_a_header(write_dataset):
     with pytest.raises(InvalidInputError, match="header=False"):
         read_matrix(path, **options)
     assert read_matrix(path, header=False, **options)[0] == [[54], [61], [9]]
+
+
+def test_key_value_with_an_underscore_is_no_number(tmp_path):
+    pd.DataFrame({"sbp": [120], "age": "18_30"}).to_parquet(tmp_path, partition_cols=["age"])
+    with pytest.raises(InvalidInputError, match="18_30"):
+        read_matrix(tmp_path, partition_columns=["age"])

@@ -341,3 +341,9 @@ def test_empty_last_column_after_a_space_is_not_part_of_a_name(read_text):
 )
 def test_later_missing_cell_does_not_make_the_first_row_a_header(read_text, content, options):
     assert read_text(content, fill_missing=9, **options)[0] == [[54], [9], [47]]
+
+
+@pytest.mark.parametrize("name", ["participant", "pseudonym", "PATIENT_NUM"])
+def test_date_does_not_replace_a_later_column_of_persons(read_text, name):
+    with pytest.raises(InvalidInputError, match="several possible row ID columns"):
+        read_text(f"date,{name},age\n2024-01-03,p1,54\n2024-01-03,p2,61\n", **USED)

@@ -33,17 +33,18 @@ def get_row_order(
 ) -> list[int] | None:
     """Return the index of each feature's weight row, or None if the rows are matched by position."""
     names, row_ids = get_feature_names(features, column_count), weights.row_ids
-    if names and row_ids and is_matched_by_name(names, row_ids):
-        return _order_by_name(names, row_ids)
-    problem = _find_position_problem(features, weights)
-    if problem is None and weights.has_id_like_column:
+    is_by_name = is_matched_by_name(names, row_ids)
+    problem = None if is_by_name else _find_position_problem(features, weights)
+    # pandas and R add row numbers, which match features that are named by numbers.
+    has_row_numbers = is_counter(row_ids or [])
+    if problem is None and weights.has_id_like_column and (has_row_numbers or not is_by_name):
         problem = (
             "A column of the weights' values may hold row IDs. Set id_column for the weights, "
             "to that column if it does, or to False if it is a model"
         )
     if problem and not match_by_position:
         raise InvalidInputError(f"{problem}, or set match_by_position=True if both have the same order.")
-    return None
+    return _order_by_name(names, row_ids) if names and row_ids and is_by_name else None
 
 
 def _are_unsorted_positions(labels: Sequence[str]) -> bool:

@@ -35,7 +35,8 @@ class Pairer:
 
     def specify_job(self, job_id: str, a: Matrix, b: Matrix) -> JobSpecification:
         features, weights = a.column_labels, b.row_labels
-        may_hide_ids = weights is None and b.column_labels and self._read_manifest(b.id)[1].has_id_like_column
+        is_unnamed = weights is None or weights.is_counter
+        may_hide_ids = is_unnamed and b.column_labels and self._read_manifest(b.id)[1].has_id_like_column
         if features == weights and not (features and features.has_duplicates) and not may_hide_ids:
             return JobSpecification(a.id, b.id, job_id)
         key = (features or a.id, b.id)
@@ -49,7 +50,9 @@ class Pairer:
         order = get_row_order(features, labels, a.shape[1], self._match_by_position)
         check_inner_dimension(a.shape[1], b.shape[0])
         positions = list(range(b.shape[0]))
-        if order in (None, positions) and None in (a.column_labels, b.row_labels):
+        if order in (None, positions) and (
+            a.column_labels is None or b.row_labels in (None, a.column_labels)
+        ):
             return b.id
         feature_names = get_feature_names(features, a.shape[1])
         # The name is a function of the pair, so that every client and every retry finds the same copy.

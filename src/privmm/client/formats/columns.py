@@ -23,7 +23,9 @@ _LEADING_ID_NAME_PATTERN = re.compile(
     re.IGNORECASE,
 )
 _PERSON_NAME_PATTERN = re.compile(
-    r"person|(patient|subject|sample|member)(.?(no\.?|number|key))?|record.?(no\.?|number|key)", re.IGNORECASE
+    r"person|pseudonym|(patient|participant|subject|sample|member)(.?(no\.?|num|number|key))?"
+    r"|record.?(no\.?|number|key)",
+    re.IGNORECASE,
 )
 _PERSON_ID_NAME_PATTERN = re.compile(
     r"(.*[\W_])?(iid|eid|mrn|seqn|pat|pt|patient|person|participant|pseudonym|u?subj|subject|member|enrol)"

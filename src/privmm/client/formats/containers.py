@@ -129,8 +129,24 @@ def _open_zarr_array(description: str, array: Any, options: ReadSettings) -> Mat
             while store is not None and not name.endswith(".zarr"):
                 root, path = _open_zarr_node(store, zarr_format), f"{name}/{path}".rstrip("/")
                 store, name = _get_parent_store(store)
-    members = {} if root is None else _list_zarr_members(root)
+    members = {}
+    with allow_unlisted():
+        members = {} if root is None else _list_zarr_members(root)
+    if path not in members:
+        members |= _open_unlisted_coordinates(array, path, (array if root is None else root).store)
     return _open_member(description, path, members | {path: array}, options)
+
+
+def _open_unlisted_coordinates(array: Any, path: str, store: Any) -> dict[str, Any]:
+    """Open the coordinates that the `array` at `path` names, in its own group and in each ancestor."""
+    zarr, members = import_extra("zarr", "zarr"), {}
+    names = [*filter(None, _get_dimension_names(array)), *_get_auxiliary_names(array)]
+    for vector_path in (str(group / name) for group in PurePosixPath(path).parents for name in names):
+        with allow_unlisted():
+            members[vector_path] = zarr.open_array(
+                zarr.storage.StorePath(store, vector_path), mode="r", zarr_format=array.metadata.zarr_format
+            )
+    return members
 
 
 def open_container_array(array: Any, options: ReadSettings) -> MatrixReader:
@@ -201,17 +217,20 @@ def _get_coordinates(path: str, members: Mapping[str, Any]) -> list[Any]:
 def _get_auxiliary_coordinates(path: str, members: Mapping[str, Any]) -> list[dict[str, Any]]:
     """Return for each axis, by path, its vectors among those that the attribute `coordinates` lists."""
     array = members[path]
-    names = format_label(array.attrs.get("coordinates", "")).split()
     return [
         {
             vector_path: members[vector_path]
-            for name in names
+            for name in _get_auxiliary_names(array)
             if (vector_path := _resolve_vector(path, name, length, members))
             and get_shape(members[vector_path]) == (length,)
             and (not dimension or _get_dimension_names(members[vector_path])[0] in ("", dimension))
         }
         for dimension, length in zip(_get_dimension_names(array), array.shape, strict=True)
     ]
+
+
+def _get_auxiliary_names(array: Any) -> list[str]:
+    return format_label(array.attrs.get("coordinates", "")).split()
 
 
 def _get_dimension_names(array: Any) -> list[str]:

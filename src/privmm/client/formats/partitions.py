@@ -236,7 +236,8 @@ def _record_number_marks(paths_by_mark: dict[str, str], table: MatrixReader) -> 
 def _parse_key_value(text: str) -> object:
     """Return a number, or else the text, which the converter refuses."""
     with suppress(InvalidOperation):
-        return Decimal({"true": "1", "false": "0"}.get(text.lower(), text))
+        if "_" not in text:  # Decimal would drop it.
+            return Decimal({"true": "1", "false": "0"}.get(text.lower(), text))
     return text
 
 

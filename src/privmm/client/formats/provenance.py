@@ -97,12 +97,24 @@ def open_text_output(location: Location, provenance: Provenance, has_header: boo
         )
     description = f"The scores are scaled: divide each by 2^{provenance.fractional_bits}."
     metadata = _encode_metadata(location, description, provenance.get_fields(), has_header)
-    old_metadata = read_metadata(location)
+    marker = _encode_metadata(location, _INCOMPLETE_DESCRIPTION, {_INCOMPLETE_KEY: "true"}, has_header)
+    old_metadata, is_unreadable = None, False
+    try:
+        old_metadata = metadata_location.read_bytes() if metadata_location else None
+    except (FileNotFoundError, PermissionError) as error:
+        is_unreadable = isinstance(error, PermissionError)
     if metadata_location is None or old_metadata == (metadata if provenance.fractional_bits else None):
+        is_marked = False
         with location.open_output() as file:
             yield file
-        if metadata_location and not provenance.fractional_bits and not location.is_remote:
-            _delete_metadata(metadata_location)  # It may exist and be unreadable.
+            if metadata_location and is_unreadable:  # It may exist, and declare a scale.
+                file.flush()
+                with suppress(PermissionError):
+                    metadata_location.write_bytes(marker)
+                    is_marked = True
+        if metadata_location and is_marked:
+            metadata_location.write_bytes(metadata)
+            _delete_metadata(metadata_location)
         return
     old_status, is_new_table = None, False
     with suppress(PermissionError):  # A credential may be allowed to write and not to read.
@@ -119,10 +131,7 @@ def open_text_output(location: Location, provenance: Provenance, has_header: boo
                 staged_file = after_table.enter_context(metadata_location.open_output())
                 staged_file.write(metadata)
                 staged_file.flush()
-                notes = {_INCOMPLETE_KEY: "true"}
-                metadata_location.write_bytes(
-                    _encode_metadata(location, _INCOMPLETE_DESCRIPTION, notes, has_header)
-                )
+                metadata_location.write_bytes(marker)
     except BaseException:
         with suppress(OSError):
             if location.get_status() == old_status and read_metadata(location) != old_metadata:

@@ -13,6 +13,7 @@ from privmm.errors import InvalidInputError
 _ABSENT_CHUNK_OFFSET = 2**64 - 1
 _H5D_FILL_VALUE_USER_DEFINED = 2
 _MIN_COMPARED_ROW_COUNT = 10
+_TRANSIENT_STATUSES = (408, 421, 423, 425, 429)
 _RAW_ADVICE = "or set raw_values=True to read the stored numbers, unscaled, with the fill value for the rest."
 
 
@@ -117,7 +118,8 @@ def allow_unlisted() -> Iterator[None]:
     try:
         yield
     except Exception as error:
-        is_refused = 400 <= getattr(error, "status", 0) < 500
+        status = getattr(error, "status", 0)
+        is_refused = 400 <= status < 500 and status not in _TRANSIENT_STATUSES
         if not is_refused and not isinstance(error, FileNotFoundError | PermissionError):
             raise
 

@@ -82,8 +82,7 @@ def _summarize_labels(labels: _Labels, column_count: int, is_weights: bool) -> _
 
 
 def _may_misalign(features: _Summary, weights: _Summary, match_by_position: bool) -> bool:
-    is_named = features.has_default_column_names and weights.row_counter_start == 0
-    if weights.has_id_like_column and not (match_by_position or is_named):
+    if weights.has_id_like_column and not match_by_position:
         return True
     if features.column_name_count is not None:
         is_numbered = (features.column_counter_start == 0 or not features.column_name_count) and (
@@ -115,7 +114,8 @@ async def check_one_sided_labels(
         unlabelled = a if a.column_labels is None else b
         is_one_sided = (a.column_labels is None) != (b.row_labels is None) and unlabelled.label_chunks
         if not is_one_sided:
-            if match_by_position or a.column_labels or not b.column_labels:
+            is_named = b.row_labels and not b.row_labels.is_counter
+            if match_by_position or is_named or not b.column_labels:
                 continue
             if not (await read_summary(b, True)).has_id_like_column:
                 continue
