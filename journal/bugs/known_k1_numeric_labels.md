@@ -15,5 +15,10 @@ are positions in another order. `icd9`, `icd10` and `covariate` name IDs, and a 
 [4, 1]], columns=[7, 3]).to_csv(index=False)` write the same bytes, so any refusal hits plain matrices. The same holds for a second header row of such
 numbers, for numeric IDs in weights without such evidence, and for a single line such as `1,3`.
 
+For the weights, these pairs were run and give the same bytes:
+
+- `Series({7: 10, 3: 1}).to_csv(sep=";", header=False)` and `numpy.savetxt(path, [[7, 10], [3, 1]], "%d", ";")`
+- `Series({7: 10, 3: 1}, name="risk").rename_axis("dx").to_csv()` and the two models of `DataFrame({"dx": [7, 3], "risk": [10, 1]}).to_csv(index=False)`
+
 **Test.** tests/client/test_label_evidence.py and test_text_shapes.py::test_ambiguous_first_line_needs_header.
 test_header_of_small_numbers_is_not_a_row and test_numeric_ids_without_a_known_name_are_not_a_model are expected to fail.

@@ -10,4 +10,9 @@ two empty last columns as well. Padded text has the same runs of spaces, so `row
 
 **Open:** an unquoted table with other row names has the bytes of padded text. `test_incomplete_text_that_looks_whole_is_refused` shows it.
 
+Both writers were run, and give the same bytes:
+
+- `write.table(data.frame(patient_id=c(907, 311), age=NA, ldl=3:4, row.names=c(8, 2)), quote=FALSE, na="")`
+- `numpy.savetxt(path, [[8, 907, 3], [2, 311, 4]], "%d %3d %2d", header="patient_id age ldl", comments="")`
+
 **Test.** tests/formats/test_text_shapes.py::test_spaces_around_an_empty_cell_of_r_are_not_merged, and the next.

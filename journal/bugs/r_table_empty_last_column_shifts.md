@@ -11,4 +11,9 @@ need it.
 **Open:** an unquoted table with an ID's name first and row names other than 1, 2, ..., whose empty last column a model uses with no `fill_missing`.
 It should fail for missing values, but has the bytes of a whole table with final delimiters. `test_incomplete_text_that_looks_whole_is_refused` shows it.
 
+Both writers were run, and give `patient_id\tsbp\n8\t907\t\n2\t311\t\n`:
+
+- `write.table(data.frame(patient_id=c(907, 311), sbp=NA, row.names=c(8, 2)), sep="\t", quote=FALSE, na="")`
+- `numpy.savetxt(path, [[8, 907], [2, 311]], "%d\t%d\t", header="patient_id\tsbp", comments="")`
+
 **Test.** tests/formats/test_text_shapes.py::test_r_table_with_missing_last_cells, and the next.

@@ -12,7 +12,7 @@ no exit hook.
 A hook that waits for the user's threads ahead of the standard one would also have covered the pools of other libraries, such as Zarr's. But
 it needs a private API, and it deadlocks with a thread that joins the main thread.
 
-So a Zarr input still fails in such a thread, with an error. Zarr decodes on the default executor of its own event loop, which has no public
-setting. That case is an expected failure.
+Zarr decodes, and fsspec resolves host names, on the default executors of their own event loops. Each now gets a `ThreadPool` through asyncio's
+`set_default_executor`, of the size that it had. That is done at the first use, because the main thread may return during a read.
 
 **Test.** `tests/client/test_threads.py`.

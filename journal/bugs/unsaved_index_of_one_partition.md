@@ -10,5 +10,7 @@ keep their ranges.
 **Open:** `Table.from_pandas(frame).sort_by("age")`, in memory or as a single file. It equals, in data and metadata, `from_pandas` of a frame that has
 those rows under that range, so a refusal would hit every frame with consecutive IDs.
 
+That was run: with the IDs 7 and 8, the sorted table of the ages 61 and 54 and the table of 54 and 61 satisfy `equals(check_metadata=True)`.
+
 **Test.** tests/formats/test_partitions.py::test_unsaved_index_of_one_rewritten_part_is_refused;
 test_tables.py::test_sorted_arrow_table_keeps_its_row_ids is expected to fail.
