@@ -1,5 +1,6 @@
 """Files and directories that only their owner can read, and locks on directories."""
 
+import contextlib
 import fcntl
 import os
 import tempfile
@@ -18,10 +19,17 @@ def create_private_directory(path: Path) -> None:
 
 
 def write_private_file(path: Path, content: bytes | memoryview, *, synchronize: bool = True) -> None:
-    """Replace `path` atomically with a file of mode 0600. `synchronize` makes it durable."""
+    """Replace `path` atomically with a file of mode 0600. `synchronize` makes it durable.
+
+    Root gives the file to the directory's owner, so that a service can read what a command under sudo writes.
+    """
     descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
         with open(descriptor, "wb") as file:
+            if os.geteuid() == 0:
+                with contextlib.suppress(OSError):  # NFS and user namespaces can refuse it.
+                    status = path.parent.stat()
+                    os.fchown(descriptor, status.st_uid, status.st_gid)
             file.write(content)
             file.flush()
             if synchronize:

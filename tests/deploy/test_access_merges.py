@@ -178,3 +178,12 @@ def test_file_keeps_what_the_store_loses_without_a_cause(new):
     new.run(new.catalog.transact({}, dict.fromkeys([*keys, POLICY_KEY])))
     client.revoke_certificate("c1")  # Returns once the file is written.
     assert load_access_state(path) == replace(expected, revocations=[Revocation("b1"), Revocation("c1")])
+
+
+def test_restore_revokes_no_name_of_a_coordinator(old, new):
+    old.connect().revoke_certificates([Revocation("a1", "etcd", "db1"), Revocation("a2", "etcd", "db2")])
+    old.connect().create_backup("backup")
+    new.connect().revoke_certificates([Revocation("a2", "etcd", "db2")])
+    new.connect().restore_backup("backup")
+    saved = load_access_state(new.nodes[0].config.credential_directory / COORDINATOR_FILE_NAME)
+    assert set(saved.revocations) == {Revocation("a1", "etcd"), Revocation("a2", "etcd", "db2")}

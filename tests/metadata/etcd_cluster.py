@@ -17,8 +17,10 @@ from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.deploy.etcd.directory import get_client_url
 from privmm.deploy.etcd.recovery import WaitingState, poll_peers
 from privmm.deploy.ports import PortReserver
+from privmm.metadata.access_state import COORDINATOR_FILE_NAME, AccessState, save_access_state
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, StatusReply
+from privmm.protocol.operations_api import Revocation
 from tests.waiting import wait_until_async
 
 HOST = "127.0.0.1"
@@ -81,6 +83,13 @@ def is_running(process):
         return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
     except psutil.NoSuchProcess:
         return False
+
+
+def save_revoked_names(cluster, names):
+    revocations = [Revocation(f"a{index}", "etcd", name) for index, name in enumerate(names)]
+    save_access_state(
+        cluster.credential_directory / COORDINATOR_FILE_NAME, AccessState(revocations=revocations)
+    )
 
 
 class EtcdCluster:

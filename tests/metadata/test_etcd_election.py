@@ -15,7 +15,7 @@ from privmm.metadata.access_state import COORDINATOR_FILE_NAME, AccessState, sav
 from privmm.metadata.etcd.gateway import EtcdGateway, Member, cancel_tasks
 from privmm.protocol.identity import load_certificate
 from privmm.protocol.operations_api import Revocation
-from tests.metadata.etcd_cluster import HOST, EtcdCluster
+from tests.metadata.etcd_cluster import HOST, EtcdCluster, save_revoked_names
 from tests.waiting import wait_until_async
 
 EMPTY, OLD, NEW = LogPosition(), LogPosition(2, 10), LogPosition(2, 20)
@@ -147,6 +147,16 @@ async def test_revoked_member_is_never_the_seed(elections, revoked_gateway, revo
     elections.start_election(2, revoked_position, gateway=revoked_gateway)
     for index in range(2):
         elections.start_election(index, position)
+    await elections.check_seeds([1])
+
+
+async def test_empty_disk_does_not_seed_alone_beside_revoked_names(elections):
+    save_revoked_names(elections.cluster, ["node-1", "node-2"])
+    elections.start_election(0, EMPTY)
+    await elections.check_seeds([])
+    elections.start_election(1, NEW)
+    await elections.check_seeds([])
+    elections.start_election(2, OLD)
     await elections.check_seeds([1])
 
 

@@ -11,7 +11,12 @@ from privmm.coordinator.control.exclusions import append_audit_record
 from privmm.coordinator.control.policy import combine_policies, store_policy_record
 from privmm.coordinator.control.revocations import store_exclusions
 from privmm.errors import InvalidInputError
-from privmm.metadata.access_records import POLICY_NAME, PolicyRecord, ReinstatementRecord
+from privmm.metadata.access_records import (
+    POLICY_NAME,
+    PolicyRecord,
+    ReinstatementRecord,
+    RevokedIdentityRecord,
+)
 from privmm.metadata.backup_records import (
     RESTORE_NAME,
     HoldRecord,
@@ -23,6 +28,7 @@ from privmm.metadata.backup_records import (
 from privmm.metadata.records import ExclusionRecord, JobRecord, WorkerRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.operations_api import HOLD_LIFETIME_S, BackupEntry, RestoreEntries, RestoreRequest
+from privmm.protocol.revocation_checks import COORDINATOR_ROLES
 
 _NOT_EMPTY_MESSAGE = "the cluster holds matrices or jobs: restore into an empty cluster"
 
@@ -131,6 +137,11 @@ async def restore_records(call: Call, backup_id: str, body: RestoreEntries) -> N
             elif isinstance(record, WorkerRecord):
                 if transaction.get(WorkerRecord, name) is None:  # The backup's may be of another authority.
                     transaction.put(name, record)
+            elif isinstance(record, RevokedIdentityRecord) and record.revocation.role in COORDINATOR_ROLES:
+                # In this cluster the name may be a valid member's, which a cold start must wait for.
+                if transaction.get(RevokedIdentityRecord, name) is None:
+                    unnamed = msgspec.structs.replace(record.revocation, name="")
+                    transaction.put(name, RevokedIdentityRecord(revocation=unnamed))
             elif not isinstance(record, ExclusionRecord | ReinstatementRecord):
                 # Also over an equal record: the new revision stops a deletion that is in flight.
                 transaction.put(name, record)

@@ -83,6 +83,12 @@ class MemberDirectory:
             stored.client_urls if stored.unconfirmed_names is None else stored.unconfirmed_names
         )
         self._saved_list: _MemberList | None = None
+        self._other_configured_urls = {url for name, url in configured_urls.items() if name != self._name}
+
+    @property
+    def quorum_urls(self) -> set[str]:
+        """Where the other members may have a quorum. An old disk can list only members that were replaced."""
+        return self._other_configured_urls.union(self.other_client_urls.values())
 
     @property
     def other_client_urls(self) -> dict[str, str]:
@@ -185,7 +191,7 @@ class MemberDirectory:
         """A request expires, so that one in a restored backup has no effect."""
         try:
             request = msgspec.json.decode(self._force_request_path.read_bytes(), type=RecoveryRequest)
-        except (FileNotFoundError, msgspec.DecodeError):
+        except (FileNotFoundError, PermissionError, msgspec.DecodeError):
             return None
         return request if time.time() < request.requested_at + FORCE_REQUEST_LIFETIME_S else None
 

@@ -22,6 +22,7 @@ from privmm.deploy.etcd.recovery import (
     StartElection,
     WaitingState,
     force_recovery,
+    load_revoked_names,
     poll_peers,
 )
 from privmm.deploy.etcd.verification import verify_copy, verify_database
@@ -403,10 +404,12 @@ class HostedMember:
         with contextlib.suppress(EtcdError):
             members = await self._gateway.list_members(self.client_url)
             voter_names = [member.name for member in members if not member.is_learner]
-            if 2 * sum(name in waiting for name in voter_names) >= len(voter_names):
+            revoked_names = await load_revoked_names(self._config) if waiting else ()
+            absent_names = {*waiting, *(name for name in revoked_names if peers.get(name) == "unreachable")}
+            if 2 * sum(name in absent_names for name in voter_names) >= len(voter_names):
                 raise ClusterUnavailableError(f"the quorum is lost: {', '.join(waiting)} restarted")
         if unhealthy_duration_s > ISOLATION_TIMEOUT_S and (
             len(waiting) == len(peers)
-            or await self._gateway.find_quorum(other_urls.values(), RETIREMENTS_READ, QUORUM_TIMEOUT_S)
+            or await self._gateway.find_quorum(self.directory.quorum_urls, RETIREMENTS_READ, QUORUM_TIMEOUT_S)
         ):
             raise ClusterUnavailableError(f"the member did not answer for {ISOLATION_TIMEOUT_S:g} s")

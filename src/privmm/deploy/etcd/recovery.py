@@ -95,6 +95,11 @@ async def poll_peers(
     return dict(zip(urls, await asyncio.gather(*map(poll_peer, urls, urls.values())), strict=True))
 
 
+async def load_revoked_names(config: CoordinatorConfig) -> set[str]:
+    revocations = await asyncio.to_thread(load_revocations, config.credential_directory)
+    return {item.name for item in revocations if item.role == "etcd"}
+
+
 async def _accepts_connection(url: str) -> bool:
     host, _, port = url.removeprefix("https://").rpartition(":")
     try:
@@ -138,6 +143,8 @@ class StartElection:
         self._unlisted_urls: dict[str, str] = {}
         self._revoked_names: set[str] = set()
         """etcd refuses their connections, so their logs can lead nobody."""
+        self._valid_names: set[str] = set()
+        """They have called with a valid certificate, so a revocation of that name is another cluster's."""
         self._reached_at: dict[str, float] = {}
         self._request: RecoveryRequest | None = None
         self._required_names: set[str] = set()
@@ -174,7 +181,7 @@ class StartElection:
         tasks: dict[str, asyncio.Task[Quorum]] = {}
         try:
             while True:
-                for url in self._get_peer_urls().values():
+                for url in self._directory.quorum_urls.union(self._get_peer_urls().values()):
                     tasks[url] = tasks.get(url) or asyncio.create_task(poll_member(url))
                 for task in filter(asyncio.Task.done, tasks.values()):
                     return task.result()
@@ -198,13 +205,13 @@ class StartElection:
         compared_peers: dict[str, PeerState] | None = None
         changed_at = warned_at = time.monotonic()
         is_first_poll = True
-        revocations = await asyncio.to_thread(load_revocations, self._config.credential_directory)
-        revoked_member_names = {item.name for item in revocations if item.role == "etcd"}
+        revoked_member_names = await load_revoked_names(self._config)
         while True:
             started_at = time.monotonic()
             self._state = replace(self._state, recovery_request=self._directory.read_recovery_request())
             peers = await poll_peers(self._gateway, self._get_peer_urls(), self._state)
             # A revoked member never starts again. It counts as an unreadable log, as it does while it waits.
+            revoked_member_names -= self._valid_names
             stopped_names = {name for name in revoked_member_names if peers.get(name) == "unreachable"}
             peers |= {name: WaitingState(name, UNREADABLE_POSITION, None, "") for name in stopped_names}
             for name in self._revoked_names & peers.keys():
@@ -225,7 +232,7 @@ class StartElection:
             for state in waiting:
                 if state.name not in self._revoked_names | stopped_names:
                     self._observe_state(state)
-            self._missing_names = self._find_missing_names(peers, is_forced)
+            self._missing_names = self._find_missing_names(peers, is_forced, stopped_names)
             # Two equal polls prove that at one instant between them all of these members were waiting.
             if is_first_poll or peers != previous_peers or peers.keys() != self._get_peer_urls().keys():
                 previous_peers, changed_at, is_first_poll = peers, now, False
@@ -279,7 +286,9 @@ class StartElection:
         response.force_close()  # etcd may own the port before the caller's next request.
         return response
 
-    def _find_missing_names(self, peers: Mapping[str, PeerState], is_forced: bool) -> list[str]:
+    def _find_missing_names(
+        self, peers: Mapping[str, PeerState], is_forced: bool, stopped_names: set[str]
+    ) -> list[str]:
         """Return the members whose logs the election must still wait for."""
         own_state, listed_names = self._state, self._directory.other_client_urls.keys()
 
@@ -299,6 +308,9 @@ class StartElection:
         has_majority = 2 * readable_count > own_state.member_count
         if own_state.position > UNREADABLE_POSITION and not (has_majority or is_forced):
             names += [state.name for state in states if state.position == UNREADABLE_POSITION]
+        # The members that replaced the revoked ones hold the data, and an empty disk may not list them.
+        if not any(own_state.position) and 2 * len(stopped_names & listed_names) >= own_state.member_count:
+            names += sorted(stopped_names)
         return names
 
     def _withdraw_unfit_log(self, waiting: list[WaitingState], request: RecoveryRequest | None) -> None:
@@ -342,6 +354,7 @@ class StartElection:
                     self._revoked_names.add(state.name)
                     return web.json_response({"message": f"{state.name} is revoked"}, status=403)
                 self._revoked_names.discard(state.name)
+                self._valid_names.add(state.name)
             if state is not None and self._is_waiting:
                 self._observe_state(state)
                 caller_urls = self._state.caller_urls | {state.name: state.client_url}
@@ -395,7 +408,7 @@ def force_recovery(config: CoordinatorConfig) -> None:
         gateway = EtcdGateway(etcd.credential_directory)
         try:
             first_peers = await poll_peers(gateway, urls)
-            if quorum := await gateway.find_quorum(urls.values(), RETIREMENTS_READ, QUORUM_TIMEOUT_S):
+            if quorum := await gateway.find_quorum(directory.quorum_urls, RETIREMENTS_READ, QUORUM_TIMEOUT_S):
                 raise InvalidInputError(f"etcd has a quorum at {quorum.url}, so no recovery is needed")
             peers = [*first_peers.items(), *(await poll_peers(gateway, urls)).items()]
         finally:

@@ -1,0 +1,72 @@
+"""Hosted members restart after an operator's revocations, replacements and commands."""
+
+import asyncio
+import contextlib
+import os
+
+import msgspec
+import pytest
+
+from privmm.deploy.etcd.directory import MemberDirectory, get_client_url
+from privmm.deploy.etcd.member import force_recovery
+from privmm.errors import InvalidInputError
+from privmm.metadata.etcd.gateway import EtcdError
+from tests.metadata.etcd_cluster import EtcdCluster, save_revoked_names
+from tests.metadata.test_etcd_damage import cluster
+from tests.waiting import wait_until_async
+
+__all__ = ["cluster"]
+
+
+async def test_member_restarts_while_a_revoked_one_still_votes(cluster):
+    restarted, _, revoked = cluster.nodes
+    await wait_until_async(lambda: has_all_voters(cluster))
+    save_revoked_names(cluster, [revoked.name])
+    for node in (revoked, restarted):
+        await node.kill()
+    await cluster.start_nodes([restarted])
+    assert (await cluster.get_voter_ids(restarted)).keys() == {"node-0", "node-1"}
+
+
+async def has_all_voters(cluster):
+    with contextlib.suppress(EtcdError):
+        return [len(await cluster.get_voter_ids(node)) for node in cluster.nodes] == [3, 3, 3]
+
+
+async def test_old_list_of_members_does_not_hide_the_configured_quorum(cluster):
+    node = cluster.nodes[0]
+    await wait_until_async(lambda: has_all_voters(cluster))
+    await node.kill()
+    urls = {name: get_client_url(cluster.allocate_endpoint()) for name in ("retired-1", "retired-2")}
+    content = msgspec.json.encode({"client_urls": urls | {node.name: node.client_url}})
+    (node.config.data_directory / "etcd/members.json").write_bytes(content)
+    await (await cluster.open_store()).get_revision()
+    with pytest.raises(InvalidInputError, match="has a quorum"):
+        await asyncio.to_thread(force_recovery, node.config)
+    node.log_path.unlink()
+    await node.start()
+    await wait_until_async(lambda: "etcd_member_joined" in node.log_path.read_text())
+
+
+@pytest.fixture
+async def directory(tmp_path):
+    async with EtcdCluster(tmp_path) as stopped:
+        stopped.nodes[0].config.data_directory.mkdir()
+        yield MemberDirectory(stopped.nodes[0].config, stopped.members)
+
+
+def test_recovery_request_of_root_belongs_to_the_owner_of_the_directory(directory, monkeypatch):
+    owner_ids = []
+    monkeypatch.setattr(os, "geteuid", lambda: 0)
+    monkeypatch.setattr(os, "fchown", lambda _, user_id, group_id: owner_ids.append((user_id, group_id)))
+    directory.request_forced_recovery(set())
+    assert owner_ids == [(directory.path.stat().st_uid, directory.path.stat().st_gid)]
+
+
+def test_unreadable_recovery_request_is_ignored(directory, monkeypatch):
+    def deny_read(path):
+        raise PermissionError(path)
+
+    directory.request_forced_recovery(set())
+    monkeypatch.setattr("pathlib.Path.read_bytes", deny_read)
+    assert directory.read_recovery_request() is None
