@@ -1,6 +1,7 @@
 """A coordinator refuses an external etcd that anyone can read."""
 
 import contextlib
+import os
 import subprocess
 from pathlib import Path
 
@@ -13,20 +14,24 @@ from privmm.runtime import die_with_parent
 
 
 @pytest.mark.parametrize(
-    ("open_scheme", "is_advertised"),
+    ("open_scheme", "is_advertised", "uses_environment"),
     [
-        ("https", True),
-        ("http", True),
+        ("https", True, False),
+        ("http", True, True),
+        ("http", False, False),
         pytest.param(
             "http",
             False,
+            True,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="etcd's API lists only advertised URLs"
+                strict=True, raises=AssertionError, reason="etcd reports neither its environment nor its file"
             ),
         ),
     ],
 )
-def test_an_etcd_with_anonymous_reads_is_refused(run_cli, start_cli, open_scheme, is_advertised):
+def test_an_etcd_with_anonymous_reads_is_refused(
+    run_cli, start_cli, open_scheme, is_advertised, uses_environment
+):
     authority = CertificateAuthority.create(Path("etcd-ca"))
     authority.issue(Path("server"), "etcd", "server", ["127.0.0.1"])
     authority.issue(Path("client"), "etcd", "privmm")
@@ -37,7 +42,7 @@ def test_an_etcd_with_anonymous_reads_is_refused(run_cli, start_cli, open_scheme
         urls = url if open_scheme == "https" else f"{url},{plain_url}"
         options = (
             f"""
-            --name=external --data-dir=etcd-data --listen-client-urls={urls}
+            --name=external --data-dir=etcd-data {"" if uses_environment else f"--listen-client-urls={urls}"}
             --advertise-client-urls={urls if is_advertised else url}
             --listen-peer-urls={peer_url} --initial-advertise-peer-urls={peer_url}
             --initial-cluster=external={peer_url} --cert-file=server/certificate.pem --key-file=server/key.pem
@@ -58,7 +63,8 @@ def test_an_etcd_with_anonymous_reads_is_refused(run_cli, start_cli, open_scheme
             "--etcd-credential",
             "client",
         )
-        with subprocess.Popen([find_etcd(), *options], preexec_fn=die_with_parent) as etcd:
+        environment = os.environ | ({"ETCD_LISTEN_CLIENT_URLS": urls} if uses_environment else {})
+        with subprocess.Popen([find_etcd(), *options], env=environment, preexec_fn=die_with_parent) as etcd:
             try:
                 coordinator = start_cli(
                     "coordinator", "run", "-c", "c/coordinators/coordinator-0", stderr=subprocess.PIPE

@@ -10,8 +10,8 @@ import pytest
 from privmm.deploy.etcd.directory import MemberDirectory, get_client_url
 from privmm.deploy.etcd.member import force_recovery
 from privmm.errors import InvalidInputError
-from privmm.metadata.etcd.gateway import EtcdError
-from tests.metadata.etcd_cluster import EtcdCluster, save_revoked_names
+from privmm.metadata.etcd.gateway import EtcdError, Reply
+from tests.metadata.etcd_cluster import EtcdCluster, Node, save_revoked_names
 from tests.metadata.test_etcd_damage import cluster
 from tests.waiting import wait_until_async
 
@@ -46,6 +46,22 @@ async def test_old_list_of_members_does_not_hide_the_configured_quorum(cluster):
     node.log_path.unlink()
     await node.start()
     await wait_until_async(lambda: "etcd_member_joined" in node.log_path.read_text())
+
+
+async def test_member_joins_while_the_name_of_a_lost_host_does_not_resolve(cluster):
+    await wait_until_async(lambda: has_all_voters(cluster))
+    leader, _, lost = await cluster.sort_by_leadership()
+    await lost.kill()
+    # A label of over 63 characters fails without a query to any name server.
+    update = {"ID": (await cluster.get_voter_ids(leader))[lost.name], "peerURLs": [f"https://{'x' * 64}:1"]}
+    await cluster.gateway.post(leader.client_url, "cluster/member/update", update, Reply, 60)
+    added = Node(cluster.create_config("added", cluster.members | {"added": cluster.allocate_endpoint()}))
+    cluster.nodes.append(added)
+    await added.start()
+    await wait_until_async(lambda: "etcd_member_joined" in added.log_path.read_text())
+    lost.log_path.unlink()
+    await lost.start()
+    await wait_until_async(lambda: "etcd_member_joined" in lost.log_path.read_text())
 
 
 @pytest.fixture

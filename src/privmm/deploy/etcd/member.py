@@ -287,6 +287,7 @@ class HostedMember:
                     return None
             if len(members) == 1:  # Clients come with the second voter, and the seed may have crashed.
                 await remote.delete_sharings()
+            await remote.replace_unresolvable_urls(members)
             added = await remote.change_member("add", peerURLs=[self._peer_url], isLearner=True)
             initial_cluster = ",".join(
                 f"{self._config.name if member == added.member else member.name or member.id}={url}"

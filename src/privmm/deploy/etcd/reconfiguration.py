@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import socket
 from collections.abc import AsyncIterator, Sequence, Set
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -38,6 +40,13 @@ def get_retired_names(retirements: RangeReply) -> set[str]:
 
 def _decode_retirement(value: bytes) -> RetirementRecord:
     return msgspec.msgpack.decode(value, type=RetirementRecord)
+
+
+async def _is_resolvable(url: str) -> bool:
+    with contextlib.suppress(socket.gaierror, UnicodeError):
+        if url.startswith("https://"):
+            return bool(await asyncio.to_thread(socket.getaddrinfo, urlsplit(url).hostname, None))
+    return False
 
 
 class Reconfigurator:
@@ -98,6 +107,16 @@ class Reconfigurator:
             for member in members:
                 if member.name == name:
                     await self.change_member("remove", ID=member.id)
+
+    async def replace_unresolvable_urls(self, members: Sequence[Member]) -> None:
+        """A joining etcd exits unless every peer URL resolves, and a lost host's name may be deleted.
+
+        Such a member keeps its vote, under the URL of an absent Unix socket. Its own next join undoes that.
+        """
+        answers = await asyncio.gather(*(_is_resolvable(member.peer_urls[0]) for member in members))
+        for member, is_resolvable in zip(members, answers, strict=True):
+            if not is_resolvable and 2 * sum(answers) > len(members):
+                await self.change_member("update", ID=member.id, peerURLs=[f"unixs://absent-{member.id}:0"])
 
     async def change_member(self, action: str, **fields: object) -> MembersReply:
         path = f"cluster/member/{action}"

@@ -13,6 +13,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 
 from privmm.config import CoordinatorConfig, EtcdConfig
 from privmm.errors import InvalidInputError
+from privmm.metadata.etcd.gateway import EtcdGateway
+from privmm.metadata.etcd.processes import list_plaintext_listeners
 from privmm.private_files import write_private_file
 from privmm.protocol.certificates import generate_key
 from privmm.protocol.identity import CA_FILE_NAME
@@ -38,7 +40,13 @@ async def check_anonymous_access(etcd: EtcdConfig, urls: Iterable[str]) -> None:
     unique_urls = sorted({url.rstrip("/") for url in urls})
     async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(_PROBE_TIMEOUT_S)) as session:
         answers = await asyncio.gather(*map(is_readable, unique_urls))
-    if open_urls := [url for url, is_open in zip(unique_urls, answers, strict=True) if is_open]:
+    gateway = EtcdGateway(etcd.credential_directory)
+    try:
+        listeners = await asyncio.gather(*(list_plaintext_listeners(gateway, url) for url in unique_urls))
+    finally:
+        await gateway.close()
+    readable_urls = {url for url, is_open in zip(unique_urls, answers, strict=True) if is_open}
+    if open_urls := sorted(readable_urls.union(*listeners)):
         raise InvalidInputError(
             f"the etcd at {', '.join(open_urls)} answers reads without a client certificate, so anyone who "
             "reaches it gets the mask keys: start it with --client-cert-auth and --trusted-ca-file, "

@@ -170,6 +170,13 @@ class EtcdGateway:
             async with asyncio.timeout(timeout_s), await self.open_response(url, path, body) as response:
                 return decode_reply(await response.read(), reply_type)
 
+    async def fetch_page(self, url: str, path: str) -> bytes:
+        """Return a page outside the gateway, such as `metrics`, whatever its status."""
+        with translate_errors(url):
+            request = self._session.get(f"{url.rstrip('/')}/{path}", allow_redirects=False)
+            async with asyncio.timeout(REQUEST_TIMEOUT_S), request as response:
+                return await response.read()
+
     async def list_members(self, url: str) -> list[Member]:
         """Return the membership that this member has applied. It answers without a quorum too."""
         return (await self.post(url, "cluster/member/list", {}, MembersReply)).members
