@@ -11,9 +11,13 @@ with the current T in its configuration exited, and advised lowering it.
 once all of them have added their files. They have all just created the store, so the wait is short; it ends after 30 s
 for one that has crashed since. Running workers also [return the policy](image_restore_readmits.md).
 
-**Limit.** With an external etcd, a coordinator knows no other. If two have missed a change, the store is lost and every
-worker has restarted, those two cannot be told from a whole cluster until a third starts.
+With an external etcd the configuration names no other coordinator. So `access-state.json` now lists them, and they are the founders of a new store.
+Workers keep the policy on their disks too.
+
+**Open.** The stale T applies if the store is lost, every coordinator that knows the change stays down for over 30 s, and no worker that knows it returns.
+No fix is possible short of waiting without end: the running nodes then hold the same bytes as after the loss of a machine that knew nothing more,
+and that cluster must start to restore a backup.
 
 **Tests.** `test_stale_file_does_not_lower_the_policy_of_a_new_store` and
-`test_coordinator_waits_for_the_files_of_the_other_founders` in `tests/deploy/test_access_merges.py`. The limit is the expected
-failure `test_two_stale_coordinators_do_not_serve_an_empty_external_etcd` in `tests/deploy/test_rollback_limits.py`.
+`test_coordinator_waits_for_the_files_of_the_other_founders` in `tests/deploy/test_access_merges.py`. The open case is the expected
+failure `[0]` of `test_two_stale_coordinators_do_not_serve_an_empty_external_etcd` in `tests/deploy/test_rollback_limits.py`.

@@ -16,8 +16,11 @@ serial is listed. Joins in the copy were rejected: 300 of them do not fit, and e
 
 **Cost.** The worker protocol is 4. A change sends up to 128 KiB to each worker, at most once a second.
 
-**Limit.** A revoked client is served until the first worker reconnects. If every worker has restarted too, only the
-registry remains. A copy keeps the newest 48 KiB of exclusions and of revocations, those of clients first.
+A worker keeps its copy in `access-replica` in its cache directory, so the copy outlasts the worker's restart
+(`test_restarted_workers_return_an_exclusion` in `tests/deploy/test_image_restore.py`).
+
+**Limit.** A revoked client is served until the first worker reconnects. If no worker that was connected after the change returns with its disk, only the
+registry remains, and no fix is possible. A copy keeps the newest 48 KiB of exclusions and of revocations, those of clients first.
 
 **Tests.** `test_workers_return_what_images_of_all_coordinators_lack` in `tests/deploy/test_rollback.py`, and
 `tests/coordinator/test_access_replicas.py`. In `tests/deploy/test_rollback_limits.py`,

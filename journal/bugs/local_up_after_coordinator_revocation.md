@@ -8,7 +8,6 @@
 
 **Fix.** An unreachable member with a revoked etcd certificate counts as an unreadable log too. The others start if a majority of all members has readable logs.
 
-**Limit.** A stopped member is known only by name. After the restore of another cluster's backup in which that name was revoked, a cold start
-also goes ahead without the valid member of that name, from a majority of logs.
+**Regressions.** [An empty disk seeded alone](empty_disk_seeds_past_revoked_names.md), and [one restart hung](restart_after_revocation_hangs.md).
 
 **Test.** `test_local_cluster_reopens_after_a_revocation_and_a_refused_second_one` in `tests/deploy/test_coordinator_revocation.py`.

@@ -12,14 +12,22 @@ integrity check at each start. The cost is 19 bytes a record, and a read of the 
 minutes.
 The first start writes the records of earlier versions again, except the audit trail.
 
-**Open.** Damage that hides a whole record of etcd's database, such as a changed entry count of a page, leaves no
-checksum to fail. A digest of all records would make every transaction conflict. etcd's own hash compares only running
-members, and a seed starts alone; a saved hash ends with each compaction, and a false mismatch on all members would stop
-the cluster. Neither was built. The expected failure
-`test_member_whose_database_lacks_a_record_does_not_lead_a_cold_start` shows it.
+**Hidden records.** Damage such as a changed entry count of a page leaves no checksum to fail. A digest in the store would make every
+transaction conflict, etcd's own hash compares only running members, and a saved hash ends with each compaction. A check after etcd's start
+would race with the first join. So the member that is about to be elected reads its bbolt file itself. Pages are packed without gaps, and
+revisions and each key's versions are consecutive after the last compaction, so most damage shows with no peer. It then compares a digest of its records
+with each waiting member's, at a revision that both hold, unless a recovery separates their logs. A damaged member yields to an equal log or to a
+majority of readable ones, so alarms on all members stop nothing. A joining member compares its count of keys with a voter's.
+
+Of 30,000 random single flips in a database of 72 KiB, 25,079 changed no record, 4,490 showed with no peer, 430 beside one peer, and 1 only beside two.
+That one also made a sole intact peer look damaged. Without the check of versions, 59 of 100,000 did. 20 cold starts after kills under load, with compactions, raised no alarm.
+One pass took up to 1.3 s for a key space of 100,000, and a cold start waits for up to four.
+
+**Limits.** A damaged member still leads if it is ahead and no majority is readable, which takes a second fault or a cluster of two. A joining member's count
+misses a hidden write whose key has an earlier, uncompacted one. etcd 3.5 was not available for a test.
 
 **Same mistake.** A rejoining member verifies its copy before it is promoted and deletes its old directory. The voters
 verify theirs when a join is stuck.
 
 **Tests.** `test_no_flipped_bit_changes_or_hides_a_record` in `tests/metadata/test_catalog.py`, and the tests of corrupt databases
-of `tests/metadata/test_etcd_damage.py`.
+of `tests/metadata/test_etcd_damage.py` and `tests/metadata/test_etcd_database.py`.

@@ -12,7 +12,7 @@ coordinator still runs or holds chunks, if fewer than two others would remain, o
 The API had no such check, because the store cannot map a serial to a coordinator. Each coordinator now reports its serial, so a bare serial gets
 the same check, and is stored with its name. A revocation that names its role is taken as checked, since the registry sends those. Two requests at the same instant are not serialized.
 
-**Leads, not reproduced.** Images from before the replacement of two coordinators would get both revocations from the workers or the registry, and lose
-the chunks that only those two hold. A revoked coordinator that is started during a cold start waits instead of exiting.
+**Leads.** Images from before the replacement of two coordinators [got both revocations](image_restore_strands_chunks.md). Not reproduced:
+a revoked coordinator that is started during a cold start waits instead of exiting.
 
 **Tests.** `tests/deploy/test_coordinator_revocation.py`.

@@ -11,12 +11,14 @@ writes that it has seen.
 **Fix.** A coordinator reads an external etcd every second. After a gap of over 10 s it is no witness and records no holder.
 It then does what a starting one does: it asks its peers for a witness, and without one deletes the sharings.
 
-**Cost.** An outage of an external etcd of over 10 s sends all shares again. A snapshot, a new holder and a restore that
-all fall within a gap of 10 s remain unnoticed by that coordinator. The 4 s lease was rejected as the limit, because
-healthy coordinators have lost leases under load.
+A snapshot, a new holder and a restore within 10 s still went unnoticed. A restore restarts every member and ends every watch. So an ended watch is
+now a gap too, unless a member with a quorum reports the same process start time as before. A shard gets a sharing only after that check.
+Waiting until every registered coordinator has seen a holder was rejected: it adds a round to each holder, and an evicted coordinator still needs this rule.
+The Raft term was rejected, because a restored cluster can reach the same term.
 
-**Test.** `test_coordinator_that_was_cut_off_across_a_restore_keeps_no_sharing` in `tests/deploy/test_rollback.py`.
+**Cost.** An outage of an external etcd of over 10 s sends all shares again, and so does a restart of all its members, or of its only one. Each coordinator
+reads each member's `/metrics` every 5 s. The 4 s lease was rejected as the limit, because healthy coordinators have lost leases under load.
 
-**Open.** `test_restore_within_a_short_outage_loses_no_holder` in `tests/deploy/test_rollback_limits.py` is an expected failure. Counting every
-broken connection as a gap would close it, but each restart of etcd would then send all shares again. Untried: record a holder only once
-every registered coordinator has seen it or has lost its lease, and count a lost lease with a broken watch as a gap.
+**Tests.** `test_coordinator_that_was_cut_off_across_a_restore_keeps_no_sharing` in `tests/deploy/test_rollback.py`. In `tests/deploy/test_rollback_limits.py`,
+`test_restore_within_a_short_outage_loses_no_holder` and `test_failover_within_an_external_etcd_keeps_the_sharings`. Two tests of the first file restarted
+etcd to copy its disk, and expected the sharings to survive that. They now copy it while etcd is paused.

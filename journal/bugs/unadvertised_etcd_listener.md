@@ -1,13 +1,18 @@
 # An open listener of an external etcd goes unnoticed unless it is advertised
 
-**Found by** reading the journal, by a model (K20). **Open.**
+**Found by** reading the journal, by a model (K20). **Open in part.**
 
 **Symptom.** An external etcd with an `http://` URL in `--listen-client-urls`, and not in `--advertise-client-urls`, gives the mask keys to
 anyone who reaches that URL. The coordinators start.
 
 **Cause.** They probe the configured and the advertised URLs. etcd's member list has no others.
 
-**Why it stays.** Only a port scan of etcd's hosts could find the listener, and it may be reachable only from another network. Encrypting
-the keys in etcd would end the exposure, but changes the stored format and needs a cluster key that backups and new coordinators share. Hosted etcd is not affected.
+**Fix, in part.** etcd serves its command line at `/debug/vars` of a configured URL. A coordinator reads it, and exits if it has an `http://` client listener.
+It sends nothing to that listener.
 
-**Test.** The case `http-False` of `test_an_etcd_with_anonymous_reads_is_refused` in `tests/deploy/test_external_etcd.py`, an expected failure.
+**Why the rest stays.** etcd reports neither its environment, which Debian's unit uses, nor its configuration file. Only a port scan could find such a listener,
+and it may be reachable only from another network. Encrypting the mask keys under the worker issuer's key was designed and not built. The listener takes writes too,
+so whoever reaches it can lower T, delete an exclusion or put back a sharing's record with fewer holders, and no cipher prevents the last two. Coordinators with a
+credential of 0.1.0 also share no secret. etcd's own authentication would close every listener, but requiring it would refuse all present deployments. Hosted etcd is not affected.
+
+**Test.** `test_an_etcd_with_anonymous_reads_is_refused` in `tests/deploy/test_external_etcd.py`. Its case `http-False-True` is an expected failure.

@@ -88,6 +88,15 @@ def test_status_is_degraded_until_an_etcd_member_votes_again(run_cli, replicated
     check_product(client)
 
 
+def test_dead_member_is_reported_until_its_retirement_removes_it(run_cli, replicated_cluster):
+    client, dead = replicated_cluster.connect(), replicated_cluster.coordinators[2]
+    dead.kill()
+    run_cli("coordinator", "retire", dead.name, exit_code=1)
+    status = client.get_cluster_status()
+    assert not status.replication.is_healthy
+    assert f"the etcd member of {dead.name} is stopped or rejoining" in status.problems
+
+
 def test_dead_etcd_host_is_retired_after_its_replacement_joins(run_cli, replicated_cluster):
     client, dead = replicated_cluster.connect(), replicated_cluster.coordinators[0]
     a, b, expected = create_factors(0)

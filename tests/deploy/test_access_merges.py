@@ -44,7 +44,7 @@ def write_policy_file(config, directory, collusion_threshold, changed_at):
     """Return the configuration of a coordinator that has saved this policy."""
     directory.mkdir(exist_ok=True)
     record = PolicyRecord(policy=Policy(collusion_threshold=collusion_threshold), changed_at=changed_at)
-    state = AccessState(policy_record=record, admitted_policy=config.policy)
+    state = AccessState(policy_record=record, admitted_policy=config.policy, coordinator_names=list("abc"))
     save_access_state(directory / COORDINATOR_FILE_NAME, state)
     return replace(config, credential_directory=directory)
 

@@ -1,6 +1,7 @@
 """What workers and the registry return to restored images of all coordinators."""
 
 from privmm.deploy.local.nodes import Node
+from privmm.metadata.access_state import COORDINATOR_FILE_NAME, load_access_state
 from tests.cluster.support import check_result, draw_inputs, list_events, list_worker_names, start_cluster
 from tests.deploy.helpers import check_product
 from tests.deploy.test_rollback import (
@@ -75,6 +76,13 @@ def test_workers_keep_their_replicas_until_the_merge_is_stored(external_etcd, ex
     start_nodes(cluster, nodes)
     check_product(client := cluster.connect())
     assert [event.subject for event in client.list_audit_events() if event.action == "revoke"] == ["abc"]
+
+
+def test_coordinators_of_an_external_etcd_save_their_names(external_cluster):
+    nodes = external_cluster.coordinators
+    paths = [node.config.credential_directory / COORDINATOR_FILE_NAME for node in nodes]
+    expected = [node.name for node in nodes]
+    wait_until(lambda: all(load_access_state(path).coordinator_names == expected for path in paths))
 
 
 def test_images_from_before_two_retirements_keep_their_chunks(run_cli):

@@ -228,10 +228,10 @@ def test_restored_external_etcd_forgets_no_holder_or_revocation(
     cluster, nodes = external_cluster, external_cluster.coordinators
     product, alice = ReusedProduct(cluster, tmp_path), enroll_node(run_cli, cluster, "client", "alice")
     product.compute()
-    external_etcd.save_disk()
+    external_etcd.save_snapshot()
     nodes[0].restart()
     cluster.wait_until_ready()
-    assert product.compute_with_newcomer(0).plan.holder_count == 4  # Neither restart deleted the sharings.
+    assert product.compute_with_newcomer(0).plan.holder_count == 4  # The restart has kept the sharings.
     product.client.revoke_certificates([Revocation(load_identity(alice / "credential").serial)])
     product.client.set_policy(max_holder_ratio=1.35)
     stop_nodes([cluster.workers[3], *([] if is_running else nodes)])
@@ -255,7 +255,7 @@ def test_coordinator_that_was_cut_off_across_a_restore_keeps_no_sharing(
     product.compute()
     cut_off.pause()
     paused_at = time.monotonic()
-    external_etcd.save_disk()
+    external_etcd.save_snapshot()
     assert product.compute_with_newcomer(0).plan.holder_count == 4
     stop_nodes([cluster.workers[3], *others])
     wait_until(lambda: time.monotonic() > paused_at + MAX_CONTACT_GAP_S)

@@ -37,6 +37,7 @@ from tests.deploy.test_rollback import (
     start_nodes,
     stop_nodes,
 )
+from tests.metadata.etcd_cluster import EtcdCluster
 from tests.waiting import wait_until
 
 __all__ = ["catalog", "external_etcd"]
@@ -106,8 +107,13 @@ def test_image_restore_without_running_workers_keeps_later_access_changes(run_cl
         ) == ((403, 403), {"worker-0"}, 2, False)
 
 
-@mark_known_issue("with an external etcd, a coordinator does not know which others exist")
-async def test_two_stale_coordinators_do_not_serve_an_empty_external_etcd(catalog, tmp_path):
+@pytest.mark.parametrize(
+    "timeout_s", [None, pytest.param(0, marks=mark_known_issue("a coordinator may stay absent for good"))]
+)
+async def test_two_stale_coordinators_do_not_serve_an_empty_external_etcd(
+    catalog, tmp_path, monkeypatch, timeout_s
+):
+    monkeypatch.setattr("privmm.coordinator.control.policy.FOUNDER_TIMEOUT_S", timeout_s)
     etcd = EtcdConfig(credential_directory="credential", external_urls=["https://127.0.0.1:1"])
     *stale_configs, current_config = (
         write_policy_file(replace(create_config(name, 2), etcd=etcd), tmp_path / name, threshold, changed_at)
@@ -122,15 +128,9 @@ async def test_two_stale_coordinators_do_not_serve_an_empty_external_etcd(catalo
     assert (serves_stale_policy, get_policy(catalog).collusion_threshold) == (False, 30)
 
 
-@mark_known_issue("a gap in contact of under MAX_CONTACT_GAP_S is taken to hide no restore")
-async def test_restore_within_a_short_outage_loses_no_holder(external_etcd, tmp_path, monkeypatch):
-    monkeypatch.setattr(holders, "MAX_CONTACT_GAP_S", 3600.0)  # The outage is shorter on any machine.
-    etcd = EtcdConfig(
-        credential_directory=external_etcd.credential_directory, external_urls=[external_etcd.url]
-    )
-    config = replace(create_config("a", 1), etcd=etcd, data_directory=tmp_path / "a")
+def create_sharing_set():
     partition = Partition(Code(1, 1, 1, 1, 1, 1), "a", False, (0, 1), (0, 1), 1)
-    record = SharingSetRecord(
+    return SharingSetRecord(
         id="s",
         matrix_id="m",
         partition=partition,
@@ -138,6 +138,14 @@ async def test_restore_within_a_short_outage_loses_no_holder(external_etcd, tmp_
         keys=bytes(32),
         holder_limit=1,
     )
+
+
+async def test_restore_within_a_short_outage_loses_no_holder(external_etcd, tmp_path, monkeypatch):
+    monkeypatch.setattr(holders, "MAX_CONTACT_GAP_S", 3600.0)  # The outage is shorter on any machine.
+    etcd = EtcdConfig(
+        credential_directory=external_etcd.credential_directory, external_urls=[external_etcd.url]
+    )
+    config = replace(create_config("a", 1), etcd=etcd, data_directory=tmp_path / "a")
 
     async def add_holder():
         async with open_catalog(replace(config, name="b")) as other:
@@ -148,7 +156,7 @@ async def test_restore_within_a_short_outage_loses_no_holder(external_etcd, tmp_
     async with open_catalog(config) as cut_off:
         witness = holders.HistoryWitness(config, cut_off, None)
         await witness.confirm_history()
-        await cut_off.transact({}, {(SharingSetRecord, "s"): record})
+        await cut_off.transact({}, {(SharingSetRecord, "s"): create_sharing_set()})
         # These calls block the event loop, so `cut_off` receives nothing.
         external_etcd.save_disk()
         with ThreadPoolExecutor() as executor:
@@ -160,3 +168,23 @@ async def test_restore_within_a_short_outage_loses_no_holder(external_etcd, tmp_
                 await witness.confirm_history()
                 break
         assert has_diverged.is_set() or cut_off.get(SharingSetRecord, "s") is None
+
+
+async def test_failover_within_an_external_etcd_keeps_the_sharings(tmp_path, monkeypatch):
+    monkeypatch.setattr(holders, "MAX_CONTACT_GAP_S", 3600.0)
+    monkeypatch.setattr("privmm.metadata.etcd.gateway.REQUEST_TIMEOUT_S", 60.0)
+    monkeypatch.setattr("privmm.metadata.etcd.processes.REQUEST_TIMEOUT_S", 60.0)
+    async with EtcdCluster(tmp_path) as etcd:
+        await etcd.start_nodes()
+        config = etcd.create_config("a", {}, [node.client_url for node in etcd.nodes])
+        async with open_catalog(config) as mirror:
+            witness = holders.HistoryWitness(config, mirror, None)
+            await retry_until_available(witness.confirm_history)
+            await mirror.transact({}, {(SharingSetRecord, "s"): create_sharing_set()})
+            await (await etcd.sort_by_leadership())[0].kill()
+            while not mirror.store.ended_watch_count:
+                await retry_until_available(mirror.synchronize)
+            with pytest.raises(ClusterUnavailableError):
+                witness.check_contact()
+            await retry_until_available(witness.confirm_history)
+            assert mirror.get(SharingSetRecord, "s")

@@ -1,7 +1,9 @@
 """An etcd of one member that is not privmm's own, and can be restored from a copy of its disk."""
 
 import contextlib
+import os
 import shutil
+import signal
 import subprocess
 
 from privmm.deploy.credentials.authority import CertificateAuthority
@@ -54,9 +56,17 @@ class ExternalEtcd:
 
     def save_disk(self):
         with self.stop_temporarily():
-            subprocess.run(
-                ["cp", "--archive", "--sparse=always", "data", "copy"], cwd=self.directory, check=True
-            )
+            self._copy_disk()
+
+    def save_snapshot(self):
+        """Like `save_disk`, without a restart."""
+        self._process.send_signal(signal.SIGSTOP)
+        os.waitpid(self._process.pid, os.WUNTRACED)
+        self._copy_disk()
+        self._process.send_signal(signal.SIGCONT)
+
+    def _copy_disk(self):
+        subprocess.run(["cp", "--archive", "--sparse=always", "data", "copy"], cwd=self.directory, check=True)
 
     def restore_disk(self):
         """Without an earlier `save_disk`, the disk is empty."""

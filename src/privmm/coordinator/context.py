@@ -1,6 +1,7 @@
 """What the services of a coordinator's main process share."""
 
-from collections.abc import Callable
+import asyncio
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from privmm.chunks.replication import ChunkReplicator
@@ -22,3 +23,5 @@ class Context:
     """Returns None unless this coordinator leads."""
     check_witness: Callable[[], None] = lambda: None
     """Raises ClusterUnavailableError while this coordinator may have missed a rollback of the store."""
+    check_continuity: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+    """The same, after requests to the store."""

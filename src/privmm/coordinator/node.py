@@ -63,6 +63,7 @@ async def serve_coordinator(
             lambda: supervisor.get_telemetry(),
             lambda: supervisor.get_streams(),
             witness.check_contact,
+            witness.check_continuity,
         )
         supervisor: Supervisor = Supervisor(context)
         evacuator = Evacuator(catalog, chunks)

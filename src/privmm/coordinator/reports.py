@@ -18,7 +18,7 @@ from privmm.coordinator.control.membership import find_leader
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.machine import count_cores
-from privmm.metadata.access_records import AdmissionRecord
+from privmm.metadata.access_records import AdmissionRecord, ErasureRecord
 from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 from privmm.protocol.api import Reply
@@ -115,7 +115,7 @@ async def gather_reports(context: Context) -> list[NodeReport]:
 
 
 async def find_unavailable_members(context: Context) -> list[str]:
-    """Return the hosted etcd members that do not count towards the quorum, except retired ones."""
+    """Return the hosted etcd members that do not count towards the quorum, except removed ones."""
     etcd, store = context.config.etcd, context.catalog.store
     if etcd is None or not etcd.members or not isinstance(store, EtcdStore):
         return []
@@ -126,7 +126,10 @@ async def find_unavailable_members(context: Context) -> list[str]:
     # A rejoining member is briefly absent from etcd's own list. One that never started is no member.
     started_names = etcd.members.keys() & context.catalog.get_all(AdmissionRecord).keys()
     is_available = dict.fromkeys(started_names, False) | answers
-    names = is_available.keys() - context.catalog.get_all(RetirementRecord).keys()
+    retirements = context.catalog.get_all(RetirementRecord)
+    # Version 0.2.0 recorded no removal, but only a removed member's coordinator is erased.
+    removed_names = {name for name, record in retirements.items() if record.is_member_removed}
+    names = is_available.keys() - removed_names - context.catalog.get_all(ErasureRecord).keys()
     return sorted(name for name in names if not is_available[name])
 
 

@@ -34,6 +34,8 @@ class AccessState(msgspec.Struct, frozen=True, kw_only=True):
     """The used tokens that have not expired, by serial."""
     policy_record: PolicyRecord | None = None
     admitted_policy: Policy | None = None
+    coordinator_names: list[str] = []
+    """Their files may hold later changes. The configuration lists only the hosts of etcd."""
 
 
 def load_access_state(path: Path) -> AccessState:

@@ -28,8 +28,7 @@ async def get_policy(call: Call) -> Policy:
 @routes.add("GET", WITNESS_PATH)
 async def confirm_history(call: Call) -> None:
     """Succeed if this coordinator would have noticed a rollback of the store. Coordinators call it."""
-    await call.api.catalog.synchronize()
-    call.api.context.check_witness()
+    await call.api.context.check_continuity()
 
 
 @routes.add("PATCH", "/v1/policy")

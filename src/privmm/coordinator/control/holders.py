@@ -15,12 +15,13 @@ from privmm.config import CoordinatorConfig, Endpoint
 from privmm.coordinator.messages import HOLDER_ID_BYTES, split_holder_ids
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.records import CoordinatorRecord, SharingSetRecord
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import Transaction, run_transaction
 
 MAX_CONTACT_GAP_S = 10.0
-"""A snapshot of etcd, a sharing's new holder and the snapshot's restore take longer than this."""
+_START_TIME_INTERVAL_S = 5.0
 WITNESS_PATH = "/v1/witness"
 _PEER_TIMEOUT_S = 5.0
 _logger = logging.getLogger(__name__)
@@ -65,6 +66,8 @@ class HistoryWitness:
     A coordinator notices the loss only of writes that it has seen. So after its start, and after a gap in its
     contact with an external etcd, it needs a peer that has had no such gap. Hosted etcd needs no witness: it
     can go back only in a recovery, which deletes the sets itself.
+
+    A restore restarts every member. So an interruption of any length is a gap, unless a member outlasts it.
     """
 
     def __init__(self, config: CoordinatorConfig, catalog: Catalog, session: aiohttp.ClientSession) -> None:
@@ -72,12 +75,21 @@ class HistoryWitness:
         self._is_external = config.etcd is not None and not config.etcd.members
         self._confirmed_at = -math.inf
         """The start of the last linearizable read, which checks the store's history."""
+        self._store = catalog.store if isinstance(catalog.store, EtcdStore) else None
+        self._ended_watch_count = self._gap_count = 0
+        self._start_times: dict[str, bytes] = {}
+        self._start_times_read_at = -math.inf
+        self._lock = asyncio.Lock()
 
     def check_contact(self) -> None:
-        if self._is_external and self._has_gap():
-            raise ClusterUnavailableError(
-                f"{self._config.name} has had no contact with etcd for over {MAX_CONTACT_GAP_S:g} s"
-            )
+        if self._is_external and (self._has_gap() or self._has_watch_ended()):
+            raise ClusterUnavailableError(f"the contact of {self._config.name} with etcd was interrupted")
+
+    async def check_continuity(self) -> None:
+        """Raise unless this coordinator is a witness. A replaced machine does not end its watch at once."""
+        await self._catalog.synchronize()
+        await self._detect_restart()
+        self.check_contact()
 
     async def run(self) -> None:
         while self._is_external:
@@ -91,6 +103,10 @@ class HistoryWitness:
             return
         started_at = time.monotonic()
         await self._catalog.synchronize()
+        if self._has_watch_ended() or started_at > self._start_times_read_at + _START_TIME_INTERVAL_S:
+            await self._detect_restart()
+            await self._catalog.synchronize()
+        gap_count = self._gap_count
         set_ids = set(self._catalog.get_all(SharingSetRecord)) if self._has_gap() else set()
         if set_ids:
             peers = self._catalog.get_all(CoordinatorRecord).values()
@@ -98,7 +114,28 @@ class HistoryWitness:
             if not any(await asyncio.gather(*answers)):
                 await delete_sharings(self._catalog, lambda record: record.id in set_ids)
                 _logger.info("sharings_deleted", extra={"set_count": len(set_ids)})
-        self._confirmed_at = started_at
+        if gap_count == self._gap_count:
+            self._confirmed_at = started_at
+
+    async def _detect_restart(self) -> None:
+        """Record a gap if every member may have restarted since the last call."""
+        if not (self._is_external and self._config.etcd and self._store):
+            return
+        async with self._lock:
+            has_watch_ended, ended_watch_count = self._has_watch_ended(), self._store.ended_watch_count
+            start_times = await self._store.read_start_times(self._config.etcd.external_urls)
+            if self._start_times and not start_times and not self._has_gap():
+                if has_watch_ended:
+                    raise ClusterUnavailableError("no member of etcd reports its start time")
+                return
+            is_comparable = has_watch_ended or (start_times and self._start_times)
+            if is_comparable and start_times.items().isdisjoint(self._start_times.items()):
+                self._confirmed_at, self._gap_count = -math.inf, self._gap_count + 1
+            self._start_times = self._start_times | start_times if start_times else {}
+            self._ended_watch_count, self._start_times_read_at = ended_watch_count, time.monotonic()
+
+    def _has_watch_ended(self) -> bool:
+        return self._store is not None and self._store.ended_watch_count != self._ended_watch_count
 
     def _has_gap(self) -> bool:
         return time.monotonic() > self._confirmed_at + MAX_CONTACT_GAP_S

@@ -21,6 +21,7 @@ from privmm.metadata.records import (
     InventoryRecord,
     JobRecord,
     RetirementRecord,
+    SeenCoordinatorRecord,
     SharingSetRecord,
 )
 from privmm.metadata.transactions import Transaction, run_transaction
@@ -70,18 +71,20 @@ def store_policy_record(transaction: Transaction, record: PolicyRecord, actor: s
 
 
 async def wait_for_founders(config: CoordinatorConfig, catalog: Catalog) -> None:
-    """Let the other hosts of etcd add their files to a new store, since one may hold a stricter policy.
+    """Let the other founders add their files to a new store, since one may hold a stricter policy.
 
-    All of them were running when the store was created. The timeout covers one that has crashed since.
+    All hosts of etcd were running when the store was created. The timeout covers one that has crashed since.
+    With an external etcd a founder may be gone for good, so nobody waits once the cluster has served.
     """
 
     def find_absent_names() -> list[str]:
         record = catalog.get(PolicyRecord, POLICY_NAME)
+        is_new_store = not catalog.get_all(SeenCoordinatorRecord)
         return [
             name
             for name in (record.founder_names if record else ())
             if config.etcd
-            and name in config.etcd.members
+            and (name in config.etcd.members if config.etcd.members else is_new_store)
             and not (catalog.get(AdmissionRecord, name) or catalog.get(RetirementRecord, name))
         ]
 

@@ -120,8 +120,9 @@ async def restore_access_state(config: CoordinatorConfig, catalog: Catalog) -> N
         stored, saved = transaction.get(PolicyRecord, POLICY_NAME), state.policy_record
         if saved and stored:
             store_policy_record(transaction, merge_policy_records(stored, saved), config.name)
-        elif saved:  # The other hosts of etcd may know a stricter policy only from their configurations.
-            founder_names = tuple(sorted(config.etcd.members if config.etcd else saved.founder_names))
+        elif saved:  # The other coordinators may know a stricter policy only from their configurations.
+            names = (config.etcd.members or state.coordinator_names) if config.etcd else saved.founder_names
+            founder_names = tuple(sorted(names))
             combined_at = max(time.time(), saved.combined_at)
             transaction.put(POLICY_NAME, replace(saved, founder_names=founder_names, combined_at=combined_at))
         admission = transaction.get(AdmissionRecord, config.name)
@@ -213,7 +214,9 @@ class AccessStateWriter:
         async with self._lock:
             if (change_count := self._change_count) == self._saved_change_count:
                 return
-            self._state = _keep_missing_entries(get_access_state(self._catalog), self._state)
+            names = sorted(list_coordinator_names(self._catalog)) or self._state.coordinator_names
+            merged = _keep_missing_entries(get_access_state(self._catalog), self._state)
+            self._state = replace(merged, coordinator_names=names)
             state = replace(self._state, admitted_policy=self._config.policy)
             try:
                 await asyncio.to_thread(self._write_files, state)
@@ -233,6 +236,6 @@ class AccessStateWriter:
             save_access_state(config.credential_directory / COORDINATOR_FILE_NAME, state)
 
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
-        if record_type in SAVED_TYPES or record_type is JoinRecord:
+        if record_type in (*SAVED_TYPES, JoinRecord, SeenCoordinatorRecord, ErasureRecord):
             self._change_count += 1
             self._changed.set()

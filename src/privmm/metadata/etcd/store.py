@@ -25,6 +25,7 @@ from privmm.metadata.etcd.gateway import (
     decode_reply,
 )
 from privmm.metadata.etcd.history import LAST_WRITE_READ, HistoryGuard, Position, generate_history_key
+from privmm.metadata.etcd.processes import read_start_times
 from privmm.metadata.etcd.router import PROBE_READ, RETRY_DELAY_S, EtcdRouter, Route
 from privmm.metadata.store import Checkpoint, Entry, Write
 
@@ -67,6 +68,8 @@ class EtcdStore:
         self._on_change = on_change
         self._router = router
         self.history = HistoryGuard()
+        self.ended_watch_count = 0
+        """A restart of etcd ends the watch, and so does a failover or a lag."""
         self._idle_history_keys: list[KeyValue] = []
         """This process's keys with no write in flight. One whose write has an unknown outcome is dropped."""
         self._epoch = 0
@@ -95,6 +98,9 @@ class EtcdStore:
     async def list_members(self) -> list[Member]:
         await self.get_revision()  # A member list is current only after a linearizable read.
         return (await self._router.post_with_retries("cluster/member/list", {}, MembersReply)).members
+
+    async def read_start_times(self, urls: Sequence[str]) -> dict[str, bytes]:
+        return await read_start_times(self._router.gateway, [url.rstrip("/") for url in urls])
 
     async def list_alarms(self) -> list[str]:
         """Return the names of etcd's alarms, such as NOSPACE. It refuses writes while it has one."""
@@ -181,7 +187,10 @@ class EtcdStore:
                             self._on_change(entry.key)
                         yield entries
             except EtcdError:
-                await asyncio.sleep(RETRY_DELAY_S)
+                pass
+            finally:
+                self.ended_watch_count += 1
+            await asyncio.sleep(RETRY_DELAY_S)
 
     async def grant_lease(self, ttl_s: int) -> int:
         return (await self._router.post_with_retries("lease/grant", {"TTL": ttl_s}, Lease)).id
