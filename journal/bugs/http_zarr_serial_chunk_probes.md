@@ -4,7 +4,7 @@
 
 **Cause.** The listing and the probes of the chunks were serial, and made two requests a chunk at each opening.
 
-**Fix.** HTTP is not listed, and probes and shard indexes are requested at Zarr's concurrency. The tester's script now takes 8.0 s and 1,216 requests
-(416 before the check).
+**Fix.** HTTP is not listed. Chunks are probed with HEAD, 32 at once, and shard indexes are read likewise. With the probes of
+change_during_read_undetected, the tester's script takes 6.4 s and 1,616 requests (416 before any check).
 
-**Test.** tests/formats/test_container_storage.py::test_zarr_chunk_behind_http_is_probed_once.
+**Test.** tests/formats/test_container_storage.py::test_zarr_chunk_behind_http_is_probed_only_before_and_after_its_read.

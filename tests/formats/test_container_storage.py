@@ -1,6 +1,7 @@
 """Only the values that were written to a container are read, however it is opened."""
 
 import io
+import os
 import shutil
 from collections import Counter
 
@@ -12,6 +13,7 @@ import pytest
 import xarray as xr
 import zarr
 
+from privmm.client.formats import open_source
 from privmm.client.formats.locations import LocalLocation
 from privmm.errors import InvalidInputError
 from tests.formats.http_server import serve_directory
@@ -182,12 +184,12 @@ def test_each_zarr_request_has_the_password_and_the_query(tmp_path):
     assert "secret" not in str(error.value)
 
 
-def test_zarr_chunk_behind_http_is_probed_once(tmp_path):
+def test_zarr_chunk_behind_http_is_probed_only_before_and_after_its_read(tmp_path):
     zarr.create_array(tmp_path / "a.zarr", data=VALUES, chunks=(10, 2))
     paths = []
     with serve_directory(tmp_path, lambda request: paths.append(request.path)) as url:
         assert read_matrix(f"{url}/a.zarr")[0] == VALUES.tolist()
-    assert Counter(path for path in paths if "/c/" in path) == {f"/a.zarr/c/{row}/0": 2 for row in range(3)}
+    assert Counter(path for path in paths if "/c/" in path) == {f"/a.zarr/c/{row}/0": 3 for row in range(3)}
 
 
 @pytest.mark.parametrize("save", [np.savez, np.savez_compressed])
@@ -203,3 +205,19 @@ def test_column_major_npz_is_read_once(tmp_path, monkeypatch, save):
     monkeypatch.setattr(LocalLocation, "open_input", lambda location, status: CountingFile(location))
     assert read_matrix(tmp_path / "a.npz")[0] == values.tolist()
     assert sum(read_sizes) < 2 * values.nbytes
+
+
+@pytest.mark.parametrize("kind", ["http", "open", "lazy", "virtual"])
+def test_storage_that_changes_during_the_read_is_refused(tmp_path, kind):
+    with serve_directory(tmp_path) as url:
+        sources = {
+            "http": f"{url}/a.zarr",
+            "lazy": save_with_xarray(tmp_path / "a.zarr", VALUES, 3),
+            "open": zarr.open_array(tmp_path / "a.zarr/x"),
+            "virtual": save_virtual_dataset(tmp_path, (0, 0)),
+        }
+        with open_source(sources[kind]) as source:
+            for name in ("a.zarr/x/c/2/0", "part1.h5"):
+                os.utime(tmp_path / name, (1, 1))
+            with pytest.raises(InvalidInputError, match="changed while it was read"):
+                list(source.iterate_blocks(10))

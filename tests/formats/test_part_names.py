@@ -1,5 +1,7 @@
 """A lost or truncated part is refused if the writer's conventions show it. Spark 3.5 writes these names."""
 
+import gzip
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -80,3 +82,18 @@ def test_last_number_that_lacks_digits_is_refused(tmp_path, number_format, row_c
     for whole_text in (text[:-1], f"{text.rpartition(',')[0]},120\n"):
         path.write_text(whole_text)
         assert read_matrix(path)[0] == values.tolist()
+
+
+@pytest.mark.parametrize("name", ["a.csv.bgz", "a.csv.gz"])
+def test_bgzf_needs_its_end_of_file_block(tmp_path, name):
+    def compress_block(data):
+        body = gzip.compress(data)[10:]
+        return (
+            bytes.fromhex("1f8b08040000000000ff060042430200") + (len(body) + 17).to_bytes(2, "little") + body
+        )
+
+    (path := tmp_path / name).write_bytes(compress_block(TEXT))
+    with pytest.raises(InvalidInputError, match="end-of-file block"):
+        read_matrix(path)
+    path.write_bytes(compress_block(TEXT) + compress_block(b""))
+    assert read_matrix(path)[0] == [[54]]

@@ -22,8 +22,8 @@ from privmm.client.formats.names import format_label, format_names
 from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.parallel import prepare_zarr_loop
 from privmm.client.formats.source import MatrixReader
-from privmm.client.formats.stored_chunks import allow_unlisted, clear_listings
 from privmm.client.formats.vectors import add_auxiliary_labels, add_labels, get_shape, select_scale
+from privmm.client.formats.zarr_stores import allow_unlisted, clear_listings
 from privmm.errors import InvalidInputError
 
 _DIMENSION_ATTRIBUTES = ("_ARRAY_DIMENSIONS", "DIMENSION_LABELS", "DIMENSION_LIST")

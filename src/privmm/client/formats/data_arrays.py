@@ -25,9 +25,10 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
     variables = {source.name: source.variable} if is_array else source.data_vars.variables
     unread_names = find_unused_names(list(map(str, variables)), options)
     unread_names.update(convert_to_list(options.get("ignore_columns")))
+    final_checks = []
     for name, variable in variables.items():
         if is_array or str(name) not in unread_names or is_id_name(str(name)):
-            add_read_checks(variable, name, options)
+            final_checks += add_read_checks(variable, name, options)
     source = source if options.get("raw_values") else _decode_values(source, is_array)
     # An array that xarray opened lazily may not fit the memory, so it is read by slices of rows.
     is_sliced = (
@@ -58,6 +59,12 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
             setattr(frame, ("index", "columns")[axis], coordinates[choice])
     reader = open_frame(frame, options, source if is_sliced else None)
     reader.vector_names = vector_names
+
+    def check_unchanged() -> None:
+        for check in final_checks:
+            check()
+
+    reader.add_final_check(check_unchanged)
     return reader
 
 

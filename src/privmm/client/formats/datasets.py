@@ -3,6 +3,7 @@
 import base64
 import struct
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -10,9 +11,11 @@ from numpy.typing import NDArray
 
 from privmm.client.formats.arrays import create_slice_reader
 from privmm.client.formats.hdf5_sources import check_external_files, iterate_virtual_sources
+from privmm.client.formats.locations import FileStatus, LocalLocation
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.stored_chunks import find_absent_chunks
+from privmm.client.formats.zarr_stores import read_chunk_versions
 from privmm.errors import InvalidInputError
 
 _PACKING_DEFAULTS = {"scale_factor": 1, "add_offset": 0}
@@ -32,13 +35,15 @@ def open_dataset(array: Any, description: str, options: ReadSettings) -> MatrixR
             "Save plain numbers, or set raw_values=True to read the stored integers."
         )
     decoder.check_selection()
-    return create_slice_reader(
+    reader = create_slice_reader(
         description,
         array.shape,
         decoder.dtype,
         partial(decoder.read_rows, array),
         array.chunks and array.chunks[0],
     )
+    reader.add_final_check(partial(decoder.check_unchanged, array))
+    return reader
 
 
 def read_vector(vector: Any, description: str, options: ReadSettings) -> list[Any]:
@@ -66,11 +71,13 @@ class ArrayDecoder:
         self._missing_values = [] if is_raw else self._marked_values + _get_hdf5_fill_values(array)
         self._ambiguous_values: list[Any] = []
         """Those that only some sources of a virtual dataset declare as missing."""
-        check_external_files(array, description)
+        self._paths = set(check_external_files(array, description))
         sources = []
         for source, bounds in iterate_virtual_sources(array, description):
             sources.append(ArrayDecoder(source, f"{description}: its source {source.file.filename}", options))
             sources[-1].check_selection(bounds)
+            self._paths |= sources[-1]._paths | {Path(source.file.filename)} - {Path(array.file.filename)}
+        self._statuses, self._chunk_versions = self._read_statuses(), read_chunk_versions(array)
         if sources:
             self._inherit_declarations(sources)
         self._minimum, self._maximum = attributes.get(
@@ -82,7 +89,9 @@ class ArrayDecoder:
         )
         self._is_packed = (self._scale, self._offset) != (1, 0)
         self.dtype = np.dtype(float) if self._is_packed else array.dtype
-        self._absent_chunks = list(find_absent_chunks(array, description, self._missing_values, options))
+        self._absent_chunks = list(
+            find_absent_chunks(array, self._chunk_versions, description, self._missing_values, options)
+        )
 
     def _inherit_declarations(self, sources: "list[ArrayDecoder]") -> None:
         """A virtual dataset returns the stored numbers of its sources, and has none of their attributes."""
@@ -105,6 +114,14 @@ class ArrayDecoder:
         self._ambiguous_values = [
             value for value in other_values if value == value and value not in self._missing_values
         ]
+
+    def _read_statuses(self) -> set[FileStatus | None]:
+        return {LocalLocation(path).get_status() for path in self._paths}
+
+    def check_unchanged(self, array: Any) -> None:
+        """Refuse `array` if one of its Zarr chunks, HDF5 sources or external files was written since."""
+        if (self._read_statuses(), read_chunk_versions(array)) != (self._statuses, self._chunk_versions):
+            raise InvalidInputError(f"{self.description} changed while it was read. Wait for its writer.")
 
     def check_selection(self, key: tuple[Any, ...] = ()) -> None:
         """Refuse the cells of `key`, by default all, if a chunk of theirs may be lost."""

@@ -10,10 +10,10 @@ from privmm.client.formats.extras import import_extra
 from privmm.errors import InvalidInputError
 
 
-def check_external_files(dataset: Any, description: str) -> None:
-    """HDF5 resolves a relative name in the working directory, and reads zeros past the end of a file."""
+def check_external_files(dataset: Any, description: str) -> list[Path]:
+    """Return their paths. HDF5 resolves a name in the working directory, and reads zeros past the end."""
     if not (segments := getattr(dataset, "external", None)):
-        return
+        return []
     if dataset.file.driver == "fileobj":
         raise InvalidInputError(
             f"{description} keeps its values in the external file {segments[0][0]!r}, so it must be opened "
@@ -34,6 +34,7 @@ def check_external_files(dataset: Any, description: str) -> None:
         size_bytes += min(size, path.stat().st_size - offset)
     if size_bytes < dataset.nbytes:
         raise InvalidInputError(f"{description} keeps its values in a truncated file. Restore that file.")
+    return [Path(prefix, name) for name, _, _ in segments]
 
 
 def iterate_virtual_sources(dataset: Any, description: str) -> Iterator[tuple[Any, tuple[slice, ...]]]:

@@ -4,7 +4,7 @@ import math
 import os
 import shutil
 import tempfile
-from collections.abc import Generator, Mapping
+from collections.abc import Mapping
 from contextlib import ExitStack, suppress
 from io import BufferedIOBase
 from typing import Any, BinaryIO, Unpack, cast
@@ -30,7 +30,7 @@ from privmm.client.formats.suffixes import (
     TEXT_SUFFIXES,
     get_suffix,
 )
-from privmm.client.formats.values import MAX_FRACTIONAL_BITS, MAX_VALUE_BITS, IntegerBlock, ValueConverter
+from privmm.client.formats.values import MAX_FRACTIONAL_BITS, MAX_VALUE_BITS, ValueConverter
 from privmm.client.formats.vectors import format_axis_labels
 from privmm.errors import InvalidInputError
 
@@ -154,14 +154,12 @@ def _open_location(
         return PartitionedTable(location, options, _open_table).create_reader(needs_dtype_bits)
     else:
         raise InvalidInputError(f"{location} does not exist.")
-    read_blocks = reader.read_blocks
 
-    def read_one_version(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
-        yield from read_blocks(converter, preferred_row_count)
+    def check_unchanged() -> None:
         if _list_statuses(location) != statuses:
             raise InvalidInputError(f"{location} changed while it was read. Wait for its writer.")
 
-    reader.read_blocks = read_one_version
+    reader.add_final_check(check_unchanged)
     return reader
 
 

@@ -2,8 +2,9 @@
 
 import copy
 import importlib.util
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -15,8 +16,12 @@ from privmm.client.formats.parallel import prepare_zarr_loop
 from privmm.errors import InvalidInputError
 
 
-def add_read_checks(variable: Any, name: object, options: ReadSettings) -> None:
-    """Replace the data of `variable`, which must be a shallow copy of the user's, by checked data."""
+def add_read_checks(variable: Any, name: object, options: ReadSettings) -> list[Callable[[], None]]:
+    """Replace the data of `variable`, a shallow copy of the user's, by checked data.
+
+    Return the checks that follow the last read.
+    """
+    final_checks: list[Callable[[], None]] = []
     # A calculation drops the encoding. It may have replaced the missing values, as `where` does.
     checks_values = "dtype" in variable.encoding
 
@@ -29,6 +34,7 @@ def add_read_checks(variable: Any, name: object, options: ReadSettings) -> None:
                 decoder = ArrayDecoder(
                     array, f"The xarray variable {name!r}", {**options, "is_read_by_xarray": True}
                 )
+            final_checks.append(partial(decoder.check_unchanged, array))
             return _CheckedBackend(data, decoder, checks_values)
         if not type(data).__module__.startswith("xarray.") or not hasattr(data, "array"):
             return data
@@ -40,10 +46,11 @@ def add_read_checks(variable: Any, name: object, options: ReadSettings) -> None:
     data = variable._data
     if not hasattr(data, "__dask_graph__"):
         variable._data = wrap_backend(data)
-        return
+        return final_checks
     graph = {key: wrap_backend(task) for key, task in data.__dask_graph__().items()}
     rebuild, arguments = data.__dask_postpersist__()
     variable._data = rebuild(graph, *arguments)
+    return final_checks
 
 
 @contextmanager

@@ -215,6 +215,10 @@ class _InputFile(fsspec.spec.AbstractBufferedFile):  # type: ignore[misc]
 def _create_status(location: Location, info: dict[str, Any]) -> FileStatus:
     if info.get("size") is None:
         raise OSError("its server does not state its size")
+    return FileStatus(location, info["size"], (get_version(info),))
+
+
+def get_version(info: dict[str, Any]) -> str:
     version = next((info[field] for field in _VERSION_FIELDS if info.get(field)), None)
     version = version.timestamp() if isinstance(version, datetime) else version
-    return FileStatus(location, info["size"], (str(version).strip('"'),))
+    return str(version).strip('"')

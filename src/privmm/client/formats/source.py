@@ -62,6 +62,16 @@ class MatrixReader:
             return None
         return Substitutes(self.column_names or [""] * self.column_count, self.fill_value, self.unused_names)
 
+    def add_final_check(self, check: Callable[[], None]) -> None:
+        """Call `check` after the last block. If it raises, the pass does not complete."""
+        read_blocks = self.read_blocks
+
+        def read_and_check(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
+            yield from read_blocks(converter, preferred_row_count)
+            check()
+
+        self.read_blocks = read_and_check
+
     def convert_block(
         self,
         converter: ValueConverter,

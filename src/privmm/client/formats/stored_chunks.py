@@ -1,19 +1,18 @@
 """Evidence that an HDF5 dataset or a Zarr array lacks data. Both libraries return a fill value instead."""
 
 import math
-from collections.abc import Awaitable, Callable, Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from privmm.client.formats.options import ReadSettings
+from privmm.client.formats.zarr_stores import get_grid_shape, request_chunks
 from privmm.errors import InvalidInputError
 
 _ABSENT_CHUNK_OFFSET = 2**64 - 1
 _H5D_FILL_VALUE_USER_DEFINED = 2
 _MIN_COMPARED_ROW_COUNT = 10
-_TRANSIENT_STATUSES = (408, 421, 423, 425, 429)
 _RAW_ADVICE = "or set raw_values=True to read the stored numbers, unscaled, with the fill value for the rest."
 
 
@@ -32,7 +31,11 @@ class AbsentChunks(NamedTuple):
 
 
 def find_absent_chunks(
-    array: Any, description: str, missing_values: list[Any], options: ReadSettings
+    array: Any,
+    chunk_versions: list[object],
+    description: str,
+    missing_values: list[Any],
+    options: ReadSettings,
 ) -> Iterator[AbsentChunks]:
     """Yield the chunks that must not be read as the fill value."""
     if options.get("raw_values") or not array.size or not array.ndim:
@@ -40,7 +43,7 @@ def find_absent_chunks(
     if not hasattr(array, "nchunks"):
         yield from _find_unwritten_chunks(array, description, missing_values)
         return
-    is_stored, chunk_shape = _find_stored_chunks(array), array.shards or array.chunks
+    is_stored, chunk_shape = _find_stored_chunks(array, chunk_versions), array.shards or array.chunks
     yield from _find_lost_chunks(array, is_stored, chunk_shape, description, missing_values, options)
     if array.shards:
         is_stored = _read_shard_indexes(array, is_stored)
@@ -58,7 +61,7 @@ def _find_unwritten_chunks(
     if has_fill_value and not is_netcdf_default:
         return
     chunk_shape = dataset.chunks or dataset.shape
-    is_stored = np.zeros(_get_grid_shape(dataset.shape, chunk_shape), bool)
+    is_stored = np.zeros(get_grid_shape(dataset.shape, chunk_shape), bool)
     stored_count = dataset.id.get_num_chunks() if dataset.chunks else dataset.id.get_storage_size() > 0
     if stored_count >= is_stored.size:
         return
@@ -108,58 +111,11 @@ def _find_lost_chunks(
     yield AbsentChunks(message, is_stored, array.shape, chunk_shape)
 
 
-def _get_grid_shape(shape: tuple[int, ...], chunk_shape: tuple[int, ...]) -> list[int]:
-    return [-(-length // step) for length, step in zip(shape, chunk_shape, strict=True)]
-
-
-@contextmanager
-def allow_unlisted() -> Iterator[None]:
-    """A server need not list a directory. The errors of HTTP have a status, and are no OSError."""
-    try:
-        yield
-    except Exception as error:
-        status = getattr(error, "status", 0)
-        is_refused = 400 <= status < 500 and status not in _TRANSIENT_STATUSES
-        if not is_refused and not isinstance(error, FileNotFoundError | PermissionError):
-            raise
-
-
-def clear_listings(store: Any) -> None:
-    """The file system of a store that the user opened may cache a listing, which hides later files."""
-    if hasattr(store, "fs"):
-        store.fs.invalidate_cache()
-
-
-def _request_chunks(
-    array: Any, indexes: Iterable[Iterable[int]], send_request: Callable[[Any], Awaitable[Any]]
-) -> list[Any]:
-    """Call `send_request` with the StorePath of each chunk, as many at once as Zarr reads."""
-    import zarr
-    from zarr.core.common import concurrent_map
-    from zarr.core.sync import sync
-
-    keys = [(array.store_path / array.metadata.encode_chunk_key(tuple(index)),) for index in indexes]
-    return sync(concurrent_map(keys, send_request, zarr.config.get("async.concurrency")))
-
-
-def _find_stored_chunks(array: Any) -> Any:
+def _find_stored_chunks(array: Any, chunk_versions: list[object]) -> Any:
     """Return whether the store has each chunk, or each shard of a sharded array."""
-    from zarr.core.sync import collect_aiterator
-
-    grid_shape = _get_grid_shape(array.shape, array.shards or array.chunks)
-    listed_keys = set[str]()
-    clear_listings(array.store)
-    # fsspec lists an HTTP directory with serial requests for each file.
-    if not str(getattr(array.store, "path", "")).startswith(("http://", "https://")):
-        with allow_unlisted():
-            listed_keys.update(collect_aiterator(array.store.list_prefix(array.path)))
-    clear_listings(array.store)
-    is_stored = [
-        (array.store_path / array.metadata.encode_chunk_key(index)).path in listed_keys
-        for index in np.ndindex(*grid_shape)
-    ]
-    if not any(is_stored):
-        is_stored = _request_chunks(array, np.ndindex(*grid_shape), lambda key: key.exists())
+    grid_shape = get_grid_shape(array.shape, array.shards or array.chunks)
+    is_stored = [version is not None for version in chunk_versions]
+    is_stored = is_stored or request_chunks(array, np.ndindex(*grid_shape), lambda key: key.exists())
     return np.reshape(is_stored, grid_shape)
 
 
@@ -167,7 +123,7 @@ def _read_shard_indexes(array: Any, is_shard_stored: Any) -> Any:
     """Return whether each inner chunk is stored. A shard's index has an offset and a length for each."""
     from zarr.abc.store import RangeByteRequest, SuffixByteRequest
 
-    codec, counts = array.metadata.codecs[0], _get_grid_shape(array.shards, array.chunks)
+    codec, counts = array.metadata.codecs[0], get_grid_shape(array.shards, array.chunks)
     checksum_bytes = 4 * (len(codec.index_codecs) - 1)  # The bytes codec, and optionally crc32c.
     size_bytes, is_at_start = 16 * math.prod(counts) + checksum_bytes, codec.index_location.value == "start"
     byte_range = RangeByteRequest(0, size_bytes) if is_at_start else SuffixByteRequest(size_bytes)
@@ -178,11 +134,11 @@ def _read_shard_indexes(array: Any, is_shard_stored: Any) -> Any:
         return data[:size_bytes] if is_at_start else data[-size_bytes:]  # A server may ignore the range.
 
     indexes = np.argwhere(is_shard_stored).tolist()
-    for index, data in zip(indexes, _request_chunks(array, indexes, read_index), strict=True):
+    for index, data in zip(indexes, request_chunks(array, indexes, read_index), strict=True):
         offsets = np.frombuffer(data, np.uint64, 2 * math.prod(counts))[::2].reshape(counts)
         region = tuple(slice(i * count, (i + 1) * count) for i, count in zip(index, counts, strict=True))
         is_stored[region] = offsets != _ABSENT_CHUNK_OFFSET
-    return is_stored[tuple(map(slice, _get_grid_shape(array.shape, array.chunks)))]
+    return is_stored[tuple(map(slice, get_grid_shape(array.shape, array.chunks)))]
 
 
 def _read_chunk(array: Any, index: Iterable[int], chunk_shape: tuple[int, ...]) -> Any:

@@ -33,7 +33,7 @@ from privmm.client.formats.text.numbers import (
     parse_cells,
 )
 from privmm.client.formats.text.quoting import MAX_LINE_LENGTH, convert_escapes, create_parser
-from privmm.client.formats.text.truncation import check_last_line
+from privmm.client.formats.text.truncation import check_bgzf_end, check_last_line
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
 
@@ -50,6 +50,8 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     is_remote = not isinstance(status.location, LocalLocation)
     source = status.location.open_input(status) if is_remote else pa.OSFile(os.fsencode(description))
     resources.enter_context(source)
+    if get_codec(status.location) == "gzip" and status.size_bytes:
+        check_bgzf_end(status, source)
     stream = resources.enter_context(pa.input_stream(source, get_codec(status.location)))
     file = io.TextIOWrapper(
         io.BufferedReader(stream, _SEGMENT_LENGTH), options.get("encoding") or "utf-8-sig"

@@ -1,16 +1,32 @@
-"""Evidence that a text file without a final line break was cut inside its last cell."""
+"""Evidence that a text file was cut, although each of its lines can be parsed."""
 
 import posixpath
 import re
 from collections.abc import Sequence
+from typing import BinaryIO
 
+from privmm.client.formats.locations import FileStatus
 from privmm.client.formats.part_names import SPARK_PART_PATTERN
 from privmm.errors import InvalidInputError
 
 _MIN_COMPARED_ROW_COUNT = 100
 """A writer that omits final zeros gives this many cells the same decimals with a chance of 0.9**100."""
 _NUMBER_PATTERN = re.compile(r"\s*[-+]?\d+((?:[.,]\d*)?(?:[eE][-+]?\d*)?)")
+_BGZF_HEADER_PATTERN = re.compile(rb"\x1f\x8b\x08\x04.{8}BC\x02\x00", re.DOTALL)
+_EMPTY_MEMBER_TRAILER = bytes(8)
+"""The checksum and the length of no data."""
 _SAVETXT_FORMAT = f"{0:.18e}"[1:]
+
+
+def check_bgzf_end(status: FileStatus, file: BinaryIO) -> None:
+    """Each block of BGZF is a whole gzip member, so only the empty block at the end shows a whole file."""
+    if _BGZF_HEADER_PATTERN.match(file.read(16)):
+        file.seek(status.size_bytes - len(_EMPTY_MEMBER_TRAILER))
+        if file.read() != _EMPTY_MEMBER_TRAILER:
+            raise InvalidInputError(
+                f"{status.location} is truncated: it lacks the end-of-file block of BGZF. Compress it again."
+            )
+    file.seek(0)
 
 
 def check_last_line(description: str, line: str, sample_lines: Sequence[str], delimiter: str) -> None:

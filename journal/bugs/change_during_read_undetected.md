@@ -1,0 +1,12 @@
+# change_during_read_undetected
+
+**Found by** the files tester, a model. A Zarr array behind HTTP, or the sources of a virtual dataset, were replaced during an upload and scored half
+old and half new.
+
+**Cause.** Only the listing of the input's own path was compared.
+
+**Fix.** The versions of a Zarr array's chunks, and of HDF5 sources and external files, are compared after the last read. That covers open arrays and
+lazy xarray objects too. It costs a listing, or over HTTP a HEAD request for each chunk. A server that sends neither an ETag nor a date shows no
+change, and a date has a resolution of 1 s.
+
+**Test.** tests/formats/test_container_storage.py::test_storage_that_changes_during_the_read_is_refused.

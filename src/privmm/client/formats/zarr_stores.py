@@ -1,0 +1,88 @@
+"""Requests to a Zarr store about the chunks of an array."""
+
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import numpy as np
+
+from privmm.client.formats.locations import LocalLocation
+
+_TRANSIENT_STATUSES = (408, 421, 423, 425, 429)
+_MAX_REQUEST_COUNT = 32
+
+
+@contextmanager
+def allow_unlisted() -> Iterator[None]:
+    """A server need not list a directory. The errors of HTTP have a status, and are no OSError."""
+    try:
+        yield
+    except Exception as error:
+        status = getattr(error, "status", 0)
+        is_refused = 400 <= status < 500 and status not in _TRANSIENT_STATUSES
+        if not is_refused and not isinstance(error, FileNotFoundError | PermissionError):
+            raise
+
+
+def clear_listings(store: Any) -> None:
+    """The file system of a store that the user opened may cache a listing, which hides later files."""
+    if hasattr(store, "fs"):
+        store.fs.invalidate_cache()
+
+
+def _get_chunk_keys(array: Any, indexes: Iterable[Iterable[int]]) -> list[Any]:
+    return [array.store_path / array.metadata.encode_chunk_key(tuple(index)) for index in indexes]
+
+
+def request_chunks(
+    array: Any, indexes: Iterable[Iterable[int]], send_request: Callable[[Any], Awaitable[Any]]
+) -> list[Any]:
+    """Call `send_request` with the StorePath of each chunk, several at once."""
+    from zarr.core.common import concurrent_map
+    from zarr.core.sync import sync
+
+    arguments = [(key,) for key in _get_chunk_keys(array, indexes)]
+    return sync(concurrent_map(arguments, send_request, _MAX_REQUEST_COUNT))
+
+
+def get_grid_shape(shape: tuple[int, ...], chunk_shape: tuple[int, ...]) -> list[int]:
+    return [-(-length // step) for length, step in zip(shape, chunk_shape, strict=True)]
+
+
+def read_chunk_versions(array: Any) -> list[object]:
+    """Return the version of each chunk or shard, in row-major order, and None for an absent one.
+
+    Return no versions if the store has none, or does not list them.
+    """
+    if not hasattr(array, "nchunks") or not array.size:
+        return []
+    from zarr.core.sync import sync
+    from zarr.storage import FsspecStore, LocalStore
+
+    store, indexes = array.store, np.ndindex(*get_grid_shape(array.shape, array.shards or array.chunks))
+    if isinstance(store, LocalStore):
+        statuses = (
+            LocalLocation(store.root / key.path).get_status() for key in _get_chunk_keys(array, indexes)
+        )
+        return [status and status.version for status in statuses]
+    if not isinstance(store, FsspecStore):
+        return []
+    from privmm.client.formats.remote_locations import get_version
+
+    root = store.path.rstrip("/")
+
+    async def request_version(key: Any) -> object:
+        with allow_unlisted():
+            return get_version(await store.fs._info(f"{root}/{key.path}"))
+        return None
+
+    # fsspec lists an HTTP directory with serial requests for each file.
+    if root.startswith(("http://", "https://")):
+        return request_chunks(array, indexes, request_version)
+    infos = {}
+    clear_listings(store)
+    with allow_unlisted():
+        infos = sync(store.fs._find(f"{root}/{array.path}", detail=True))
+    clear_listings(store)
+    chunk_infos = [infos.get(f"{root}/{key.path}") for key in _get_chunk_keys(array, indexes)]
+    return [info and get_version(info) for info in chunk_infos] if any(chunk_infos) else []
