@@ -10,7 +10,7 @@ from typing import Any
 
 import uvloop
 
-from privmm.client.threads import ThreadPool
+from privmm.client.threads import SIGNAL_CHECK_PERIOD_S, ThreadPool
 from privmm.client.transport import ResultT, Transport
 from privmm.client.watcher import JobWatcher
 from privmm.config import ClientConfig
@@ -53,6 +53,9 @@ class Connection:
     def wait(self, future: concurrent.futures.Future[ResultT]) -> ResultT:
         """Return the future's result. An interrupt cancels it."""
         try:
+            while not future.done():
+                with suppress(TimeoutError):
+                    future.exception(SIGNAL_CHECK_PERIOD_S)
             return future.result()
         except concurrent.futures.CancelledError:
             raise PrivmmError(_CLOSED_MESSAGE) from None

@@ -1,8 +1,8 @@
 """Handles of acknowledged jobs, with the semantics of concurrent.futures."""
 
+import math
 import queue
 import tempfile
-import threading
 import time
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
@@ -25,6 +25,7 @@ from privmm.client.formats.suffixes import get_suffix
 from privmm.client.labels import Labels, read_labels
 from privmm.client.progress import Progress, open_progress
 from privmm.client.scoring.conversion import ScoreConverter, ScoreSettings
+from privmm.client.threads import SIGNAL_CHECK_PERIOD_S
 from privmm.client.transport import NotFoundError, create_path
 from privmm.errors import InvalidInputError, JobFailedError, PrivmmError
 from privmm.protocol.api import JobInfo, JobState, JobStatus, WaitReply, WaitRequest
@@ -325,12 +326,12 @@ def _iterate_completed(jobs: list[Job], deadline: float | None, progress: Progre
             # The grace lets the first poll report jobs that ended earlier, as a short timeout expects.
             deadline = None if deadline is None else max(deadline, time.monotonic() + MIN_TIMEOUT_S)
             while unfinished:
-                timeout_s = None if deadline is None else max(0.0, deadline - time.monotonic())
+                timeout_s = math.inf if deadline is None else max(0.0, deadline - time.monotonic())
                 try:
-                    run_id, outcome = outcomes.get(
-                        timeout=timeout_s and min(timeout_s, threading.TIMEOUT_MAX)
-                    )
+                    run_id, outcome = outcomes.get(timeout=min(timeout_s, SIGNAL_CHECK_PERIOD_S))
                 except queue.Empty:
+                    if timeout_s > SIGNAL_CHECK_PERIOD_S:
+                        continue
                     raise TimeoutError(f"{len(unfinished)} of {len(jobs)} jobs are unfinished") from None
                 if isinstance(outcome, PrivmmError):
                     raise type(outcome)(*outcome.args)

@@ -6,12 +6,14 @@ Python still waits for the other threads.
 
 import threading
 from collections import deque
-from collections.abc import Callable
-from concurrent.futures import Executor, Future
+from collections.abc import Callable, Collection
+from concurrent.futures import FIRST_EXCEPTION, Executor, Future, wait
 from functools import partial
 from typing import Any, ParamSpec, TypeVar
 
 _IDLE_TIMEOUT_S = 0.05
+SIGNAL_CHECK_PERIOD_S = 0.5
+"""A signal does not end the main thread's wait if another thread gets it, or if it just precedes the wait."""
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -71,6 +73,15 @@ class ThreadPool(Executor):
                 return self._calls.popleft()
             self._threads.remove(threading.current_thread())
             return None
+
+
+def wait_for_futures(futures: Collection[Future[Any]]) -> set[Future[Any]]:
+    """Return the finished `futures` once all are finished or one has failed. Ctrl-C always interrupts it."""
+    timeout_s = SIGNAL_CHECK_PERIOD_S if threading.current_thread() is threading.main_thread() else None
+    while True:
+        finished, unfinished = wait(futures, timeout_s, FIRST_EXCEPTION)
+        if not unfinished or any(future.cancelled() or future.exception() for future in finished):
+            return finished
 
 
 def _run_call(future: Future[Any], function: Callable[[], Any]) -> None:
