@@ -10,6 +10,7 @@ from playwright.sync_api import expect
 
 from privmm.client import serve_status_page
 from privmm.coordinator.telemetry import WorkerReport
+from privmm.metadata.backup_records import RESTORE_NAME, RestoreRecord
 from privmm.protocol.counters import Counters
 from privmm.protocol.operations_api import Revocation
 from tests.client.browser import PHONE_SIZE, find_overflow
@@ -176,3 +177,13 @@ def test_page_is_out_of_date_while_the_cluster_or_the_dashboard_is_silent(
     page.goto(url)
     check_outage(lambda: setattr(node, "mode", "crashed"), lambda: setattr(node, "mode", "running"))
     check_outage(is_responsive.clear, is_responsive.set)
+
+
+def test_page_shows_an_unfinished_restore(harness, page, url):
+    connect_workers(harness, 4)
+    writes = {(RestoreRecord, RESTORE_NAME): RestoreRecord(backup_id="backup")}
+    assert harness.run(harness.nodes[0].catalog.transact({}, writes))
+    page.goto(url)
+    expect(page.locator("#health")).to_contain_text("No job can run")
+    expect(page.locator("#products")).to_contain_text("restore")
+    expect(page.locator("#error")).to_be_hidden()

@@ -74,8 +74,8 @@ class Transport:
         """In order of preference: the last one that answered is first, and silent or failed ones are last."""
         self._suspected_until: dict[Endpoint, float] = {}
         """For those that were silent or failed. Chunk transfers avoid them too."""
-        self._clock_offset_s: float | None = None
-        """The coordinators' clock less this machine's, from the last reply."""
+        self._clock_offsets_s: dict[Callable[[], float], float] = {}
+        """The coordinators' clock less each of this machine's, from the last reply."""
         self._discovered_at = time.monotonic()
         self._discovery: asyncio.Task[None] | None = None
 
@@ -189,8 +189,10 @@ class Transport:
         self.set_coordinators(await self.request("GET", path, list[CoordinatorRecord], timeout_s=timeout_s))
 
     def _create_headers(self, lifetime_s: float) -> dict[str, str]:
-        offset_s = self._clock_offset_s
-        request_id = create_request_id(None if offset_s is None else time.time() + offset_s + lifetime_s)
+        deadlines = [
+            read_clock() + offset_s + lifetime_s for read_clock, offset_s in self._clock_offsets_s.items()
+        ]
+        request_id = create_request_id(max(deadlines, default=None))
         return {REQUEST_ID_HEADER: request_id, "Content-Type": "application/json"}
 
     def _record_answer(self, endpoint: Endpoint, failed: Sequence[Endpoint]) -> None:
@@ -217,7 +219,11 @@ class Transport:
                 method, url, data=payload, headers=headers, timeout=timeout
             ) as response:
                 if date := response.headers.get("Date"):
-                    self._clock_offset_s = email.utils.parsedate_to_datetime(date).timestamp() - time.time()
+                    replied_at = email.utils.parsedate_to_datetime(date).timestamp()
+                    # The first can be set back, and the second omits a suspension of the machine.
+                    self._clock_offsets_s = {
+                        clock: replied_at - clock() for clock in (time.time, time.monotonic)
+                    }
                 content = await response.read()
         except (aiohttp.ClientError, OSError) as error:
             raise _RetryableError(f"unreachable: {error or 'timeout'}") from error

@@ -16,8 +16,9 @@ let queries = {
   jobs: { phase: "", search: "", offset: 0, limit: 10, history_s: getElement("history").value },
   products: { batch_id: "", cause: "", state: "", search: "", offset: 0, limit: 10 },
 };
-let overview, products, productsKey, selectedWorker, refreshTimer;
-let receivedAt = Date.now();
+let products = { products: [], state_counts: {}, matching_count: 0, unlisted_count: 0 };
+let overview, productsKey, selectedWorker, refreshTimer;
+let receivedAt = performance.now();
 let errorMessage = "";
 
 function showOverview() {
@@ -29,7 +30,9 @@ function showOverview() {
     throughput: createThroughput(cluster.workload.history),
     coordinators: createCoordinators(cluster.coordinators),
     workers: createWorkers(overview, selectedWorker),
-    products: createProducts(products, queries.products),
+    products: cluster.is_restoring
+      ? [createElement("p", { class: "muted" }, "The products are listed once the restore has finished.")]
+      : createProducts(products, queries.products),
     jobs: createJobs(overview, queries.jobs),
     audit: createAuditTrail(overview.audit_events, overview.may_read_audit_trail),
     accesses: createAuditTrail(overview.data_audit_events, overview.may_read_audit_trail),
@@ -42,7 +45,7 @@ function showOverview() {
 
 /** Runs on its own timer, because a request to a paused process neither succeeds nor fails. */
 function showFreshness() {
-  const ageMs = Date.now() - receivedAt;
+  const ageMs = performance.now() - receivedAt;
   const isStale = Boolean(errorMessage) || ageMs > STALE_AFTER_MS;
   getElement("error").hidden = !isStale;
   main.classList.toggle("stale", isStale);
@@ -67,7 +70,8 @@ async function refreshPage() {
   try {
     const reply = await fetchReply("overview", sentQueries.jobs);
     // A search reads the products of every batch, so it is repeated only after a batch has reported.
-    const key = JSON.stringify([sentQueries.products, reply.cluster.batches.map((batch) => batch.updated_at)]);
+    // During a restore, the cluster answers no search.
+    const key = reply.cluster.is_restoring ? productsKey : JSON.stringify([sentQueries.products, reply.cluster.batches.map((batch) => batch.updated_at)]);
     const productList = key === productsKey ? products : await fetchReply("products", sentQueries.products);
     if (sentQueries !== queries) return;
     for (const [id, matchCount] of [["jobs", reply.matching_job_count], ["products", productList.matching_count]]) {
@@ -75,7 +79,7 @@ async function refreshPage() {
       const lastOffset = limit * Math.max(0, Math.ceil(matchCount / limit) - 1);
       if (offset > lastOffset) return changeQuery(id, { offset: lastOffset });
     }
-    [overview, products, productsKey, receivedAt, errorMessage] = [reply, productList, key, Date.now(), ""];
+    [overview, products, productsKey, receivedAt, errorMessage] = [reply, productList, key, performance.now(), ""];
     showOverview();
   } catch (error) {
     if (sentQueries !== queries) return;
