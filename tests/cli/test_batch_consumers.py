@@ -1,6 +1,7 @@
 """Calls of a consumer that wait for each other, and batches that share the cluster's queue."""
 
 import gc
+import resource
 import shutil
 import threading
 import time
@@ -235,3 +236,28 @@ def test_model_of_a_split_pack_and_of_the_next_group_is_uploaded_once(client, mo
     pairs = [("a1", "m1"), *(("a0", name) for name in weights)]
     assert list(client.run_batch(features, weights, "scores", pairs=pairs).failures) == ["a0__m0.npy"]
     assert uploaded_names.count("m1") == 1
+
+
+def test_call_stays_attached_if_tmpdir_refuses_its_rows(client, monkeypatch):
+    """RLIMIT_FSIZE fails writes as a disk does that fills after its free space was read."""
+    features, weights = create_inputs(2, 1, row_count=100_000, column_count=16)
+    has_tried, detach = threading.Event(), consumer_calls.DetachableJob.detach
+
+    def detach_with_limit(job, file):
+        limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (10 << 20, limits[1]))
+        try:
+            return detach(job, file)
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+            has_tried.set()
+
+    def check_product(product, blocks):
+        assert has_tried.wait(TIMEOUT_S)
+        np.testing.assert_array_equal(
+            np.concatenate(list(blocks)), features[product.features] @ weights["m0"]
+        )
+
+    monkeypatch.setattr(plan, "GROUP_BYTES", 1)
+    monkeypatch.setattr(consumer_calls.DetachableJob, "detach", detach_with_limit)
+    assert client.run_batch(features, weights, consumer=check_product, window=1).succeeded_count == 2

@@ -1,5 +1,6 @@
 """Batches whose inputs have the same names: other sites, other nights, and reruns."""
 
+import fcntl
 import os
 import shutil
 import threading
@@ -14,6 +15,7 @@ from privmm import Client, ClusterUnavailableError, InvalidInputError, Job
 from privmm.client.batch.ledger import open_ledger
 from privmm.client.batch.plan import create_plan
 from privmm.client.formats import parse_location
+from privmm.client.formats.locations import delete_if_abandoned
 from tests.waiting import wait_until
 
 WEIGHTS = {"m": np.array([[1], [2]]), "n": np.array([[3], [4]])}
@@ -342,3 +344,44 @@ def test_entry_that_cannot_be_listed_fails_alone(client, monkeypatch):
     summary = client.run_batch("cohorts", {"m": WEIGHTS["m"]}, "scores")
     assert summary.computed_count == 1
     assert sorted(summary.failures) == ["cohorts/denied", "cohorts/empty", "loop__m.npy", "table__m.npy"]
+
+
+@pytest.mark.parametrize("as_float", [False, True])
+def test_function_that_raises_fails_alone(client, as_float):
+    features = {"a": [[1, 1]], "b": lambda: np.load("absent.npy")}
+    summary = client.run_batch(features, {"m": WEIGHTS["m"]}, "scores", as_float=as_float)
+    assert summary.computed_count == 1 and "absent.npy" in summary.failures["b__m.npy"]
+
+
+@pytest.mark.parametrize("as_float", [False, True])
+@pytest.mark.parametrize("is_file", [False, True])
+def test_oversized_input_is_refused_before_it_is_read(client, monkeypatch, is_file, as_float):
+    def refuse_hash(files):
+        pytest.fail("the file is hashed")
+
+    class UnreadableMatrix:
+        shape, dtype = (2**31, 2), np.dtype(np.float16)
+
+        def __getitem__(self, rows):
+            pytest.fail("the matrix is read")
+
+    monkeypatch.setattr("privmm.client.batch.inputs.hash_files", refuse_hash)
+    np.lib.format.open_memmap("a.npy", "w+", UnreadableMatrix.dtype, UnreadableMatrix.shape)  # A sparse file.
+    features = {"a": "a.npy" if is_file else UnreadableMatrix()}
+    summary = client.run_batch(features, WEIGHTS, "scores", as_float=as_float)
+    os.remove("a.npy")
+    assert "exceeds the limit" in summary.failures["a__m.npy"]
+
+
+@pytest.mark.xfail(strict=True, reason="batch_start_races_save")
+def test_save_survives_a_cleanup_before_its_lock(monkeypatch):
+    lock_file = fcntl.flock
+
+    def clean_up_and_lock(file, mode):
+        monkeypatch.setattr(fcntl, "flock", lock_file)
+        delete_if_abandoned(Path(file.name))
+        lock_file(file, mode)
+
+    monkeypatch.setattr(fcntl, "flock", clean_up_and_lock)
+    parse_location("other.npy").write_bytes(b"scores")
+    assert Path("other.npy").read_bytes() == b"scores"

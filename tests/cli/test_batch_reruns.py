@@ -247,3 +247,12 @@ def test_adopted_scaled_job_is_right_after_the_other_inputs_have_changed(client,
     assert client.run_batch(cohorts, models, "scores", as_float=True).failures == {}
     for a, b in itertools.product(cohorts, models):
         np.testing.assert_allclose(np.load(f"scores/{a}__{b}.npy"), cohorts[a] @ models[b], rtol=1e-4)
+
+
+def test_rerun_with_complete_outputs_deletes_data_that_has_reappeared(client, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(Client, "delete", lambda self, record: None)
+        client.run_batch("cohorts", "v1", "scores")
+    assert client.list_jobs() and client.list_matrices()
+    check_scores(client.run_batch("cohorts", "v1", "scores"), OLD_WEIGHTS, 0)
+    assert client.list_jobs() == client.list_matrices() == []

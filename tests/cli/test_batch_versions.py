@@ -7,6 +7,7 @@ import os
 import shutil
 import subprocess
 import sys
+import tempfile
 import threading
 from pathlib import Path
 
@@ -14,10 +15,11 @@ import h5py
 import numpy as np
 import pandas as pd
 import pytest
+import xarray as xr
 import zarr
 
 from privmm import Job
-from privmm.client.batch import inputs, matrices, runner
+from privmm.client.batch import inputs, ledger, matrices, runner
 from privmm.client.batch.ledger_store import STORE_NAME
 from privmm.client.formats.locations import FileStatus, LocalLocation
 
@@ -127,6 +129,18 @@ def test_hdf5_data_in_another_file_is_identified_by_its_values(client, storage):
     check_each_version_is_scored_once(client, publish_cohort)
 
 
+def test_member_of_a_zarr_group_is_identified_with_its_coordinates(client):
+    coordinates = {"patient": ["p1", "p2"], "feature": ["age", "bmi"]}
+    xr.Dataset({"x": (tuple(coordinates), VERSIONS[0])}, coordinates).to_zarr("study.zarr", zarr_format=2)
+    os.symlink("study.zarr/x", "a.zarr")
+    for row_ids, computed_count in ((["p1", "p2"], 1), (["p2", "p1"], 1), (["p2", "p1"], 0)):
+        zarr.open_group("study.zarr", mode="r+")["patient"][:] = row_ids
+        assert (
+            client.run_batch({"a": "a.zarr"}, MODEL, "scores", format="csv").computed_count == computed_count
+        )
+        assert list(pd.read_csv("scores/a__m.csv").iloc[:, 0]) == row_ids
+
+
 def save_large_cohort(last_value):
     np.save("a.npy", np.vstack([np.zeros((70_000, 2), int), [[last_value, 0]]]))
 
@@ -192,6 +206,38 @@ def test_change_of_one_score_in_a_large_output_needs_no_new_time(client):
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
     assert client.run_batch(features, MODEL, "scores").computed_count == 1
     assert (np.load(path) == 11).all()
+
+
+LARGE_OUTPUT_INPUTS = {"a": np.ones((2100, 1), np.int8)}, {"m": np.ones((1, 1000), np.int8)}
+
+
+def test_rerun_reads_a_large_output_only_after_its_status_has_changed(client, monkeypatch):
+    hashed_names, hash_files = [], ledger.hash_files
+    monkeypatch.setattr(ledger, "hash_files", lambda files: hashed_names.extend(files) or hash_files(files))
+    # The temporary directory may be on any file system.
+    monkeypatch.setattr("privmm.client.batch.change_stamps._detects_mapped_writes", lambda location: True)
+
+    def run_batch():
+        hashed_names.clear()
+        return client.run_batch(*LARGE_OUTPUT_INPUTS, "scores").computed_count, len(hashed_names)
+
+    assert [run_batch(), run_batch()] == [(1, 1), (0, 0)]
+    os.chmod("scores/a__m.npy", 0o600)
+    assert [run_batch(), run_batch()] == [(0, 1), (0, 0)]
+
+
+@pytest.mark.parametrize("parent", [".", "/dev/shm"], ids=["disk", "tmpfs"])
+def test_mapped_write_to_a_large_output_is_detected(client, parent):
+    with tempfile.TemporaryDirectory(dir=parent) as directory:
+        client.run_batch(*LARGE_OUTPUT_INPUTS, directory)
+        status = os.stat(path := f"{directory}/a__m.npy")
+        scores = np.load(path, mmap_mode="r+")
+        scores[1000] += 0  # The page stays dirty, so a second write changes no time.
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+        assert client.run_batch(*LARGE_OUTPUT_INPUTS, directory).computed_count == 0
+        scores[1000] += 1
+        assert client.run_batch(*LARGE_OUTPUT_INPUTS, directory).computed_count == 1
+        assert (np.load(path) == 1).all()
 
 
 def test_change_that_rounding_removes_is_a_new_version(client):
@@ -309,6 +355,16 @@ def test_default_names_in_two_orders_never_meet_one_array(client, side):
         inputs = {"a": VERSIONS[1]}, {"m": "m.csv", "n": "n.csv"}
     summary = client.run_batch(*inputs, "scores", match_by_position=True)
     assert ["in two orders" in cause for cause in summary.failures.values()] == [True, True]
+
+
+def test_model_with_only_an_intercept_meets_any_column_order(client):
+    frame, model = pd.DataFrame(VERSIONS[0], columns=["x", "y"]), pd.DataFrame({"risk": [7]}, ["intercept"])
+    options = {"intercept": "intercept", "missing_weights": "zero"}
+    assert (
+        client.run_batch({"a": frame, "b": frame[["y", "x"]]}, {"m": model}, "scores", **options).failures
+        == {}
+    )
+    assert np.load("scores/b__m.npy").tolist() == [[7], [7]]
 
 
 def test_cohort_whose_names_were_not_compared_is_not_scored(client, monkeypatch):

@@ -42,13 +42,34 @@ def test_invalid_value_does_not_change_the_jobs(client, events, tmp_path):
     assert events.count("submit") == 2
 
 
-@expect_failure("a rerun repeats the pairs that missed the tolerance")
 def test_rerun_does_not_show_which_pairs_were_refused(client, events, tmp_path):
     for _ in range(2):
         events.clear()
         models = {"small": 1e-9 * MODEL, "large": 1e9 * MODEL}
         client.run_batch({"a": COHORT}, models, tmp_path / "out", as_float=True, tolerance=1e-6)
     assert events.count("submit") in (0, 2)
+
+
+@pytest.mark.parametrize(("fractional_bits", "expected_count"), [(None, 2), (4, 1)])
+def test_recorded_refusal_holds_until_its_causes_change(
+    client, events, tmp_path, fractional_bits, expected_count
+):
+    """Another cohort changes the shared scales, and no fixed-point product."""
+
+    def run_batch(cohorts, model=MODEL, tolerance=1e-30):
+        events.clear()
+        options = {"as_float": True, "fractional_bits": fractional_bits, "tolerance": tolerance}
+        return client.run_batch(cohorts, {"m": model}, tmp_path / "out", **options).failures, events.count(
+            "submit"
+        )
+
+    cohorts = {"a": (100 * COHORT).astype(np.int16)}
+    failures, _ = run_batch(cohorts)
+    assert "above the tolerance" in failures["a__m.npy"]
+    assert run_batch(cohorts) == (failures, 0)
+    assert run_batch(cohorts | {"b": -cohorts["a"]})[1] == expected_count
+    assert run_batch(cohorts, -MODEL)[1] == 1
+    assert run_batch(cohorts, -MODEL, np.inf) == ({}, 1)
 
 
 @expect_failure("inputs are read and scores are converted while jobs run")

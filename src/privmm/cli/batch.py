@@ -101,7 +101,7 @@ def group(as_json: bool, dry_run: bool, **arguments: Any) -> None:
         return
     try:
         with display:
-            summary = run_batch(plan, connect)
+            summary = run_batch(plan, connect, is_cluster_temporary=arguments["local"])
     except (KeyboardInterrupt, PrivmmError, OSError):
         if display.is_started:
             print_line("The complete outputs are kept, and a rerun resumes the batch.", is_diagnostic=True)

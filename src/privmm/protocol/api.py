@@ -58,10 +58,14 @@ def check_name(description: str, name: object) -> str:
     return name
 
 
+class MatrixSizeError(InvalidInputError):
+    """A matrix exceeds MAX_DIMENSION or MAX_CHUNK_COUNT."""
+
+
 def check_matrix_size(shape: tuple[int, int], chunk_shape: tuple[int, int]) -> None:
     chunk_count = divide_up(shape[0], chunk_shape[0]) * divide_up(shape[1], chunk_shape[1])
     if max(shape) > MAX_DIMENSION or chunk_count > MAX_CHUNK_COUNT:
-        raise InvalidInputError(
+        raise MatrixSizeError(
             f"a matrix of shape {shape} exceeds the limit of {MAX_CHUNK_COUNT} chunks or {MAX_DIMENSION} "
             "rows or columns: declare a smaller value_bits, or split the matrix"
         )

@@ -25,7 +25,8 @@ class OrderChecker:
         for factor in (features, weights):
             if factor in self._read_errors:  # The other pairs were checked without its order.
                 raise InvalidInputError(f"{factor.side} {factor.name!r}: {self._read_errors[factor]}")
-        if is_matched_by_name(names, row_ids):
+        lists_only_intercept = row_ids == [] and names and self._plan.scoring.missing_weights
+        if lists_only_intercept or is_matched_by_name(names, row_ids):
             return
         orders = {"features": names, "weights": row_ids}
         is_named = names is not None and not is_counter(names, [0])

@@ -26,6 +26,7 @@ from privmm.client.threads import ThreadPool
 from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, JobFailedError
 from privmm.protocol.api import JobStatus
+from privmm.tolerance import ToleranceError
 
 if TYPE_CHECKING:
     from privmm.client.client import Client
@@ -113,6 +114,8 @@ class Deliverer:
             return Delivery(None, None, spool=write_product(product, job))
         except _PRODUCT_ERRORS as error:
             self._budget.raise_if_aborted()
+            if isinstance(error, ToleranceError) and self._plan.output_directory:
+                self._ledger.record_refusal(product, str(error))
             return Delivery(None, str(error), job.info.error)
 
     def _write_output(self, product: Product, job: Job) -> None:

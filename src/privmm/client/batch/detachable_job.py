@@ -42,6 +42,11 @@ class ScratchFile:
         with self._lock:
             if self._size_bytes + size_bytes > self._max_size_bytes:
                 return None
+            try:  # Rows cannot be read again from the cluster after a failed write.
+                os.posix_fallocate(self._file.fileno(), self._size_bytes, max(1, size_bytes))
+            except OSError:
+                self._file.truncate(self._size_bytes)
+                return None
             self._size_bytes += size_bytes
             return self._size_bytes - size_bytes
 

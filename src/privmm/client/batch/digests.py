@@ -12,6 +12,7 @@ from privmm.client.formats.source import translate_read_errors
 from privmm.client.formats.suffixes import HDF5_SUFFIXES, get_suffix
 from privmm.client.scoring.factors import Factor, iterate_blocks
 from privmm.errors import InvalidInputError
+from privmm.protocol.api import MatrixSizeError
 
 _READ_SIZE_BYTES = 1 << 20
 
@@ -27,11 +28,26 @@ def hash_files(files: Mapping[str, FileStatus]) -> bytes:
     return digest.digest()
 
 
+def check_size(factor: Factor) -> None:
+    """Raise MatrixSizeError if the input's shape is beyond the limits. Its upload reports other errors."""
+    try:
+        factor.open_source().close()
+    except InvalidInputError as error:
+        if isinstance(error, MatrixSizeError):
+            raise
+
+
 def hash_matrix(factor: Factor) -> tuple[object, ...] | None:
     """Describe the values and labels that the reader returns. Return None if the input is invalid."""
     description: tuple[object, ...] = ()
     for as_float in (False, True):
-        with contextlib.suppress(InvalidInputError), factor.open_source(as_float) as source:
+        try:
+            source = factor.open_source(as_float)
+        except MatrixSizeError:
+            return None
+        except InvalidInputError:
+            continue
+        with contextlib.suppress(InvalidInputError), source:
             digest = xxhash.xxh3_128()
             for block in iterate_blocks(source):
                 digest.update(block.data)
@@ -48,6 +64,9 @@ def is_version_known(location: Location, files: Mapping[str, FileStatus]) -> boo
     """Return whether `location` and the content or versions of `files` determine what a reader returns."""
     if not files or any(status.version == ("None",) for status in files.values()):
         return False
+    is_zarr_node = any(f"{location.name}/{name}" in files for name in (".zarray", "zarr.json"))
+    if is_zarr_node and not location.resolve().name.endswith(".zarr"):
+        return False  # The groups above it hold its labels.
     if isinstance(location, LocalLocation):
         return get_suffix(location) not in HDF5_SUFFIXES or not _refers_to_other_files(location)
     # An HTTP server need not list all chunks of an array, and a query may select the content.

@@ -12,15 +12,15 @@ from typing import Any, NamedTuple, cast
 
 from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
-from privmm.client.batch.digests import hash_files, hash_matrix, is_version_known
+from privmm.client.batch.digests import check_size, hash_files, hash_matrix, is_version_known
 from privmm.client.formats import INPUT_SUFFIXES, FileStatus, Location, get_stem, parse_location
 from privmm.client.formats.directories import check_directory
 from privmm.client.formats.locations import LocalLocation
-from privmm.client.formats.source import MatrixSource, translate_read_errors
+from privmm.client.formats.source import translate_read_errors
 from privmm.client.formats.suffixes import get_suffix
 from privmm.client.scoring.factors import Factor
 from privmm.errors import InvalidInputError
-from privmm.protocol.api import MAX_DIMENSION
+from privmm.protocol.api import MatrixSizeError
 
 _NON_DATA_PATTERN = re.compile(
     r"\..*|~\$.*|README(\.txt)?|.*\.md|Thumbs\.db|.*-metadata\.json"
@@ -29,7 +29,9 @@ _NON_DATA_PATTERN = re.compile(
 )
 _MAX_COUNTED_ENTRY_COUNT = 1 << 22
 """A table that does not state its row count is read this far to count its rows. A longer one has no size."""
-_READER_VERSION = 1
+_MAX_UNCHECKED_BYTES = 1 << 30
+"""A larger input is hashed only if its shape is within the limits."""
+_READER_VERSION = 2
 """Part of every key. Increment it when a release reads or scores an unchanged input differently, so that the
 outputs, spools, jobs and matrices of earlier releases are not used."""
 
@@ -91,18 +93,14 @@ class Input(Factor):
         if self._keys is None:
             try:
                 self._keys = self._compute_keys()
-            except OSError:
+            except (OSError, MatrixSizeError):
                 self._keys = _create_random_keys()
         return self._keys
 
-    def open_source(self, as_float: bool = False) -> MatrixSource:
-        """One row of a damaged header's shape may exceed the memory, which would end the whole batch."""
-        if (source := super().open_source(as_float)).column_count > MAX_DIMENSION:
-            source.close()
-            raise InvalidInputError(
-                f"{source.description} has {source.column_count} columns, above the limit of {MAX_DIMENSION}"
-            )
-        return source
+    def load_source(self) -> Any:
+        """An error of the caller's function fails only this input's products."""
+        with translate_read_errors(self.description):
+            return super().load_source()
 
     def verify_key(self) -> None:
         """Raise InvalidInputError unless the input still has the key that it had before its other reads."""
@@ -190,6 +188,8 @@ class FileInput(Input):
         if not isinstance(self._location, LocalLocation):
             key = self._compute_key((str(self._location), versions))
             return InputKeys(key, key)
+        if sum(status.size_bytes for status in self._files.values()) > _MAX_UNCHECKED_BYTES:
+            check_size(self)
         portable_key = self._compute_key((get_suffix(self._location), hash_files(self._files)))
         return InputKeys(compute_key(portable_key, os.path.realpath(self._location), versions), portable_key)
 

@@ -2,7 +2,7 @@
 
 The order of writes makes a crash safe: the output is renamed into place, then recorded here, and only then
 is its job deleted. A crash in between costs one download or recomputation, and never a wrong output.
-An output that misses the tolerance is never written, and so never recorded.
+An output that misses the tolerance is never written. Its refusal is recorded instead.
 """
 
 import contextlib
@@ -14,6 +14,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
+from privmm.client.batch.change_stamps import create_stamp, read_stamp
 from privmm.client.batch.digests import hash_files
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger_store import Entries, LedgerStore, lock_part, read_stores
@@ -38,20 +39,31 @@ class OutputRecord(NamedTuple):
     """Identifies the output file and its metadata file. A record of version 0.2.0 has none."""
     portable_key: str | None = None
     """A key of the inputs and the options, which is the same on every machine."""
+    stamp: list[int] | None = None
+    digest: str | None = None
+    """Of the output file's bytes, in hexadecimal. It holds while the file has `stamp`."""
 
 
 def _compute_version(output_key: str | None, status: FileStatus) -> str:
     return compute_key(output_key, status.size_bytes, status.version[0])
 
 
-def _compute_file_key(status: FileStatus) -> str:
-    """Two local files can have the same size and mtime. An object's version follows its content."""
-    location, digest = status.location, None
-    if not location.is_remote:
+def _hash_output(status: FileStatus, records: Iterable[OutputRecord]) -> tuple[list[int] | None, str | None]:
+    """Return a stamp and a digest, from `records` if possible. An object's version follows its content."""
+    if isinstance(location := status.location, LocalLocation):
         with contextlib.suppress(PermissionError):
-            digest = hash_files({location.name: status})
+            for record in records:
+                if record.stamp and record.stamp == read_stamp(location):
+                    return record.stamp, record.digest
+            return create_stamp(status), hash_files({location.name: status}).hex()
+    return None, None
+
+
+def _compute_file_key(status: FileStatus, digest: str | None) -> str:
+    """Two local files can have the same size and mtime."""
+    location = status.location
     metadata = read_metadata(location) if location.name.endswith(TEXT_SUFFIXES) else None
-    return compute_key(status.size_bytes, status.version[0], digest, metadata)
+    return compute_key(status.size_bytes, status.version[0], digest and bytes.fromhex(digest), metadata)
 
 
 def _describe_origin(directory: Location) -> list[object]:
@@ -76,10 +88,11 @@ def _find_records(stores: Iterable[Entries], product: Product) -> list[OutputRec
 
 
 class Ledger:
-    """Thread-safe. Writes are durable on return, except `record_output`. Without a `store`, none is."""
+    """Thread-safe. Writes are durable on return, unless `write_records` names them or `store` is None."""
 
     def __init__(self, plan: BatchPlan, store: LedgerStore | None = None) -> None:
         self._directory, self._store = plan.output_directory, store
+        self._compute_verdict_key = plan.compute_verdict_key
         self._entries = store.entries if store else {}
         others = read_stores(self._directory, plan.options.part if store else None) if self._directory else []
         self._all_entries = [self._entries, *others]
@@ -124,23 +137,15 @@ class Ledger:
         )
 
     def record_batch_id(self, batch_id: str) -> None:
-        if batch_id != self.batch_id:
-            self._write_entries({self._batch_id_key: batch_id})
-            self.batch_id = batch_id
+        """Also write `id` again: a concurrent first run may have written its own before it was refused."""
+        entries = {self._batch_id_key: batch_id} if batch_id != self.batch_id else {}
+        self._write_entries(entries | {"batch_id": self.id})
+        self.batch_id = batch_id
 
     @property
     def spool_directory(self) -> Location:
         assert self._store
         return self._store.spool_directory
-
-    @property
-    def has_cluster_data(self) -> bool:
-        """Whether the last run was interrupted, and so may have left matrices or jobs on the cluster."""
-        return bool(self._entries.get("has_cluster_data"))
-
-    def record_cluster_data(self, has_cluster_data: bool) -> None:
-        # A concurrent first run may have written its own ID before the cluster refused it.
-        self._write_entries({"has_cluster_data": has_cluster_data, "batch_id": self.id})
 
     @property
     def report_key(self) -> object:
@@ -180,8 +185,13 @@ class Ledger:
         if records and (status := self._get_status(product)):
             version = _compute_version(product.output_keys.local, status)
             records = [record for record in records if record.version == version]
-            file_key = _compute_file_key(status) if records else None
+            if not records:
+                return False
+            stamp, digest = _hash_output(status, records)
+            file_key = _compute_file_key(status, digest)
             self.records.update((product, record) for record in records if record.file_key == file_key)
+            if product in self.records and stamp and all(record.stamp != stamp for record in records):
+                self._add_record(product, self.records[product]._replace(stamp=stamp, digest=digest))
         return product in self.records
 
     def list_outdated_products(self, products: Iterable[Product]) -> list[Product]:
@@ -196,7 +206,7 @@ class Ledger:
             return False
         if (status := self._get_status(product)) is None:
             return False
-        file_key = _compute_file_key(status)
+        file_key = _compute_file_key(status, _hash_output(status, records)[1])
         if keys := [record.portable_key for record in records if record.file_key == file_key]:
             return portable_key not in keys
         return any(record.file_key is None for record in records)
@@ -204,18 +214,39 @@ class Ledger:
     def record_output(self, product: Product, error_bound: float, fractional_bits: int) -> None:
         record = OutputRecord(None, error_bound, fractional_bits)
         if status := self._get_status(product):
-            keys = product.output_keys
+            keys, (stamp, digest) = product.output_keys, _hash_output(status, ())
             record = record._replace(
                 version=_compute_version(keys.local, status),
-                file_key=_compute_file_key(status),
+                file_key=_compute_file_key(status, digest),
                 portable_key=keys.portable,
+                stamp=stamp,
+                digest=digest,
             )
+        self._add_record(product, record)
+
+    def _add_record(self, product: Product, record: OutputRecord) -> None:
         self.records[product] = record
         with self._lock:
             self._unwritten_entries[f"output/{product.output_name}"] = self.records[product]
 
+    def record_refusal(self, product: Product, cause: str) -> None:
+        """A rerun that repeated this product would show workers that it missed the tolerance."""
+        entry = [self._compute_verdict_key(product), cause]
+        with self._lock:
+            self._unwritten_entries[f"refusal/{product.output_name}"] = entry
+
+    def find_refusals(self, products: Iterable[Product]) -> dict[Product, str]:
+        """Return the cause for each of `products` that would miss the tolerance again."""
+        return {
+            product: entry[1]
+            for product in products
+            for entries in self._all_entries
+            if (entry := entries.get(f"refusal/{product.output_name}"))
+            and entry[0] == self._compute_verdict_key(product)
+        }
+
     def write_records(self) -> None:
-        """Make all calls of `record_output` durable, with one write."""
+        """Make all calls of `record_output` and `record_refusal` durable, with one write."""
         self._write_entries({})
 
     def get_rounding_error(self, item: Input) -> float:

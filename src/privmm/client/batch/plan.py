@@ -6,6 +6,7 @@ import os
 from collections import Counter
 from collections.abc import Sequence
 from functools import cached_property
+from importlib.metadata import version
 from typing import Any
 
 from privmm.chunks.manifests import Matrix
@@ -131,6 +132,18 @@ class BatchPlan:
         """Call it before any other read, so that `Input.verify_key` detects a change after that read."""
         for inputs in (self.weights, self.features):  # Reading features may read the weights' row IDs.
             list(map_in_threads(Input.get_keys, inputs))
+
+    def compute_verdict_key(self, product: Product) -> str:
+        """Return a key of all that decides whether `product` meets the tolerance."""
+        return compute_key(product.output_keys.local, self._shared_verdict_key)
+
+    @cached_property
+    def _shared_verdict_key(self) -> str:
+        """All inputs together choose the scales, and all models the columns that are read."""
+        inputs = self.features if self.scoring.allows_scaling else []
+        if self.scoring.allows_scaling or self.scoring.missing_weights:
+            inputs = inputs + self.weights
+        return compute_key(version("privmm"), [item.key for item in inputs])
 
     def fit_window(self, products: Sequence[Product], free_bytes: float) -> None:
         """Reduce the default window by one group, unless its inputs take at most half of `free_bytes`."""

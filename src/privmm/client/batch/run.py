@@ -26,7 +26,7 @@ from privmm.client.formats import OUTPUT_SUFFIXES
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.threads import ThreadPool
-from privmm.client.transport import create_path
+from privmm.client.transport import NotFoundError, create_path
 from privmm.errors import ClusterUnavailableError, PrivmmError
 
 if TYPE_CHECKING:
@@ -36,7 +36,7 @@ Connector = Callable[[bool], AbstractContextManager["Client"]]
 """Gets whether there is anything to compute. It is not called if the cluster is not needed."""
 
 
-def run_batch(plan: BatchPlan, connect: Connector) -> BatchSummary:
+def run_batch(plan: BatchPlan, connect: Connector, is_cluster_temporary: bool = False) -> BatchSummary:
     started_at, initial_cpu_s = time.monotonic(), time.process_time()
     with open_ledger(plan) as ledger:
         plan.compute_keys()
@@ -45,11 +45,7 @@ def run_batch(plan: BatchPlan, connect: Connector) -> BatchSummary:
             with connect(True) as client:
                 run.compute_missing(client)
         else:
-            if (
-                ledger.has_cluster_data
-                or plan.part_count > 1
-                or ledger.report_key != compute_report_key(plan)
-            ):
+            if not is_cluster_temporary:
                 run.update_cluster_status(connect)
             recover_spooled_products(ledger, [])  # Empties the spool, also without a cluster.
         summary = run.summarize_outputs()
@@ -80,14 +76,22 @@ class _Run:
         )
 
     def update_cluster_status(self, connect: Connector) -> None:
-        """Replace an outdated report, as after a failed input was removed. The outputs need no cluster."""
+        """Replace the report and delete leftovers, as after a restore. The outputs need no cluster."""
         try:
             with connect(False) as client:
-                self.compute_missing(client)
+                if not self._is_report_current(client):
+                    self.compute_missing(client)
         except ConcurrentRunError:
             raise
         except PrivmmError as error:
             self._summary.notices = [f"The cluster's status of this batch was not updated: {error}"]
+
+    def _is_report_current(self, client: "Client") -> bool:
+        """The cluster may have been restored since that report, or may be another one."""
+        if self._plan.part_count == 1 and self._ledger.report_key == compute_report_key(self._plan):
+            with contextlib.suppress(NotFoundError):
+                return client.get_batch_status(self._ledger.batch_id).state == "succeeded"
+        return False
 
     def compute_missing(self, client: "Client") -> None:
         plan, ledger, summary = self._plan, self._ledger, self._summary
@@ -124,7 +128,10 @@ class _Run:
             spooled = recover_spooled_products(ledger, self.missing)
             for product, spool in spooled.items():
                 report_delivery(product, Delivery(None, None, spool=spool))
-            uncomputed = [product for product in self.missing if product not in spooled]
+            refusals = ledger.find_refusals(item for item in self.missing if item not in spooled)
+            for product, cause in refusals.items():
+                report_delivery(product, Delivery(None, cause))
+            uncomputed = [item for item in self.missing if item not in spooled and item not in refusals]
             preparer = Preparer(own_client._connection, plan.scoring, plan.features, plan.weights)
             order_checker = OrderChecker(own_client._connection, plan)
             products = pack_products(uncomputed, preparer, order_checker)

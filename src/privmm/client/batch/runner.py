@@ -6,7 +6,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import FIRST_EXCEPTION, CancelledError, Future, wait
+from concurrent.futures import CancelledError, Future
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
@@ -24,7 +24,7 @@ from privmm.client.batch.stream import BlockStream
 from privmm.client.batch.streamed_job import StreamedJob
 from privmm.client.connection import CLEANUP_TIMEOUT_S
 from privmm.client.job import Job
-from privmm.client.threads import ThreadPool
+from privmm.client.threads import ThreadPool, wait_for_futures
 from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.protocol.api import QUEUE_FULL_MESSAGE, Consumer
@@ -37,9 +37,9 @@ _MAX_UPLOAD_ATTEMPT_COUNT = 3
 _FULL_QUEUE_DELAY_S = 1.0
 
 
-def _wait_for_all(futures: Iterable[Future[None]]) -> None:
+def _wait_for_all(futures: Sequence[Future[None]]) -> None:
     """Raise the first failure as soon as it occurs."""
-    for future in wait(futures, return_when=FIRST_EXCEPTION).done:
+    for future in wait_for_futures(futures):
         future.result()
 
 
@@ -93,7 +93,6 @@ class BatchRunner:
     def run(self, products: Sequence[Product]) -> None:
         adopted_jobs = self._recover_jobs(products)
         self._matrices.recover_matrices(products)
-        self._ledger.record_cluster_data(True)
         self._use_counts = self._plan.count_uses([item for item in products if item not in adopted_jobs])
         products_by_features: dict[Input, list[Product]] = {}
         for product in products:
@@ -115,7 +114,7 @@ class BatchRunner:
                     groups.submit(self._run_group, index, unsubmitted, adoption, previous_turn, turn)
                 )
                 previous_turn = turn
-            wait(futures, return_when=FIRST_EXCEPTION)
+            wait_for_futures(futures)
             self._budget.raise_if_aborted()  # The first error, which the others only follow from.
             self._calls.wait_for_calls()
         except BaseException:
@@ -131,7 +130,6 @@ class BatchRunner:
                 executor.shutdown(cancel_futures=True)
             self._calls.shut_down()
         self._matrices.release_all()
-        self._ledger.record_cluster_data(False)
 
     def _report_delivery(self, product: Product, delivery: Delivery) -> None:
         self._calls.record_outcome(delivery.failure_cause is not None)

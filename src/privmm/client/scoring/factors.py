@@ -10,7 +10,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from privmm.chunks.manifests import Matrix
+from privmm.chunks.manifests import Matrix, choose_chunk_shape
 from privmm.client.connection import Connection
 from privmm.client.formats import Location, MatrixSource, open_source, parse_location
 from privmm.client.formats.source import READ_SIZE_BYTES
@@ -18,7 +18,7 @@ from privmm.client.formats.suffixes import TEXT_SUFFIXES, get_suffix
 from privmm.client.formats.values import MAX_VALUE_BITS, FloatConverter
 from privmm.client.labels import Labels
 from privmm.client.pairing import read_manifest
-from privmm.client.upload import UploadSource
+from privmm.client.upload import MAX_BLOCK_BYTES, UploadSource
 from privmm.errors import InvalidInputError
 
 
@@ -45,6 +45,9 @@ class Factor:
         """The width of an input whose integers the user has fixed, so that it is never scaled."""
         return self.source.value_bits if isinstance(self.source, Matrix) else self.options["value_bits"]
 
+    def load_source(self) -> Any:
+        return self.source() if callable(self.source) else self.source
+
     def open_source(self, as_float: bool = False) -> MatrixSource:
         if self.read_error is not None:
             raise InvalidInputError(self.read_error)
@@ -52,11 +55,14 @@ class Factor:
         expects_decimals = self.has_as_float and self.side == "weights"
         options |= {"expects_decimals": expects_decimals, "used_columns": self.used_columns}
         options |= {"is_weights": self.side == "weights", "listed_columns": self.listed_columns}
-        source = self.source() if callable(self.source) else self.source
+        source = self.load_source()
         opened = open_source(source, converter=FloatConverter() if as_float else None, **options)
         opened.converter.advises_as_float = not self.has_as_float
         opened.check_pass = self._check_pass
         try:
+            # Refuse an oversized matrix before any pass over it. Scaling may narrow its entries.
+            min_bits = self.declared_bits or (1 if as_float or self.has_as_float else opened.value_bits)
+            choose_chunk_shape(opened.row_count, opened.column_count, min_bits, MAX_BLOCK_BYTES)
             self._compare_reads("columns", (opened.column_count, _hash_labels(opened.column_names)))
             if opened.row_count is not None:
                 self._compare_reads("row count", opened.row_count)
@@ -79,7 +85,7 @@ class Factor:
 
     def has_decimal_type(self) -> bool:
         """Return whether the input could hold decimals, whatever values it does hold."""
-        given = self.source() if callable(self.source) else self.source
+        given = self.load_source()
         # A list has no dtype but that of its values.
         if self.options.get("fill_missing") is not None or isinstance(given, list | tuple):
             return True
