@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from privmm.client.batch.plan import BatchPlan
 from privmm.client.connection import Connection
-from privmm.client.formats.names import is_counter
+from privmm.client.formats.names import DefaultNames, is_counter
 from privmm.client.matching import get_feature_names, is_matched_by_name
 from privmm.client.scoring.factors import Factor
 from privmm.errors import InvalidInputError
@@ -29,7 +29,7 @@ class OrderChecker:
         if lists_only_intercept or is_matched_by_name(names, row_ids):
             return
         orders = {"features": names, "weights": row_ids}
-        is_named = names is not None and not is_counter(names, [0])
+        is_named = names is not None and not is_counter(names, [0]) and not isinstance(names, DefaultNames)
         for side in ["features"] if is_named else ["weights", "features"]:
             order = orders[side]
             is_default_order = side == "features" and not is_named
