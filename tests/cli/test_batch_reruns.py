@@ -250,7 +250,9 @@ def test_adopted_scaled_job_is_right_after_the_other_inputs_have_changed(client,
 
 
 def test_rerun_with_complete_outputs_deletes_data_that_has_reappeared(client, monkeypatch):
+    """As after a restore, the cluster lacks the run's deletions and its final state."""
     with monkeypatch.context() as patch:
+        patch.setattr("privmm.client.batch.run.PartReporter.update_progress", lambda self, **fields: None)
         patch.setattr(Client, "delete", lambda self, record: None)
         client.run_batch("cohorts", "v1", "scores")
     assert client.list_jobs() and client.list_matrices()
