@@ -31,6 +31,7 @@ def create_status(names="abcde", dead_names="", holder_names="abcde", **replicat
         ({}, "", "abcde", None),
         ({"holder_names": ""}, "b", "abcde", "last copy"),
         ({"dead_names": "b"}, "b", "abcde", "last copy"),
+        ({"dead_names": "b"}, "", "abcde", "last copy"),
         ({"under_replicated_count": 1}, "", "abcde", "last copy"),
         ({"pending_inventories": ["c"]}, "", "abcde", "last copy"),
         ({"dead_names": "b", "holder_names": "acde"}, "b", "abcde", None),

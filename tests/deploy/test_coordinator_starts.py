@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from pathlib import Path
 
 import privmm
 from privmm.config import Endpoint
@@ -43,3 +44,14 @@ def test_second_process_on_one_data_directory_exits():
         second = subprocess.run(command, capture_output=True, text=True, timeout=120)
         assert (second.returncode, "another privmm process uses" in second.stderr) == (1, True)
         wait_until(lambda: cluster.connect().get_cluster_status().replication.is_healthy)
+
+
+def test_truncated_list_revokes_no_worker_that_an_empty_store_has_yet_to_see(run_cli):
+    with privmm.LocalCluster(3, 1) as cluster:
+        for worker in cluster.workers:
+            worker.pause()
+        cluster.coordinators[0].restart(wipe=True)
+        cluster.wait_until_ready()
+        Path("names").write_text("worker-0")
+        arguments = "worker", "reconcile", "names", "--grace-s", 0, "-d", cluster.data_directory
+        assert "no worker is connected" in run_cli(*arguments, exit_code=1).stderr

@@ -16,8 +16,9 @@ from privmm.deploy.etcd import process
 from privmm.deploy.etcd.directory import UNREADABLE_POSITION, MemberDirectory
 from privmm.deploy.etcd.member import HostedMember
 from privmm.deploy.etcd.recovery import Seed
+from privmm.deploy.etcd.verification import verify_database
 from privmm.errors import InvalidInputError
-from privmm.metadata.checksums import CorruptRecordError
+from privmm.metadata.checksums import CorruptRecordError, encode_record
 from privmm.metadata.etcd.gateway import EtcdError, Quorum, RangeReply, Reply
 from privmm.metadata.records import ExclusionRecord, RetirementRecord
 from privmm.metadata.store import Write
@@ -133,6 +134,14 @@ async def test_joining_member_keeps_its_log_if_the_copy_is_corrupt(cluster):
     with pytest.raises(CorruptRecordError, match="exclusionr/worker"):
         await join_quorum(cluster, node, peer)
     assert set(old_directories) <= set(list_directories(node))
+
+
+async def test_record_with_a_damaged_checksum_marker_fails_verification(tmp_path):
+    async with EtcdCluster(tmp_path, member_count=1) as cluster:
+        value = encode_record("exclusions/worker", RECORD).replace(b"checksum\xc4\x08", b"checksum\xc4\x09")
+        await (await cluster.open_store("node-0")).transact({}, [Write("exclusions/worker", value)])
+        with pytest.raises(CorruptRecordError, match="exclusions/worker"):
+            await verify_database(cluster.gateway, cluster.nodes[0].client_url)
 
 
 async def test_joining_member_refuses_a_copy_that_lacks_a_record(tmp_path, monkeypatch):

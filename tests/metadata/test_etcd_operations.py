@@ -3,14 +3,15 @@
 import asyncio
 import contextlib
 import os
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 
 from privmm.deploy.etcd.directory import MemberDirectory, get_client_url
-from privmm.deploy.etcd.member import force_recovery
+from privmm.deploy.etcd.member import HostedMember, JoinGate, force_recovery
 from privmm.errors import InvalidInputError
-from privmm.metadata.etcd.gateway import EtcdError, Reply
+from privmm.metadata.etcd.gateway import EtcdError, Member, Reply
 from tests.metadata.etcd_cluster import EtcdCluster, Node, save_revoked_names
 from tests.metadata.test_etcd_damage import cluster
 from tests.waiting import wait_until_async
@@ -86,3 +87,18 @@ def test_unreadable_recovery_request_is_ignored(directory, monkeypatch):
     directory.request_forced_recovery(set())
     monkeypatch.setattr("pathlib.Path.read_bytes", deny_read)
     assert directory.read_recovery_request() is None
+
+
+@pytest.mark.parametrize("voter_count", [1, 2, 3])
+async def test_fourth_host_waits_for_its_admission_while_others_rejoin(tmp_path, monkeypatch, voter_count):
+    monkeypatch.setattr("privmm.deploy.etcd.member.JOIN_WAIT_S", 3600.0)
+    async with EtcdCluster(tmp_path, member_count=4) as stopped:
+        config, gate, remote = stopped.nodes[3].config, JoinGate(), AsyncMock()
+        voters = [Member(node.name, node.name) for node in stopped.nodes[:voter_count]]
+        remote.read_membership.return_value = voters, set()
+        member = HostedMember(config, config.etcd, stopped.gateway, asyncio.Event(), gate)
+        wait = asyncio.create_task(member._wait_for_gate(remote))
+        await wait_until_async(lambda: wait.done() or not gate.is_clear.is_set())
+        assert not wait.done()
+        gate.is_open.set()
+        await wait

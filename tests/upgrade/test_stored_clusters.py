@@ -256,9 +256,9 @@ def test_backup_and_access_state_fill_an_empty_disk(tmp_path, name, batch_names)
     shutil.rmtree(tmp_path / "cluster/coordinators/coordinator-0/data")
     (tmp_path / "cluster/coordinators/coordinator-0/credential/revocations.json").unlink()
     with LocalCluster(data_directory=tmp_path / "cluster") as cluster, cluster.connect() as client:
-        assert [(event.action, event.subject) for event in client.list_audit_events()] == [
-            ("revoke", "departed")
-        ]
+        exclusions = [("exclude", "worker-4"), ("exclude", "worker-5")] if name == "v3/sqlite" else []
+        events = sorted((event.action, event.subject) for event in client.list_audit_events())
+        assert events == [*exclusions, ("revoke", "departed")]
         assert client.get_policy().max_holder_ratio == 1.2
         client.restore_backup(tmp_path / "backup")
         for job in (client.get_job("saved"), client.submit("saved-a", "saved-b")):

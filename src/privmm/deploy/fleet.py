@@ -127,7 +127,7 @@ def plan_revocations(
     for name in plan.renewed + plan.unusable:
         unlisted.pop(name, None)
     workers = client.list_workers()
-    if any(worker.state == "offline" and worker.name in unlisted for worker in workers):
+    if unlisted.keys() - {worker.name for worker in workers if worker.state != "offline"}:
         workers = client._list_settled_workers()
     # If no worker is connected, the leader may be the one that is cut off.
     has_active_worker = any(worker.state == "active" for worker in workers)
@@ -155,9 +155,10 @@ def check_list_is_complete(workers: Collection[WorkerInfo], plan: Reconciliation
     active_names = {worker.name for worker in workers if worker.state == "active"}
     unlisted_names = {*plan.revoked, *plan.pending}
     omitted_names = active_names & unlisted_names
+    known_names = {worker.name for worker in workers} or set(plan.revoked)  # An empty store has seen none.
     if len(omitted_names) > max(1, _MAX_UNLISTED_FRACTION * len(active_names)):
         cause = f"it omits {len(omitted_names)} of {len(active_names)} connected workers"
-    elif not active_names and sum(worker.name in unlisted_names for worker in workers) > 1:
+    elif not active_names and len(unlisted_names & known_names) > 1:
         cause = "no worker is connected to compare it with"
     else:
         return

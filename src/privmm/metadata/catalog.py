@@ -48,7 +48,7 @@ class Catalog:
         self.store = store
         self.unverified_keys: set[RecordKey] = set()
         """The records that are stored without a checksum."""
-        self._types = {record_type.PREFIX: record_type for record_type in _find_record_types(Record)}
+        self._types = get_record_types()
         self._tables: defaultdict[type[Record], _Table] = defaultdict(_Table)
         self._key_revisions: dict[str, int] = {}
         self._revision = 0
@@ -217,6 +217,11 @@ class Catalog:
 
 def _create_write(key: str, record: Record | None, lease_id: int) -> Write:
     return Write(key, None if record is None else encode_record(key, record), lease_id)
+
+
+def get_record_types() -> dict[str, type[Record]]:
+    """Return the imported record types, by prefix."""
+    return {record_type.PREFIX: record_type for record_type in _find_record_types(Record)}
 
 
 def _find_record_types(base: type[Record]) -> Iterator[type[Record]]:

@@ -42,7 +42,8 @@ def find_revocation_conflict(
     voter_names = (host_names & remaining_names) - set(replication.unavailable_etcd_members)
     if name in host_names and 2 * len(voter_names) <= len(host_names):
         return "etcd would lose its quorum, so first replace or start the other hosts of etcd"
-    is_repairing = replication.under_replicated_count or replication.pending_inventories
+    silent_names = holder_names - live_names - {name}  # Their copies count until their leases expire.
+    is_repairing = replication.under_replicated_count or replication.pending_inventories or silent_names
     # A coordinator that was just revoked still counts as a holder, and may still take new chunks.
     if (is_repairing and name in holder_names) or not (live_names | holder_names).isdisjoint(revoked_names):
         return "it may hold the last copy of a chunk, so repeat this once replication is healthy"

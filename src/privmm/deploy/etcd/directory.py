@@ -165,6 +165,9 @@ class MemberDirectory:
         sizes = (path.stat().st_size for path in self.path.glob("data-*/member/snap/db"))
         return REQUIRED_FREE_BYTES + 2 * max(sizes, default=0)
 
+    def has_voted(self) -> bool:
+        return any(self.path.glob("data-*/voter"))
+
     def mark_voter(self, data_directory: Path) -> None:
         # etcd before 3.6.15 does not fsync the directory after it renames a snapshot from the leader.
         for path in data_directory.glob("member/*/"):

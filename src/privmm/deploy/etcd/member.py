@@ -310,10 +310,17 @@ class HostedMember:
         return process, path
 
     async def _wait_for_gate(self, remote: Reconfigurator) -> None:
-        """A second voter cannot wait, because no coordinator starts without it."""
+        """No coordinator starts without a second voter, so a wait for another one ends after JOIN_WAIT_S."""
+        other_count, deadline = len(self.directory.other_client_urls), time.monotonic() + JOIN_WAIT_S
+        # Listed members may be about to rejoin, so the present count of voters does not decide alone.
+        raises_quorum = other_count > 1 and other_count % 2 == 1 and not self.directory.has_voted()
         while self._gate and not self._gate.is_open.is_set():
             names = [member.name for member in (await remote.read_membership())[0] if not member.is_learner]
-            if self._config.name in names or len(names) == 1 or len(names) % 2 == 0:
+            if len(names) == 1:
+                must_wait = raises_quorum and time.monotonic() < deadline
+            else:
+                must_wait = raises_quorum or len(names) % 2 == 1
+            if self._config.name in names or not must_wait:
                 return
             self._gate.is_clear.clear()
             self.has_started.set()

@@ -1,8 +1,12 @@
 """Checks the records in one member's database. A join copies one database, and deletes another."""
 
-from privmm.metadata.checksums import CorruptRecordError, verify_record
+import msgspec
+
+from privmm.metadata.catalog import get_record_types
+from privmm.metadata.checksums import CorruptRecordError, has_checksum, verify_record
 from privmm.metadata.etcd.gateway import EtcdGateway, RangeReply, Reply
 from privmm.metadata.etcd.store import ALL_KEYS, PAGE_ENTRY_COUNT, decode_key
+from privmm.metadata.records import Record
 
 PAGE_TIMEOUT_S = 60.0
 
@@ -28,10 +32,22 @@ async def verify_copy(gateway: EtcdGateway, url: str, voter_url: str) -> None:
 async def verify_database(gateway: EtcdGateway, url: str) -> None:
     """Raise CorruptRecordError if the member at `url`, which may be a learner, holds a corrupt record."""
     request = {**ALL_KEYS, "limit": PAGE_ENTRY_COUNT, "serializable": True}
+    types = get_record_types()
     while True:
         page = await gateway.post(url, "kv/range", request, RangeReply, PAGE_TIMEOUT_S)
         for item in page.kvs:
-            verify_record(decode_key(item.key), item.value)
+            key = decode_key(item.key)
+            verify_record(key, item.value)
+            if not has_checksum(item.value) and (record_type := types.get(key.partition("/")[0] + "/")):
+                _verify_encoding(key, item.value, record_type)
         if not page.more:
             return
         request["key"] = page.kvs[-1].key + b"\0"
+
+
+def _verify_encoding(key: str, value: bytes, record_type: type[Record]) -> None:
+    """A record with a damaged end seems to have no checksum, like one of version 0.2.0."""
+    try:
+        msgspec.msgpack.decode(value, type=record_type)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise CorruptRecordError(f"the metadata store is corrupt: cannot decode {key!r}: {error}") from error
