@@ -271,3 +271,10 @@ def test_scaler_before_a_model_without_an_intercept(copies):
     model = make_pipeline(preprocessing.StandardScaler(copy=copies), linear_model.LinearRegression())
     model.fit(features.copy(), features @ weights)
     assert privmm.export_weights(model)["score"].tolist() == pytest.approx([*weights, 0], abs=1e-9)
+
+
+def test_linear_kernel_whose_own_sum_cancels():
+    features = 130 + 20 * COHORT.to_numpy()
+    model = KernelRidge(alpha=0.01).fit(features, TARGETS["value"])
+    weights = privmm.export_weights(model)["score"].to_numpy()
+    assert features @ weights[:-1] + weights[-1] == pytest.approx(model.predict(features), abs=1e-4)

@@ -444,7 +444,10 @@ def test_read_only_hdf5_file_is_scanned_once_for_each_opening(tmp_path, monkeypa
 
 @pytest.mark.parametrize("max_memory_bytes", [0, 1 << 20], ids=["through_file", "in_memory"])
 @pytest.mark.parametrize("ignored_columns", [[], [1]])
-def test_lazy_data_array_reads_each_chunk_once(tmp_path, monkeypatch, max_memory_bytes, ignored_columns):
+@pytest.mark.parametrize("new_names", [{}, {"dim_0": "patient"}], ids=["plain", "renamed"])
+def test_lazy_data_array_reads_each_chunk_once(
+    tmp_path, monkeypatch, max_memory_bytes, ignored_columns, new_names
+):
     monkeypatch.setattr("privmm.client.formats.tables._MAX_BATCH_ROW_COUNT", 10)
     monkeypatch.setattr("privmm.client.formats.frames.READ_SIZE_BYTES", 50 * 2 * 8)
     monkeypatch.setattr("privmm.client.formats.bands.MAX_MEMORY_BYTES", max_memory_bytes)
@@ -459,7 +462,7 @@ def test_lazy_data_array_reads_each_chunk_once(tmp_path, monkeypatch, max_memory
     xr.DataArray(values, name="x").to_netcdf(tmp_path / "a.h5", engine="h5netcdf", encoding=encoding)
     with xr.open_dataarray(tmp_path / "a.h5", engine="h5netcdf") as array:
         monkeypatch.setattr(xr.DataArray, "__getitem__", record_slice)
-        rows = read_matrix(array, ignore_columns=ignored_columns)[0]
+        rows = read_matrix(array.rename(new_names), ignore_columns=ignored_columns)[0]
     assert rows == np.delete(values, ignored_columns, axis=1).tolist()
     widths = [2, 3] if ignored_columns else [1, 2, 2]
     assert sorted(slice_shapes) == [(height, width) for height in (40, 50) for width in widths]

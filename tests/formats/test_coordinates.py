@@ -1,5 +1,6 @@
 """The coordinates that netCDF, xarray and HDF5 attach to an array are its labels."""
 
+import h5netcdf
 import h5py
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ import zarr
 
 from privmm.errors import InvalidInputError
 from tests.formats.http_server import serve_directory
+from tests.formats.reading import read_matrix
 from tests.formats.test_container_labels import IDS, NAMES, VALUES, read_labels
 
 
@@ -85,3 +87,18 @@ def test_failed_request_drops_no_coordinate_of_an_open_array(tmp_path, status, f
                 read_labels(member)
         else:
             assert read_labels(member) == (["9", "7", "8"], ["31", "12"])
+
+
+def test_open_netcdf_variable_has_its_labels_and_packing(tmp_path):
+    array = xr.DataArray(1.0 * VALUES, {"patient": IDS, "feature": NAMES}, name="x")
+    encoding = {"x": {"dtype": "int16", "scale_factor": 0.5, "_FillValue": -1}}
+    array.to_netcdf(tmp_path / "a.h5", engine="h5netcdf", encoding=encoding)
+    with h5netcdf.File(tmp_path / "a.h5") as file:
+        rows, matrix = read_matrix(file["x"])
+    assert (rows, matrix.row_ids, matrix.column_names) == (VALUES.tolist(), IDS, NAMES)
+
+
+def test_list_of_data_arrays_is_refused_if_it_has_labels():
+    with pytest.raises(InvalidInputError, match="have labels"):
+        read_matrix(list(xr.DataArray(VALUES, {"patient": IDS, "feature": NAMES})))
+    assert read_matrix(list(xr.DataArray(VALUES)))[0] == VALUES.tolist()

@@ -77,11 +77,16 @@ def open_array(array: Any, description: str = "The array") -> MatrixReader:
     return create_slice_reader(description, tuple(array.shape), array.dtype, read_rows, chunk_row_count)
 
 
+def _has_labels(row: Any) -> bool:
+    coordinates = getattr(row, "coords", {}) if hasattr(row, "dims") else {}
+    return hasattr(row, "keys") or hasattr(row, "_fields") or any(item.ndim for item in coordinates.values())
+
+
 def open_sequence(rows: Any) -> MatrixReader:
     """Open nested sequences, or any other object that NumPy can convert."""
     if not isinstance(rows, list | tuple):
         return open_array(np.asanyarray(rows))
-    if any(hasattr(row, "keys") or hasattr(row, "_fields") for row in rows):
+    if any(map(_has_labels, rows)):
         raise InvalidInputError("The rows of the list have labels. Pass pandas.DataFrame(rows) to keep them.")
     try:
         array: NDArray[Any] = np.asarray(rows)

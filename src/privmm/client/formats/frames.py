@@ -93,7 +93,10 @@ def open_frame(frame: Any, options: ReadSettings, array: Any = None) -> MatrixRe
 
 def _get_slice_shape(array: Any, batch_row_count: int) -> tuple[int, int]:
     """A lazy DataArray decompresses each chunk that a slice touches, so a slice covers whole chunks."""
-    height, width = map(array.encoding.get("preferred_chunks", {}).get, array.dims)
+    lengths = array.encoding.get("preferred_chunks", {})
+    # The encoding keeps the former name of a dimension that was renamed.
+    other_lengths = (length for name, length in lengths.items() if name not in array.dims)
+    height, width = (lengths.get(name) or next(other_lengths, None) for name in array.dims)
     column_count, item_size_bytes = array.shape[1], array.dtype.itemsize
     if not isinstance(height, int) or not isinstance(width, int):
         return batch_row_count, column_count

@@ -77,10 +77,14 @@ def _is_text_row_or_column(member: Any) -> bool:
     )
 
 
+def join_characters(rows: Any) -> Any:
+    return np.array([row.tobytes().partition(b"\0")[0].rstrip() for row in rows])
+
+
 def flatten_text(dataset: Any) -> Any:
     """Return the strings of a vector of text that has 2 dimensions, or any other dataset unchanged."""
     if _holds_characters(dataset):
-        return np.array([row.tobytes().partition(b"\0")[0].rstrip() for row in dataset[:]])
+        return join_characters(dataset[:])
     return dataset[:].ravel() if _is_text_row_or_column(dataset) else dataset
 
 

@@ -20,6 +20,7 @@ from privmm.client.formats.extras import import_extra
 from privmm.client.formats.locations import FileStatus, Location, parse_location
 from privmm.client.formats.missing import parse_fill_value
 from privmm.client.formats.names import DefaultNames, check_label_count
+from privmm.client.formats.netcdf_variables import open_h5netcdf_variable, open_netcdf4_variable
 from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.partitions import PartitionedTable
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader, MatrixSource, translate_read_errors
@@ -130,6 +131,10 @@ def _open_object(source: Any, options: ReadSettings) -> MatrixReader:
         return open_arrow_stream(source, options)
     if library_names & {"h5py", "zarr"} and hasattr(source, "dtype"):
         return open_container_array(source, options)
+    if ("h5netcdf", "BaseVariable") in classes:
+        return open_h5netcdf_variable(source, options)
+    if ("netCDF4", "Variable") in classes:
+        return open_netcdf4_variable(source, options)
     if any(hasattr(type(source), name) for name in _LABEL_ATTRIBUTES) or hasattr(source, "columns"):
         raise InvalidInputError(
             f"The {type(source).__name__} has labels that privmm cannot read. "

@@ -31,6 +31,8 @@ _MAX_BLOCK_ENTRY_COUNT = 1 << 22
 _CHECK_MAGNITUDES = np.repeat(10.0 ** np.arange(-6, 25), 8)
 _MAX_RELATIVE_ERROR = 1e-9
 """Of the sum of a score's absolute terms."""
+_MAX_KERNEL_ERROR = 1e-5
+"""Likewise, for an estimator that sums over training rows. Its own terms cancel, so it rounds more."""
 
 
 def export_weights(estimator: Any, name: str = "score", feature_names: Sequence[str] | None = None) -> Any:
@@ -61,11 +63,13 @@ def export_weights(estimator: Any, name: str = "score", feature_names: Sequence[
         features = rows if fitted_names is None else pandas.DataFrame(rows, columns=fitted_names, copy=False)
         return np.asarray(getattr(estimator, method)(features), np.float64).reshape(len(rows), -1)
 
+    has_kernel = any(hasattr(step.estimator, "kernel") for step in steps)
+    max_relative_error = _MAX_KERNEL_ERROR if has_kernel else _MAX_RELATIVE_ERROR
     try:
         for step in steps:
             check_affine(step)
         with warnings.catch_warnings(action="ignore"):  # A nonlinear function may overflow.
-            weights = _measure_weights(compute_scores, len(names))
+            weights = _measure_weights(compute_scores, len(names), max_relative_error)
     except (ValueError, TypeError, AttributeError, ArithmeticError) as error:
         raise InvalidInputError(
             f"the {description}'s {method} is not an affine function of its features: {error}. "
@@ -106,7 +110,9 @@ def _get_feature_names(count: int, fitted_names: Any, given_names: Sequence[str]
     return names
 
 
-def _measure_weights(compute_scores: Callable[[Floats], Floats], feature_count: int) -> Floats:
+def _measure_weights(
+    compute_scores: Callable[[Floats], Floats], feature_count: int, max_relative_error: float
+) -> Floats:
     """Return the weights followed by the intercepts. Raise ValueError unless they reproduce the scores."""
 
     def score_each_feature(value: float) -> Floats:
@@ -130,6 +136,6 @@ def _measure_weights(compute_scores: Callable[[Floats], Floats], feature_count: 
     term_sums = np.vstack([np.abs(rows) @ np.abs(weights), _STEP * np.abs(weights)]) + np.abs(intercepts)
     # A step that subtracts a mean has larger terms than the folded weights show for a tiny row.
     term_sums += np.abs(weights).sum(axis=0)
-    if not ((errors <= _MAX_RELATIVE_ERROR * term_sums).all() and np.isfinite(term_sums).all()):
+    if not ((errors <= max_relative_error * term_sums).all() and np.isfinite(term_sums).all()):
         raise ValueError("no weights reproduce its scores")
     return np.vstack([weights, intercepts])
