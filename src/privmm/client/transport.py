@@ -56,6 +56,14 @@ def create_path(*segments: str) -> str:
     return "/v1/" + "/".join(quote(segment, safe="") for segment in segments)
 
 
+class _Connector(aiohttp.TCPConnector):
+    def discard_idle_connections(self, host: str | None) -> None:
+        """A NAT that has silently dropped one connection to `host` has probably dropped all."""
+        for key, connections in self._conns.items():
+            for protocol, _ in connections if key.host == host else ():
+                protocol.abort()
+
+
 class Transport:
     def __init__(self, config: ClientConfig, retry_timeout_s: float) -> None:
         if not config.coordinators:
@@ -66,8 +74,8 @@ class Transport:
         self._expires_at = load_certificate(config.credential_directory).not_valid_after_utc
         self._check_expiry()
         context = create_client_context(config.credential_directory)
-        connector = aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S)
-        self.session = aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES)
+        self._connector = _Connector(ssl=context, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S)
+        self.session = aiohttp.ClientSession(connector=self._connector, read_bufsize=READ_BUFFER_BYTES)
         self.chunks = ChunkTransfer(self.session)
         self.chunks.router.silence_timeout_s = max(retry_timeout_s, MIN_SILENCE_TIMEOUT_S)
         self._endpoints = random.sample(config.coordinators, len(config.coordinators))
@@ -150,6 +158,8 @@ class Transport:
             for task in attempts:
                 if not task.cancel() and not task.cancelled():
                     task.exception()
+        for endpoint in attempts.values():
+            self._connector.discard_idle_connections(endpoint.host)
         details = dict.fromkeys(attempts.values(), "no answer") | causes
         listing = "; ".join(f"{item.host}:{item.port}: {cause}" for item, cause in details.items())
         raise ClusterUnavailableError(
@@ -226,6 +236,8 @@ class Transport:
                     }
                 content = await response.read()
         except (aiohttp.ClientError, OSError) as error:
+            if isinstance(error, TimeoutError):
+                self._connector.discard_idle_connections(url.raw_host)
             raise _RetryableError(f"unreachable: {error or 'timeout'}") from error
         if response.ok:
             return content
