@@ -78,6 +78,24 @@ def test_part_without_its_outputs_counts_as_not_started(run_part, change):
     assert outcomes == [("incomplete", 1), ("succeeded", 2), ("succeeded", 2)]
 
 
+def test_part_whose_outputs_were_replaced_counts_as_not_started(run_part):
+    save_cohort(1)
+    for options in ({}, {"fractional_bits": 4}):
+        for part in ("0/2", "1/2"):
+            run_part(part, **options)
+    assert [get_outcome(run_part(part)) for part in ("1/2", "0/2")] == [("incomplete", 1), ("succeeded", 2)]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="two machines with one host name and output path send the same reports"
+)
+def test_part_whose_directory_was_deleted_counts_as_not_started(run_part):
+    save_cohort(1)
+    run_part("0/2")
+    shutil.rmtree("scores")
+    assert get_outcome(run_part("1/2")) == ("incomplete", 1)
+
+
 def test_loss_of_one_parts_output_leaves_the_other_parts_report(run_part):
     save_cohort(1)
     for part in ("0/2", "1/2"):
@@ -254,6 +272,12 @@ def test_consumer_batch_of_other_products_leaves_a_failure_in_view(client, name,
     assert run_batch("a") == -failed_count
 
 
+def test_iterator_of_pairs_identifies_its_batch(client):
+    save_cohort(np.nan)
+    np.save("cohorts/b.npy", np.ones((2, 2), int))
+    assert [consume_batch(client, "cohorts", pairs=iter([(stem, "m")])) for stem in "ab"] == [1, 0]
+
+
 def test_unnamed_batch_in_memory_leaves_the_failure_of_another_in_view(client, name):
     assert [consume_batch(client, {name: [[value, 1]]}) for value in (np.nan, 1)] == [2, 0]
 
@@ -373,7 +397,6 @@ def test_oversized_input_is_refused_before_it_is_read(client, monkeypatch, is_fi
     assert "exceeds the limit" in summary.failures["a__m.npy"]
 
 
-@pytest.mark.xfail(strict=True, reason="batch_start_races_save")
 def test_save_survives_a_cleanup_before_its_lock(monkeypatch):
     lock_file = fcntl.flock
 

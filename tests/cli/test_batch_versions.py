@@ -294,6 +294,21 @@ def test_rerun_in_exact_mode_replaces_a_scaled_job(client, monkeypatch, as_float
     np.testing.assert_array_equal(np.load("scores/a__m.npy"), VERSIONS[0] @ MODEL["m"])
 
 
+def test_rerun_with_as_float_reads_the_weights_again(client, monkeypatch):
+    Path("m.csv").write_text("1,3\n2,7\n")
+    files = {"a": VERSIONS[0]}, {"m": "m.csv"}
+    interrupt_batch(client, monkeypatch, *files)
+    assert list(client.run_batch(*files, "scores", as_float=True).failures) == ["a__m.npy"]
+
+
+def test_rerun_adopts_a_matrix_with_a_plus_in_its_name(client, monkeypatch):
+    features = {"HER2+": VERSIONS[0]}
+    interrupt_batch(client, monkeypatch, features, MODEL)
+    client.delete(*client.list_jobs())
+    summary = client.run_batch(features, MODEL, "scores")
+    assert (summary.computed_count, summary.uploaded_bytes) == (1, 0)
+
+
 def test_swapped_outputs_of_one_size_and_mtime_are_computed_again(client, monkeypatch):
     read_status = LocalLocation._read_status
     monkeypatch.setattr(

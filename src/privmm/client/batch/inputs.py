@@ -122,6 +122,8 @@ class Input(Factor):
     def _describe_options(self) -> list[tuple[str, object]]:
         """An option that names a file of labels counts with that file's content."""
         options = describe_options(self.options)
+        if self.side == "weights" and self.has_as_float:  # It changes how a text file is read.
+            options.append(("expects_decimals", True))
         for name in ("column_names", "row_ids"):
             if isinstance(value := self.options.get(name), str | os.PathLike):
                 location = parse_location(value)

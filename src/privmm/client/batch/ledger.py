@@ -28,6 +28,7 @@ from privmm.client.formats.locations import (
 )
 from privmm.client.formats.provenance import METADATA_SUFFIX, read_metadata
 from privmm.client.formats.suffixes import TEXT_SUFFIXES
+from privmm.protocol.batch_api import MAX_PART_COUNT
 
 
 class OutputRecord(NamedTuple):
@@ -85,6 +86,15 @@ def _is_copy(origin: list[object] | None, stored_origin: list[object] | None) ->
 def _find_records(stores: Iterable[Entries], product: Product) -> list[OutputRecord]:
     key = f"output/{product.output_name}"
     return [OutputRecord(*entries[key]) for entries in stores if entries.get(key) is not None]
+
+
+def _get_finished_run_key(plan: BatchPlan) -> str:
+    return f"finished_run/{plan.shared_id}/{plan.options.format}"
+
+
+def _compute_records_key(entries: Entries, products: Iterable[Product]) -> str:
+    records = (record for product in products for record in _find_records([entries], product))
+    return compute_key(sorted(str(record.portable_key) for record in records))
 
 
 class Ledger:
@@ -157,10 +167,15 @@ class Ledger:
 
     def record_finished_run(self, run_id: str, plan: BatchPlan) -> None:
         if plan.part_count > 1:
-            self._write_entries({"finished_run": [run_id, *plan.options.part, len(self.records)]})
+            self.write_records()
+            run = [run_id, *plan.options.part, len(self.records)]
+            records_key = _compute_records_key(self._entries, plan.products)
+            self._write_entries(
+                {"finished_run": run, _get_finished_run_key(plan): [run_id, plan.part_index, records_key]}
+            )
 
     def list_runs_with_lost_outputs(self, plan: BatchPlan) -> list[str]:
-        """Return the IDs of other parts' finished runs that left more outputs here than there are now.
+        """Return the IDs of other parts' finished runs whose outputs here were deleted or replaced.
 
         The stores were read before this listing, so a run that finishes in between is not returned.
         """
@@ -170,11 +185,18 @@ class Ledger:
         indexes = {item: index % plan.part_count for index, item in enumerate(plan.weights)}
         counts = Counter(indexes[item.weights] for item in plan.other_products if item.output_name in names)
         runs = (entries["finished_run"] for entries in self._all_entries[1:] if "finished_run" in entries)
-        return [
+        run_ids = [
             run_id
             for run_id, index, part_count, output_count in runs
             if part_count == plan.part_count and counts[index] < output_count
         ]
+        for entries in self._all_entries[1:]:
+            if run := entries.get(_get_finished_run_key(plan)):
+                run_id, index, records_key = run
+                products = [item for item in plan.other_products if indexes[item.weights] == index]
+                if records_key != _compute_records_key(entries, products):
+                    run_ids.append(run_id)
+        return run_ids[-MAX_PART_COUNT:]
 
     def is_complete(self, product: Product) -> bool:
         """Return whether the output is the unchanged product of the current inputs and options.

@@ -5,6 +5,7 @@ Their names derive from the inputs' keys, so a rerun finds what an interrupted r
 
 import contextlib
 import math
+import re
 import threading
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, NamedTuple
@@ -69,7 +70,7 @@ class BatchMatrices:
         inputs = {item for product in products for item in product.inputs}
         inputs_by_name = {self._get_name(Slot(item, "")): item for item in inputs}
         for matrix in self._client.list_matrices():
-            if item := inputs_by_name.get(matrix.name.partition("+")[0]):
+            if item := inputs_by_name.get(re.sub(r"\+[0-9a-f]+$", "", matrix.name)):
                 self._found_matrices.setdefault(item, []).append(matrix)
             elif matrix.name.startswith(self._ledger.name_prefix):
                 self._client.delete(matrix)

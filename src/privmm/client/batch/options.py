@@ -70,6 +70,8 @@ class BatchOptions:
             formats = ", ".join(suffix[1:] for suffix in OUTPUT_SUFFIXES)
             raise InvalidInputError(f"format must be one of {formats}, not {self.format!r}")
         object.__setattr__(self, "part", parse_part(self.part))
+        if self.pairs is not None:  # It may be an iterator.
+            object.__setattr__(self, "pairs", {tuple(pair) for pair in self.pairs})
         check_duration("deadline_s", self.deadline_s)
         if self.name is not None:
             check_name("name", self.name)

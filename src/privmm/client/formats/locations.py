@@ -165,9 +165,7 @@ class LocalLocation(Location):
     def open_output(self) -> Iterator[BinaryIO]:
         temporary_path = self.path.with_name(create_temporary_name(self.name))
         try:
-            with temporary_path.open("xb") as file:
-                with suppress(OSError):  # A file system need not have locks.
-                    fcntl.flock(file, fcntl.LOCK_EX)
+            with _create_locked_file(temporary_path) as file:
                 if self.path.exists():
                     os.fchmod(file.fileno(), self.path.stat().st_mode & 0o777)
                 yield file
@@ -189,6 +187,17 @@ class LocalLocation(Location):
 
     def delete_file(self) -> None:
         self.path.unlink(missing_ok=True)
+
+
+@contextmanager
+def _create_locked_file(path: Path) -> Iterator[BinaryIO]:
+    while True:
+        with path.open("xb") as file:
+            with suppress(OSError):  # A file system need not have locks.
+                fcntl.flock(file, fcntl.LOCK_EX)
+            if path.exists():  # `delete_if_abandoned` may have taken the lock first.
+                yield file
+                return
 
 
 def get_temporary_prefix(name: str) -> str:
