@@ -193,3 +193,10 @@ def test_one_coordinator_is_too_few_for_two_copies(harness, run_cli):
     )
     status = harness.connect(harness.nodes[:1]).get_cluster_status()
     assert not status.can_run_jobs and "1 coordinators can store chunks" in status.problems[0]
+
+
+def test_enrollment_that_cannot_write_its_key_leaves_the_name_free(deployment, run_cli):
+    Path("output/alice/credential/key.pem").mkdir(parents=True)
+    run_cli("client", "enroll", "alice", "-d", "cluster", "-o", "output", exit_code=1)
+    run_cli("client", "enroll", "alice", "-d", "cluster")
+    assert [item.name for item in deployment.authority.list_certificates()].count("alice") == 1

@@ -12,6 +12,7 @@ from privmm.deploy.etcd.directory import MemberDirectory, get_client_url
 from privmm.deploy.etcd.member import HostedMember, JoinGate, force_recovery
 from privmm.errors import InvalidInputError
 from privmm.metadata.etcd.gateway import EtcdError, Member, Reply
+from privmm.metadata.records import RetirementRecord
 from tests.metadata.etcd_cluster import EtcdCluster, Node, save_revoked_names
 from tests.metadata.test_etcd_damage import cluster
 from tests.waiting import wait_until_async
@@ -102,3 +103,26 @@ async def test_fourth_host_waits_for_its_admission_while_others_rejoin(tmp_path,
         assert not wait.done()
         gate.is_open.set()
         await wait
+
+
+def test_recovery_request_frees_the_reserve(directory):
+    directory.path.mkdir()
+    (directory.path / "reserve").touch()
+    directory.request_forced_recovery(set())
+    assert [path.name for path in directory.path.iterdir()] == ["force-recovery"]
+
+
+async def test_cold_start_just_after_a_removal_does_not_wait_for_that_member(tmp_path):
+    async with EtcdCluster(tmp_path, member_count=4) as etcd:
+        await etcd.start_nodes()
+        *others, retired = await etcd.sort_by_leadership()
+        catalog = await etcd.open_catalog()
+        await retired.kill()
+        await catalog.transact({}, {(RetirementRecord, retired.name): RetirementRecord()})
+        await wait_until_async(lambda: catalog.get(RetirementRecord, retired.name).is_member_removed)
+        await asyncio.gather(*(node.kill() for node in others))
+        stale_list = msgspec.json.encode({"client_urls": {node.name: node.client_url for node in etcd.nodes}})
+        for node in others:
+            (node.config.data_directory / "etcd/members.json").write_bytes(stale_list)
+        await etcd.start_nodes(others)
+        assert (await etcd.open_catalog("later")).get(RetirementRecord, retired.name)

@@ -147,8 +147,14 @@ class CertificateAuthority:
                 self._create_credential(registry, role, name, (), 0, lifetime_days, client_role)
                 for name in output_directories
             ]
-        for directory, (_, files) in zip(output_directories.values(), created, strict=True):
-            _write_credential(directory, files, synchronize=False)
+        for index, directory in enumerate(output_directories.values()):
+            try:
+                _write_credential(directory, created[index][1], synchronize=False)
+            except OSError:  # The certificate is the last file, so these exist nowhere else.
+                with lock_registry(self._registry_path) as registry:
+                    for issued, _ in created[index:]:
+                        registry.delete_certificate(issued.serial)
+                raise
         return [issued for issued, _ in created]
 
     def issue_join_certificates(

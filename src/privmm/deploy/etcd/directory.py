@@ -5,10 +5,12 @@ data-<random>/voter   present once that member was promoted
 data-<random>/corrupt present once a record of that member's database has failed its checksum
 foreign-<random>/     a former data directory of another etcd cluster, which only an operator deletes
 members.json          every member that a recovery must wait for
+last-removed          the name of the last retired member that this one has set out to remove
 reserve               disk space that is released when a member starts, so that a full disk cannot stop it
 force-recovery        an operator's request to recover without the unreachable members
 """
 
+import contextlib
 import logging
 import os
 import secrets
@@ -165,6 +167,14 @@ class MemberDirectory:
         sizes = (path.stat().st_size for path in self.path.glob("data-*/member/snap/db"))
         return REQUIRED_FREE_BYTES + 2 * max(sizes, default=0)
 
+    def record_removal(self, name: str) -> None:
+        _write_durably(self.path / "last-removed", name.encode())
+
+    def read_removed_name(self) -> str:
+        with contextlib.suppress(OSError):
+            return (self.path / "last-removed").read_text(errors="replace")
+        return ""
+
     def has_voted(self) -> bool:
         return any(self.path.glob("data-*/voter"))
 
@@ -188,6 +198,7 @@ class MemberDirectory:
 
     def request_forced_recovery(self, reachable_names: Set[str]) -> None:
         request = RecoveryRequest(time.time(), self._name, frozenset(reachable_names))
+        self.release_reserve()
         _write_durably(self._force_request_path, msgspec.json.encode(request))
 
     def read_recovery_request(self) -> RecoveryRequest | None:

@@ -395,6 +395,8 @@ class HostedMember:
         if self._config.name in retired_names:
             await self._local.transfer_leadership(retired_names)
         elif pending_names and await self._local.can_remove_retired(members, retired_names):
+            with contextlib.suppress(OSError):  # The cluster may stop before any member updates its list.
+                await asyncio.to_thread(self.directory.record_removal, min(pending_names))
             async with self._local.hold_lock(self._config.name):
                 await self._local.remove_retired_member(min(pending_names))
         is_changing = self._has_learner or pending_names

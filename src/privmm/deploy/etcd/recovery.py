@@ -63,6 +63,8 @@ class WaitingState(msgspec.Struct, frozen=True):
     """The waiting members that poll this one. Lists of members can differ, so each polls these too."""
     is_damaged: bool = False
     """Whether the database has failed its check, which runs only once this member would be the seed."""
+    removed_name: str = ""
+    """A retired member that the others may still list."""
 
     @property
     def rank(self) -> tuple[LogPosition, bool, int, str]:
@@ -192,7 +194,10 @@ class StartElection:
     async def _wait_for_seed(self) -> Quorum | Seed:
         position, data_directory = await asyncio.to_thread(self._directory.find_best_log)
         cluster_id = await asyncio.to_thread(read_cluster_id, data_directory) if data_directory else 0
-        self._state = replace(self._state, position=position, cluster_id=cluster_id)
+        removed_name = await asyncio.to_thread(self._directory.read_removed_name)
+        self._state = replace(
+            self._state, position=position, cluster_id=cluster_id, removed_name=removed_name
+        )
         self._data_directory, self._is_waiting = data_directory, True
         await self._wait_until_elected()
         self._is_waiting = False
@@ -306,6 +311,10 @@ class StartElection:
         states = [peer for peer in map(peers.get, listed_names) if isinstance(peer, WaitingState)]
         readable_count = 1 + sum(state.position > UNREADABLE_POSITION for state in states)
         has_majority = 2 * readable_count > own_state.member_count
+        # Even if that removal was undone, each write of four or more members is on two of the others.
+        removed_names = {state.removed_name for state in (own_state, *states)} - self._reached_at.keys()
+        if len(names) == 1 and names[0] in removed_names and readable_count == len(listed_names) >= 3:
+            names = []
         if own_state.position > UNREADABLE_POSITION and not (has_majority or is_forced):
             names += [state.name for state in states if state.position == UNREADABLE_POSITION]
         # The members that replaced the revoked ones hold the data, and an empty disk may not list them.
