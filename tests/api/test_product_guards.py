@@ -37,6 +37,7 @@ def submit_job(harness, **fields):
         (pd.DataFrame([["p1", 54, 2]]), pd.Series({1: 5, 2: 25}), (200, 200)),
         (FROM_ZERO, ",concept,risk\n0,1,10\n1,0,1\n", (400, 200)),
         (DEFAULT_NAMES, ",concept,risk\n0,1,10\n1,0,1\n", (400, 200)),
+        (np.array([[54, 2]]), ",concept,risk\n4,7,10\n9,3,1\n", (400, 200)),
         (NAMED, "risk\n5\n25\n", (400, 200)),
         (NAMED, "k,risk\n2,5\n1,25\n", (400, 200)),
         (NAMED, np.array([[5], [25]]), (200, 200)),

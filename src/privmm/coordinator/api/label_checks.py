@@ -114,7 +114,7 @@ async def check_one_sided_labels(
         unlabelled = a if a.column_labels is None else b
         is_one_sided = (a.column_labels is None) != (b.row_labels is None) and unlabelled.label_chunks
         if not is_one_sided:
-            is_named = b.row_labels and not b.row_labels.is_counter
+            is_named = a.column_labels and b.row_labels and not b.row_labels.is_counter
             if match_by_position or is_named or not b.column_labels:
                 continue
             if not (await read_summary(b, True)).has_id_like_column:
