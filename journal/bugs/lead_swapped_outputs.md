@@ -6,6 +6,6 @@
 
 **Cause.** An output was identified by its size and mtime.
 
-**Fix.** The record also has a hash of all its bytes. A first fix hashed 1 MiB, from 16 positions, and so missed a change between them. The ctime was rejected, because `chmod` or a copy of the directory would repeat a whole night. The cost is one read of each local output after it is written, and one in each rerun: 2.5 TB for the night.
+**Fix.** The record also has a hash of all its bytes. A first fix hashed 1 MiB, from 16 positions, and so missed a change between them. The ctime was rejected, because `chmod` or a copy of the directory would repeat a whole night. The cost is one read of each local output after it is written. A rerun [seldom reads it again](rerun_reads_every_output.md).
 
 **Test.** `tests/cli/test_batch_versions.py`: `test_swapped_outputs_of_one_size_and_mtime_are_computed_again`, `test_change_of_one_score_in_a_large_output_needs_no_new_time`.
