@@ -8,7 +8,7 @@ import pytest
 from privmm.client.transport import Transport
 from privmm.coordinator.api.rounded_products import RowScan
 from privmm.coordinator.api.submission import _Submission
-from privmm.protocol.api import JobSpecification, SubmitRequest
+from privmm.protocol.api import MAX_LARGE_CHECK_COUNT, JobSpecification, SubmitRequest
 from tests.waiting import wait_until
 
 ROW_COUNT = 1000
@@ -47,6 +47,35 @@ def test_only_a_long_scan_extends_the_timeout(harness, client, cohort, monkeypat
         client.submit(client.upload(cohort), client.upload(WEIGHTS, fractional_bits=20))
         assert len(client.list_jobs()) == 1
     assert wait_times_s[0] < 1 and (wait_times_s[-1] >= ROW_COUNT) == is_rare
+
+
+def test_long_scans_delay_no_check_without_one(harness, client, cohort, monkeypatch):
+    monkeypatch.setattr("privmm.protocol.api._SCANNED_SCORES_PER_S", 1)
+    scans, may_scan, check_rows = [], threading.Event(), RowScan.check_rows
+
+    def wait_for_release(self, *arguments):
+        scans.append(self)
+        wait_until(may_scan.is_set)
+        check_rows(self, *arguments)
+
+    monkeypatch.setattr(RowScan, "check_rows", wait_for_release)
+    a, dense, b = (
+        client.upload(cohort),
+        client.upload(cohort[4:6]),
+        client.upload(WEIGHTS, fractional_bits=20),
+    )
+    monkeypatch.setattr("privmm.chunks.concurrency.SMALL_FRAME_BYTES", 0)
+    connection, body = client._connection, SubmitRequest([JobSpecification(a=a.id, b=b.id)])
+    submissions = [
+        connection.start(connection.transport.request("POST", "/v1/jobs", list, body, wait_s=600))
+        for _ in range(MAX_LARGE_CHECK_COUNT)
+    ]
+    try:
+        wait_until(lambda: len(scans) == MAX_LARGE_CHECK_COUNT)
+        client.submit(dense, b)
+    finally:
+        may_scan.set()
+    assert [len(submission.result()) for submission in submissions] == [1] * MAX_LARGE_CHECK_COUNT
 
 
 def test_scan_ends_when_its_client_disconnects(harness, client, cohort, monkeypatch):

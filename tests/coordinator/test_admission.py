@@ -15,7 +15,7 @@ from privmm.coordinator.control import dispatcher, job_records, streams
 from privmm.coordinator.control.disk_space import compute_capacity
 from privmm.coordinator.control.link_rates import LinkRateKeeper
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord
-from privmm.metadata.records import Chunk, JobRecord
+from privmm.metadata.records import Chunk, JobRecord, SharingSetRecord
 from privmm.scheduling.job_queue import MAX_RUNNING_JOB_COUNT
 from tests.coordinator.leader import start_leader
 
@@ -203,6 +203,76 @@ async def test_job_that_loses_its_workers_during_its_masks_blocks_no_job_that_ne
     assert not leader.list_specs(private_job.run_id)
     leader.set_fleet(range(1, 6))
     await leader.wait_for_start(private_job.run_id)
+
+
+@pytest.mark.parametrize("usable_count", [2, 5], ids=["disconnected", "silent"])
+async def test_running_jobs_that_lack_workers_block_no_job_with_a_public_input(leader, usable_count):
+    jobs = await leader.submit_jobs(await leader.create_inputs(TINY_SHAPE), MAX_RUNNING_JOB_COUNT)
+    specs = [await leader.wait_for_start(job.run_id) for job in jobs]
+    leader.set_fleet(range(1, usable_count + 1))
+    stall = messages.PlanStalled(leader.epoch, specs[0].run, 2)
+    leader.dispatcher.receive_report(stall)
+    assert messages.StopJob(jobs[0].run_id) not in leader.commands
+    a, b = await leader.create_inputs(TINY_SHAPE)
+    await leader.write_records([replace(b, public=True)])
+    [public_job] = await leader.submit_jobs((a, b))
+    leader.dispatcher.receive_report(stall)
+    assert messages.StopJob(jobs[0].run_id) in leader.commands
+    await leader.wait_for_start(public_job.run_id)
+    await leader.catalog.transact({}, {(JobRecord, public_job.id): None})
+    leader.set_fleet(range(1, 6))
+    assert (await leader.wait_for_start(jobs[0].run_id, 1)).run == specs[0].run
+
+
+async def test_stopped_job_keeps_its_disk_space_until_a_retry_fails_without_progress(leader):
+    set_free_bytes(leader, 1.7 * PRODUCT_BYTES)
+    spec = await leader.start_job(await leader.create_inputs(SHAPE))
+    leader.set_fleet(range(1, 3))
+    await fail_plan(leader, spec)
+    a, b = await leader.create_inputs(SHAPE)
+    await leader.write_records([replace(b, public=True)])
+    leader.dispatcher._starter.space._measured_at -= 60
+    [job] = await leader.submit_jobs((a, b))
+    await leader.wait_until(
+        lambda: leader.list_specs(job.run_id) or job.run_id in leader.dispatcher.get_telemetry().delay_causes
+    )
+    assert not leader.list_specs(job.run_id)
+    leader.set_fleet(range(1, 6))
+    spec = await leader.wait_for_start(spec.run.run_id, 1)
+    leader.set_fleet(range(1, 3))
+    await fail_plan(leader, spec)
+    await leader.wait_for_start(job.run_id)
+
+
+async def test_partly_stored_product_keeps_its_disk_space_after_a_restart(tmp_path):
+    async with start_leader(tmp_path) as leader:
+        set_free_bytes(leader, 1.7 * PRODUCT_BYTES)
+        leader.set_fleet(range(1, 6), shard_memory_bytes=16 << 20)
+        spec = await leader.start_job(await leader.create_inputs(SHAPE))
+        leader.report_block(spec, 0)
+        await leader.wait_until(lambda: leader.dispatcher._table.jobs[spec.run.run_id].entry_count)
+        [smaller_job] = await leader.submit_jobs(await leader.create_inputs((SHAPE[0], 10, SHAPE[2])))
+    async with start_leader(tmp_path) as leader:
+        set_free_bytes(leader, 1.6 * PRODUCT_BYTES)
+        leader.set_fleet(range(1, 6))
+        await leader.wait_until(lambda: leader.commands)
+        assert not leader.list_specs(smaller_job.run_id)
+        await leader.wait_for_start(spec.run.run_id)
+
+
+async def test_lifetime_of_sharings_starts_when_their_masks_are_stored(leader):
+    write_times = []
+
+    async def record_write(*_):
+        write_times.append(time.time())
+        return [Chunk("masks", (0, 1), (0, 1), 2, ())]
+
+    leader.chunks.write_matrix.side_effect = record_write
+    await set_policy(leader, entropy_device="/dev/urandom")
+    run = (await leader.start_job(await leader.create_inputs(TINY_SHAPE))).run
+    for set_id in run.a_set_id, run.b_set_id:
+        expires_at = leader.catalog.get(SharingSetRecord, set_id).expires_at
+        assert write_times[-1] + 24 * 3600 <= expires_at <= time.time() + 24 * 3600
 
 
 async def test_running_job_fails_at_its_own_deadline(leader):

@@ -80,6 +80,30 @@ def test_a_share_that_is_being_written_keeps_its_buffer():
     assert "a" in store.buffers
 
 
+@pytest.mark.parametrize("is_pinned", [False, True])
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_a_share_that_does_not_fit_beside_one_being_written_is_refused(is_pinned, is_forgotten):
+    store = Store(15, 100)
+    store.receive_shares(["a-0"])
+    store.cache.forget_sets(["a"] * is_forgotten)
+    store.cache.pin_share("b-0", int(is_pinned))
+    store.receive_shares(["b-0"])
+    assert store.losses == ["b-0"] and "b-0" not in store.buffers
+    store.finish_writes()
+    store.receive_shares(["b-0"])
+    assert list(store.buffers) == ["b-0"]
+
+
+def test_a_read_that_does_not_fit_beside_a_share_being_written_starts_after_the_write():
+    store = Store(15, 100, {"b": 10})
+    store.receive_shares("a")
+    store.cache.pin_share("b", 1)
+    assert store.cache.load_share(create_spec("b")) is None
+    store.cache._on_usable_share = lambda: store.cache.load_share(create_spec("b"))
+    store.finish_writes()
+    assert list(store.buffers) == ["b"]
+
+
 def test_a_share_on_disk_is_evicted_first_then_the_least_recently_used_and_a_partial_one_last():
     store = Store(42, 9, {"disk": 9})
     store.receive_shares(["partial"], tiles=range(1))

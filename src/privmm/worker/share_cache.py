@@ -68,6 +68,8 @@ class ShareCache:
         """Their tiles may still arrive, because a Forget comes on another connection."""
         self._resident_bytes, self._file_bytes = 0, sum(files.values())
         self._pins = Counter[str]()
+        self._busy_shares: set[CachedShare] = set()
+        """A discarded share stays here until the disk has released its buffer."""
         self._is_writing = False
         self._make_disk_room(0)
 
@@ -110,7 +112,7 @@ class ShareCache:
         share = self.resident.get(spec.sharing_id)
         if not share and spec.sharing_id in self.files and self._can_add_share(spec):
             share = self._add_share(spec)
-            share.is_busy = True
+            self._lock_buffer(share)
             self._storage.read_share(share)
         return share if share and share.is_complete else None
 
@@ -118,10 +120,11 @@ class ShareCache:
         self._release_buffer(share)
         if self.resident.get(share.id) is share and is_intact:
             share.missing_tiles.clear()
-            self._finish_share()
-        elif self.resident.get(share.id) is share:
+            return self._finish_share()
+        if self.resident.get(share.id) is share:
             self._discard_share(share.id)
             self._send_report(ShareLost(share.id))
+        self._on_usable_share()  # A read may have waited for this buffer.
 
     def finish_write(self, share: CachedShare, is_written: bool) -> None:
         self._release_buffer(share)
@@ -135,6 +138,7 @@ class ShareCache:
             self._write_back()
         else:  # The disk is full or broken, so it holds no more than it has.
             self.disk_bytes = self._file_bytes
+        self._on_usable_share()
 
     def forget_sets(self, set_ids: Collection[str]) -> None:
         self._forgotten_set_ids.extend(set_ids)
@@ -157,11 +161,14 @@ class ShareCache:
                 self._free_buffer(share.id)
 
     def _can_add_share(self, spec: ShareSpec) -> bool:
-        """Whether the share fits beside the pinned ones. The owner pins no more than fit."""
-        if spec.sharing_id in self._pins or self._has_room(spec.resident_bytes):
+        """Whether the share fits beside the pinned and busy ones. The owner pins no more than fit."""
+        if self._has_room(spec.resident_bytes):
             return True
-        pinned = filter(None, map(self.resident.get, self._pins))
-        return sum(share.spec.resident_bytes for share in pinned) + spec.resident_bytes <= self.memory_bytes
+        pinned = set(filter(None, map(self.resident.get, self._pins)))
+        if spec.sharing_id in self._pins and self._busy_shares <= pinned:
+            return True
+        held_bytes = sum(share.spec.resident_bytes for share in pinned | self._busy_shares)
+        return held_bytes + spec.resident_bytes <= self.memory_bytes
 
     def _add_share(self, spec: ShareSpec) -> CachedShare:
         """Make room for a share. An evicted buffer is reused, because the kernel must zero every new page."""
@@ -201,7 +208,8 @@ class ShareCache:
             if needed_bytes > 0 and share.is_complete and size_bytes <= self.disk_bytes:
                 needed_bytes -= size_bytes
                 if share.id not in self.files and not share.is_busy:
-                    share.is_busy = self._is_writing = True
+                    self._is_writing = True
+                    self._lock_buffer(share)
                     self._make_disk_room(size_bytes)
                     self._file_bytes += size_bytes
                     self._storage.write_share(share)
@@ -228,8 +236,13 @@ class ShareCache:
         if (share := self.resident.pop(sharing_id, None)) and not share.is_busy:
             self._resident_bytes -= share.spec.resident_bytes
 
+    def _lock_buffer(self, share: CachedShare) -> None:
+        share.is_busy = True
+        self._busy_shares.add(share)
+
     def _release_buffer(self, share: CachedShare) -> None:
         share.is_busy = False
+        self._busy_shares.remove(share)
         if self.resident.get(share.id) is not share:
             self._resident_bytes -= share.spec.resident_bytes
 

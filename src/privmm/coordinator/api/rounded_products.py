@@ -118,6 +118,10 @@ class RowScan(NamedTuple):
         self.check.add_rows(rows, FLOAT_MARGIN * (shifts + bounds), limits, self.columns)
 
 
+class LongScanError(InvalidInputError):
+    """The scans of a request exceed their budget."""
+
+
 class ScanBudget:
     """Limits the scans of one request. `check_connection` raises once its client has disconnected."""
 
@@ -128,7 +132,7 @@ class ScanBudget:
     def charge_scan(self, row_count: int, scan: RowScan) -> None:
         self._remaining_time_s -= estimate_scan_time(row_count, len(scan.inner_indexes), len(scan.columns))
         if self._remaining_time_s < 0:
-            raise InvalidInputError(LONG_SCAN_MESSAGE)
+            raise LongScanError(LONG_SCAN_MESSAGE)
 
 
 async def read_entries(

@@ -65,6 +65,8 @@ class ApiState:
         """Long listings take turns, so that one slice at most delays the event loop."""
         self.rounding_limiter = FrameLimiter(MAX_LARGE_CHECK_COUNT)
         """Bounds the memory of the checks of rounded inputs. Small ones do not wait for large ones."""
+        self.scan_limiter = FrameLimiter(MAX_LARGE_CHECK_COUNT)
+        """The same for checks with long scans, which the timeouts of other submissions do not cover."""
 
 
 @dataclass(frozen=True)

@@ -11,10 +11,11 @@ from functools import partial
 
 import msgspec
 
+from privmm.chunks.concurrency import FrameLimiter
 from privmm.coordinator.api.label_checks import check_one_sided_labels
 from privmm.coordinator.api.matrices import require_matrix
 from privmm.coordinator.api.queue_limits import check_job_limits, reserve_jobs
-from privmm.coordinator.api.rounded_products import ScanBudget
+from privmm.coordinator.api.rounded_products import LongScanError, ScanBudget
 from privmm.coordinator.api.rounding import (
     INT64_MAX,
     MatrixPair,
@@ -49,6 +50,9 @@ _MAX_SUBMISSION_TIME_S = 3600.0
 """How long the outcome of a request without a request ID is kept."""
 
 NamedSpecification = tuple[str, JobSpecification]
+
+_LONG_SCAN_TIME_S = 5.0
+"""A check whose scans are estimated to take longer starts again, in a slot of `scan_limiter`."""
 
 routes = RouteTable()
 
@@ -135,16 +139,35 @@ class _Submission:
                 for job, pair in zip(jobs, pairs, strict=True)
             ],
         )
-        budget = ScanBudget(self._body.max_scan_time_s, self._check_connection)
-        verdicts = await check_rounding(chunks, pairs, self._body.tolerance, self._reserve_memory, budget)
+        api, max_time_s = self._call.api, self._body.max_scan_time_s
+        short_time_s = _LONG_SCAN_TIME_S if max_time_s is None else min(max_time_s, _LONG_SCAN_TIME_S)
+        try:
+            verdicts = await self._check_rounding(pairs, api.rounding_limiter, short_time_s)
+        except LongScanError:
+            if short_time_s == max_time_s:
+                raise
+            verdicts = None  # Within this clause, the traceback holds the samples.
+        if verdicts is None:
+            verdicts = await self._check_rounding(pairs, api.scan_limiter, max_time_s)
         for verdict in verdicts.values():
             if verdict.refusal and self._body.batch_id is None:
                 raise InvalidInputError(verdict.refusal.describe())
         self._verdicts = verdicts
 
+    async def _check_rounding(
+        self, pairs: Sequence[MatrixPair], limiter: FrameLimiter, max_scan_time_s: float | None
+    ) -> dict[tuple[str, str], Verdict]:
+        return await check_rounding(
+            self._call.api.context.chunks,
+            pairs,
+            self._body.tolerance,
+            partial(self._reserve_memory, limiter),
+            ScanBudget(max_scan_time_s, self._check_connection),
+        )
+
     @asynccontextmanager
-    async def _reserve_memory(self, entry_count: int) -> AsyncIterator[None]:
-        async with self._call.api.rounding_limiter.reserve(entry_count):
+    async def _reserve_memory(self, limiter: FrameLimiter, entry_count: int) -> AsyncIterator[None]:
+        async with limiter.reserve(entry_count):
             self._check_connection()
             yield
 

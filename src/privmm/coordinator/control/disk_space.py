@@ -52,7 +52,13 @@ class DiskSpace:
         self.has_waiting_jobs = asyncio.Event()
 
     async def reserve_space(self, job: ActiveJob, size_bytes: int, subject: str) -> bool:
-        """Return whether `size_bytes` fit. If not, the job leaves its lane until they do."""
+        """Return whether `size_bytes` fit. If not, the job leaves its lane until they do.
+
+        This ends the job's earlier reservation. The caller sets `has_disk_reservation` for the new one.
+        """
+        if job.has_disk_reservation:
+            job.has_disk_reservation = False
+            self._available_bytes += count_unstored_bytes(job)
         if size_bytes <= min(_MAX_UNMEASURED_BYTES, self._context.chunks.store.measure_writable_bytes() // 2):
             self._available_bytes -= size_bytes
             return True
@@ -117,9 +123,5 @@ class DiskSpace:
         self._measured_at = time.monotonic()
 
     def _list_unstored_sizes(self) -> dict[str, int]:
-        started = self._table.started
-        return {
-            key: count_unstored_bytes(job)
-            for key, job in started.items()
-            if job.run and not job.run.consumer_id
-        }
+        jobs = self._table.jobs
+        return {key: count_unstored_bytes(job) for key, job in jobs.items() if job.has_disk_reservation}

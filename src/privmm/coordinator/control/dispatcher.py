@@ -65,6 +65,8 @@ class Dispatcher:
         self._workers: dict[str, WorkerReport] = {}
         self._stalls: dict[str, float] = {}
         """By run ID: when fewer workers last answered than any plan needs."""
+        self._public_jobs: dict[int, dict[str, JobRecord]] = {1: {}, 2: {}}
+        """By their count of public inputs, and by run ID. They need fewer than 2T + 1 workers."""
         for job in sorted(self._catalog.get_all(JobRecord).values(), key=lambda job: job.submitted_at):
             self._observe_job(job.id, job)
         for record in self._catalog.get_all(SharingSetRecord).values():
@@ -176,6 +178,8 @@ class Dispatcher:
             self._table.remove_job(job)
             self._starter.masks.cancel_write(job)
             self._stalls.pop(run_id, None)
+            for records in self._public_jobs.values():
+                records.pop(run_id, None)
             for matrix_id in (job.record.a_id, job.record.b_id):
                 self._sharings.count_use(matrix_id, -1)
         if not (record and is_same_run and record.state not in ("failed", "cancelled")):
@@ -192,6 +196,7 @@ class Dispatcher:
             if job.run and record.state == "queued":  # A shard has reported a failure.
                 progress = job.entry_count, self.streams.get_delivered_rows(job)
                 delay_s = 2 * job.retry_delay_s if progress == job.progress_at_retry else RETRY_DELAY_S
+                job.has_disk_reservation &= progress != job.progress_at_retry  # It may never finish.
                 job.retry_delay_s, job.progress_at_retry = min(delay_s, _MAX_RETRY_DELAY_S), progress
                 self._table.delay_job(job, record.retry_cause, job.retry_delay_s)
         elif not record.is_terminal:
@@ -201,23 +206,42 @@ class Dispatcher:
         job = self._table.add_job(record, self._planner.should_group_by_b(record))
         for result in job_records.list_results(self._catalog, record):
             job.add_result(result)
+        job.has_disk_reservation = job.entry_count > 0
         for matrix_id in (record.a_id, record.b_id):
             self._sharings.count_use(matrix_id, 1)
+        inputs = (self._catalog.get(MatrixRecord, matrix_id) for matrix_id in (record.a_id, record.b_id))
+        if public_count := sum(matrix.public for matrix in inputs if matrix):
+            self._public_jobs[public_count][record.run_id] = record
         heapq.heappush(self._timers, ((record.submitted_at + record.deadline_at) / 2, False, record.run_id))
         if len(self._timers) > 2 * len(self._table.jobs) + 1024:
             self._timers = sorted(timer for timer in self._timers if timer[2] in self._table.jobs)
 
     def _handle_stall(self, job: ActiveJob, responsive_count: int) -> None:
         self._stalls[job.record.run_id] = time.monotonic()
-        if min(responsive_count, self._planner.usable_count) >= self._planner.get_min_worker_count(
-            job.record
-        ):
+        worker_count = min(responsive_count, self._planner.usable_count)
+        if worker_count >= self._planner.get_min_worker_count(job.record):
             _logger.warning(
                 "plan_stalled", extra={"run_id": job.record.run_id, "responsive_count": responsive_count}
             )
             del self._stalls[job.record.run_id]
             job.worker_limit = responsive_count
             self._table.requeue_job(job)
+        elif self._has_public_job(worker_count):
+            self._preempt_job(job)
+
+    def _has_public_job(self, worker_count: int) -> bool:
+        """Whether a job with a public input needs at most `worker_count` workers."""
+        first_records = (next(iter(records.values())) for records in self._public_jobs.values() if records)
+        return any(self._planner.get_min_worker_count(record) <= worker_count for record in first_records)
+
+    def _preempt_job(self, job: ActiveJob) -> None:
+        """Free the cells, lane slot and disk space of a job that lacks workers."""
+        job.has_disk_reservation = False
+        if self._planner.usable_count < self._planner.get_min_worker_count(job.record):
+            self._table.requeue_job(job)  # The starter holds it until the fleet has grown.
+        else:  # Only a further attempt shows whether silent workers answer again.
+            job.retry_delay_s = min(2 * max(job.retry_delay_s, RETRY_DELAY_S), _MAX_RETRY_DELAY_S)
+            self._table.delay_job(job, self._describe_stall(job), job.retry_delay_s)
 
     async def _run_timers(self) -> float:
         """Promote and fail jobs, and delete obsolete sharing sets. Return the delay until the next."""
@@ -275,6 +299,9 @@ class Dispatcher:
             f"{self._planner.get_min_worker_count(job.record)} that answer"
         )
 
+    def _describe_stall(self, job: ActiveJob) -> str:
+        return f"too few honest answers: {self._describe_fleet(job)}; add workers"
+
     def _find_delay_cause(self, job: ActiveJob) -> str | None:
         stalled_at = self._stalls.get(job.record.run_id, 0.0)
         is_too_small = self._planner.usable_count < self._planner.get_min_worker_count(job.record)
@@ -290,7 +317,7 @@ class Dispatcher:
                 cause or job.record.retry_cause
             )  # The trusted side failed last, and it may stall the workers.
         if time.monotonic() < stalled_at + 2 * RETRY_DELAY_S:
-            return f"too few honest answers: {self._describe_fleet(job)}; add workers"
+            return self._describe_stall(job)
         return cause
 
     def _explain_timeout(self, job: ActiveJob) -> str:

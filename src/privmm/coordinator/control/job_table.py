@@ -24,6 +24,8 @@ class ActiveJob:
     """What the scheduler has been given."""
     has_reported_block: bool = False
     """Whether a stored block has been reported. Its commit may still be in flight."""
+    has_disk_reservation: bool = False
+    """Whether other jobs must leave space for the rest of its product, also between two of its plans."""
     uncommitted: Counters = field(default_factory=Counters)
     delay_cause: str | None = None
     max_fleet_size: int = 0

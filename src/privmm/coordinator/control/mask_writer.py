@@ -1,6 +1,7 @@
 """Stores the masks of one plan at a time from the entropy device, while other jobs start."""
 
 import asyncio
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -47,7 +48,7 @@ class MaskWriter:
             is_current = revision == self._context.catalog.get_revision(*POLICY_KEY)
             if not (is_current and job.record.run_id in self._table.jobs):
                 return self._table.requeue_job(job)
-            self._space.mask_bytes = size_bytes
+            self._space.mask_bytes, job.has_disk_reservation = size_bytes, product_bytes > 0
             self._write = _Write(job, asyncio.create_task(self._store_masks(job, device, plan, sets)))
             self._write.task.add_done_callback(self._wake_starter)
         job.delay_cause = f"masks are being read from entropy_device {device} and stored"
@@ -93,4 +94,6 @@ class MaskWriter:
             owner_id = f"{job.record.run_id}-{item.id[:16]}"
             chunks = await store_masks(device, self._context.chunks, owner_id, item.partition)
             stored_sets.append(replace(item, chunks=chunks))
-        return plan, stored_sets
+        # No worker can have a share yet, and the write may have taken longer than the lifetime.
+        expires_at = time.time() + self._context.config.sharing_lifetime_s
+        return plan, [replace(item, expires_at=expires_at) for item in stored_sets]

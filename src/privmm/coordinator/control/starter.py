@@ -119,6 +119,7 @@ class JobStarter:
             except PlanDeferredError as error:
                 delay_s = min(max(job.deferred_s, _MIN_DEFERRAL_S), _MAX_DEFERRAL_S)
                 job.deferred_s += delay_s
+                job.has_disk_reservation &= may_wait  # Larger workers may never come.
                 self._table.delay_job(job, str(error), delay_s)
                 return False
             except Exception as error:  # It would end this leader, and then each successor.
@@ -147,11 +148,13 @@ class JobStarter:
         if is_stored and not self._streams.has_space(job.record):
             # It still counts toward its lane, so that the jobs behind it are not planned.
             job.delay_cause = "the products that its batch has yet to download fill the batch's result space"
+            job.has_disk_reservation = False
             return self._table.hold_job(job, job.record.consumer_id or "")
         if is_stored and not await self.space.reserve_space(
             job, count_unstored_bytes(job), "the product needs"
         ):
             return None
+        job.has_disk_reservation = not consumer_id and (is_stored or job.has_disk_reservation)
         if (plan := self._get_runnable_plan(job)) is None:
             return self._table.requeue_job(job)
         record = job.record
