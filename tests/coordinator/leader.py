@@ -40,10 +40,13 @@ class Leader:
                 await asyncio.sleep(0.001)
         return value
 
-    def set_fleet(self, points, memory_bytes=None, shard_memory_bytes=1 << 30):
+    def set_fleet(self, points, memory_bytes=None, shard_memory_bytes=1 << 30, unresponsive_points=()):
         """`memory_bytes` holds, by point, the workers that do not have 1 GiB."""
         sizes = {point: (memory_bytes or {}).get(point, 1 << 30) for point in points}
-        workers = [WorkerReport(f"worker-{point}", point, size, 0) for point, size in sizes.items()]
+        workers = [
+            WorkerReport(f"worker-{point}", point, size, 0, is_responsive=point not in unresponsive_points)
+            for point, size in sizes.items()
+        ]
         pace = measure_pace([WorkerStatus(size, 0, 1, 1e9, 1e9) for size in sizes.values()])
         self.dispatcher.receive_report(
             messages.FleetReport(self.epoch, workers, pace, 1, shard_memory_bytes, True)

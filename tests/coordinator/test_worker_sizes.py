@@ -2,6 +2,7 @@
 
 import pytest
 
+from privmm.coordinator import messages
 from privmm.scheduling.sizing import get_task_bytes
 from tests.coordinator.leader import start_leader
 
@@ -77,3 +78,13 @@ async def test_small_reports_of_over_a_fifth_neither_fail_nor_slow_a_job(
     layout = (await leader.start_job(await leader.create_inputs(SHAPE))).layout
     assert get_task_bytes(layout) > size_bytes
     assert layout.code.recovery_threshold <= worker_count - small_count
+
+
+async def test_jobs_keep_using_unresponsive_workers_if_the_others_include_a_tiny_one(leader, monkeypatch):
+    monkeypatch.setattr("privmm.coordinator.control.job_planner.SETTLE_TIMEOUT_S", 0.0)
+    leader.set_fleet(range(1, 7), {1: TINY_BYTES})
+    spec = await leader.start_job(await leader.create_inputs(SHAPE))
+    leader.set_fleet(range(1, 7), {1: TINY_BYTES}, unresponsive_points=range(4, 7))
+    leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, spec.run, 3))
+    assert messages.StopJob(spec.run.run_id) not in leader.commands
+    await leader.start_job(await leader.create_inputs(SHAPE))

@@ -138,3 +138,15 @@ def test_stream_of_requests_on_one_input_does_not_starve_an_older_grid():
         queue.remove_job(waiting[0])
         ended.append(waiting.pop(0))
     assert {"ax", "ay", "az"} <= set(ended)
+
+
+@pytest.mark.parametrize("first_shape", [SMALL, LARGE])
+def test_job_that_makes_no_progress_does_not_keep_a_stream_ahead_of_an_older_job(first_shape):
+    queue = JobQueue()
+    add_jobs(queue, ["aw"], first_shape, "waiting")
+    add_jobs(queue, ["ax0"], SMALL, 0)
+    add_jobs(queue, ["by"], SMALL, "older")
+    for index in (1, 2):
+        add_jobs(queue, [f"ax{index}"], SMALL, index)
+        queue.remove_job(f"ax{index - 1}")
+    assert queue.get_position("by") < queue.get_position("ax2")

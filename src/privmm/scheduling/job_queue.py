@@ -58,18 +58,23 @@ class _Request:
     matrix_sequence: int
     indexes: Iterator[int]
     job_count: int = 0
+    lender: "_Request | None" = None
+    """The request that drew its `matrix_sequence`, if that is another."""
+    lender_job_count: int = 0
+    """When this request arrived."""
 
 
 @dataclass
 class _Matrix:
+    lender: _Request | None = None
+    """The request whose position new ones share, until it ends or one of them ends before any of its jobs.
+    So no stream of requests keeps its position ahead of older jobs."""
     sequence: int = -1
-    """Shared by the requests that arrive while the one that drew it has jobs. So no stream of requests keeps
-    its position ahead of older jobs."""
+    """Of the last lender."""
     first_index: int = 0
     """For a new request. It follows the jobs that have ended, so it does not starve an older request."""
     requests: dict[Hashable, _Request] = field(default_factory=dict)
     """Those that have a job in the queue."""
-    request_sequences: set[int] = field(default_factory=set)
 
 
 class _Lane(NamedTuple):
@@ -119,12 +124,13 @@ class JobQueue:
         matrix = self._matrices.setdefault(matrix_id, _Matrix())
         if request not in matrix.requests:
             sequence = next(self._sequence)
-            if matrix.sequence not in matrix.request_sequences:
+            if lender := matrix.lender:
+                indexes = itertools.count(matrix.first_index)
+                jobs = _Request(sequence, lender.sequence, indexes, 0, lender, lender.job_count)
+            else:
                 matrix.sequence, matrix.first_index = sequence, 0
-            matrix.requests[request] = _Request(
-                sequence, matrix.sequence, itertools.count(matrix.first_index)
-            )
-            matrix.request_sequences.add(sequence)
+                jobs = matrix.lender = _Request(sequence, sequence, itertools.count())
+            matrix.requests[request] = jobs
         jobs = matrix.requests[request]
         jobs.job_count += 1
         position = Position(
@@ -147,7 +153,9 @@ class JobQueue:
                 matrix.first_index = max(matrix.first_index, entry.position.job_index + 1)
             if not jobs.job_count:
                 del matrix.requests[entry.request]
-                matrix.request_sequences.remove(jobs.sequence)
+                has_overtaken = jobs.lender is not None and jobs.lender.job_count == jobs.lender_job_count
+                if matrix.lender is (jobs.lender if has_overtaken else jobs):
+                    matrix.lender = None
             if not matrix.requests:
                 del self._matrices[entry.matrix_id]
 

@@ -219,15 +219,19 @@ class Dispatcher:
     def _handle_stall(self, job: ActiveJob, responsive_count: int) -> None:
         self._stalls[job.record.run_id] = time.monotonic()
         worker_count = min(responsive_count, self._planner.usable_count)
-        if worker_count >= self._planner.get_min_worker_count(job.record):
+        min_count = self._planner.get_min_worker_count(job.record)
+        if worker_count >= min_count and not self._planner.needs_unresponsive_workers(job.record):
             _logger.warning(
                 "plan_stalled", extra={"run_id": job.record.run_id, "responsive_count": responsive_count}
             )
             del self._stalls[job.record.run_id]
             job.worker_limit = responsive_count
             self._table.requeue_job(job)
-        elif self._has_public_job(worker_count):
+        elif self._has_public_job(min(worker_count, min_count - 1)):
             self._preempt_job(job)
+            for other in list(self._table.started.values()):  # Each would hold the window in turn.
+                if self._planner.usable_count < self._planner.get_min_worker_count(other.record):
+                    self._preempt_job(other)
 
     def _has_public_job(self, worker_count: int) -> bool:
         """Whether a job with a public input needs at most `worker_count` workers."""

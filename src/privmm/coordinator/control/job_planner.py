@@ -22,7 +22,7 @@ from privmm.planning.cost_model import FleetSummary
 from privmm.planning.factors import create_factor
 from privmm.scheduling import job_queue
 from privmm.scheduling.fleet import summarize_fleet
-from privmm.scheduling.sizing import MemorySizes
+from privmm.scheduling.sizing import MemorySizes, get_task_bytes
 
 _MIN_REMAINING_LIFETIME = 0.25
 _MIN_ELIGIBLE_FRACTION = 0.9
@@ -110,6 +110,18 @@ class JobPlanner:
 
     def get_min_worker_count(self, job: JobRecord) -> int:
         return planner.get_min_recovery_threshold(*map(self._get_mask_count, self._get_inputs(job)))
+
+    def needs_unresponsive_workers(self, job: JobRecord) -> bool:
+        """Whether the job's plan fits R usable workers, and no plan fits the memory of the responsive ones."""
+        if not job.plan or self._responsive_count == self.usable_count:
+            return False
+        task_bytes, threshold = get_task_bytes(job.plan.layout), job.plan.layout.code.recovery_threshold
+        if sum(size_bytes >= task_bytes for size_bytes in self._usable_sizes) < threshold:
+            return False
+        problem, min_count = self._build_problem(job, (), False), self.get_min_worker_count(job)
+        return self._responsive_count >= min_count and not self._has_plan_for_responsive_workers(
+            problem, min_count
+        )
 
     def is_plan_usable(self, job: JobRecord) -> bool:
         """Whether the job has a plan that has not stalled, and whose sharings live."""
@@ -233,9 +245,8 @@ class JobPlanner:
         """A job fails for lack of memory only once the fleet has settled, and if no larger worker helps."""
         min_count = self.get_min_worker_count(job)
         fleet = self.summarize_fleet(max(job.worker_limit or self._responsive_count, min_count))
-        sizes = MemorySizes(
-            self._responsive_sizes if self._responsive_count >= min_count else self._usable_sizes, min_count
-        )
+        is_responsive_only = self._has_plan_for_responsive_workers(problem, min_count)
+        sizes = MemorySizes(self._responsive_sizes if is_responsive_only else self._usable_sizes, min_count)
         is_unsettled = may_wait and time.monotonic() < self._resized_at + SETTLE_TIMEOUT_S
         try:
             choice = sizes.choose_plan(problem, fleet, has_stalled=job.worker_limit is not None)
@@ -246,6 +257,18 @@ class JobPlanner:
         if is_unsettled and sizes.suits_top_workers(problem, fleet, choice):
             raise PlanDeferredError("workers are still connecting, and the first ones have little memory")
         return choice
+
+    def _has_plan_for_responsive_workers(self, problem: planner.Problem, min_count: int) -> bool:
+        """Also True if every usable worker is responsive."""
+        if self._responsive_count < min_count:
+            return False
+        if self._responsive_count < self.usable_count:
+            fleet = self.summarize_fleet(self._responsive_count)
+            try:
+                MemorySizes(self._responsive_sizes, min_count).choose_plan(problem, fleet, has_stalled=True)
+            except planner.PlanLimitError:
+                return False
+        return True
 
     def _count_primes(self, job: JobRecord) -> int:
         left, right = self._get_inputs(job)
