@@ -77,14 +77,12 @@ class SegmentStore:
             int(OWN_PROJECTION_FRACTION * PROJECTION_MEMORY_FRACTION * memory_bytes)
         )
         self._projection_locks = WeakKeyDictionary[Projector, asyncio.Lock]()
-        self._failure_times: dict[str, float] = {}
-        """By sharing set ID: when its input was last unreadable."""
+        self._failed_at = -math.inf
+        """When an input was last unreadable."""
 
     def forget_sets(self, set_ids: Collection[str]) -> None:
         self._operands.forget_sets(set_ids)
         self._projectors.discard_sets(set(set_ids))
-        for set_id in set_ids:
-            self._failure_times.pop(set_id, None)
 
     async def get_segment(self, spec: SegmentSpec) -> Segment:
         operand = await self._operands.get_operand(get_set_id(spec.sharing_id))
@@ -133,14 +131,13 @@ class SegmentStore:
                 return await run_computation(segment.coefficient_residue_count, projector.finish, source)
 
     async def _read_with_retries(self, segment: Segment) -> Source:
-        """Only the first job of an unreadable input waits for it. The others would hold cells in turn."""
-        set_id = segment.sharing.set_id
-        has_just_failed = time.monotonic() < self._failure_times.get(set_id, -math.inf) + _FAILURE_MEMORY_S
+        """Only the first job with an unreadable input waits for it. The others would hold cells in turn."""
+        has_just_failed = time.monotonic() < self._failed_at + _FAILURE_MEMORY_S
         try:
             timeout_s = 0.0 if has_just_failed else RETRY_TIMEOUT_S
             return await retry_while_unavailable(lambda: self._read_source(segment), timeout_s)
         except ClusterUnavailableError:
-            self._failure_times[set_id] = time.monotonic()
+            self._failed_at = time.monotonic()
             raise
 
     async def _read_source(self, segment: Segment) -> Source:
