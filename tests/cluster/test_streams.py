@@ -328,7 +328,6 @@ def test_stream_survives_a_fault_of_the_leader(replicated_cluster, kind, fault):
     assert not any("Traceback" in node.log_path.read_text() for node in cluster.coordinators)
 
 
-@pytest.mark.xfail(strict=True, reason="only the leader's memory holds them", raises=AssertionError)
 def test_traffic_counters_of_a_stream_survive_a_restart():
     counts = []
     with (

@@ -244,6 +244,19 @@ async def test_stopped_job_keeps_its_disk_space_until_a_retry_fails_without_prog
     await leader.wait_for_start(job.run_id)
 
 
+async def test_jobs_that_keep_failing_take_neither_the_lane_nor_the_priority_of_a_later_job(leader):
+    jobs = await leader.submit_jobs(await leader.create_inputs(TINY_SHAPE), MAX_RUNNING_JOB_COUNT + 1)
+    for index in range(2):
+        await fail_plan(leader, await leader.wait_for_start(jobs[0].run_id, index))
+    later_spec = await leader.wait_for_start(jobs[-1].run_id)
+    await leader.wait_for_start(jobs[0].run_id, 2)
+    assert [spec.group > later_spec.group for spec in leader.list_specs(jobs[0].run_id)] == [
+        False,
+        False,
+        True,
+    ]
+
+
 async def test_partly_stored_product_keeps_its_disk_space_after_a_restart(tmp_path):
     async with start_leader(tmp_path) as leader:
         set_free_bytes(leader, 1.7 * PRODUCT_BYTES)

@@ -239,12 +239,21 @@ def test_unresponsive_workers_cause_no_verdict_that_would_enable_no_job(clock, p
     assert cluster.collect_verdicts(20) == {("abc", None)}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/partial_link_with_silent_worker.md, Same mistake")
 def test_worker_that_fits_no_share_does_not_count_toward_the_minimum(clock):
     cluster = Cluster(clock, 12, 9)
     cluster.scheduler.update_worker(cluster.keys[0], WorkerStatus(1 << 10, 0), clock.now)
     cluster.cut_links("b", cluster.keys[9:])
     assert cluster.run_intervals(2 * DETECTION_INTERVAL_COUNT) == "ac"
+
+
+@pytest.mark.parametrize(("process", "expected"), [("b", ("ac", None)), (SCHEDULER, ("abc", 9))])
+def test_worker_too_small_for_a_job_without_a_plan_does_not_count(clock, process, expected):
+    cluster = Cluster(clock, 12, 9)
+    cluster.scheduler.update_worker(cluster.keys[0], WorkerStatus(1 << 25, 0), clock.now)
+    cluster.cut_links(process, cluster.keys[9:])
+    assert cluster.collect_verdicts(2 * DETECTION_INTERVAL_COUNT) == {("abc", None)}
+    cluster.links.reachability.record_memory_shortage(1 << 26)
+    assert (cluster.run_intervals(DETECTION_INTERVAL_COUNT), cluster.isolated_worker_count) == expected
 
 
 def test_workers_that_vanish_cause_no_verdict(clock):

@@ -59,6 +59,7 @@ async def test_a_job_waits_for_as_long_as_too_few_workers_are_large_enough(leade
     leader.set_fleet(range(1, 4), {1: TINY_BYTES})
     [job] = await leader.submit_jobs(await leader.create_inputs(SHAPE))
     assert f"workers that report {TINY_BYTES} bytes" in await wait_for_delay_cause(leader, job)
+    assert messages.MemoryShortage(TINY_BYTES + 1) in leader.commands
     await leader.start_job(await leader.create_inputs((1, 1, 1)))
 
 

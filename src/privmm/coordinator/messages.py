@@ -73,6 +73,12 @@ class StopJob(Message, frozen=True):
     run_id: str
 
 
+class MemoryShortage(Message, frozen=True):
+    """A job has no plan, because too few usable workers have `min_memory_bytes`."""
+
+    min_memory_bytes: int
+
+
 class ReleaseBlock(Message, frozen=True):
     block_id: int
     is_lost: bool
@@ -199,6 +205,13 @@ class BlockLost(Message, frozen=True):
     block_id: int
 
 
+class PlanOpened(Message, frozen=True):
+    """The first cell of a started job has opened, so the job waits behind no other."""
+
+    epoch: int
+    run: Run
+
+
 class PlanStalled(Message, frozen=True):
     epoch: int
     run: Run
@@ -275,8 +288,9 @@ MainMessage = (
     | PromoteJob
     | StopJob
     | ReleaseBlock
+    | MemoryShortage
 )
-SchedulerReport = BlockReport | BlockLost | PlanStalled | TrafficReport | FleetReport
+SchedulerReport = BlockReport | BlockLost | PlanOpened | PlanStalled | TrafficReport | FleetReport
 ChildMessage = (
     OperandRequest
     | InvalidPieceReported

@@ -163,6 +163,8 @@ class JobRecord(Record, frozen=True, kw_only=True):
     """Why a shard last gave up the job's plan."""
     counters: Counters | None = None
     """What no ResultRecord holds. For a failed or cancelled job, whose results are collected, that is all."""
+    counter_checkpoint: Counters | None = None
+    """Lower bounds on all traffic of a streamed job, from which a new leader continues."""
     consumer_id: str | None = None
     """While this consumer holds its lease, it pulls the product from the shards, and nothing is stored."""
     result_limit_bytes: int | None = None

@@ -191,6 +191,11 @@ def _estimate_candidates(
         for candidate in _iterate_candidates(code, transposed, problem, fleet, group_factor)
         if is_within_limits(candidate.stripe_count, candidate.group_count, candidate.part_count)
     ]
+    # A narrow side a has few stripes whatever `min_stripe_count` is, so its cells would stay long.
+    reachable_count = min(
+        problem.min_stripe_count, max((item.stripe_count for item in candidates), default=1)
+    )
+    candidates = [item for item in candidates if 2 * item.stripe_count >= reachable_count]
     workloads = [
         item.workload._replace(first_fraction=1 / problem.get_factors(item.transposed)[1].reuse_count)
         if is_b_awaited
@@ -312,7 +317,11 @@ def _iterate_candidates(
         max_tile_width,
     )
     total_height = divide_up(a.width, rows)
-    min_count = max(divide_up(total_height, max(1, int(max_block_height))), problem.min_stripe_count)
+    requested_count = problem.min_stripe_count
+    # Rounding to the shards and to the previous layout adds stripes, which must not fail the job.
+    while requested_count > 1 and not is_within_limits(4 * requested_count, group_count, part_count):
+        requested_count //= 2
+    min_count = max(divide_up(total_height, max(1, int(max_block_height))), requested_count)
     stripe_counts: dict[int, Partition | None] = {}
     # A small machine's task lasts longer than a large one's, so a mixed fleet may need more cells.
     mixed_count = _BATCH_CELL_COUNT * fleet.thread_counts[-1] // fleet.thread_counts[0]

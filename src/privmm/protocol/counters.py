@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 
 import msgspec
+from msgspec.structs import astuple
 
 
 class Counters(msgspec.Struct):
@@ -21,3 +22,13 @@ def sum_counters(parts: Iterable[Counters | None]) -> Counters:
     for part in filter(None, parts):
         total.add(part)
     return total
+
+
+def merge_counters(first: Counters, second: Counters | None) -> Counters:
+    """Return the larger value of each field, for two readings of the same counters."""
+    return Counters(*map(max, astuple(first), astuple(second or first)))
+
+
+def subtract_counters(total: Counters, part: Counters) -> Counters:
+    """Return the difference in each field, or 0 if `part` is larger."""
+    return Counters(*(max(0, a - b) for a, b in zip(astuple(total), astuple(part), strict=True)))

@@ -81,6 +81,7 @@ class _Lane(NamedTuple):
     size_class: int
     owner: Hashable
     is_reserved: bool = False
+    is_retried: bool = False
 
 
 @dataclass
@@ -91,6 +92,7 @@ class _Entry:
     request: Hashable
     is_running: bool = False
     is_reserved: bool = False
+    is_retried: bool = False
     is_waiting: bool = False
     """Whether it is in its lane's heap."""
 
@@ -166,13 +168,21 @@ class JobQueue:
         """
         self._entries[run_id].is_reserved = True
 
+    def mark_retried(self, run_id: str) -> None:
+        """Note that the job has failed. Retries have their own lane, since they could keep any lane full."""
+        self._entries[run_id].is_retried = True
+
+    def create_last_group(self) -> tuple[int, ...]:
+        """Return a group that follows that of every job in the queue."""
+        return (next(self._sequence),)
+
     def set_running(self, run_id: str, is_running: bool) -> None:
         """A job that is not running waits at its position."""
         entry = self._entries[run_id]
         self._count_running(entry, is_running)
         entry.is_waiting = not is_running
         if entry.is_waiting:
-            entry.lane = entry.lane._replace(is_reserved=entry.is_reserved)
+            entry.lane = entry.lane._replace(is_reserved=entry.is_reserved, is_retried=entry.is_retried)
             heap = self._heaps[entry.lane]
             heapq.heappush(heap, (entry.position, run_id))
             if len(heap) > 2 * len(self._entries) + MAX_RUNNING_JOB_COUNT:  # A full lane pops no stale item.

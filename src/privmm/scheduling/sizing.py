@@ -26,12 +26,16 @@ class MemorySizes:
         self._sizes, self._min_count = sorted(sizes), min_count
         self._top_bytes = self._sizes[int(_TOP_QUANTILE * len(sizes))]
 
+    def get_needed_bytes(self) -> int:
+        """Return the most memory that `min_count` points have."""
+        return self._sizes[-self._min_count]
+
     def choose_plan(self, problem: Problem, fleet: FleetSummary, has_stalled: bool) -> Choice:
         """Return the plan for the memory in `fleet`, unless that is much worse than one for larger workers.
 
         After a stall, at least R workers fit the plan's shares, so it cannot stall for that cause again.
         """
-        needed_bytes = self._sizes[-self._min_count]
+        needed_bytes = self.get_needed_bytes()
         if has_stalled:
             fleet = fleet._replace(worker_memory_bytes=min(fleet.worker_memory_bytes, needed_bytes))
         choice = _try_plan(problem, fleet)

@@ -1,5 +1,6 @@
 """Status, results, cancellation and deletion of jobs."""
 
+import contextlib
 from collections.abc import Iterable, Sequence
 
 import msgspec
@@ -12,6 +13,7 @@ from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, proj
 from privmm.coordinator.control import job_records
 from privmm.coordinator.control.holders import count_holders
 from privmm.coordinator.reports import NodeReport, gather_reports
+from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
     Chunk,
@@ -22,7 +24,7 @@ from privmm.metadata.records import (
     ResultRecord,
     SharingSetRecord,
 )
-from privmm.metadata.transactions import ConflictError, Transaction
+from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.api import JobInfo, JobState, JobStatus, PlanInfo, RunQuery, WaitRequest
 
 _MAX_SMALL_PRODUCT_BYTES = 8 << 20
@@ -137,7 +139,25 @@ async def get_job_status(call: Call, job_id: str, query: RunQuery) -> JobStatus:
     # A batch asks once for each finished job, and must not wait for the other coordinators each time.
     reports = [] if job and job.batch_id and job.is_terminal else await gather_reports(call.api.context)
     await catalog.synchronize()
-    return describe_job(catalog, require_job(Transaction(catalog), job_id, query), reports)
+    job = require_job(Transaction(catalog), job_id, query)
+    status = describe_job(catalog, job, reports)
+    for report in reports:
+        await _store_checkpoint(catalog, job, report.telemetry.uncommitted.get(job.run_id))
+    return status
+
+
+async def _store_checkpoint(catalog: Catalog, job: JobRecord, uncommitted: Counters | None) -> None:
+    """Keep a failover from lowering the counters that a status of a streamed job reports."""
+
+    def build(transaction: Transaction) -> None:
+        current = transaction.get(JobRecord, job.id)
+        record = job_records.build_checkpoint(catalog, current, uncommitted) if current else None
+        if record and record.run_id == job.run_id:
+            transaction.put(job.id, record)
+
+    if job_records.build_checkpoint(catalog, job, uncommitted):
+        with contextlib.suppress(ClusterUnavailableError):  # A full store still serves reads.
+            await run_transaction(catalog, build)
 
 
 @routes.add("POST", "/v1/wait")

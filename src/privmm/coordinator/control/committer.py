@@ -11,6 +11,8 @@ from privmm.coordinator.messages import BlockReport
 from privmm.metadata.records import JobRecord, ResultRecord
 from privmm.protocol.counters import Counters
 
+_CHECKPOINT_INTERVAL_S = 5.0
+
 
 class Committer:
     def __init__(self, context: Context, table: JobTable) -> None:
@@ -40,6 +42,19 @@ class Committer:
             for _, result in self._blocks
             if not self._catalog.get(ResultRecord, job_records.get_result_name(result))
         ]
+
+    async def commit_checkpoints(self) -> float:
+        """Store the traffic of streamed jobs, which commit no blocks. Return the delay to the next call."""
+        group = WriteGroup(self._context, self._table.epoch)
+        for job in list(self._table.started.values()):
+            record = self._catalog.get(JobRecord, job.record.id) if job.run else None
+            if record and (record := job_records.build_checkpoint(self._catalog, record, job.uncommitted)):
+                group.put(record.id, record)
+            if group.is_full:
+                await group.commit()
+                group = WriteGroup(self._context, self._table.epoch)
+        await group.commit()
+        return _CHECKPOINT_INTERVAL_S
 
     async def commit_blocks(self) -> None:
         while self._blocks:

@@ -15,7 +15,7 @@ from privmm.coordinator import messages
 from privmm.coordinator.context import Context
 from privmm.coordinator.control import job_records
 from privmm.coordinator.control.committer import Committer
-from privmm.coordinator.control.job_planner import JobPlanner
+from privmm.coordinator.control.job_planner import MIN_REMAINING_LIFETIME, JobPlanner
 from privmm.coordinator.control.job_table import ActiveJob, JobTable
 from privmm.coordinator.control.link_rates import LinkRateKeeper
 from privmm.coordinator.control.sharing_index import SharingIndex
@@ -35,6 +35,7 @@ from privmm.metadata.records import (
 )
 from privmm.protocol.commands import Message
 from privmm.protocol.counters import sum_counters
+from privmm.protocol.specs import Run
 from privmm.runtime import run_until_stopped, wait_for_event
 
 RETRY_DELAY_S = 1.0
@@ -43,6 +44,7 @@ _MAX_RETRY_DELAY_S = 15.0
 _WRITE_RETRY_DELAY_S = 0.1
 _REPLAN_GROWTH_FACTOR = 1.5
 """A job that has yet to make progress is planned again if the fleet has grown by this factor."""
+_STRIPE_GROWTH_FACTOR = 4
 _LOST_WORKER_FRACTION = 0.25
 """The loss of this fraction of the workers is reported as the cause of a delay."""
 _logger = logging.getLogger(__name__)
@@ -92,6 +94,7 @@ class Dispatcher:
                 repeat_step(self._starter.space.has_waiting_jobs, self._starter.space.resume_fitting_jobs),
                 repeat_step(self._committer.has_blocks, self._committer.commit_blocks),
                 repeat_step(self._link_rates.is_probe_due, self._link_rates.run_due_probe),
+                repeat_step(asyncio.Event(), self._committer.commit_checkpoints),
                 repeat_step(self._has_timers, self._run_timers),
             )
         finally:
@@ -129,6 +132,7 @@ class Dispatcher:
             self._sharings.observe_set(name, record if isinstance(record, SharingSetRecord) else None)
             for job in list(self._table.started.values()) if record is None else ():
                 if job.run and name in (job.run.a_set_id, job.run.b_set_id):
+                    self._shorten_slow_stripes(job)
                     self._table.requeue_job(job)
         elif record_type is MatrixRecord:
             self._sharings.observe_matrix(name)
@@ -140,17 +144,29 @@ class Dispatcher:
         if record_type in (JobRecord, SharingSetRecord, MatrixRecord, PolicyRecord):
             self._has_timers.set()
 
+    def _shorten_slow_stripes(self, job: ActiveJob) -> None:
+        """If a job's open cells outlast its sharings, the next plan needs shorter stripes."""
+        if job.record.plan and job.opened_at is not None:
+            min_open_s = MIN_REMAINING_LIFETIME * self._context.config.sharing_lifetime_s
+            if time.monotonic() - job.opened_at > min_open_s:
+                job.min_stripe_count = _STRIPE_GROWTH_FACTOR * job.record.plan.layout.a.range_count
+
     def receive_report(self, report: messages.SchedulerReport) -> None:
         match report:
             case messages.BlockReport():
                 (self.streams if report.run.consumer_id else self._committer).add_block(report)
+                if job := self._find_started_job(report.run):
+                    job.opened_at, job.is_failing = None, False
+            case messages.PlanOpened(_, run):
+                if job := self._find_started_job(run):
+                    job.opened_at = time.monotonic()
             case messages.BlockLost(_, run_id, block_id):
                 self.streams.remove_block(run_id, block_id)
             case messages.TrafficReport(_, traffic):
                 for run_id in traffic.keys() & self._table.jobs.keys():
                     self._table.jobs[run_id].uncommitted.add(traffic[run_id])
             case messages.PlanStalled(_, run, responsive_count):
-                if (job := self._table.started.get(run.run_id)) and job.run == run:
+                if job := self._find_started_job(run):
                     self._handle_stall(job, responsive_count)
             case messages.FleetReport():
                 previous_size = self._get_fleet_size()
@@ -169,6 +185,10 @@ class Dispatcher:
                     ):
                         job.worker_limit = self._planner.usable_count
                         self._table.requeue_job(job)
+
+    def _find_started_job(self, run: Run) -> ActiveJob | None:
+        job = self._table.started.get(run.run_id)
+        return job if job and job.run == run else None
 
     def _observe_job(self, job_id: str, record: JobRecord | None) -> None:
         run_id = self._run_ids.pop(job_id, "")
@@ -195,8 +215,10 @@ class Dispatcher:
             job.record = record
             if job.run and record.state == "queued":  # A shard has reported a failure.
                 progress = job.entry_count, self.streams.get_delivered_rows(job)
-                delay_s = 2 * job.retry_delay_s if progress == job.progress_at_retry else RETRY_DELAY_S
-                job.has_disk_reservation &= progress != job.progress_at_retry  # It may never finish.
+                job.is_failing = progress == job.progress_at_retry
+                job.has_disk_reservation &= not job.is_failing
+                self._table.queue.mark_retried(run_id)
+                delay_s = 2 * job.retry_delay_s if job.is_failing else RETRY_DELAY_S
                 job.retry_delay_s, job.progress_at_retry = min(delay_s, _MAX_RETRY_DELAY_S), progress
                 self._table.delay_job(job, record.retry_cause, job.retry_delay_s)
         elif not record.is_terminal:
@@ -207,6 +229,7 @@ class Dispatcher:
         for result in job_records.list_results(self._catalog, record):
             job.add_result(result)
         job.has_disk_reservation = job.entry_count > 0
+        job.uncommitted = job_records.restore_uncommitted_counters(self._catalog, record)
         for matrix_id in (record.a_id, record.b_id):
             self._sharings.count_use(matrix_id, 1)
         inputs = (self._catalog.get(MatrixRecord, matrix_id) for matrix_id in (record.a_id, record.b_id))
@@ -220,6 +243,8 @@ class Dispatcher:
         self._stalls[job.record.run_id] = time.monotonic()
         worker_count = min(responsive_count, self._planner.usable_count)
         min_count = self._planner.get_min_worker_count(job.record)
+        if self._planner.usable_count < min_count:
+            job.opened_at = None
         if worker_count >= min_count and not self._planner.needs_unresponsive_workers(job.record):
             _logger.warning(
                 "plan_stalled", extra={"run_id": job.record.run_id, "responsive_count": responsive_count}

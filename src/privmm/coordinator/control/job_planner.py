@@ -24,7 +24,7 @@ from privmm.scheduling import job_queue
 from privmm.scheduling.fleet import summarize_fleet
 from privmm.scheduling.sizing import MemorySizes, get_task_bytes
 
-_MIN_REMAINING_LIFETIME = 0.25
+MIN_REMAINING_LIFETIME = 0.25
 _MIN_ELIGIBLE_FRACTION = 0.9
 """Of the usable workers. A set whose holder limit shuts out more serves no new plan."""
 _MAX_BATCH_COUNT = 1024
@@ -35,6 +35,11 @@ connects again within 2 s."""
 
 class PlanDeferredError(PrivmmError):
     """The present workers allow no good plan, but further ones may."""
+
+    def __init__(self, message: str, min_memory_bytes: int = 0) -> None:
+        """A worker with less than `min_memory_bytes` fits no plan of the job."""
+        super().__init__(message)
+        self.min_memory_bytes = min_memory_bytes
 
 
 class JobPlanner:
@@ -112,7 +117,7 @@ class JobPlanner:
         return planner.get_min_recovery_threshold(*map(self._get_mask_count, self._get_inputs(job)))
 
     def needs_unresponsive_workers(self, job: JobRecord) -> bool:
-        """Whether the job's plan fits R usable workers, and no plan fits the memory of the responsive ones."""
+        """Whether its plan fits R usable workers, and no plan fits the memory of the responsive ones."""
         if not job.plan or self._responsive_count == self.usable_count:
             return False
         task_bytes, threshold = get_task_bytes(job.plan.layout), job.plan.layout.code.recovery_threshold
@@ -140,6 +145,7 @@ class JobPlanner:
         unsaved_sets: Sequence[SharingSetRecord],
         has_reported_block: bool,
         may_wait: bool,
+        min_stripe_count: int,
     ) -> tuple[Plan, list[SharingSetRecord]]:
         """Return a plan and its new sharing sets. `unsaved_sets` are those of the same transaction.
 
@@ -147,7 +153,9 @@ class JobPlanner:
         """
         now, (left, right), policy = time.time(), self._get_inputs(job), get_policy(self._catalog)
         sets, batch = self._list_usable_sets(job, unsaved_sets), self._get_batch_key(job)
-        problem = self._build_problem(job, sets, has_reported_block)
+        problem = self._build_problem(job, sets, has_reported_block)._replace(
+            min_stripe_count=min_stripe_count
+        )
         choice = self._choose_plan(job, problem, may_wait)
         is_for_whole_fleet = (job.worker_limit or self.usable_count) >= self._responsive_count
         if is_for_whole_fleet and choice.layout.code != problem.batch_code:
@@ -204,7 +212,7 @@ class JobPlanner:
                 *unsaved_sets,
             )
             if record.matrix_id in (left.id, right.id)
-            and record.expires_at - now > _MIN_REMAINING_LIFETIME * self._config.sharing_lifetime_s
+            and record.expires_at - now > MIN_REMAINING_LIFETIME * self._config.sharing_lifetime_s
             and count_eligible_workers(record, self._holder_ids) >= min_eligible_count
         ]
 
@@ -226,7 +234,7 @@ class JobPlanner:
                 width, matrix.value_bits, self._get_mask_count(matrix), reuse_count, tuple(cached)
             )
 
-        now, (left, right), policy = time.time(), self._get_inputs(job), get_policy(self._catalog)
+        (left, right), policy = self._get_inputs(job), get_policy(self._catalog)
         has_results = has_reported_block or bool(job_records.list_results(self._catalog, job))
         batch_code = self._batch_codes.get(self._get_batch_key(job))
         return planner.Problem(
@@ -237,7 +245,6 @@ class JobPlanner:
             stores_masks=policy.entropy_device is not None,
             batch_code=batch_code.get_code(self._responsive_count) if batch_code else None,
             previous=job.plan.layout if job.plan and has_results else None,
-            min_stripe_count=1 if has_results else self._count_stripes_after_expiry(job.plan, now),
             has_consumer=job.consumer_id is not None,
         )
 
@@ -252,7 +259,7 @@ class JobPlanner:
             choice = sizes.choose_plan(problem, fleet, has_stalled=job.worker_limit is not None)
         except planner.PlanLimitError as error:
             if is_unsettled or sizes.suits_top_workers(problem, fleet, None):
-                raise PlanDeferredError(str(error)) from None
+                raise PlanDeferredError(str(error), sizes.get_needed_bytes() + 1) from None
             raise
         if is_unsettled and sizes.suits_top_workers(problem, fleet, choice):
             raise PlanDeferredError("workers are still connecting, and the first ones have little memory")
@@ -288,11 +295,6 @@ class JobPlanner:
     def _get_inputs(self, job: JobRecord) -> tuple[MatrixRecord, MatrixRecord]:
         matrices = self._catalog.get_all(MatrixRecord)
         return matrices[job.a_id], matrices[job.b_id]
-
-    def _count_stripes_after_expiry(self, plan: Plan | None, now: float) -> int:
-        """If sharings expired before any stripe finished, the next plan needs shorter stripes."""
-        lifetime_s = _MIN_REMAINING_LIFETIME * self._config.sharing_lifetime_s
-        return 4 * plan.layout.a.range_count if plan and 0 < plan.planned_at < now - lifetime_s else 1
 
     def _get_mask_count(self, matrix: MatrixRecord) -> int:
         return 0 if matrix.public else get_policy(self._catalog).collusion_threshold

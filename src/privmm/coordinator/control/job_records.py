@@ -11,9 +11,9 @@ from privmm.coordinator.messages import PlanFailed
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import JobRecord, JobState, ResultRecord, SharingSetRecord
 from privmm.metadata.transactions import Transaction, run_transaction
-from privmm.protocol.counters import Counters, sum_counters
+from privmm.protocol.counters import Counters, merge_counters, subtract_counters, sum_counters
 
-_MAX_PLAN_FAILURE_COUNT = 8
+MAX_PLAN_FAILURE_COUNT = 8
 
 
 def get_product_size(job: JobRecord) -> int:
@@ -59,7 +59,25 @@ def sum_job_counters(catalog: Catalog, job: JobRecord, uncommitted: Iterable[Cou
     if job.state in ("failed", "cancelled"):  # Its results are being deleted.
         return job.counters or Counters()
     results = (result.counters for result in list_results(catalog, job))
-    return sum_counters([job.counters, *results, *(() if job.is_terminal else uncommitted)])
+    total = sum_counters([job.counters, *results, *(() if job.is_terminal else uncommitted)])
+    return merge_counters(total, job.counter_checkpoint)
+
+
+def restore_uncommitted_counters(catalog: Catalog, job: JobRecord) -> Counters:
+    """Return the part of the job's checkpoint that no ResultRecord holds."""
+    committed = sum_counters(result.counters for result in list_results(catalog, job))
+    return subtract_counters(job.counter_checkpoint, committed) if job.counter_checkpoint else Counters()
+
+
+def build_checkpoint(catalog: Catalog, job: JobRecord, uncommitted: Counters | None) -> JobRecord | None:
+    """Return a streamed job with its traffic as the checkpoint, unless that is stored already.
+
+    With results, a sum could count a block twice while it is being committed.
+    """
+    if job.consumer_id is None or job.is_terminal or list_results(catalog, job):
+        return None
+    total = sum_job_counters(catalog, job, [uncommitted])
+    return None if total == (job.counter_checkpoint or Counters()) else replace(job, counter_checkpoint=total)
 
 
 def build_ended_job(
@@ -93,7 +111,7 @@ async def record_plan_failure(
         failure_count = job.check_failure_count + (report.outcome != "retry")
         if report.outcome == "refuse":
             job = build_ended_job(catalog, job, "failed", [uncommitted], report.cause)
-        elif failure_count >= _MAX_PLAN_FAILURE_COUNT:
+        elif failure_count >= MAX_PLAN_FAILURE_COUNT:
             job = build_ended_job(
                 catalog,
                 job,

@@ -33,11 +33,16 @@ class ActiveJob:
     hold_key: str | int = 0
     worker_limit: int | None = None
     """The workers that answered when its plan stalled. The next plan is for no more."""
+    opened_at: float | None = None
+    """When the first cell of its plan opened. None once a block has finished, or workers were lacking."""
+    min_stripe_count: int = 1
     deferred_s: float = 0.0
     """How long it has waited for workers with more memory, since its last plan."""
     retry_delay_s: float = 0.0
     progress_at_retry: tuple[int, int] | None = None
     """The stored entries and the delivered rows when a shard last gave up its plan."""
+    is_failing: bool = False
+    """Whether shards have given up two of its plans since its last progress. It may never finish."""
 
     def add_result(self, result: ResultRecord) -> None:
         if (
@@ -126,7 +131,7 @@ class JobTable:
 
     def _stop_job(self, job: ActiveJob) -> None:
         if job.run:
-            job.run = None
+            job.run = job.opened_at = None
             del self.started[job.record.run_id]
             self.send_to_scheduler(StopJob(job.record.run_id))
             self.on_stop(job.record)

@@ -16,7 +16,7 @@ from privmm.coordinator.control.link_rates import LinkRateKeeper
 from privmm.coordinator.control.mask_writer import MaskWriter
 from privmm.coordinator.control.streams import Streams
 from privmm.coordinator.control.write_group import MAX_GROUP_BYTES, WriteGroup
-from privmm.coordinator.messages import StartJob
+from privmm.coordinator.messages import MemoryShortage, StartJob
 from privmm.coordinator.stored_masks import count_mask_bytes
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.metadata.access_records import POLICY_KEY, get_policy
@@ -99,7 +99,9 @@ class JobStarter:
                     plan, sets = masks_result.result()
                 else:
                     may_wait = job.deferred_s < SETTLE_TIMEOUT_S
-                    plan, sets = self._planner.plan_job(record, new_sets, job.has_reported_block, may_wait)
+                    plan, sets = self._planner.plan_job(
+                        record, new_sets, job.has_reported_block, may_wait, job.min_stripe_count
+                    )
                     job.deferred_s = 0.0
                     device = get_policy(self._catalog).entropy_device
                     if device is not None and any(count_mask_bytes(item.partition) for item in sets):
@@ -121,6 +123,8 @@ class JobStarter:
                 job.deferred_s += delay_s
                 job.has_disk_reservation &= may_wait  # Larger workers may never come.
                 self._table.delay_job(job, str(error), delay_s)
+                if error.min_memory_bytes:
+                    self._table.send_to_scheduler(MemoryShortage(error.min_memory_bytes))
                 return False
             except Exception as error:  # It would end this leader, and then each successor.
                 record, sets = (
@@ -178,6 +182,8 @@ class JobStarter:
         job.delay_cause, self._table.started[record.run_id] = None, job
         position = self._table.queue.get_position(record.run_id)
         group = position.get_group(plan.interleave_count)
+        if job.is_failing:
+            group = self._table.queue.create_last_group()
         _logger.info(
             "job_started",
             extra={"run_id": record.run_id, "plan_id": plan.id, "is_streamed": bool(consumer_id)},

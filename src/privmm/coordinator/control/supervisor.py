@@ -19,7 +19,7 @@ from privmm.coordinator.control.exclusions import exclude_worker
 from privmm.coordinator.control.holders import add_holders
 from privmm.coordinator.control.membership import find_leader
 from privmm.coordinator.control.streams import Streams
-from privmm.coordinator.reports import fetch_report
+from privmm.coordinator.reports import fetch_leader_report, fetch_report
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError
@@ -29,6 +29,7 @@ from privmm.metadata.backup_records import RestoreRecord
 from privmm.metadata.records import (
     CoordinatorRecord,
     ExclusionRecord,
+    JobRecord,
     MatrixRecord,
     Record,
     RevocationRecord,
@@ -214,9 +215,8 @@ class Supervisor:
                 self._start_task(functools.partial(self._send_operand, child.get_reply_channel(), message))
             case messages.InvalidPieceReported(exclusion):
                 self._start_task(lambda: exclude_worker(catalog, exclusion))
-            case messages.PlanFailed(run):
-                counters = self.dispatcher.streams.get_counters(run.run_id) if self.dispatcher else None
-                self._start_task(lambda: job_records.record_plan_failure(catalog, message, counters))
+            case messages.PlanFailed():
+                self._start_task(lambda: self._record_plan_failure(message))
             case messages.ReplicaReturned(key, request_id, replica):
                 if state := self._access_replicator.find_missing_state(replica):
                     if not self._delayed_reports:
@@ -231,6 +231,16 @@ class Supervisor:
             self._delayed_reports.append(report)
         else:
             self._dispatch_report(report)
+
+    async def _record_plan_failure(self, report: messages.PlanFailed) -> None:
+        """A follower asks the leader for the job's traffic only if this failure may end the job."""
+        run, job = report.run, self._catalog.get(JobRecord, report.run.job_id)
+        counters = self.dispatcher.streams.get_counters(run.run_id) if self.dispatcher else None
+        is_last_plan = job and job.check_failure_count + 1 >= job_records.MAX_PLAN_FAILURE_COUNT
+        if counters is None and (is_last_plan or report.outcome == "refuse"):
+            leader_report = await fetch_leader_report(self._context)
+            counters = leader_report.telemetry.uncommitted.get(run.run_id) if leader_report else None
+        await job_records.record_plan_failure(self._catalog, report, counters)
 
     def _dispatch_report(self, report: messages.ReplicaMerged | messages.SchedulerReport) -> None:
         if isinstance(report, messages.ReplicaMerged):

@@ -21,6 +21,8 @@ CONNECTION_INTERVAL_COUNT = 12
 """The heartbeat intervals that a worker gets to connect to a new process, or a new worker to all."""
 LOSS_INTERVAL_COUNT = 10
 """A link counts as congested for this many heartbeat intervals after its last reported loss."""
+_SHORTAGE_LIFETIME_S = 10.0
+"""The main process repeats a MemoryShortage within this time, for as long as its job has no plan."""
 _SCHEDULER_NAME = "scheduler"
 _MAX_LOST_FRACTION = 0.25
 _MAX_LOST_FRACTION_AT_RECOVERY = 0.2
@@ -67,11 +69,14 @@ class _CongestionFilter:
 
 
 class ReachabilityMonitor:
-    """Call each public method once a heartbeat interval, with the last heartbeats of the working shards."""
+    """Call each `find` method once a heartbeat interval, with the last heartbeats of the working shards."""
 
     def __init__(self, fleet: Fleet, table: SessionTable, silence: SilenceLimit) -> None:
         self._fleet, self._table, self._silence = fleet, table, silence
         self.min_worker_count = 0
+        self.task_bytes = 0
+        """The memory that a worker needs for the most urgent cell."""
+        self._shortage_bytes, self._shortage_expires_at = 0, 0.0
         self.missing_keys: set[str] = set()
         """The workers that reach a shard, and perhaps not the scheduler. The shards probe them."""
         self._shard_ages, self._unlinked_counts = Counter[str](), Counter[str]()
@@ -79,6 +84,10 @@ class ReachabilityMonitor:
         self._partial_names: set[str] = set()
         self._isolated_count = 0
         self._congestion = _CongestionFilter()
+
+    def record_memory_shortage(self, min_memory_bytes: int) -> None:
+        self._shortage_bytes = min_memory_bytes
+        self._shortage_expires_at = time.monotonic() + _SHORTAGE_LIFETIME_S
 
     def find_partial_shards(self, heartbeats: Mapping[str, ShardHeartbeat]) -> dict[str, str]:
         """Return the cause for each shard whose use would make too many workers unusable."""
@@ -142,15 +151,26 @@ class ReachabilityMonitor:
         )
         is_isolated = reached_count < self._get_required_count(best_count, _MAX_LOST_FRACTION)
         if best_count > reached_count:
-            responsive_count = self._count_responsive_points(fleet.find_workers(reached_keys))
-            if responsive_count < self.min_worker_count <= responsive_count + best_count - reached_count:
-                is_isolated, reached_count = True, responsive_count
+            reached, missing_count = fleet.find_workers(reached_keys), best_count - reached_count
+            counts = map(self._count_responsive_points, self._list_fitting_subsets(reached))
+            if any(count < self.min_worker_count <= count + missing_count for count in counts):
+                # Small workers count here, so a false size causes no more than the hourly resignation.
+                is_isolated, reached_count = True, self._count_responsive_points(reached)
         self._isolated_count = self._isolated_count + 1 if is_isolated else 0
         return reached_count if self._has_lasted(self._isolated_count) else None
 
     def _count_responsive_points(self, workers: WorkerSet) -> int:
         """Return how many pieces a new plan can expect from `workers`."""
         return self._fleet.count_points(workers - self._fleet.unresponsive)
+
+    def _list_fitting_subsets(self, workers: WorkerSet) -> list[WorkerSet]:
+        """Return `workers`, and those of them that have each size of memory that a job needs."""
+        shortage_bytes = self._shortage_bytes if time.monotonic() < self._shortage_expires_at else 0
+        members = list(self._fleet.iterate_workers(workers))
+        return [
+            WorkerSet.from_workers(worker for worker in members if worker.status.memory_bytes >= size_bytes)
+            for size_bytes in {0, self.task_bytes, shortage_bytes}
+        ]
 
     def _is_blocking_jobs(self, workers: WorkerSet, reached: WorkerSet) -> bool:
         """Return whether jobs need `workers` outside `reached`, whose stalls their cut links explain."""
@@ -174,7 +194,10 @@ class ReachabilityMonitor:
         required_count = self._get_required_count(max(counts.values(), default=0), max_lost_fraction)
         partial_names, has_kept_shard = set(), False
         for name in sorted(counts, key=lambda name: (-counts[name], name in self._partial_names, name)):
-            is_blocking = has_kept_shard and self._is_blocking_jobs(workers, reached[name])
+            subsets = (
+                self._list_fitting_subsets(workers) if has_kept_shard and workers - reached[name] else ()
+            )
+            is_blocking = any(self._is_blocking_jobs(subset, reached[name]) for subset in subsets)
             if is_blocking or len(workers & reached[name]) < required_count:
                 partial_names.add(name)
             else:

@@ -92,6 +92,10 @@ class ShardLinks:
         silent = self._find_silent_shards()
         faults = self._find_disconnected_shards() | silent
         heartbeats = {name: item for name, item in self._heartbeats.items() if name not in faults}
+        if cells := self._scheduler.window.collecting:
+            self.reachability.task_bytes = cells[0].operand_bytes
+        elif not self._scheduler.window.jobs:
+            self.reachability.task_bytes = 0
         faults |= self.reachability.find_partial_shards(heartbeats)
         has_working_shard = bool(self.connections.keys() - faults.keys())
         for name in self.connections:

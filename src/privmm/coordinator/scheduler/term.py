@@ -118,6 +118,8 @@ class Term:
             case messages.ReleaseBlock(block_id, is_lost):
                 self._held_runs.pop(block_id, None)
                 scheduler.release_block(block_id, is_lost)
+            case messages.MemoryShortage(min_memory_bytes):
+                self._shards.reachability.record_memory_shortage(min_memory_bytes)
             case messages.SetsDeleted(set_ids):
                 scheduler.forget_sets(set_ids)
             case _:
@@ -155,6 +157,9 @@ class Term:
                 scheduler.add_projections(segments)
             case messages.CellOpened(cell_id):
                 scheduler.confirm_cell(cell_id, time.monotonic())
+                if (cell := scheduler.window.cells.get(cell_id)) and not cell.job.has_opened_cell:
+                    cell.job.has_opened_cell = True
+                    self._send_to_main(messages.PlanOpened(self.epoch, cell.job.spec.run))
             case messages.CellClosed(cell_id):
                 scheduler.close_cell(cell_id)
             case messages.BlockFinished(block_id) if block_id in scheduler.window.blocks:
