@@ -13,6 +13,7 @@ FETCH_MEMORY_FRACTION = 0.25
 """Of a worker's memory: shares in transit."""
 MIN_WINDOW_CELL_COUNT = 96
 """The cells of one size class that may be open at once, however few the shards."""
+WINDOW_CELLS_PER_SHARD = 2
 _CHECK_ROW_BYTES = 128
 
 

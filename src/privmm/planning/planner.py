@@ -1,6 +1,7 @@
 """Chooses the code and the layout of a batch's jobs from a cost model. Values never enter it."""
 
 import itertools
+import math
 from collections.abc import Iterator
 from functools import lru_cache
 from typing import NamedTuple
@@ -54,6 +55,8 @@ _MAX_BLOCK_WIDTH = 4096
 _SLOW_LINK_GROUP_FACTOR = 3
 """On slow links, side b is also tried in this many times as many groups. A slow worker then starts sooner,
 and its shares cover the cells more evenly."""
+_MIN_KEPT_GROUP_FRACTION = 0.8
+"""Of those groups, if fewer would let a job fit the window. See journal/bugs/slow_links_miss_2x.md."""
 MAX_BLOCK_INNER = 1 << 15
 _MAX_PART_INNER = 1 << 18
 _MAX_PIECE_BYTES = 4 << 20
@@ -269,7 +272,12 @@ def _find_cached(factor: Factor, code: Code, side: str, transposed: bool) -> Par
 
 
 def _iterate_candidates(
-    code: Code, transposed: bool, problem: Problem, fleet: FleetSummary, group_factor: int
+    code: Code,
+    transposed: bool,
+    problem: Problem,
+    fleet: FleetSummary,
+    group_factor: int,
+    max_group_count: int | None = None,
 ) -> Iterator[_Candidate]:
     (a, b), (rows, inner, columns) = problem.get_factors(transposed), code.splits
     a_cached = None if problem.previous else _find_cached(a, code, "a", transposed)
@@ -289,9 +297,8 @@ def _iterate_candidates(
     max_block_width = max(
         1, min(_MAX_BLOCK_WIDTH, fleet.worker_memory_bytes // _MIN_RESIDENT_B_COUNT // share_row_bytes)
     )
-    group_count = min(
-        group_factor * divide_up(b.width, columns * max_block_width), divide_up(b.width, columns)
-    )
+    wide_count = divide_up(b.width, columns * max_block_width)
+    group_count = min(group_factor * wide_count, max_group_count or divide_up(b.width, columns))
     # Cached shares must still fit the workers, which may be smaller than those that they were made for.
     b_cached = (
         b_cached if b_cached and _MAX_CACHED_OVERSIZE_FACTOR * b_cached.range_count >= group_count else None
@@ -322,6 +329,15 @@ def _iterate_candidates(
     while requested_count > 1 and not is_within_limits(4 * requested_count, group_count, part_count):
         requested_count //= 2
     min_count = max(divide_up(total_height, max(1, int(max_block_height))), requested_count)
+    # With narrow groups, a worker holds only some stripes. It is idle while the window has none of them.
+    window_count = (
+        memory.MIN_WINDOW_CELL_COUNT + memory.WINDOW_CELLS_PER_SHARD * fleet.shard_count
+    ) // part_count
+    fitting_count = max(window_count // min_count, math.ceil(_MIN_KEPT_GROUP_FRACTION * group_count))
+    is_narrow = group_count > wide_count
+    if not b_cached and not max_group_count and wide_count < fitting_count < group_count:
+        yield from _iterate_candidates(code, transposed, problem, fleet, group_factor, fitting_count)
+        return
     stripe_counts: dict[int, Partition | None] = {}
     # A small machine's task lasts longer than a large one's, so a mixed fleet may need more cells.
     mixed_count = _BATCH_CELL_COUNT * fleet.thread_counts[-1] // fleet.thread_counts[0]
@@ -330,7 +346,9 @@ def _iterate_candidates(
     for cell_count in (1, few_count, max(_BATCH_CELL_COUNT, fleet.shard_count), mixed_count):
         count = max(min_count, divide_up(cell_count, problem.job_count * part_count * group_count))
         if count > fleet.shard_count:  # Each shard then collects the stripes whose projections it holds.
-            count = fleet.shard_count * divide_up(count, fleet.shard_count)
+            rounded_count = fleet.shard_count * divide_up(count, fleet.shard_count)
+            if not is_narrow or rounded_count * group_count <= window_count:
+                count = rounded_count
         stripe_counts[divide_up(total_height, divide_up(total_height, count))] = None
     if a_cached and _MAX_CACHED_OVERSIZE_FACTOR * a_cached.range_count >= min_count:
         stripe_counts[a_cached.range_count] = a_cached

@@ -6,7 +6,7 @@ from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet
 from privmm.scheduling.queues import TaskQueues
 from privmm.scheduling.state import Assignment, Cell, Timing
-from privmm.scheduling.worker_set import FleetWorker
+from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
 
 
 class Deadlines:
@@ -44,10 +44,14 @@ class Deadlines:
     def check_tasks(self, cell: Cell, now: float) -> None:
         """Mark the cell's late and overdue tasks, and set the time of its next check."""
         cell.check_at = now + tuning.MAX_CHECK_INTERVAL_S
+        lagging = self._find_lagging_workers(cell)
         for worker, assignment in cell.assignments.items():
             if assignment.timing is Timing.OVERDUE:
                 continue
             late_at, overdue_at = self.get_deadlines(cell, assignment)
+            if worker in lagging:
+                expected_s = assignment.expected_s + assignment.shard_s
+                late_at = min(late_at, assignment.assigned_at + tuning.LATE_FACTOR * expected_s)
             if now >= overdue_at:
                 self._mark_overdue(cell, worker)
                 continue
@@ -58,6 +62,17 @@ class Deadlines:
             earliest_at = now + tuning.MIN_CHECK_INTERVAL_FRACTION * assignment.expected_s
             cell.check_at = min(cell.check_at, max(next_at, earliest_at))
 
+    def _find_lagging_workers(self, cell: Cell) -> WorkerSet:
+        """Return those that still download the cell's reused share, if they prevent a quorum.
+
+        An idle holder of that share must show that their delay is not common to all.
+        """
+        if cell.job.spec.limit != "link" or len(cell.reused) != 1:
+            return NO_WORKERS
+        holders = cell.reused[0].holders
+        lagging, idle = holders.pending & cell.assigned, (holders.held & self._queues.idle) - cell.assigned
+        return lagging if idle and len(lagging) > self._fleet.max_malicious_count else NO_WORKERS
+
     def _mark_overdue(self, cell: Cell, worker: FleetWorker) -> None:
         """Replace the task. If the worker is at fault, replace all its tasks, whatever its past speed.
 
@@ -65,6 +80,7 @@ class Deadlines:
         already: the cause is then on the trusted side.
         """
         cell.set_timing(worker, Timing.OVERDUE)
+        self._queues.free_express_room(cell, worker)
         if self._fleet.may_blame_worker() and not cell.job.is_express and _get_median_latency(cell) > 0:
             self._queues.set_overdue(worker, True)
 

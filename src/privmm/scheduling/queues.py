@@ -19,6 +19,8 @@ class _Queue:
     """Without express cells, which run beside the others."""
     early_cells: set[Cell] = field(default_factory=set)
     """Those of `cells` that are early. They have no deadline, so they must never keep out another task."""
+    express_times_s: dict[Cell, float] = field(default_factory=dict)
+    """The service time of each express task that is not overdue, where the workers are the limit."""
     max_length: int = 1
     service_s: float = 0.0
     held_cells: set[Cell] = field(default_factory=set)
@@ -46,6 +48,8 @@ class TaskQueues:
         """The workers that should get another task."""
         self.may_run_ahead = NO_WORKERS
         """The workers that should get another early task."""
+        self.without_express_room = NO_WORKERS
+        """The workers whose express tasks last until the next could arrive."""
 
     @property
     def is_fleet_idle(self) -> bool:
@@ -61,6 +65,7 @@ class TaskQueues:
         self.idle -= worker.as_set
         self.with_room -= worker.as_set
         self.may_run_ahead -= worker.as_set
+        self.without_express_room -= worker.as_set
 
     def add_task(self, cell: Cell, worker: FleetWorker, timing: Timing, now: float) -> None:
         """Record a task, and order the shares that the worker lacks. The caller sends the command."""
@@ -75,6 +80,9 @@ class TaskQueues:
             queue.service_s += assignment.service_s
             assignment.expected_s = max(assignment.expected_s, queue.service_s)
             self._update_sets(worker)
+        elif cell.job.spec.limit != "trusted":
+            self._queues[worker].express_times_s[cell] = assignment.service_s
+            assignment.expected_s = max(assignment.expected_s, self._update_express_room(worker))
         if worker not in cell.a.holders.held or worker not in cell.b.holders.held:
             assignment.needs_shares = True
             shares.order_share(cell.a, worker.as_set, cell.job)
@@ -125,8 +133,13 @@ class TaskQueues:
         elif assignment.is_held:
             queue.held_cells.remove(cell)
             queue.held_bytes -= cell.piece_bytes
+        self.free_express_room(cell, worker)
         self._update_sets(worker)
         return assignment
+
+    def free_express_room(self, cell: Cell, worker: FleetWorker) -> None:
+        if self._queues[worker].express_times_s.pop(cell, None) is not None:
+            self._update_express_room(worker)
 
     def revoke_task(self, cell: Cell, worker: FleetWorker) -> None:
         """End a task that cannot finish. The worker may get it again."""
@@ -174,6 +187,14 @@ class TaskQueues:
         shard_s = (piece_bytes + share_bytes) * cell.recovery_threshold / self._fleet.shard_bytes_per_second
         count = worker.history.interruption_count
         return Assignment(now, expected_s, expected_s, shard_s, max(stages_s), timing, count)
+
+    def _update_express_room(self, worker: FleetWorker) -> float:
+        """Return the service time of the worker's express tasks."""
+        times_s = self._queues[worker].express_times_s
+        total_s = sum(times_s.values())
+        is_full = len(times_s) >= tuning.MIN_QUEUE_LENGTH and total_s > tuning.MESSAGE_LATENCY_S
+        self.without_express_room = self.without_express_room.with_membership(worker, is_full)
+        return total_s
 
     def _update_sets(self, worker: FleetWorker) -> None:
         queue = self._queues[worker]

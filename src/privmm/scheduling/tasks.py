@@ -46,12 +46,15 @@ class TaskAssigner:
                 )
 
     def _assign_express_cell(self, cell: Cell, now: float) -> None:
-        """Latency is all that matters, so busy workers serve it too, and it starts with spare tasks."""
+        """Latency is all that matters, so busy workers serve it too, and it starts with spare tasks.
+
+        A backlog of express cells still goes to whichever workers finish.
+        """
         extra_count = 0 if cell.assigned else int(tuning.EXPRESS_SPARE_FRACTION * cell.recovery_threshold)
         a, b = cell.a.holders.held, cell.b.holders.held
-        usable = self._fleet.usable
+        usable = self._fleet.usable - self._queues.without_express_room
         timely = usable - self._fleet.overdue
-        count = cell.spare_count + extra_count
+        count = (cell.missing_count if self._queues.without_express_room else cell.spare_count) + extra_count
         self._add_tasks(cell, count, now, timely & a & b, timely & (a | b), timely, usable)
 
     def _assign_to_holders(self, cell: Cell, now: float) -> None:
@@ -68,6 +71,8 @@ class TaskAssigner:
         holders = self._queues.idle
         if self._queues.is_fleet_idle:
             holders |= self._queues.with_room - self._fleet.late
+        if cell.job.is_express:
+            holders -= self._queues.without_express_room
         for share in cell.reused:
             holders &= share.holders.held
         self._add_tasks(cell, cell.spare_count, now, holders - self._fleet.late, holders)
