@@ -273,6 +273,27 @@ async def test_partly_stored_product_keeps_its_disk_space_after_a_restart(tmp_pa
         await leader.wait_for_start(spec.run.run_id)
 
 
+async def test_restart_keeps_the_order_of_a_request(tmp_path):
+    async with start_leader(tmp_path) as leader:
+        jobs = await leader.submit_jobs(await leader.create_inputs(TINY_SHAPE), 4)
+        jobs.sort(key=lambda job: job.id, reverse=True)
+        await leader.write_records([replace(job, request_index=index) for index, job in enumerate(jobs)])
+    async with start_leader(tmp_path) as leader:
+        leader.set_fleet(range(1, 6))
+        groups = [(await leader.wait_for_start(job.run_id)).group for job in jobs]
+        assert groups == sorted(set(groups))
+
+
+async def test_waiting_job_regains_its_code_when_silent_workers_answer_again(leader):
+    leader.set_fleet(range(1, 41))
+    first = await leader.start_job(await leader.create_inputs(SHAPE))
+    leader.set_fleet(range(1, 41), unresponsive_points=range(6, 41))
+    await leader.stall_job(first, 5)
+    leader.set_fleet(range(1, 41))
+    assert leader.commands[-1] == messages.StopJob(first.run.run_id)
+    assert (await leader.wait_for_start(first.run.run_id, 2)).layout.code == first.layout.code
+
+
 async def test_lifetime_of_sharings_starts_when_their_masks_are_stored(leader):
     write_times = []
 

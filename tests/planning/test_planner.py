@@ -175,3 +175,10 @@ def test_a_short_batch_on_slow_links_needs_few_slow_workers_and_gets_narrow_shar
     fleet = FleetSummary(300, 0, 1.3e11, link_bytes_per_second, 5 << 29, 24, 2 << 30)
     layout = plan_product(problem, fleet).layout
     assert layout.code.recovery_threshold <= 150 and layout.b.range_count > 1
+
+
+def test_a_job_with_narrow_shares_of_b_fits_the_window():
+    """In the simulator, 48 x 6 cells take a healthy fleet 878 s, and 26 x 5 take 788 s."""
+    problem = Problem(Factor(200_000, 2, 6, 8), Factor(4000, 2, 6, 2), 20_000, 4)
+    layout = plan_product(problem, FleetSummary(60, 0, 7.8e11, 1.2e7, 5 << 29, 24, 2 << 30)).layout
+    assert layout.b.range_count >= 5 and layout.block_count <= 96 + 2 * 24

@@ -6,6 +6,7 @@ from benchmarks.hostile_fleet.scenarios import (
     CASES,
     LARGE_THREAD_COUNT,
     SLOWDOWN,
+    Case,
     build_jobs,
     build_profile,
     simulate_case,
@@ -32,3 +33,15 @@ def test_slowing_exactly_the_large_half_of_a_fleet_costs_at_most_2x():
         ]
         durations_s.append(SimulatedCluster(Settings(2, 2), profiles).run_jobs(build_jobs(case)))
     assert durations_s[1] <= 2 * durations_s[0]
+
+
+@pytest.mark.parametrize(
+    "case",
+    [Case((200, 100, 40), 30, 1, None, 1e5), Case((100, 6000, 100), 1, 1, None, 2e5)],
+    ids=["backlog of express jobs", "one large share of b"],
+)
+def test_small_products_cost_at_most_2x_on_slow_links(case):
+    healthy_s, hostile_s = (
+        simulate_case(Settings(2, 2), 20, case, behavior, 0)[0] for behavior in ("honest", "silent")
+    )
+    assert hostile_s <= 2 * healthy_s

@@ -129,7 +129,7 @@ class Plan(msgspec.Struct, frozen=True):
     reason: str
     planned_at: float = 0.0
     worker_count: int = 0
-    """The usable workers at that time."""
+    """The responsive workers at that time, and at least R."""
     limit: Limit = "compute"
     interleave_count: int = 1
     is_a_reused: bool = False
@@ -189,6 +189,8 @@ class JobRecord(Record, frozen=True, kw_only=True):
     """The submitter's public bound on the entries. Unlike one from shapes, the product may pass it."""
     batch_id: str | None = None
     is_scaled: bool = False
+    request_index: int = 0
+    """Among the jobs of its request, which share `submitted_at`."""
     request_id: str = ""
     """The RequestRecord of a submission of several transactions, which deletes its jobs if it is refused."""
 

@@ -31,7 +31,7 @@ class TaskAssigner:
         for cell in cells if self._queues.idle else ():
             if cell.late_count:
                 self._race_late_tasks(cell, now)
-            if cell.missing_count > 0:
+            if cell.missing_count > 0 and not (cell.job.is_express and self._queues.without_express_room):
                 self._assign_ahead_of_shares(cell, cells, now)
 
     def assign_early_tasks(self, cells: Iterable[Cell], now: float) -> None:
@@ -50,9 +50,11 @@ class TaskAssigner:
 
         A backlog of express cells still goes to whichever workers finish.
         """
+        usable = self._fleet.usable - self._queues.without_express_room
+        if not usable - cell.assigned:
+            return
         extra_count = 0 if cell.assigned else int(tuning.EXPRESS_SPARE_FRACTION * cell.recovery_threshold)
         a, b = cell.a.holders.held, cell.b.holders.held
-        usable = self._fleet.usable - self._queues.without_express_room
         timely = usable - self._fleet.overdue
         count = (cell.missing_count if self._queues.without_express_room else cell.spare_count) + extra_count
         self._add_tasks(cell, count, now, timely & a & b, timely & (a | b), timely, usable)

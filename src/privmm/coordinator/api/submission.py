@@ -109,13 +109,14 @@ def _check_pair(a: MatrixRecord, b: MatrixRecord, match_by_position: bool) -> No
 
 
 class _Submission:
-    def __init__(self, call: Call, body: SubmitRequest, request_id: str = "") -> None:
+    def __init__(self, call: Call, body: SubmitRequest, job_ids: Sequence[str], request_id: str) -> None:
         """`request_id` is given if the submission takes several transactions."""
         self._call = call
         self.request_id = request_id
         self._matrix_ids: dict[str, str] = {}
         """By the name or ID in the request, as the last `check_jobs` found them."""
         self._body = body
+        self._job_indexes = {job_id: index for index, job_id in enumerate(job_ids)}
         self.submitted_at = time.time()
         self._a_use_counts = Counter(job.a for job in body.jobs)
         self._b_use_counts = Counter(job.b for job in body.jobs)
@@ -227,6 +228,7 @@ class _Submission:
             is_scaled=bool(a.scaling or b.scaling),
             batch_id=self._body.batch_id,
             request_id=self.request_id,
+            request_index=self._job_indexes[job_id],
             consumer_id=consumer.id if consumer else None,
             result_limit_bytes=consumer.result_limit_bytes if consumer else None,
             fractional_bits=a.fractional_bits + b.fractional_bits,
@@ -312,7 +314,7 @@ async def submit_jobs(call: Call, body: SubmitRequest) -> list[JobInfo]:
     job_ids, batches = [job_id for job_id, _ in specifications], list(_split_batches(specifications))
     if len(set(job_ids)) != len(job_ids):
         raise InvalidInputError("each job of a request must have its own id")
-    submission = _Submission(call, body, attempt.request_id if len(batches) > 1 else "")
+    submission = _Submission(call, body, job_ids, attempt.request_id if len(batches) > 1 else "")
     try:
         await _check_submission(call, submission, specifications)
         async with reserve_jobs(call.api, job_ids, submission.submitted_at, submission.request_id):

@@ -69,7 +69,9 @@ class Dispatcher:
         """By run ID: when fewer workers last answered than any plan needs."""
         self._public_jobs: dict[int, dict[str, JobRecord]] = {1: {}, 2: {}}
         """By their count of public inputs, and by run ID. They need fewer than 2T + 1 workers."""
-        for job in sorted(self._catalog.get_all(JobRecord).values(), key=lambda job: job.submitted_at):
+        for job in sorted(
+            self._catalog.get_all(JobRecord).values(), key=lambda job: (job.submitted_at, job.request_index)
+        ):
             self._observe_job(job.id, job)
         for record in self._catalog.get_all(SharingSetRecord).values():
             self._sharings.observe_set(record.id, record)
@@ -181,9 +183,9 @@ class Dispatcher:
                     if (
                         plan
                         and not job.has_progress
-                        and self._planner.usable_count >= _REPLAN_GROWTH_FACTOR * plan.worker_count
+                        and self._planner.responsive_count >= _REPLAN_GROWTH_FACTOR * plan.worker_count
                     ):
-                        job.worker_limit = self._planner.usable_count
+                        job.worker_limit = self._planner.responsive_count
                         self._table.requeue_job(job)
 
     def _find_started_job(self, run: Run) -> ActiveJob | None:

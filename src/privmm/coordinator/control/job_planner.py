@@ -52,7 +52,7 @@ class JobPlanner:
         self._holder_ids: set[bytes] = set()
         self.usable_count = 0
         """The distinct points of the workers that take tasks."""
-        self._responsive_count = 0
+        self.responsive_count = 0
         self._usable_sizes: list[int] = []
         self._responsive_sizes: list[int] = []
         """The memory of the largest worker at each point."""
@@ -69,7 +69,7 @@ class JobPlanner:
         self._responsive_sizes = list({w.point: w.memory_bytes for w in workers if w.is_responsive}.values())
         if len(self._usable_sizes) != self.usable_count:
             self._resized_at = time.monotonic()
-        self.usable_count, self._responsive_count = len(self._usable_sizes), len(self._responsive_sizes)
+        self.usable_count, self.responsive_count = len(self._usable_sizes), len(self._responsive_sizes)
 
     def summarize_fleet(self, max_worker_count: int | None = None) -> FleetSummary:
         report, excluded_count = self._report, len(self._catalog.get_all(ExclusionRecord))
@@ -118,13 +118,13 @@ class JobPlanner:
 
     def needs_unresponsive_workers(self, job: JobRecord) -> bool:
         """Whether its plan fits R usable workers, and no plan fits the memory of the responsive ones."""
-        if not job.plan or self._responsive_count == self.usable_count:
+        if not job.plan or self.responsive_count == self.usable_count:
             return False
         task_bytes, threshold = get_task_bytes(job.plan.layout), job.plan.layout.code.recovery_threshold
         if sum(size_bytes >= task_bytes for size_bytes in self._usable_sizes) < threshold:
             return False
         problem, min_count = self._build_problem(job, (), False), self.get_min_worker_count(job)
-        return self._responsive_count >= min_count and not self._has_plan_for_responsive_workers(
+        return self.responsive_count >= min_count and not self._has_plan_for_responsive_workers(
             problem, min_count
         )
 
@@ -157,9 +157,9 @@ class JobPlanner:
             min_stripe_count=min_stripe_count
         )
         choice = self._choose_plan(job, problem, may_wait)
-        is_for_whole_fleet = (job.worker_limit or self.usable_count) >= self._responsive_count
+        is_for_whole_fleet = (job.worker_limit or self.usable_count) >= self.responsive_count
         if is_for_whole_fleet and choice.layout.code != problem.batch_code:
-            self._batch_codes[batch] = planner.BatchCode(choice.layout.code, self._responsive_count)
+            self._batch_codes[batch] = planner.BatchCode(choice.layout.code, self.responsive_count)
         if len(self._batch_codes) > _MAX_BATCH_COUNT:
             self._batch_codes.popitem(last=False)
         new_sets: list[SharingSetRecord] = []
@@ -190,7 +190,7 @@ class JobPlanner:
             b_sharing_set_id=get_set_id(choice.layout.b),
             reason=choice.reason,
             planned_at=now,
-            worker_count=self.usable_count,
+            worker_count=max(self.responsive_count, choice.layout.code.recovery_threshold),
             limit=choice.estimate.limit,
             interleave_count=choice.interleave_count,
             is_a_reused=a.reuse_count > 1 or choice.layout.a in a.cached,
@@ -243,7 +243,7 @@ class JobPlanner:
             inner=job.shape[1],
             prime_count=self._count_primes(job),
             stores_masks=policy.entropy_device is not None,
-            batch_code=batch_code.get_code(self._responsive_count) if batch_code else None,
+            batch_code=batch_code.get_code(self.responsive_count) if batch_code else None,
             previous=job.plan.layout if job.plan and has_results else None,
             has_consumer=job.consumer_id is not None,
         )
@@ -251,7 +251,7 @@ class JobPlanner:
     def _choose_plan(self, job: JobRecord, problem: planner.Problem, may_wait: bool) -> planner.Choice:
         """A job fails for lack of memory only once the fleet has settled, and if no larger worker helps."""
         min_count = self.get_min_worker_count(job)
-        fleet = self.summarize_fleet(max(job.worker_limit or self._responsive_count, min_count))
+        fleet = self.summarize_fleet(max(job.worker_limit or self.responsive_count, min_count))
         is_responsive_only = self._has_plan_for_responsive_workers(problem, min_count)
         sizes = MemorySizes(self._responsive_sizes if is_responsive_only else self._usable_sizes, min_count)
         is_unsettled = may_wait and time.monotonic() < self._resized_at + SETTLE_TIMEOUT_S
@@ -267,10 +267,10 @@ class JobPlanner:
 
     def _has_plan_for_responsive_workers(self, problem: planner.Problem, min_count: int) -> bool:
         """Also True if every usable worker is responsive."""
-        if self._responsive_count < min_count:
+        if self.responsive_count < min_count:
             return False
-        if self._responsive_count < self.usable_count:
-            fleet = self.summarize_fleet(self._responsive_count)
+        if self.responsive_count < self.usable_count:
+            fleet = self.summarize_fleet(self.responsive_count)
             try:
                 MemorySizes(self._responsive_sizes, min_count).choose_plan(problem, fleet, has_stalled=True)
             except planner.PlanLimitError:
