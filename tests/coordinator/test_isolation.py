@@ -34,7 +34,7 @@ class Fleet:
         for shard in self.scheduler.fleet.shards.values():
             shard.cell_count = 1
 
-    def run_checks(self, count, *, reaches_scheduler=True, cut_off="", frozen=""):
+    def run_checks(self, count, *, reaches_scheduler=True, cut_off="", frozen="", **fields):
         """Return whether each check found the scheduler of coordinator a isolated."""
         verdicts = []
         for _ in range(count):
@@ -42,7 +42,7 @@ class Fleet:
             for name, connection in self.links.connections.items():
                 if name[0] not in frozen:
                     connection.missed_heartbeat_count = 0
-                    heartbeat = messages.ShardHeartbeat(SILENCE_S * (name[0] in cut_off))
+                    heartbeat = messages.ShardHeartbeat(SILENCE_S * (name[0] in cut_off), **fields)
                     self.links.receive_event(connection, heartbeat)
             self.links.check_shards()
             verdicts.append(self.links.is_isolated("a"))
@@ -92,6 +92,15 @@ def test_answers_behind_a_deep_queue_get_more_time_to_reach_a_shard():
     assert fleet.list_live_coordinators() == "ac"
     fleet.table.count_queueing_intervals.return_value = 20
     fleet.run_checks(1, cut_off="b")
+    assert fleet.list_live_coordinators() == "ac"
+
+
+def test_silent_shard_on_a_lossy_uplink_is_kept_while_most_workers_acknowledge_its_packets():
+    fleet = Fleet()
+    for count in range(1, 20):
+        fleet.run_checks(1, cut_off="b", out_of_order_count=count)
+        assert fleet.list_live_coordinators() == "abc"
+    fleet.run_checks(1, cut_off="b", out_of_order_count=20, stalled_keys=list("01234"))
     assert fleet.list_live_coordinators() == "ac"
 
 

@@ -93,12 +93,14 @@ async def send_request(
     needs_peers: bool = False,
 ) -> AsyncIterator[aiohttp.ClientResponse]:
     """Yield the successful response of a data port, or raise the error that it reports."""
-    url = attempt.peer.choose_url(path, size_bytes)
+    peer, index = attempt.peer, attempt.shard_index
+    url = peer.choose_url(path, size_bytes) if index is None else peer.build_url(path, index)
     body = None if frame is None else FramePayload(frame, attempt.record_progress)
     attempt_id = secrets.token_hex(8)
     probe = asyncio.create_task(
         _probe_shard(session, attempt, url.with_path("/ping").with_query(attempt=attempt_id), needs_peers)
     )
+    search = asyncio.create_task(_find_answering_shard(session, attempt, url))
     try:
         async with session.request(
             method, url, params=query, data=body, headers={ATTEMPT_HEADER: attempt_id}, timeout=_NO_TIMEOUT
@@ -107,6 +109,24 @@ async def send_request(
             yield response
     finally:
         probe.cancel()
+        search.cancel()
+
+
+async def _find_answering_shard(session: aiohttp.ClientSession, attempt: Attempt, own_url: URL) -> None:
+    """Once the attempt's shard is silent, probe the peer's others. A firewall may block only one port."""
+
+    async def probe_shard(index: int) -> None:
+        if (url := attempt.peer.build_url("/ping", index)).port != own_url.port:
+            with contextlib.suppress(OSError, aiohttp.ClientError):
+                async with session.get(url, timeout=_NO_TIMEOUT):
+                    attempt.answering_shard_index = index
+
+    while not attempt.is_silent:
+        await asyncio.sleep(PROBE_INTERVAL_S)
+    if (
+        attempt.shard_index is None
+    ):  # On a congested link, repeated restarts could keep a frame from arriving.
+        await asyncio.gather(*map(probe_shard, range(attempt.peer.record.shard_count)))
 
 
 async def _probe_shard(session: aiohttp.ClientSession, attempt: Attempt, url: URL, needs_peers: bool) -> None:

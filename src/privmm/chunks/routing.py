@@ -55,6 +55,9 @@ class Peer:
         """Spread large frames over the shards. Small frames stay on one, to reuse its connection."""
         self.request_count += size_bytes > SMALL_FRAME_BYTES
         index = self.request_count if size_bytes > SMALL_FRAME_BYTES else self.small_frame_shard
+        return self.build_url(path, index)
+
+    def build_url(self, path: str, index: int) -> URL:
         port = self.record.endpoint.get_data_port(index % self.record.shard_count)
         return URL.build(scheme="https", host=self.record.endpoint.host, port=port, path=path)
 
@@ -75,6 +78,14 @@ class Attempt:
     silent_s: float = 0.0
     """How long the peer has given no sign of life, without the time in which this process was suspended."""
     is_hedged: bool = False
+    shard_index: int | None = None
+    """Set if the attempt replaces one at a silent shard of the same peer."""
+    answering_shard_index: int | None = None
+    """Another shard of the peer, which has answered a probe while the attempt's own was silent."""
+
+    @property
+    def is_silent(self) -> bool:
+        return time.monotonic() - max(self.progressed_at, self.probed_at) > HEDGE_DELAY_S
 
     def record_progress(self) -> None:
         self.progressed_at = self.peer.answered_at = time.monotonic()
@@ -145,6 +156,11 @@ class ChunkRouter:
                     try:
                         if not task.done():
                             self._check_progress(attempt)
+                            if attempt.answering_shard_index is not None and attempt.is_silent:
+                                task.cancel()
+                                del running[task]
+                                attempt = Attempt(peer, shard_index=attempt.answering_shard_index)
+                                running[asyncio.create_task(request(attempt))] = attempt
                             continue
                         results[name] = task.result()
                         peer.suspected_until = 0.0
@@ -182,7 +198,6 @@ class ChunkRouter:
             raise SilentPeersError(f"no response for {self.silence_timeout_s:g} s")
         if min(idle_s, now - attempt.queue_progressed_at) > REQUEST_IDLE_TIMEOUT_S:
             raise ClusterUnavailableError(f"no response for {REQUEST_IDLE_TIMEOUT_S:g} s")
-        is_silent = min(idle_s, now - attempt.probed_at) > HEDGE_DELAY_S
-        if not attempt.is_hedged and (is_silent or idle_s > BUSY_HEDGE_DELAY_S):
+        if not attempt.is_hedged and (attempt.is_silent or idle_s > BUSY_HEDGE_DELAY_S):
             attempt.is_hedged = True
             attempt.peer.record_failure()

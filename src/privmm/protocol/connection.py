@@ -22,6 +22,7 @@ _STAGING_BYTES = 1 << 14
 _WRITE_HIGH_WATER_BYTES = 1 << 18
 _SIOCOUTQNSD = 0x894B
 _TCP_INFO_MIN_RTT = struct.Struct("=148xI")  # tcpi_min_rtt of `struct tcp_info`, in microseconds.
+_TCP_INFO_OUT_OF_ORDER = struct.Struct("=224xI")  # tcpi_rcv_ooopack, which Linux has from 5.4 on.
 _TCP_INFO_PROGRESS = struct.Struct("=3xB20xI28xI")  # tcpi_probes, tcpi_unacked and tcpi_last_ack_recv (ms).
 _TCP_INFO_RTT = struct.Struct("=68xII")  # tcpi_rtt and tcpi_rttvar, in microseconds.
 _TCP_INFO_SEGMENTS = struct.Struct("=100xI52xI")  # tcpi_total_retrans and tcpi_data_segs_out.
@@ -120,6 +121,10 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
         """Return how many data segments the kernel has retransmitted, and how many it has sent in all."""
         retransmitted_count, sent_count = self._read_tcp_info(_TCP_INFO_SEGMENTS)
         return retransmitted_count, sent_count
+
+    def get_out_of_order_count(self) -> int:
+        """Return how many packets have arrived after a gap, which shows a loss of the peer's."""
+        return self._read_tcp_info(_TCP_INFO_OUT_OF_ORDER)[0]
 
     def _read_tcp_info(self, fields: struct.Struct) -> tuple[int, ...]:
         """Every field of a closed connection is 0."""

@@ -63,6 +63,8 @@ class ApiState:
         """Bounds the memory of .npy transfers, which pass through this process."""
         self.listing_lock = asyncio.Lock()
         """Long listings take turns, so that one slice at most delays the event loop."""
+        self.encoding_lock = asyncio.Lock()
+        """The same for their JSON. A converted listing must not queue behind all that have yet to start."""
         self.rounding_limiter = FrameLimiter(MAX_LARGE_CHECK_COUNT)
         """Bounds the memory of the checks of rounded inputs. Small ones do not wait for large ones."""
         self.scan_limiter = FrameLimiter(MAX_LARGE_CHECK_COUNT)
@@ -97,10 +99,12 @@ class Call:
         items: Collection[ItemT],
         function: Callable[[Sequence[ItemT]], list[TargetT]],
         sort_key: Callable[[ItemT], Any] | None = None,
+        lock: asyncio.Lock | None = None,
     ) -> list[TargetT]:
         """Return `function(items)`, computed in slices between which other requests are served."""
         snapshot, results = list(items), list[TargetT]()
-        async with self.api.listing_lock if len(snapshot) > _SLICE_LENGTH else contextlib.nullcontext():
+        lock = lock or self.api.listing_lock
+        async with lock if len(snapshot) > _SLICE_LENGTH else contextlib.nullcontext():
             if sort_key:
                 snapshot.sort(key=sort_key)
             for start in range(0, len(snapshot), _SLICE_LENGTH):
@@ -185,7 +189,9 @@ class Route:
         if isinstance(reply, web.StreamResponse):
             return reply
         if isinstance(reply, list) and len(reply) > _SLICE_LENGTH:
-            parts = await call.map_slices(reply, lambda items: [msgspec.json.encode(items)[1:-1]])
+            parts = await call.map_slices(
+                reply, lambda items: [msgspec.json.encode(items)[1:-1]], lock=call.api.encoding_lock
+            )
             return web.Response(body=b"[%b]" % b",".join(parts), content_type=JSON)
         return web.Response(body=msgspec.json.encode(reply), content_type=JSON)
 

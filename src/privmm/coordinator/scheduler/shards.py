@@ -1,6 +1,7 @@
 """The scheduler's connections to shards, and the detection of those that are frozen or cut off."""
 
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -16,6 +17,7 @@ from privmm.scheduling.scheduler import Scheduler
 
 _MAX_VIEW_LAG_S = 20.0
 """A coordinator confirms its view every 10 s, so this lag behind another's shows a stalled mirror."""
+_UPLINK_LOSS_LIFETIME_S = 10.0
 _logger = logging.getLogger(__name__)
 
 
@@ -44,6 +46,7 @@ class ShardLinks:
         self._epoch, self._scheduler, self._workers, self._on_event = epoch, scheduler, workers, on_event
         self.connections: dict[str, ShardConnection] = {}
         self._failed_probe_count = 0
+        self._uplink_loss_at = -math.inf
         self.silence = SilenceLimit()
         self.registered_names: set[str] = set()
         """The coordinators that hold a lease."""
@@ -76,6 +79,9 @@ class ShardLinks:
             case _ if not connection.name:
                 connection.abort()
             case messages.ShardHeartbeat(worker_silence_s, queued_bytes):
+                previous = self._heartbeats.get(connection.name, event)
+                if event.out_of_order_count > previous.out_of_order_count:
+                    self._uplink_loss_at = time.monotonic()
                 connection.worker_silence_s, self._heartbeats[connection.name] = worker_silence_s, event
                 if not self._scheduler.set_shard_backlog(connection.name, queued_bytes):
                     return
@@ -152,9 +158,16 @@ class ShardLinks:
             elif connection.failed_probe_count >= max_count:
                 # The answers to a shard queue on the same links as those to the scheduler.
                 queueing_count = self._workers.table.count_queueing_intervals() if shard.is_responsive else 0
-                if connection.failed_probe_count >= max_count + queueing_count:
+                is_congested = shard.is_responsive and self._is_uplink_congested(name)
+                if connection.failed_probe_count >= max_count + queueing_count and not is_congested:
                     causes[name] = "no worker reaches it"
         return causes
+
+    def _is_uplink_congested(self, name: str) -> bool:
+        """Whether most workers acknowledge the shard's packets, while their own await a retransmission."""
+        stalled_count = len(self._heartbeats[name].stalled_keys)
+        is_acknowledged = 2 * stalled_count < len(self._scheduler.fleet.shards[name].workers)
+        return is_acknowledged and time.monotonic() < self._uplink_loss_at + _UPLINK_LOSS_LIFETIME_S
 
     def _find_disconnected_shards(self) -> dict[str, str]:
         """Return the cause for each shard that gets no keys from its main process, or no chunks."""
