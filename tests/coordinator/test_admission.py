@@ -288,7 +288,9 @@ async def test_waiting_job_regains_its_code_when_silent_workers_answer_again(lea
     leader.set_fleet(range(1, 41))
     first = await leader.start_job(await leader.create_inputs(SHAPE))
     leader.set_fleet(range(1, 41), unresponsive_points=range(6, 41))
-    await leader.stall_job(first, 5)
+    second = await leader.stall_job(first, 5)
+    leader.set_fleet(range(1, 21))
+    assert leader.commands[-1] == messages.StartJob(second)
     leader.set_fleet(range(1, 41))
     assert leader.commands[-1] == messages.StopJob(first.run.run_id)
     assert (await leader.wait_for_start(first.run.run_id, 2)).layout.code == first.layout.code

@@ -44,6 +44,7 @@ _MAX_RETRY_DELAY_S = 15.0
 _WRITE_RETRY_DELAY_S = 0.1
 _REPLAN_GROWTH_FACTOR = 1.5
 """A job that has yet to make progress is planned again if the fleet has grown by this factor."""
+_RETURNED_WORKER_FRACTION = 0.95
 _STRIPE_GROWTH_FACTOR = 4
 _LOST_WORKER_FRACTION = 0.25
 """The loss of this fraction of the workers is reported as the cause of a delay."""
@@ -171,22 +172,25 @@ class Dispatcher:
                 if job := self._find_started_job(run):
                     self._handle_stall(job, responsive_count)
             case messages.FleetReport():
-                previous_size = self._get_fleet_size()
+                previous_size, previous_count = self._get_fleet_size(), self._planner.responsive_count
                 self._workers = {worker.name: worker for worker in report.workers}
                 self._planner.set_fleet(report)
                 if self._get_fleet_size() < previous_size:
                     for job in self._list_reported_jobs().values():
                         job.max_fleet_size = max(job.max_fleet_size, previous_size)
                 self._table.resume_jobs_for_fleet(self._planner.usable_count)
-                for job in list(self._table.started.values()):
-                    plan = job.record.plan
-                    if (
-                        plan
-                        and not job.has_progress
-                        and self._planner.responsive_count >= _REPLAN_GROWTH_FACTOR * plan.worker_count
-                    ):
-                        job.worker_limit = self._planner.responsive_count
-                        self._table.requeue_job(job)
+                self._replan_for_larger_fleet(self._planner.responsive_count > previous_count)
+
+    def _replan_for_larger_fleet(self, is_growing: bool) -> None:
+        count = self._planner.responsive_count
+        for job in list(self._table.started.values()):
+            if (plan := job.record.plan) and not job.has_progress:
+                job.max_planned_count = max(job.max_planned_count, plan.worker_count)
+                # A plan for the first workers that return from an outage would not be replaced again.
+                is_early = is_growing and count < _RETURNED_WORKER_FRACTION * job.max_planned_count
+                if count >= _REPLAN_GROWTH_FACTOR * plan.worker_count and not is_early:
+                    job.worker_limit = count
+                    self._table.requeue_job(job)
 
     def _find_started_job(self, run: Run) -> ActiveJob | None:
         job = self._table.started.get(run.run_id)

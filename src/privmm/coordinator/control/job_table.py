@@ -30,6 +30,8 @@ class ActiveJob:
     delay_cause: str | None = None
     max_fleet_size: int = 0
     """The most workers, usable or excluded, before any loss during the job."""
+    max_planned_count: int = 0
+    """The largest `worker_count` of its plans."""
     hold_key: str | int = 0
     worker_limit: int | None = None
     """The workers that answered when its plan stalled. The next plan is for no more."""
