@@ -6,6 +6,6 @@
 
 **Cause.** `record_plan_failure` ended the job without the leader's uncommitted counters.
 
-**Fix.** It adds them, and the scheduler reports its traffic before the failure. Deadlines and cancellations had them already. If a follower's shard reports a job's eighth failed plan, the traffic since the last committed block is still left out.
+**Fix.** It adds them, and the scheduler reports its traffic before the failure. Deadlines and cancellations had them already. For a follower's report of the eighth failed plan, see [failover_loses_stream_counters](failover_loses_stream_counters.md).
 
 **Test.** `tests/cluster/test_value_channels.py`: `test_job_that_passes_result_bits_in_its_first_row_computes_every_stripe`.

@@ -11,8 +11,12 @@ deadline. 11 honest workers reached the other coordinators.
 under 2T + 1, and the cut-off workers would make up the difference, the shard is removed or the leader resigns. The stalls of
 the cut-off workers themselves are excused, since their link explains them. The job takes 4 s, or 7 s if the leader is cut off.
 
-**Same mistake.** Workers that share a point are fixed with it. Workers too small for every plan of a job still count, because
-the scheduler does not know of a job that has no plan. That case is open: an expected failure shows it on the scheduler alone, and it was
-not tried on a cluster. Comparing the workers' memory sizes instead would let one false report depose leader after leader.
+**Same mistake.** Workers that share a point are fixed with it. So are workers too small for a job: the count is repeated for the memory of the most urgent
+cell, and for that of a job without a plan, which the main process reports. A false size can cause only the hourly resignation. With one worker of 1 KiB among
+12, jobs failed at their deadlines, and now take 1 to 11 s, whether the leader or a follower is cut off, by drops or by resets.
+
+Trying that showed a hang with no partition. After three of the 12 were paused for 7 s, no plan fitted the nine others, so the three got no task with which to
+count again. A stalled job now keeps its plan, and a new one is planned for all usable workers, if none fits the responsive ones
+(`tests/coordinator/test_worker_sizes.py`).
 
 **Tests.** `tests/coordinator/test_partial_partitions.py`.

@@ -10,7 +10,7 @@
 one write at most. Behind a slow disk, shares are now evicted unwritten, and fetched again if needed.
 
 **Same mistake.** Every queued task pinned its shares, whatever their sum. Now only the most urgent tasks that fit do, and a share that does not
-fit beside them is reported as lost. The share that is being written can still exceed the budget, if all others are pinned.
+fit beside them is reported as lost. For the share that is being written, see [busy_share_exceeds_memory](busy_share_exceeds_memory.md).
 `worker run --config` locked no cache directory, so two workers could delete each other's files. It does now.
 
 **Tests.** `test_a_disk_that_finishes_no_write_holds_one_buffer_within_both_budgets`,

@@ -32,11 +32,26 @@ So 60 healthy workers are 8% slower, which the model does not foresee, and 120 d
 822 s and 1.75. A lower allowed ratio chooses it, but is estimated to slow a whole night on slow links by 12% or more, so it was
 not taken.
 
+**The 8% is recovered.** A job had 48 x 6 cells and the window 144, so a worker was idle while none of its stripes was open. A window of 348 gave 794 s, but
+doubled the simulation's CPU time. A job with narrow groups now skips the rounding of its stripes to the shards, and gives up at most a fifth of the groups, to
+fit the window. All rows have K = 9 on 60 workers, or 18 on 120, and one seed:
+
+| workers | stripes x groups | healthy | ratio |
+|---|---|---|---|
+| 60 | 72 x 2, as in 0.2.0 | 808 s | 2.10 |
+| 60 | 48 x 3, 4, 5 | 817, 806, 807 s | 2.01, 2.03, 2.01 |
+| 60 | 32 x 4 | 783 s | 2.01 |
+| 60 | 25 x 6 | 825 s | 1.86 |
+| 60 | 26 x 5, chosen | 788 s | 1.96 |
+| 120 | 25 x 5, chosen | 1,109 s | 1.94 |
+
 **Tests.** `test_a_short_batch_on_slow_links_needs_few_slow_workers_and_gets_narrow_shares_of_b` in
 `tests/planning/test_planner.py` fails without the fix. `tests/scheduling/test_slow_fleets.py` runs the omitted case on 60
 workers, since 300 take minutes.
 
-**Still open (K27).** If half of the machines have 8 cores and exactly those slow down 3x, 20 simulated workers take 2.37x.
-The fleet's speed falls from 4.5 to 1.83 cores a worker, which is 2.45x. A plan that kept the ratio would have to leave the large
-machines' cores idle on a healthy fleet too, so none was built. `test_slowing_exactly_the_large_half_of_a_fleet_costs_at_most_2x`
-is an expected failure. The ratios at full size are simulated only.
+**K27.** If half of the machines have 8 cores and exactly those slow down 3x, 20 simulated workers took 2.37x. This was thought unavoidable, since the fleet's
+speed falls 2.45x. But the planner still counted 8 cores, and kept R = 5, of which four fifths are masks. A size of machine that is mostly slow now counts as
+the threads that it equals: see `test_slowing_exactly_the_large_half_of_a_fleet_costs_at_most_2x`.
+
+**Still open.** A batch keeps its code, so the miss remains if they slow down after it is planned. A new code would send every share again at each swing.
+`test_slowing_exactly_the_large_half_after_planning_costs_at_most_2x` is an expected failure. The ratios at full size are simulated only.

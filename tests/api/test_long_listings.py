@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
+from privmm.coordinator.api.routing import Call
 from privmm.protocol.api import JobInfo
 
 JOB_COUNT = 3500
@@ -28,3 +29,17 @@ def test_concurrent_listings_convert_a_bounded_number_of_jobs_in_one_turn(harnes
         for jobs in executor.map(lambda _: client.list_jobs(), range(4)):
             assert [job.id for job in jobs] == job_ids
     assert sum(turn_counts) >= 4 * JOB_COUNT and max(turn_counts) <= 1000
+
+
+def test_converted_listing_is_answered_while_a_later_one_is_converted(harness, client, monkeypatch):
+    matrix, project_records = client.upload([[1]]), Call.project_records
+    client.submit_grid([matrix], [matrix] * 3)
+
+    async def project_and_lock(call, *arguments):
+        records = await project_records(call, *arguments)
+        await call.api.listing_lock.acquire()  # As the next listing does.
+        return records
+
+    monkeypatch.setattr("privmm.coordinator.api.routing._SLICE_LENGTH", 2)
+    monkeypatch.setattr(Call, "project_records", project_and_lock)
+    assert len(client.list_jobs()) == 3

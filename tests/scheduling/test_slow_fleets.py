@@ -22,7 +22,6 @@ def test_shares_of_full_size_cost_at_most_2x_on_the_slowest_links():
     assert hostile_s <= 2 * healthy_s
 
 
-@pytest.mark.xfail(strict=True, reason="the slowed half has most of the fleet's processors")
 def test_slowing_exactly_the_large_half_of_a_fleet_costs_at_most_2x():
     case, durations_s = CASES["mixed/50/cold"].scale_rates(15), []
     for slowdown in 1, SLOWDOWN:
@@ -45,3 +44,19 @@ def test_small_products_cost_at_most_2x_on_slow_links(case):
         simulate_case(Settings(2, 2), 20, case, behavior, 0)[0] for behavior in ("honest", "silent")
     )
     assert hostile_s <= 2 * healthy_s
+
+
+@pytest.mark.xfail(strict=True, reason="started jobs keep their code", raises=AssertionError)
+def test_slowing_exactly_the_large_half_after_planning_costs_at_most_2x():
+    case, durations_s = CASES["mixed/50/cold"].scale_rates(15), []
+    for slowdown in 1, SLOWDOWN:
+        cluster = SimulatedCluster(
+            Settings(2, 2), [build_profile(case, 1, index=index) for index in range(20)]
+        )
+        for worker in cluster.workers.values():
+            if worker.profile.thread_count == LARGE_THREAD_COUNT:
+                cluster.clock.call_at(
+                    cluster.clock.now + 0.01, worker.set_profile, build_profile(case, slowdown)
+                )
+        durations_s.append(cluster.run_jobs(build_jobs(case)))
+    assert durations_s[1] <= 2 * durations_s[0]

@@ -50,6 +50,8 @@ class Pace(NamedTuple):
     memory_bytes: int
     cache_bytes: int
     thread_counts: tuple[int, ...]
+    effective_thread_counts: tuple[int, ...] = ()
+    """For plans. If most machines of one size are slow, they count as the threads that they equal."""
 
     def get_thread_count(self, worker: FleetWorker) -> int:
         return min(max(worker.status.thread_count, self.thread_counts[0]), self.thread_counts[-1])
@@ -67,13 +69,25 @@ def measure_pace(statuses: Sequence[WorkerStatus]) -> Pace:
     cache_sizes = [size_bytes for size_bytes in cache_sizes if size_bytes >= min_cache_bytes]
     thread_counts = [float(item.thread_count) for item in statuses]
     quantiles = tuple(int(get_quantile(thread_counts, fraction, 1)) for fraction in tuning.THREAD_QUANTILES)
+    quantiles = quantiles if quantiles[0] < quantiles[-1] else quantiles[:1]
+    thread_speed = get_quantile(speeds, tuning.FULL_SPEED_QUANTILE, tuning.DEFAULT_MACS_PER_SECOND)
+    effective_counts = {
+        count: _count_effective_threads(statuses, count, thread_speed) for count in set(quantiles)
+    }
     return Pace(
-        get_quantile(speeds, tuning.FULL_SPEED_QUANTILE, tuning.DEFAULT_MACS_PER_SECOND),
+        thread_speed,
         get_quantile(link_speeds, tuning.FULL_SPEED_QUANTILE, tuning.DEFAULT_LINK_BYTES_PER_SECOND),
         int(get_quantile([item.memory_bytes for item in statuses], tuning.CAPACITY_QUANTILE, 0)),
         int(get_quantile(cache_sizes, tuning.CAPACITY_QUANTILE, 0)),
-        quantiles if quantiles[0] < quantiles[-1] else quantiles[:1],
+        quantiles,
+        tuple(sorted(effective_counts[count] for count in quantiles)),
     )
+
+
+def _count_effective_threads(statuses: Sequence[WorkerStatus], thread_count: int, thread_speed: float) -> int:
+    speeds = sorted(item.macs_per_second for item in statuses if item.thread_count == thread_count)
+    count = speeds[int(tuning.FULL_SPEED_QUANTILE * len(speeds))] / thread_speed if speeds else 0.0
+    return max(1, round(count)) if 0 < count < tuning.SLOW_SIZE_FRACTION * thread_count else thread_count
 
 
 def summarize_fleet(
@@ -89,7 +103,7 @@ def summarize_fleet(
         pace.memory_bytes,
         shard_count,
         shard_memory_bytes,
-        pace.thread_counts,
+        pace.effective_thread_counts or pace.thread_counts,
         pace.cache_bytes,
     )
 

@@ -20,6 +20,8 @@ MIN_CACHE_FRACTION = 1 / 64
 """Of the median cache. A smaller report does not shorten the lookahead of the other workers."""
 THREAD_QUANTILES = (0.11, *(tenth / 10 + 0.05 for tenth in range(1, 9)), 0.89)
 """One for each tenth of the fleet. The outer two are just beyond the reach of the malicious workers."""
+SLOW_SIZE_FRACTION = 0.5
+"""Of the fleet's speed per thread. Machines of a size that reaches less are planned for as smaller ones."""
 DEFAULT_MACS_PER_SECOND = 5e10
 DEFAULT_LINK_BYTES_PER_SECOND = 2.5e8
 """Of a typical worker, until the fleet has been measured."""

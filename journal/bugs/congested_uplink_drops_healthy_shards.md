@@ -1,0 +1,12 @@
+# congested_uplink_drops_healthy_shards
+
+**Found by** the core tester, a model.
+
+**How it showed.** With pieces filling a shared uplink, one job saw 2 to 7 shard removals, and took 97 to 160 s.
+
+**Cause.** The answers to probes waited for TCP's retransmissions, which looked like a cut link.
+
+**Fix.** Shards report the packets that arrive out of order. For 10 s after any, a silent shard is kept if most workers acknowledge its packets, which none does
+on a cut link. One run took 59 s, with no removal. The tester's note on wasted pieces behind a queue of 8 MB was not followed up.
+
+**Test.** `test_silent_shard_on_a_lossy_uplink_*` in `tests/coordinator/test_isolation.py`.

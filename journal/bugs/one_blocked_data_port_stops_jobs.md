@@ -1,0 +1,12 @@
+# one_blocked_data_port_stops_jobs
+
+**Found by** the core tester, a model.
+
+**How it showed.** A follower that reached one of each peer's two data ports made jobs of 0.4 s fail a deadline of 45 s.
+
+**Cause.** A silent request was hedged only to other peers.
+
+**Fix.** After 1 s of silence, the peer's other shards are probed, and the request moves once to one that answers. The jobs take at most 5 s. The status does
+not name the port.
+
+**Test.** `tests/chunks/test_silent_shard.py`.
