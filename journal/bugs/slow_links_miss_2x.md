@@ -51,7 +51,7 @@ workers, since 300 take minutes.
 
 **K27.** If half of the machines have 8 cores and exactly those slow down 3x, 20 simulated workers took 2.37x. This was thought unavoidable, since the fleet's
 speed falls 2.45x. But the planner still counted 8 cores, and kept R = 5, of which four fifths are masks. A size of machine that is mostly slow now counts as
-the threads that it equals: see `test_slowing_exactly_the_large_half_of_a_fleet_costs_at_most_2x`.
+the threads that it equals, which gives R = 7 and 1.67x: see `test_slowing_exactly_the_large_half_of_a_fleet_costs_at_most_2x`.
 
 **Still open.** A batch keeps its code, so the miss remains if they slow down after it is planned. A new code would send every share again at each swing.
 `test_slowing_exactly_the_large_half_after_planning_costs_at_most_2x` is an expected failure. The ratios at full size are simulated only.

@@ -257,6 +257,17 @@ async def test_jobs_that_keep_failing_take_neither_the_lane_nor_the_priority_of_
     ]
 
 
+async def test_small_product_does_not_take_the_space_of_a_started_job(leader):
+    set_free_bytes(leader, 1.03 * PRODUCT_BYTES)
+    await leader.start_job(await leader.create_inputs(SHAPE))
+    [job] = await leader.submit_jobs(await leader.create_inputs((1000, 10, 100)))
+    await leader.wait_until(
+        lambda: leader.list_specs(job.run_id) or job.run_id in leader.dispatcher.get_telemetry().delay_causes
+    )
+    assert not leader.list_specs(job.run_id)
+    await leader.start_job(await leader.create_inputs(TINY_SHAPE))
+
+
 async def test_partly_stored_product_keeps_its_disk_space_after_a_restart(tmp_path):
     async with start_leader(tmp_path) as leader:
         set_free_bytes(leader, 1.7 * PRODUCT_BYTES)

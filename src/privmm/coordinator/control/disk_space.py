@@ -46,6 +46,8 @@ class DiskSpace:
     def __init__(self, context: Context, table: JobTable) -> None:
         self._context, self._table = context, table
         self._available_bytes, self._measured_at = 0, -math.inf
+        self._reserved_bytes = 0
+        """At the last measurement, and for the measured admissions since."""
         self._waiting_sizes: dict[ActiveJob, int] = {}
         self.mask_bytes = 0
         """Of the masks that are being stored."""
@@ -59,12 +61,14 @@ class DiskSpace:
         if job.has_disk_reservation:
             job.has_disk_reservation = False
             self._available_bytes += count_unstored_bytes(job)
-        if size_bytes <= min(_MAX_UNMEASURED_BYTES, self._context.chunks.store.measure_writable_bytes() // 2):
+        local_bytes = self._context.chunks.store.measure_writable_bytes() - self._reserved_bytes
+        if size_bytes <= min(_MAX_UNMEASURED_BYTES, max(0, local_bytes) // 2):
             self._available_bytes -= size_bytes
             return True
         is_small = size_bytes < _SMALL_FRACTION * self._available_bytes
         await self._update_measurement(_MAX_MEASUREMENT_AGE_S if is_small else _MEASUREMENT_INTERVAL_S)
         if size_bytes <= self._available_bytes:
+            self._reserved_bytes += size_bytes
             self._available_bytes -= size_bytes
             return True
         if job.record.run_id in self._table.jobs:
@@ -117,9 +121,8 @@ class DiskSpace:
         capacity_bytes = compute_capacity(
             await gather_reports(self._context), self._context.chunks.copy_count
         )
-        self._available_bytes = (
-            capacity_bytes - self.mask_bytes - sum((self._list_unstored_sizes() | sizes).values())
-        )
+        self._reserved_bytes = self.mask_bytes + sum((self._list_unstored_sizes() | sizes).values())
+        self._available_bytes = capacity_bytes - self._reserved_bytes
         self._measured_at = time.monotonic()
 
     def _list_unstored_sizes(self) -> dict[str, int]:

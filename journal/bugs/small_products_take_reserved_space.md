@@ -1,0 +1,11 @@
+# small_products_take_reserved_space
+
+**Found by** the core tester, a model.
+
+**How it showed.** Many products under 1 MiB took the disk space of a started job, which failed at its deadline.
+
+**Cause.** They were compared with the leader's free space alone.
+
+**Fix.** The known reservations are subtracted from it. If too little remains, a small product is admitted like any other.
+
+**Test.** `test_small_product_does_not_take_the_space_of_a_started_job` in `tests/coordinator/test_admission.py`.
