@@ -6,6 +6,7 @@
 
 **Cause.** They were compared with the leader's free space alone.
 
-**Fix.** The known reservations are subtracted from it. If too little remains, a small product is admitted like any other.
+**Fix.** The known reservations are subtracted from it. If too little remains, a small product is admitted like any other. Later jobs also leave 5% of the reserved space,
+up to 64 MiB, because the metadata grows on the same disk.
 
 **Test.** `test_small_product_does_not_take_the_space_of_a_started_job` in `tests/coordinator/test_admission.py`.

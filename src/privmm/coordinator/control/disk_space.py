@@ -20,6 +20,9 @@ _PAYLOAD_FRACTION = 0.99
 """The rest is for the headers and last blocks of the files."""
 _MAX_UNMEASURED_BYTES = 1 << 20
 """A job that stores no more is compared with the leader's disk alone, so it waits for no silent peer."""
+_UNMEASURED_DIVISOR = 16
+_MARGIN_FRACTION, _MAX_MARGIN_BYTES = 0.05, 64 << 20
+"""Of the reserved space. Later jobs also leave this, for the growth of the metadata on the same disk."""
 
 
 def count_unstored_bytes(job: ActiveJob) -> int:
@@ -47,7 +50,7 @@ class DiskSpace:
         self._context, self._table = context, table
         self._available_bytes, self._measured_at = 0, -math.inf
         self._reserved_bytes = 0
-        """At the last measurement, and for the measured admissions since."""
+        """At the last measurement, and for the admissions since."""
         self._waiting_sizes: dict[ActiveJob, int] = {}
         self.mask_bytes = 0
         """Of the masks that are being stored."""
@@ -62,7 +65,8 @@ class DiskSpace:
             job.has_disk_reservation = False
             self._available_bytes += count_unstored_bytes(job)
         local_bytes = self._context.chunks.store.measure_writable_bytes() - self._reserved_bytes
-        if size_bytes <= min(_MAX_UNMEASURED_BYTES, max(0, local_bytes) // 2):
+        if size_bytes <= min(_MAX_UNMEASURED_BYTES, max(0, local_bytes) // _UNMEASURED_DIVISOR):
+            self._reserved_bytes += size_bytes
             self._available_bytes -= size_bytes
             return True
         is_small = size_bytes < _SMALL_FRACTION * self._available_bytes
@@ -122,7 +126,8 @@ class DiskSpace:
             await gather_reports(self._context), self._context.chunks.copy_count
         )
         self._reserved_bytes = self.mask_bytes + sum((self._list_unstored_sizes() | sizes).values())
-        self._available_bytes = capacity_bytes - self._reserved_bytes
+        margin_bytes = min(int(_MARGIN_FRACTION * self._reserved_bytes), _MAX_MARGIN_BYTES)
+        self._available_bytes = capacity_bytes - self._reserved_bytes - margin_bytes
         self._measured_at = time.monotonic()
 
     def _list_unstored_sizes(self) -> dict[str, int]:
