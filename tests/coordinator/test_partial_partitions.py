@@ -382,3 +382,16 @@ async def test_follower_deposes_a_silent_leader_only_with_a_majority(
     follower._context.config.name = "b"
     await follower._probe_leader(7)
     assert follower._depose_leader.called == expected
+
+
+async def test_leader_that_stores_masks_resigns_once_it_reaches_no_peer(monkeypatch):
+    check_peers = Mock(side_effect=itertools.chain([[], ["b"]], itertools.repeat(["b", "c"])))
+    monkeypatch.setattr(PeerMonitor, "check_peers", check_peers)
+    monkeypatch.setattr(supervisor, "_MASK_CHECK_INTERVAL_S", 0.0)
+    check_counts, leader = [], Mock(_resigned_at=float("-inf"))
+    leader._context.chunks.router.peers = RECORDS
+    leader._depose_leader = lambda *_: check_counts.append(check_peers.call_count)
+    task = asyncio.create_task(supervisor.Supervisor._monitor_mask_writes(leader))
+    await wait_until_async(lambda: check_counts)
+    task.cancel()
+    assert check_counts[0] == 3

@@ -98,3 +98,15 @@ def test_a_share_that_never_arrives_is_ordered_again():
 @pytest.mark.parametrize(("size_bytes", "expected"), [(64, 1 << 30), (1 << 27, 1 << 27)])
 def test_tiny_reports_of_a_minority_do_not_shorten_the_lookahead(size_bytes, expected):
     assert measure_pace([STATUS] * 6 + [replace(STATUS, memory_bytes=size_bytes)] * 4).cache_bytes == expected
+
+
+@pytest.mark.xfail(
+    strict=True, reason="journal/bugs/slow_follower_link_stalls_jobs.md", raises=AssertionError
+)
+def test_cell_of_a_shard_that_delivers_no_share_moves_to_an_idle_shard():
+    harness = Harness(shard_count=2)
+    harness.add_job("j", 2)
+    harness.deliver_pieces(harness.list_assignees(0)[:R])
+    harness.scheduler.close_cell(harness.cell_ids[0])
+    harness.advance(120.0)
+    assert len(harness.cell_ids) > 2

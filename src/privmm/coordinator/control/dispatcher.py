@@ -103,6 +103,10 @@ class Dispatcher:
         finally:
             self._starter.masks.cancel_write()
 
+    @property
+    def is_storing_masks(self) -> bool:
+        return self._starter.space.mask_bytes > 0
+
     def _list_reported_jobs(self) -> dict[str, ActiveJob]:
         oldest_jobs = itertools.islice(self._table.jobs.values(), 512)
         return self._table.started | {job.record.run_id: job for job in oldest_jobs}

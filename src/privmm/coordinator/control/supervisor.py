@@ -20,7 +20,8 @@ from privmm.coordinator.control.holders import add_holders
 from privmm.coordinator.control.membership import find_leader
 from privmm.coordinator.control.streams import Streams
 from privmm.coordinator.reports import fetch_leader_report, fetch_report
-from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
+from privmm.coordinator.shard.peer_monitor import PeerMonitor
+from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S, SilenceLimit
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import POLICY_NAME, PolicyRecord
@@ -48,6 +49,7 @@ VIEW_LIFETIME_S = 30.0
 _RETRY_DELAY_S = 0.2
 _SCHEDULER_TIMEOUT_S, _LOADED_SCHEDULER_TIMEOUT_S = 2.4, 12.0
 """A single coordinator has no other scheduler. But a large load delays heartbeats, and a restart loses it."""
+_MASK_CHECK_INTERVAL_S = 2.0
 _RESIGNATION_INTERVAL_S = 15.0
 _RUNNING_RESIGNATION_INTERVAL_S = 3600.0
 """Applies while enough workers for a job reach the leader. The others may reach no successor either."""
@@ -89,6 +91,7 @@ class Supervisor:
             asyncio.Event(),
             self._lead(),
             self._confirm_view(),
+            self._monitor_mask_writes(),
             *(child.run() for child in (self._scheduler, *self._shards)),
         )
 
@@ -118,6 +121,20 @@ class Supervisor:
             if self.dispatcher:
                 publication = self._access_replicator.publish_replicas(self._scheduler.send_message)
                 await run_until_stopped(self._has_epoch_changed, self.dispatcher.run(), publication)
+
+    async def _monitor_mask_writes(self) -> None:
+        """Only the leader stores masks, so it resigns if it reaches no peer's data port for them."""
+        chunks = self._context.chunks
+        while True:
+            await asyncio.sleep(_MASK_CHECK_INTERVAL_S)
+            monitor = PeerMonitor(chunks, SilenceLimit())
+            while self.dispatcher and self.dispatcher.is_storing_masks:
+                names = monitor.check_peers()
+                is_cut_off = bool(names) and len(names) == len(chunks.router.peers) - 1
+                if is_cut_off and time.monotonic() > self._resigned_at + _RESIGNATION_INTERVAL_S:
+                    self._resigned_at = time.monotonic()
+                    self._depose_leader(self._epoch, "it reaches no peer's data port to store masks")
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     async def _confirm_view(self) -> None:
         while True:
