@@ -49,6 +49,15 @@ def test_only_a_long_scan_extends_the_timeout(harness, client, cohort, monkeypat
     assert wait_times_s[0] < 1 and (wait_times_s[-1] >= ROW_COUNT) == is_rare
 
 
+def fill_scan_slots(client, a, b, monkeypatch):
+    monkeypatch.setattr("privmm.chunks.concurrency.SMALL_FRAME_BYTES", 0)
+    connection, body = client._connection, SubmitRequest([JobSpecification(a=a.id, b=b.id)])
+    return [
+        connection.start(connection.transport.request("POST", "/v1/jobs", list, body, wait_s=600))
+        for _ in range(MAX_LARGE_CHECK_COUNT)
+    ]
+
+
 def test_long_scans_delay_no_check_without_one(harness, client, cohort, monkeypatch):
     monkeypatch.setattr("privmm.protocol.api._SCANNED_SCORES_PER_S", 1)
     scans, may_scan, check_rows = [], threading.Event(), RowScan.check_rows
@@ -64,18 +73,37 @@ def test_long_scans_delay_no_check_without_one(harness, client, cohort, monkeypa
         client.upload(cohort[4:6]),
         client.upload(WEIGHTS, fractional_bits=20),
     )
-    monkeypatch.setattr("privmm.chunks.concurrency.SMALL_FRAME_BYTES", 0)
-    connection, body = client._connection, SubmitRequest([JobSpecification(a=a.id, b=b.id)])
-    submissions = [
-        connection.start(connection.transport.request("POST", "/v1/jobs", list, body, wait_s=600))
-        for _ in range(MAX_LARGE_CHECK_COUNT)
-    ]
+    submissions = fill_scan_slots(client, a, b, monkeypatch)
     try:
         wait_until(lambda: len(scans) == MAX_LARGE_CHECK_COUNT)
         client.submit(dense, b)
     finally:
         may_scan.set()
     assert [len(submission.result()) for submission in submissions] == [1] * MAX_LARGE_CHECK_COUNT
+
+
+def test_submission_behind_long_scans_is_repeated_until_they_end(harness, client, cohort, monkeypatch):
+    monkeypatch.setattr("privmm.protocol.api._SCANNED_SCORES_PER_S", 1)
+    monkeypatch.setattr("privmm.client.client._MAX_QUEUE_TIME_S", 0.05)
+    scans, requests, check_jobs, check_rows = [], [], _Submission.check_jobs, RowScan.check_rows
+
+    def record_check(self, specifications):
+        requests.append(self)
+        return check_jobs(self, specifications)
+
+    def wait_for_repetitions(self, *arguments):
+        scans.append(self)
+        wait_until(lambda: len(requests) > MAX_LARGE_CHECK_COUNT + 3)
+        check_rows(self, *arguments)
+
+    monkeypatch.setattr(_Submission, "check_jobs", record_check)
+    monkeypatch.setattr(RowScan, "check_rows", wait_for_repetitions)
+    a, b = client.upload(cohort), client.upload(WEIGHTS, fractional_bits=20)
+    submissions = fill_scan_slots(client, a, b, monkeypatch)
+    wait_until(lambda: len(scans) == MAX_LARGE_CHECK_COUNT)
+    client.submit(a, b)
+    assert all(submission.result() for submission in submissions)
+    assert len(client.list_jobs()) == MAX_LARGE_CHECK_COUNT + 1
 
 
 def test_scan_ends_when_its_client_disconnects(harness, client, cohort, monkeypatch):

@@ -103,6 +103,15 @@ def test_a_promoted_job_follows_only_express_jobs():
     assert sorted(start_jobs(queue)) == ["ax", "by", "cz", "dw"]
 
 
+def test_promoted_jobs_run_in_order_of_their_deadlines():
+    queue = JobQueue()
+    for name, shape, deadline_at in ("ax", LARGE, 2e9 + 80), ("by", SMALL, 2e9 + 57):
+        add_jobs(queue, [name], shape)
+        queue.promote_job(name, deadline_at)
+    add_jobs(queue, ["cz"], SMALL)
+    assert sorted(["ax", "by", "cz"], key=queue.get_position) == ["by", "ax", "cz"]
+
+
 def test_ended_jobs_leave_nothing_while_their_input_stays_in_use_and_their_lane_is_full():
     queue = JobQueue()
     for index in range(MAX_RUNNING_JOB_COUNT + 1):

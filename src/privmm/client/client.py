@@ -40,6 +40,7 @@ from privmm.config import ClientConfig, load_config
 from privmm.errors import InvalidInputError
 from privmm.paths import parse_local_path
 from privmm.protocol.api import (
+    BUSY_CHECKS_MESSAGE,
     DEFAULT_DEADLINE_S,
     LONG_SCAN_MESSAGE,
     MAX_JOB_COUNT,
@@ -64,6 +65,8 @@ _CHECK_MACS_PER_S = 1e9
 _MIN_LARGE_CHECK_TIME_S = 0.1
 _MAX_SHORT_SCAN_TIME_S = 1.0
 """A submission first allows scans of this length, which its usual timeout covers."""
+_MAX_QUEUE_TIME_S = 10.0
+"""A busy coordinator answers after this time, before the attempt's timeout, and is then asked again."""
 
 UseCounts = Mapping[Matrix, int] | Mapping[str, int]
 
@@ -288,6 +291,7 @@ class Client(ClusterOperations):
             batch_id,
             consumer,
             _MAX_SHORT_SCAN_TIME_S,
+            min(_MAX_QUEUE_TIME_S, self._connection.transport.retry_timeout_s / 2) or None,
         )
         wait_s = _estimate_submit_time(pairs)
         try:
@@ -302,10 +306,15 @@ class Client(ClusterOperations):
     def _send_submission(self, request: SubmitRequest, wait_s: float) -> list[Job]:
         is_large = wait_s - _SUBMIT_TIME_PER_JOB_S * len(request.jobs) >= _MIN_LARGE_CHECK_TIME_S
         with self._large_submission_slots if is_large else contextlib.nullcontext():
-            infos = self._connection.request(
-                "POST", create_path("jobs"), list[JobInfo], request, wait_s=wait_s
-            )
-        return [Job(self._connection, info, self) for info in infos]
+            while True:
+                try:
+                    infos = self._connection.request(
+                        "POST", create_path("jobs"), list[JobInfo], request, wait_s=wait_s
+                    )
+                    return [Job(self._connection, info, self) for info in infos]
+                except InvalidInputError as error:
+                    if not str(error).endswith(BUSY_CHECKS_MESSAGE):
+                        raise
 
     def multiply(
         self,

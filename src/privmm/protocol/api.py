@@ -33,6 +33,7 @@ MAX_SAMPLE_ENTRY_COUNT = 1 << 24
 ENTRIES_PER_SAMPLED_SCORE = 4
 """A score of that product takes the memory of this many entries."""
 LONG_SCAN_MESSAGE = "the check of the rounded inputs may take longer than max_scan_time_s"
+BUSY_CHECKS_MESSAGE = "other submissions kept this one from its check for max_queue_time_s"
 _SCANNED_SCORES_PER_S = 5e6
 _SCANNED_MACS_PER_S = 2e9
 MAX_LARGE_CHECK_COUNT = 2
@@ -149,6 +150,8 @@ class SubmitRequest(Request, frozen=True):
     consumer: Consumer | None = None
     max_scan_time_s: Annotated[float, msgspec.Meta(ge=0)] | None = None
     """Refuse with LONG_SCAN_MESSAGE if `estimate_scan_time` of the check's scans sums to more."""
+    max_queue_time_s: Annotated[float, msgspec.Meta(gt=0)] | None = None
+    """Refuse with BUSY_CHECKS_MESSAGE after waiting this long for the checks of other submissions."""
 
 
 class RunQuery(Request, frozen=True):

@@ -193,11 +193,12 @@ class JobQueue:
         self._count_running(self._entries[run_id], False)
         self._entries[run_id].is_waiting = False
 
-    def promote_job(self, run_id: str) -> None:
-        """Move a job whose deadline is near ahead of all but express jobs, so that none starves it."""
+    def promote_job(self, run_id: str, deadline_at: float = 0.0) -> None:
+        """Move a job ahead of all but express jobs and promoted ones with an earlier `deadline_at`."""
         entry = self._entries[run_id]
         size_class, matrix_sequence, *rest = entry.position
-        entry.position = Position(min(size_class, 1), matrix_sequence - (1 << 40), *rest)
+        offset = (int(deadline_at) << 29) - (1 << 62)  # Negative, and within the int64 of a message.
+        entry.position = Position(min(size_class, 1), matrix_sequence + offset, *rest)
         if entry.is_waiting:
             self.set_running(run_id, False)
 

@@ -6,7 +6,7 @@ import secrets
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator, Sequence
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
 
 import msgspec
@@ -37,6 +37,7 @@ from privmm.metadata.transactions import (
     run_transaction,
 )
 from privmm.protocol.api import (
+    BUSY_CHECKS_MESSAGE,
     MAX_PRODUCT_BYTES,
     JobInfo,
     JobSpecification,
@@ -168,7 +169,12 @@ class _Submission:
 
     @asynccontextmanager
     async def _reserve_memory(self, limiter: FrameLimiter, entry_count: int) -> AsyncIterator[None]:
-        async with limiter.reserve(entry_count):
+        async with AsyncExitStack() as stack:
+            try:
+                async with asyncio.timeout(self._body.max_queue_time_s):
+                    await stack.enter_async_context(limiter.reserve(entry_count))
+            except TimeoutError:
+                raise InvalidInputError(BUSY_CHECKS_MESSAGE) from None
             self._check_connection()
             yield
 

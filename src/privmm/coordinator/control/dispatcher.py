@@ -318,7 +318,7 @@ class Dispatcher:
         return max(0.0, min(next_at - time.time(), self.streams.expire_leases()))
 
     def _promote_job(self, job: ActiveJob) -> None:
-        self._table.queue.promote_job(job.record.run_id)
+        self._table.queue.promote_job(job.record.run_id, job.record.deadline_at)
         self._table.may_start.set()
         if job.run and job.record.plan:
             position = self._table.queue.get_position(job.record.run_id)
