@@ -8,6 +8,6 @@
 
 **Fix.** Opening an input checks its shape, and a file of over 1 GiB is opened before it is hashed. With `as_float`, this check assumes one byte an entry, so an input within 8 times the limit is refused only at its upload.
 
-**Also tried.** These were refused clearly within 0.1 s: uploads beyond 2^31 - 1 rows or columns or 8,192 chunks, names of 201 characters, a deadline or TTL beyond 365 days, 10,100 jobs in a call, and an upload while 10,000 were open. Eight concurrent callers opened 10,006. A product beyond 256 GiB is refused clearly, but only after its inputs are uploaded. The limits on stored jobs, stored matrices, JSON bodies and `.npy` transfers were not tried.
+**Also tried.** These were refused clearly within 0.1 s: uploads beyond 2^31 - 1 rows or columns or 8,192 chunks, names of 201 characters, a deadline or TTL beyond 365 days, 10,100 jobs in a call, and an upload while 10,000 were open. Eight concurrent callers opened 10,006. A product beyond 256 GiB was refused only after its inputs were uploaded. `multiply` now checks it first, and a batch still does not. The limits on stored jobs, stored matrices, JSON bodies and `.npy` transfers were not tried.
 
 **Test.** `tests/cli/test_batch_identity.py`: `test_oversized_input_is_refused_before_it_is_read`.

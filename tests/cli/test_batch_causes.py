@@ -83,3 +83,11 @@ def test_names_and_paths_do_not_decide_the_kind(client, text):
     summary = client.run_batch({text: f"{text}.csv"}, {"b": [[1], [1]]}, "scores")
     [failure] = client.get_batch_status(summary.batch_id).failures
     assert failure.cause == "features: a missing value on line 3"
+
+
+def test_words_in_the_name_of_a_partition_decide_no_cause(client):
+    Path("north").mkdir()
+    Path("north/no missing values.csv").write_text(FEATURES.format(1.5))
+    summary = client.run_batch({"north": "north"}, {"m": [[1], [1]]}, "scores")
+    [product] = client.list_products(batch_id=summary.batch_id).products
+    assert "not a whole number" in product.cause

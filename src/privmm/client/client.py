@@ -62,6 +62,9 @@ _READ_TIME_PER_MATRIX_S = 0.01
 _READ_ENTRIES_PER_S = 2e7
 _SCAN_ENTRIES_PER_S = 2e8
 _CHECK_MACS_PER_S = 1e9
+_SAMPLE_PASS_COLUMN_COUNT = 16
+"""Each model's elementwise passes over the sample take as long as this many more columns."""
+_CHECKED_LABELS_PER_S = 2e5
 _MIN_LARGE_CHECK_TIME_S = 0.1
 _MAX_SHORT_SCAN_TIME_S = 1.0
 """A submission first allows scans of this length, which its usual timeout covers."""
@@ -72,20 +75,28 @@ UseCounts = Mapping[Matrix, int] | Mapping[str, int]
 
 
 def _estimate_submit_time(pairs: Sequence[tuple[Matrix, Matrix]]) -> float:
-    """Return the seconds that a healthy coordinator may take. It reads the inputs of rounded pairs."""
+    """Return the seconds that a healthy coordinator may take. It reads rounded inputs, and some labels."""
     entry_counts: dict[tuple[str, str], int] = {}
     scanned_counts: dict[str, int] = {}
+    label_counts: dict[str, int] = {}
     mac_count = 0
     for a, b in pairs:
         if a.max_rounding_error or b.max_rounding_error:
             entry_counts["a", a.id] = min(math.prod(a.shape), 4 * MAX_SAMPLE_ENTRY_COUNT)
             scanned_counts[a.id] = math.prod(a.shape)
             entry_counts["b", b.id] = math.prod(b.shape)
-            mac_count += count_sample_rows(*a.shape, b.shape[1]) * math.prod(b.shape)
+            mac_count += (
+                count_sample_rows(*a.shape, b.shape[1])
+                * b.shape[0]
+                * (b.shape[1] + _SAMPLE_PASS_COLUMN_COUNT)
+            )
+        if b.row_labels and (a.column_labels is None or b.row_labels.is_counter):
+            label_counts[b.id] = b.shape[0]
     read_time_s = sum(
         _READ_TIME_PER_MATRIX_S + count / _READ_ENTRIES_PER_S for count in entry_counts.values()
     )
     read_time_s += sum(scanned_counts.values()) / _SCAN_ENTRIES_PER_S
+    read_time_s += sum(label_counts.values()) / _CHECKED_LABELS_PER_S
     return _SUBMIT_TIME_PER_JOB_S * len(pairs) + read_time_s + mac_count / _CHECK_MACS_PER_S
 
 

@@ -22,7 +22,7 @@ from privmm.client.threads import ThreadPool
 from privmm.client.transport import create_path
 from privmm.client.upload import UploadSource, upload_source
 from privmm.errors import InvalidInputError, PrivmmError
-from privmm.protocol.api import check_inner_dimension
+from privmm.protocol.api import check_inner_dimension, check_product_size
 
 if TYPE_CHECKING:
     from privmm.client.client import Client
@@ -52,6 +52,8 @@ def _create_factor(source: object, side: str, scoring: ScoringOptions) -> Factor
 
 def check_shapes(a: Matrix | UploadSource, b: Matrix | UploadSource) -> None:
     """If both sides have labels, their alignment gives the better message."""
+    row_count = a.shape[0] if isinstance(a, Matrix) else a.row_count or 0
+    check_product_size((row_count, b.shape[1] if isinstance(b, Matrix) else b.column_count))
     has_names = isinstance(a, UploadSource) and a.source.column_names is not None
     if has_names and isinstance(b, UploadSource) and b.source.row_ids is not None:
         return

@@ -35,6 +35,8 @@ ENTRIES_PER_SAMPLED_SCORE = 4
 LONG_SCAN_MESSAGE = "the check of the rounded inputs may take longer than max_scan_time_s"
 BUSY_CHECKS_MESSAGE = "other submissions kept this one from its check for max_queue_time_s"
 _SCANNED_SCORES_PER_S = 5e6
+_SCANNED_ENTRIES_PER_S = 2e7
+"""Of the left factor. Each model's scan converts them, however few columns it has."""
 _SCANNED_MACS_PER_S = 2e9
 MAX_LARGE_CHECK_COUNT = 2
 """The submissions with large rounded inputs that a coordinator checks at once."""
@@ -72,6 +74,14 @@ def check_matrix_size(shape: tuple[int, int], chunk_shape: tuple[int, int]) -> N
         )
 
 
+def check_product_size(shape: tuple[int, int]) -> None:
+    if 8 * shape[0] * shape[1] > MAX_PRODUCT_BYTES:
+        raise InvalidInputError(
+            f"a product of shape {shape} exceeds the limit of {MAX_PRODUCT_BYTES} bytes: "
+            "split a by rows or b by columns"
+        )
+
+
 def count_sample_rows(row_count: int, inner_count: int, column_count: int) -> int:
     """Return the rows of a rounded job that its coordinator multiplies: 2**30 multiply-adds, or 64 rows."""
     affordable_count = max(64, (1 << 30) // max(1, inner_count * column_count))
@@ -82,7 +92,12 @@ def count_sample_rows(row_count: int, inner_count: int, column_count: int) -> in
 def estimate_scan_time(row_count: int, inner_count: int, column_count: int) -> float:
     """Return the seconds that a slow coordinator may take to check every score of a rounded product."""
     score_count = row_count * column_count
-    return score_count / _SCANNED_SCORES_PER_S + score_count * inner_count / _SCANNED_MACS_PER_S
+    conversion_time_s = row_count * inner_count / _SCANNED_ENTRIES_PER_S
+    return (
+        conversion_time_s
+        + score_count / _SCANNED_SCORES_PER_S
+        + score_count * inner_count / _SCANNED_MACS_PER_S
+    )
 
 
 def check_inner_dimension(a_column_count: int, b_row_count: int) -> None:

@@ -178,6 +178,9 @@ class FileInput(Input):
             return row_count * row_bytes
         return 0  # The upload reports the cause.
 
+    def list_paths(self) -> list[str]:
+        return [str(self._location), *(str(status.location) for status in self._files.values())]
+
     def check_unchanged(self) -> None:
         if self._list_files() != self._files:
             raise InvalidInputError(f"{self._location} changed while the batch ran")

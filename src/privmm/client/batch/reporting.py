@@ -83,7 +83,13 @@ class PartReporter:
     def record_outcome(self, product: Product, delivery: Delivery) -> None:
         if delivery.failure_cause is None:
             return
-        paths = [str(item.source) for item in product.inputs if isinstance(item, FileInput)]
+        paths = [
+            path
+            for item in product.inputs
+            if isinstance(item, FileInput)
+            for path in item.list_paths()
+            if path in delivery.failure_cause
+        ]
         if self._plan.output_directory:
             paths.append(str(self._plan.output_directory / product.output_name))
         cause = _truncate_text(

@@ -4,6 +4,7 @@ The Python client aligns or refuses such pairs itself (client/matching.py). A re
 labels that a reader recognized, so the other side is looked up in its label chunks.
 """
 
+import asyncio
 import math
 import re
 from collections.abc import Iterable
@@ -21,7 +22,8 @@ _POSITION_PATTERN = re.compile(r"[xXV]?([0-9]{1,10})")
 
 
 class _Labels(msgspec.Struct, frozen=True):
-    row_ids: list[str] | None = None
+    row_ids: msgspec.Raw = msgspec.Raw(msgspec.msgpack.encode(None))
+    """There may be millions, and most checks need none."""
     column_names: list[str] | None = None
     may_hide_ids: bool = False
     has_id_like_column: bool = False
@@ -30,12 +32,14 @@ class _Labels(msgspec.Struct, frozen=True):
 
 
 def _is_counter(labels: list[str], starts: tuple[int, ...]) -> bool:
-    return any(labels == list(map(str, range(start, start + len(labels)))) for start in starts)
+    return any(all(label == str(index) for index, label in enumerate(labels, start)) for start in starts)
 
 
 def _are_unsorted_positions(labels: list[str]) -> bool:
     positions = [int(match[1]) for match in map(_POSITION_PATTERN.fullmatch, labels) if match]
-    is_complete = len(positions) == len(labels) and _is_counter(list(map(str, sorted(positions))), (0, 1))
+    is_complete = len(positions) == len(labels) and _is_counter(
+        [str(item) for item in sorted(positions)], (0, 1)
+    )
     return is_complete and positions != sorted(positions)
 
 
@@ -57,15 +61,17 @@ class _Summary(NamedTuple):
     has_numeric_or_unsorted_ids: bool
 
 
-def _summarize_labels(labels: _Labels, column_count: int, is_weights: bool) -> _Summary:
+def _summarize_labels(labels: _Labels, column_count: int, needs_row_ids: bool) -> _Summary:
+    """Its loops are in Python, so that its thread shares the GIL with the event loop."""
+
     def find_counter_start(names: list[str] | None) -> int | None:
         return next((start for start in (0, 1) if names and _is_counter(names, (start,))), None)
 
-    row_ids = (labels.row_ids or []) if is_weights else []
+    row_ids = (needs_row_ids and msgspec.msgpack.decode(labels.row_ids, type=list[str] | None)) or []
     default_names = labels.default_column_names or []
     row_counter_start = find_counter_start(row_ids)
     has_numeric_ids = (
-        bool(row_ids) and all(map(_NUMBER_PATTERN.fullmatch, row_ids)) and row_counter_start != 0
+        bool(row_ids) and all(_NUMBER_PATTERN.fullmatch(item) for item in row_ids) and row_counter_start != 0
     )
     return _Summary(
         labels.may_hide_ids,
@@ -74,9 +80,9 @@ def _summarize_labels(labels: _Labels, column_count: int, is_weights: bool) -> _
         None if labels.column_names is None else len(labels.column_names),
         find_counter_start(labels.column_names),
         row_counter_start,
-        min(map(int, filter(_DEFAULT_NAME_PATTERN.fullmatch, row_ids)), default=math.inf),
+        min((int(item) for item in row_ids if _DEFAULT_NAME_PATTERN.fullmatch(item)), default=math.inf),
         max(map(int, filter(_DEFAULT_NAME_PATTERN.fullmatch, default_names)), default=column_count - 1),
-        hash(tuple(row_ids if is_weights else default_names)),
+        hash(tuple(row_ids if needs_row_ids else default_names)),
         has_numeric_ids or _are_unsorted_positions(row_ids),
     )
 
@@ -102,12 +108,14 @@ async def check_one_sided_labels(
 
     summaries: dict[tuple[str, bool], _Summary] = {}
 
-    async def read_summary(matrix: MatrixRecord, is_weights: bool) -> _Summary:
-        if (key := (matrix.id, is_weights)) not in summaries:
+    async def read_summary(matrix: MatrixRecord, needs_row_ids: bool) -> _Summary:
+        if (key := (matrix.id, needs_row_ids)) not in summaries:
             labels = _Labels()
             if matrix.label_chunks:
                 labels = msgspec.msgpack.decode(await transfer.read_bytes(matrix.label_chunks), type=_Labels)
-            summaries[key] = _summarize_labels(labels, matrix.shape[1], is_weights)
+            summaries[key] = await asyncio.to_thread(
+                _summarize_labels, labels, matrix.shape[1], needs_row_ids
+            )
         return summaries[key]
 
     for a, b, match_by_position in pairs:
@@ -117,11 +125,15 @@ async def check_one_sided_labels(
             is_named = a.column_labels and b.row_labels and not b.row_labels.is_counter
             if match_by_position or is_named or not b.column_labels:
                 continue
-            if not (await read_summary(b, True)).has_id_like_column:
+            if not (await read_summary(b, False)).has_id_like_column:
                 continue
         if match_by_position and unlabelled is b:
             continue
-        if _may_misalign(await read_summary(a, False), await read_summary(b, True), match_by_position):
+        features = await read_summary(a, False)
+        needs_row_ids = features.column_name_count is None and (
+            features.has_default_column_names or features.may_hide_ids
+        )
+        if _may_misalign(features, await read_summary(b, needs_row_ids), match_by_position):
             raise InvalidInputError(
                 f"the columns of {a.name!r} and the rows of {b.name!r} have labels that a match by position "
                 "would ignore: submit with the Python client, which aligns them by name or names the cause"

@@ -38,12 +38,12 @@ from privmm.metadata.transactions import (
 )
 from privmm.protocol.api import (
     BUSY_CHECKS_MESSAGE,
-    MAX_PRODUCT_BYTES,
     JobInfo,
     JobSpecification,
     SubmitRequest,
     check_inner_dimension,
     check_name,
+    check_product_size,
 )
 
 CONCURRENT_TRANSACTION_COUNT = 8
@@ -84,11 +84,7 @@ def get_magnitude_bits(a: MatrixRecord, b: MatrixRecord) -> int:
 
 def _check_pair(a: MatrixRecord, b: MatrixRecord, match_by_position: bool) -> None:
     check_inner_dimension(a.shape[1], b.shape[0])
-    if 8 * a.shape[0] * b.shape[1] > MAX_PRODUCT_BYTES:
-        raise InvalidInputError(
-            f"a product of shape {(a.shape[0], b.shape[1])} exceeds the limit of {MAX_PRODUCT_BYTES} bytes: "
-            "split a by rows or b by columns"
-        )
+    check_product_size((a.shape[0], b.shape[1]))
     a_scaling, b_scaling = a.scaling or Scaling("rows", ""), b.scaling or Scaling("columns", "")
     if (a_scaling.axis, b_scaling.axis, a_scaling.feature_scale_id) != (
         "rows",
