@@ -6,7 +6,7 @@
 
 **Cause.** A joining etcd 3.4.23 resolves every member's peer URL, and exits if one fails.
 
-**Fix.** Before a join, a member whose name does not resolve gets the peer URL of an absent Unix socket, if a majority resolves. It keeps its vote, and its own
+**Fix.** Before a join, a [stopped](dns_outage_detaches_live_leader.md) member whose name does not resolve gets the peer URL of an absent Unix socket, if a majority resolves. It keeps its vote, and its own
 next join replaces it. Removing it was rejected: a failure of name resolution would then shrink the quorum.
 
 **Test.** `test_member_joins_while_the_name_of_a_lost_host_does_not_resolve` in `tests/metadata/test_etcd_operations.py`.

@@ -10,9 +10,10 @@ import pytest
 
 from privmm.deploy.etcd.directory import MemberDirectory, get_client_url
 from privmm.deploy.etcd.member import HostedMember, JoinGate, force_recovery
+from privmm.deploy.etcd.reconfiguration import Reconfigurator
 from privmm.errors import InvalidInputError
 from privmm.metadata.etcd.gateway import EtcdError, Member, Reply
-from privmm.metadata.records import RetirementRecord
+from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 from tests.metadata.etcd_cluster import EtcdCluster, Node, save_revoked_names
 from tests.metadata.test_etcd_damage import cluster
 from tests.waiting import wait_until_async
@@ -54,6 +55,8 @@ async def test_member_joins_while_the_name_of_a_lost_host_does_not_resolve(clust
     await wait_until_async(lambda: has_all_voters(cluster))
     leader, _, lost = await cluster.sort_by_leadership()
     await lost.kill()
+    catalog = await cluster.open_catalog()
+    await wait_until_async(lambda: not catalog.get(CoordinatorRecord, lost.name))
     # A label of over 63 characters fails without a query to any name server.
     update = {"ID": (await cluster.get_voter_ids(leader))[lost.name], "peerURLs": [f"https://{'x' * 64}:1"]}
     await cluster.gateway.post(leader.client_url, "cluster/member/update", update, Reply, 60)
@@ -126,3 +129,23 @@ async def test_cold_start_just_after_a_removal_does_not_wait_for_that_member(tmp
             (node.config.data_directory / "etcd/members.json").write_bytes(stale_list)
         await etcd.start_nodes(others)
         assert (await etcd.open_catalog("later")).get(RetirementRecord, retired.name)
+
+
+async def test_running_member_keeps_or_restores_its_peer_url(cluster, monkeypatch):
+    catalog, url = await cluster.open_catalog(), cluster.nodes[0].client_url
+    await wait_until_async(lambda: has_all_voters(cluster))
+    await wait_until_async(lambda: len(catalog.get_all(CoordinatorRecord)) == 3)
+    members, remote = await cluster.gateway.list_members(url), Reconfigurator(cluster.gateway, url)
+    remote.change_member = AsyncMock()
+    for unresolvable in members:
+        resolver = AsyncMock(side_effect=[member != unresolvable for member in members])
+        monkeypatch.setattr("privmm.deploy.etcd.reconfiguration._is_resolvable", resolver)
+        await remote.replace_unresolvable_urls(members)
+    remote.change_member.assert_not_called()
+    update = {"ID": members[0].id, "peerURLs": ["unixs://absent:0"]}
+    await cluster.gateway.post(url, "cluster/member/update", update, Reply, 60)
+
+    async def is_restored():
+        return (await cluster.gateway.list_members(url))[0].peer_urls == members[0].peer_urls
+
+    await wait_until_async(is_restored)

@@ -382,6 +382,9 @@ class HostedMember:
     async def _maintain_membership(self) -> bool:
         """Return whether no join or retirement is in progress."""
         members, retired_names = await self._local.read_membership()
+        for member in members:  # A peer that could not resolve this member's name may have replaced its URL.
+            if member.name == self._config.name and member.peer_urls[0].startswith("unixs://"):
+                await self._update_peer_url(member.id)
         self._has_learner = any(member.is_learner for member in members)
         try:
             self.directory.clear_forced_recovery()

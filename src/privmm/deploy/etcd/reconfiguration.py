@@ -25,7 +25,7 @@ from privmm.metadata.etcd.gateway import (
     cancel_tasks,
 )
 from privmm.metadata.etcd.history import generate_history_key
-from privmm.metadata.records import RetirementRecord, SharingSetRecord
+from privmm.metadata.records import CoordinatorRecord, RetirementRecord, SharingSetRecord
 
 LOCK_KEY = b"etcd/reconfiguration-lock"
 LOCK_TTL_S = 3
@@ -112,11 +112,18 @@ class Reconfigurator:
         """A joining etcd exits unless every peer URL resolves, and a lost host's name may be deleted.
 
         Such a member keeps its vote, under the URL of an absent Unix socket. Its own next join undoes that.
+        A running member keeps its URL, because etcd forwards lease renewals to the leader's.
         """
         answers = await asyncio.gather(*(_is_resolvable(member.peer_urls[0]) for member in members))
         for member, is_resolvable in zip(members, answers, strict=True):
-            if not is_resolvable and 2 * sum(answers) > len(members):
+            if not is_resolvable and 2 * sum(answers) > len(members) and not await self._is_running(member):
                 await self.change_member("update", ID=member.id, peerURLs=[f"unixs://absent-{member.id}:0"])
+
+    async def _is_running(self, member: Member) -> bool:
+        status = await self._gateway.post(self._url, "maintenance/status", {}, StatusReply)
+        key = (CoordinatorRecord.PREFIX + member.name).encode()
+        registration = await self._gateway.post(self._url, "kv/range", {"key": key}, RangeReply)
+        return member.id == status.leader or bool(registration.kvs)
 
     async def change_member(self, action: str, **fields: object) -> MembersReply:
         path = f"cluster/member/{action}"
