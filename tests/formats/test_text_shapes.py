@@ -347,3 +347,13 @@ def test_later_missing_cell_does_not_make_the_first_row_a_header(read_text, cont
 def test_date_does_not_replace_a_later_column_of_persons(read_text, name):
     with pytest.raises(InvalidInputError, match="several possible row ID columns"):
         read_text(f"date,{name},age\n2024-01-03,p1,54\n2024-01-03,p2,61\n", **USED)
+
+
+@pytest.mark.parametrize("empty_name", ["age", "sbp", "bmi"])
+def test_spaces_around_an_empty_cell_of_pandas_are_not_merged(read_text, empty_name):
+    frame = pd.DataFrame(ROWS, ["p1", "p2", "p3"], ["age", "sbp", "bmi"], float)
+    with pytest.raises(InvalidInputError, match="row_names=False"):
+        read_text(frame.assign(**{empty_name: np.nan}).to_csv(sep=" "), "a.txt", fill_missing=9)
+    assert read_text(frame.to_csv(sep=" "), "a.txt")[0] == ROWS
+    assert read_text(" id age\np10  54\n p2  61\n", "a.txt")[0] == [[54], [61]]
+    assert read_text(" id age\np10  54\np20  61\n", "a.txt")[0] == [[54], [61]]

@@ -28,7 +28,8 @@ class Record(NamedTuple):
     cells: list[str]
     first_line: str
     space_count: int = 0
-    """The spaces outside quotes in the first line, if they are the delimiter and none indents it."""
+    """The spaces outside quotes in the first line, if they are the delimiter."""
+    indent_length: int = 0
 
     def get_cell(self, index: int) -> str:
         return self.cells[index] if index < len(self.cells) else ""
@@ -69,6 +70,12 @@ def split_header(
             f"{description}, line {rows[0].line_number}: each row has one space more than the header, so "
             "consecutive spaces may enclose an empty cell after a row name, as in R's write.table with "
             "na=''. Export it with na='NA' or another delimiter, or set row_names=False if they are padding."
+        )
+    elif delimiter == " " and _may_merge_cells_of_pandas(first, rows):
+        raise InvalidInputError(
+            f"{description}, line {first.line_number}: the header starts with a space, as pandas writes it "
+            "above an unnamed index, so other spaces may enclose an empty cell. Export it with na_rep='NA' "
+            "or another delimiter, or set row_names=False if they are padding."
         )
     elif rows and not all(row.cells[-1] for row in rows):
         omits_id_name = _detect_row_names(description, first, rows, delimiter, options)
@@ -121,7 +128,7 @@ def _may_merge_empty_cells(header: Record, rows: list[Record]) -> bool:
     name_count = len(header.cells)
     if header.space_count != name_count - 1 or any(row.space_count != name_count for row in rows):
         return False
-    if all(len(row.cells) > name_count for row in rows):
+    if all(len(row.cells) > name_count for row in rows) or any(row.indent_length for row in [header, *rows]):
         return False
     is_quoted = _is_quoted(header, " ") and all(row.first_line.startswith('"') for row in rows)
     is_aligned = all(
@@ -130,6 +137,22 @@ def _may_merge_empty_cells(header: Record, rows: list[Record]) -> bool:
         for row in rows
     )
     return is_quoted or (is_counter([row.cells[0] for row in rows], [1]) and not is_aligned)
+
+
+def _may_merge_cells_of_pandas(header: Record, rows: list[Record]) -> bool:
+    """Return whether each line has one space for each name, and the cells are not aligned to the right."""
+    name_count = len(header.cells)
+    if header.indent_length != 1 or any(row.space_count != name_count for row in [header, *rows]):
+        return False
+    name_ends = _find_cell_ends(header)
+    return any(
+        len(row.cells) <= name_count and not row.indent_length and _find_cell_ends(row) != name_ends
+        for row in rows
+    )
+
+
+def _find_cell_ends(record: Record) -> list[int]:
+    return [record.indent_length + match.end() for match in re.finditer(r"\S+", record.first_line)]
 
 
 def _is_quoted(record: Record, delimiter: str) -> bool:

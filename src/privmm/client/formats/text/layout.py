@@ -123,12 +123,14 @@ def _parse_records(lines: Sequence[str], first_line: int, delimiter: str) -> lis
     line_number = first_line
     for cells in parser:
         raw_line = lines[line_number - first_line]
-        line, is_counted = raw_line.strip(" \n"), delimiter == " " and not raw_line.startswith(" ")
-        space_count = "".join(raw_line.split('"')[::2]).count(" ") if is_counted else 0
+        line, indent_length = raw_line.strip(" \n"), len(raw_line) - len(raw_line.lstrip(" "))
+        space_count = "".join(raw_line.split('"')[::2]).count(" ") if delimiter == " " else 0
         if delimiter == " " and line.startswith("# "):  # The mark of a comment is no cell.
             cells = [f"# {cells[1]}", *cells[2:]]
         if records or line:
-            records.append(Record(line_number, [cell.strip() for cell in cells], line, space_count))
+            records.append(
+                Record(line_number, [cell.strip() for cell in cells], line, space_count, indent_length)
+            )
         line_number = first_line + parser.line_num
     return records
 
