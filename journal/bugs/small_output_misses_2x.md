@@ -16,4 +16,7 @@ longer do. A task is also late if a holder of the share is idle while over a ten
 | 60 tiny jobs | 16.8 s, 3.13 | 10.5 s, 1.84 |
 | the deep job | 12.5 s, 2.39 | 12.5 s, 1.43 |
 
-**Test.** `test_small_products_cost_at_most_2x_on_slow_links` in `tests/scheduling/test_slow_fleets.py`.
+On processes they take 1.80x and 1.40x. Counting only a cell's own workers toward the tenth passed in the simulator, and left 2.33x on processes.
+
+**Test.** `test_idle_holders_race_*` in `tests/scheduling/test_stall_reports.py`, and
+ `test_small_products_cost_at_most_2x_on_slow_links` in `tests/scheduling/test_slow_fleets.py`.

@@ -110,3 +110,25 @@ def test_cell_of_a_shard_that_delivers_no_share_moves_to_an_idle_shard():
     harness.scheduler.close_cell(harness.cell_ids[0])
     harness.advance(120.0)
     assert len(harness.cell_ids) > 2
+
+
+def test_fast_pieces_cause_no_stall_while_other_tasks_are_within_their_expected_time():
+    harness = Harness(R, held=list_sharing_ids("j", 4), macs_per_second=STATUS.macs_per_second / 30)
+    harness.add_job("j", 4, reused="ab")
+    for index in range(4):
+        harness.deliver_pieces(harness.keys[:2], index)
+    harness.advance(90.0)
+    assert not harness.stalls
+    harness.advance(200.0)
+    assert harness.stalls
+
+
+def test_idle_holders_race_a_task_that_awaits_its_share_with_over_a_tenth_of_the_fleet():
+    harness = Harness()
+    harness.add_job("j", reused="b", limit="link")
+    assignees = harness.list_assignees()
+    others = [key for key in harness.keys if key not in assignees]
+    harness.deliver_shares(assignees[:5] + others[:5])
+    harness.deliver_pieces(assignees[:3])
+    harness.advance(2.0)
+    assert set(harness.list_assignees()) & set(others[:5])

@@ -63,14 +63,14 @@ class Deadlines:
             cell.check_at = min(cell.check_at, max(next_at, earliest_at))
 
     def _find_lagging_workers(self, cell: Cell) -> WorkerSet:
-        """Return those that still download the cell's reused share, if they prevent a quorum.
+        """Return those that still download the cell's reused share, if some must be honest.
 
-        An idle holder of that share must show that their delay is not common to all.
+        They may prevent a quorum, so an idle holder shows instead that their delay is not common to all.
         """
         if cell.job.spec.limit != "link" or len(cell.reused) != 1:
             return NO_WORKERS
         holders = cell.reused[0].holders
-        lagging, idle = holders.pending & cell.assigned, (holders.held & self._queues.idle) - cell.assigned
+        lagging, idle = holders.pending, (holders.held & self._queues.idle) - cell.assigned
         return lagging if idle and len(lagging) > self._fleet.max_malicious_count else NO_WORKERS
 
     def _mark_overdue(self, cell: Cell, worker: FleetWorker) -> None:

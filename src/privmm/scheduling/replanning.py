@@ -168,7 +168,10 @@ class PlanReviewer:
         )
 
     def _get_timeout(self, cell: Cell) -> float:
-        slowest_piece_s = cell.latencies_s[-1] if cell.latencies_s else 0.0
+        pace = self._fleet.pace
+        # The pieces so far may all be from large machines, or have been computed before the cell opened.
+        task_s = count_task_macs(cell.task.a, cell.task.b) / pace.macs_per_second / pace.thread_counts[0]
+        slowest_piece_s = max(cell.latencies_s[-1], task_s) if cell.latencies_s else 0.0
         timeout_s = max(tuning.STALL_TIMEOUT_S, tuning.STALL_FACTOR * slowest_piece_s)
         if cell.job.is_express and not cell.has_shares_in_transit:
             return timeout_s
