@@ -5,6 +5,7 @@ import threading
 import numpy as np
 import pytest
 
+from privmm import InvalidInputError
 from privmm.client.transport import Transport
 from privmm.coordinator.api.rounded_products import RowScan
 from privmm.coordinator.api.submission import _Submission
@@ -131,3 +132,16 @@ def test_scan_ends_when_its_client_disconnects(harness, client, cohort, monkeypa
     submission.cancel()
     wait_until(has_ended.is_set)
     assert len(tile_heights) == 1 and client.list_jobs() == []
+
+
+def test_refused_submission_is_scanned_once(client, cohort, monkeypatch):
+    tile_heights, check_rows = [], RowScan.check_rows
+
+    def count_rows(self, a, rows, *arguments):
+        tile_heights.append(len(rows))
+        check_rows(self, a, rows, *arguments)
+
+    monkeypatch.setattr(RowScan, "check_rows", count_rows)
+    with pytest.raises(InvalidInputError, match="score in row 5"):
+        client.submit(client.upload(cohort), client.upload([[0.3], [-0.3]], fractional_bits=20))
+    assert sum(tile_heights) == ROW_COUNT

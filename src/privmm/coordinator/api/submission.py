@@ -119,6 +119,7 @@ class _Submission:
         self._b_use_counts = Counter(job.b for job in body.jobs)
         self._verdicts: dict[tuple[str, str], Verdict] | None = None
         """By matrix IDs. None until `check_jobs` has read the rounded inputs."""
+        self._known_verdicts: dict[tuple[str, str], Verdict] = {}
 
     def build_jobs(self, batch: Sequence[NamedSpecification], transaction: Transaction) -> list[JobRecord]:
         return [self._build_job(transaction, job_id, specification) for job_id, specification in batch]
@@ -137,6 +138,16 @@ class _Submission:
                 for job, pair in zip(jobs, pairs, strict=True)
             ],
         )
+        # Matrices are immutable, so the check that confirms a refusal does not read them again.
+        known = self._known_verdicts
+        known |= await self._compute_verdicts([(a, b) for a, b in pairs if (a.id, b.id) not in known])
+        verdicts = {(a.id, b.id): known[a.id, b.id] for a, b in pairs}
+        for verdict in verdicts.values():
+            if verdict.refusal and self._body.batch_id is None:
+                raise InvalidInputError(verdict.refusal.describe())
+        self._verdicts = verdicts
+
+    async def _compute_verdicts(self, pairs: Sequence[MatrixPair]) -> dict[tuple[str, str], Verdict]:
         api, max_time_s = self._call.api, self._body.max_scan_time_s
         short_time_s = _LONG_SCAN_TIME_S if max_time_s is None else min(max_time_s, _LONG_SCAN_TIME_S)
         try:
@@ -147,10 +158,7 @@ class _Submission:
             verdicts = None  # Within this clause, the traceback holds the samples.
         if verdicts is None:
             verdicts = await self._check_rounding(pairs, api.scan_limiter, max_time_s)
-        for verdict in verdicts.values():
-            if verdict.refusal and self._body.batch_id is None:
-                raise InvalidInputError(verdict.refusal.describe())
-        self._verdicts = verdicts
+        return verdicts
 
     async def _check_rounding(
         self, pairs: Sequence[MatrixPair], limiter: FrameLimiter, max_scan_time_s: float | None
