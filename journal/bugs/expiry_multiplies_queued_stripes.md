@@ -6,7 +6,8 @@
 
 **Cause.** Any old plan without a stored block counted as too slow for the lifetime.
 
-**Fix.** The scheduler reports when a plan's first cell opens. Stripes grow only if cells were open for a quarter of the lifetime, 2T + 1 workers were
+**Fix.** The scheduler reports when a plan's first cell has tasks. Reporting open cells still grew small jobs,
+which all fit the window. Stripes grow only if there were tasks for a quarter of the lifetime, 2T + 1 workers were
 connected, and no block finished. The growth stays within the limits of a plan, and no longer ends in a transposed plan of few stripes. Silent workers still
 cause it, since they look like slow ones.
 

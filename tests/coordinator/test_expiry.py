@@ -1,10 +1,14 @@
 """The plan of a job whose sharings have expired."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from privmm.coordinator import messages
+from privmm.coordinator.scheduler.term import Term
 from privmm.metadata.records import SharingSetRecord
 from tests.coordinator.leader import start_leader
+from tests.scheduling.harness import RECOVERY_THRESHOLD, Harness
 
 SHAPE = (3_000_000, 10, 5)
 
@@ -52,3 +56,12 @@ async def test_cells_that_outlast_their_sharings_get_shorter_within_the_limits_o
         leader.dispatcher.receive_report(messages.PlanOpened(leader.epoch, spec.run))
         spec = await expire_sharings(leader, spec)
     assert counts[1] == 4 * counts[0] and counts[-1] > 4000
+
+
+def test_scheduler_reports_each_plan_with_tasks_once():
+    harness, reports = Harness(RECOVERY_THRESHOLD), []
+    for name in "first", "second":
+        harness.add_job(name, 4)
+    for _ in range(2):
+        Term._report_opened_plans(Mock(_scheduler=harness.scheduler, _send_to_main=reports.append))
+    assert len(harness.cell_ids) == 8 and [report.run.run_id for report in reports] == ["first"]

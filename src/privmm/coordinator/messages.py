@@ -208,7 +208,7 @@ class BlockLost(Message, frozen=True):
 
 
 class PlanOpened(Message, frozen=True):
-    """The first cell of a started job has opened, so the job waits behind no other."""
+    """An open cell of a started job has tasks, so the job waits behind no other."""
 
     epoch: int
     run: Run

@@ -74,8 +74,8 @@ class Job:
     reused: dict[tuple[int, int], list[Share]] = field(default_factory=dict)
     """Caches `Window.list_reused_shares`."""
     last_opened_index: int = -1
-    has_opened_cell: bool = False
-    """Whether a shard has confirmed one."""
+    is_reported: bool = False
+    """Whether the main process knows of its first task or block."""
     avoided_coordinator: str | None = None
     """Where its last block was lost. Its consumer may be unable to reach that coordinator."""
     progressed_at: float = 0.0

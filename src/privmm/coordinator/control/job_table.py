@@ -36,7 +36,7 @@ class ActiveJob:
     worker_limit: int | None = None
     """The workers that answered when its plan stalled. The next plan is for no more."""
     opened_at: float | None = None
-    """When the first cell of its plan opened. None once a block has finished, or workers were lacking."""
+    """When its plan got its first tasks. None once a block has finished, or workers were lacking."""
     min_stripe_count: int = 1
     deferred_s: float = 0.0
     """How long it has waited for workers with more memory, since its last plan."""

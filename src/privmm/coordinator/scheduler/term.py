@@ -84,6 +84,7 @@ class Term:
             self._reported_faults = self._shards.faults
             self._send_to_main(messages.ShardFaults(self.epoch, self._reported_faults))
         self._report_traffic()
+        self._report_opened_plans()
         if not self._is_settled or self._reported_at + _FLEET_REPORT_INTERVAL_S < min(
             time.monotonic(), self._advanced_at + _FLEET_REPORT_INTERVAL_S
         ):
@@ -157,9 +158,6 @@ class Term:
                 scheduler.add_projections(segments)
             case messages.CellOpened(cell_id):
                 scheduler.confirm_cell(cell_id, time.monotonic())
-                if (cell := scheduler.window.cells.get(cell_id)) and not cell.job.has_opened_cell:
-                    cell.job.has_opened_cell = True
-                    self._send_to_main(messages.PlanOpened(self.epoch, cell.job.spec.run))
             case messages.CellClosed(cell_id):
                 scheduler.close_cell(cell_id)
             case messages.BlockFinished(block_id) if block_id in scheduler.window.blocks:
@@ -174,6 +172,7 @@ class Term:
 
     def _report_block(self, event: messages.BlockFinished) -> None:
         block = self._scheduler.window.blocks[event.block_id]
+        block.job.is_reported = True
         block.job.range_error = block.job.range_error or event.range_error
         if block.job.range_error:
             return self._discard_block(block, block.job.range_error)
@@ -195,6 +194,13 @@ class Term:
         if not job.pending and not job.blocks:
             self._report_traffic()
             self._send_to_main(messages.PlanFailed(job.spec.run, cause, "refuse"))
+
+    def _report_opened_plans(self) -> None:
+        """An open cell without tasks may wait behind a whole window of others."""
+        for cell in self._scheduler.window.collecting:
+            if cell.assignments and not cell.job.is_reported:
+                cell.job.is_reported = True
+                self._send_to_main(messages.PlanOpened(self.epoch, cell.job.spec.run))
 
     def _report_traffic(self) -> None:
         if self._scheduler.traffic:
