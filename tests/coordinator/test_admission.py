@@ -329,3 +329,14 @@ async def test_running_job_fails_at_its_own_deadline(leader):
         clock.time.return_value = leader.get_job(spec.run.job_id).deadline_at + 1
         await leader.create_inputs(TINY_SHAPE)  # Any change wakes the timers.
         assert "deadline" in await leader.wait_until(lambda: leader.get_job(spec.run.job_id).error)
+
+
+@pytest.mark.parametrize(("age_s", "is_overtaken"), [(10_500, True), (40_000, False)])
+async def test_later_job_overtakes_a_promoted_one_only_before_its_last_quarter(leader, age_s, is_overtaken):
+    queue, positions = leader.dispatcher._table.queue, []
+    for elapsed_s, deadline_s in (age_s, 10_000), (1100, 1000):
+        inputs = await leader.create_inputs(SHAPE)
+        [job] = await leader.submit_jobs(inputs, deadline_s=deadline_s, submitted_at=time.time() - elapsed_s)
+        await leader.wait_until(lambda job=job: queue.get_position(job.run_id).matrix_sequence < 0)
+        positions.append(queue.get_position(job.run_id))
+    assert (positions[1] < positions[0]) == is_overtaken

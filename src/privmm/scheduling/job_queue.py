@@ -193,11 +193,11 @@ class JobQueue:
         self._count_running(self._entries[run_id], False)
         self._entries[run_id].is_waiting = False
 
-    def promote_job(self, run_id: str, deadline_at: float = 0.0) -> None:
-        """Move a job ahead of all but express jobs and promoted ones with an earlier `deadline_at`."""
+    def promote_job(self, run_id: str, due_at: float = 0.0) -> None:
+        """Move a job ahead of all but express jobs and promoted ones with an earlier `due_at`."""
         entry = self._entries[run_id]
         size_class, matrix_sequence, *rest = entry.position
-        offset = (int(deadline_at) << 29) - (1 << 62)  # Negative, and within the int64 of a message.
+        offset = (int(due_at) << 29) - (1 << 62)  # Negative, and within the int64 of a message.
         entry.position = Position(min(size_class, 1), matrix_sequence + offset, *rest)
         if entry.is_waiting:
             self.set_running(run_id, False)

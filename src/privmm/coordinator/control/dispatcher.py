@@ -44,6 +44,9 @@ _MAX_RETRY_DELAY_S = 15.0
 _WRITE_RETRY_DELAY_S = 0.1
 _REPLAN_GROWTH_FACTOR = 1.5
 """A job that has yet to make progress is planned again if the fleet has grown by this factor."""
+_DUE_FRACTION = 0.75
+"""Of a job's time to its deadline. Promoted jobs run in order of this point, so that later jobs with short
+deadlines cannot overtake one until it fails."""
 _RETURNED_WORKER_FRACTION = 0.95
 _STRIPE_GROWTH_FACTOR = 4
 _LOST_WORKER_FRACTION = 0.25
@@ -318,7 +321,8 @@ class Dispatcher:
         return max(0.0, min(next_at - time.time(), self.streams.expire_leases()))
 
     def _promote_job(self, job: ActiveJob) -> None:
-        self._table.queue.promote_job(job.record.run_id, job.record.deadline_at)
+        due_at = job.record.submitted_at + _DUE_FRACTION * (job.record.deadline_at - job.record.submitted_at)
+        self._table.queue.promote_job(job.record.run_id, due_at)
         self._table.may_start.set()
         if job.run and job.record.plan:
             position = self._table.queue.get_position(job.record.run_id)
