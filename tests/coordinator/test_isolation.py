@@ -104,6 +104,19 @@ def test_silent_shard_on_a_lossy_uplink_is_kept_while_most_workers_acknowledge_i
     assert fleet.list_live_coordinators() == "ac"
 
 
+def test_lossy_uplink_excuses_no_lasting_silence():
+    fleet = Fleet()
+    for count in range(1, 25):
+        fleet.run_checks(1, cut_off="b", out_of_order_count=count)
+    assert fleet.list_live_coordinators() == "ac"
+
+
+def test_losses_before_an_idle_time_excuse_no_silence():
+    fleet = Fleet()
+    fleet.run_checks(MIN_MISSED_HEARTBEAT_COUNT + 1, cut_off="b", out_of_order_count=9)
+    assert fleet.list_live_coordinators() == "ac"
+
+
 def test_shards_are_kept_while_the_whole_fleet_is_silent_and_the_last_one_always():
     fleet = Fleet()
     fleet.run_checks(20, reaches_scheduler=False, cut_off="abc")

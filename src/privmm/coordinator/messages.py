@@ -140,8 +140,8 @@ class ShardHeartbeat(Message, frozen=True):
     """Until its main process's last confirmation of the view expires."""
     lossy_keys: Sequence[str] = ()
     """The workers whose connections lose packets, and still acknowledge data."""
-    out_of_order_count: int = 0
-    """Of the packets on the workers' present connections. It grows while their uplinks lose packets."""
+    out_of_order_count: int | None = None
+    """Of the workers' packets, or None while no cell is open. It grows while their uplinks lose packets."""
 
 
 class LinkChanged(Message, frozen=True):

@@ -18,6 +18,8 @@ from privmm.scheduling.scheduler import Scheduler
 _MAX_VIEW_LAG_S = 20.0
 """A coordinator confirms its view every 10 s, so this lag behind another's shows a stalled mirror."""
 _UPLINK_LOSS_LIFETIME_S = 10.0
+_MAX_CONGESTED_INTERVAL_COUNT = 20
+"""Bounds the silence that a lossy uplink excuses. A path that drops all large packets looks the same."""
 _logger = logging.getLogger(__name__)
 
 
@@ -79,8 +81,8 @@ class ShardLinks:
             case _ if not connection.name:
                 connection.abort()
             case messages.ShardHeartbeat(worker_silence_s, queued_bytes):
-                previous = self._heartbeats.get(connection.name, event)
-                if event.out_of_order_count > previous.out_of_order_count:
+                previous_count = self._heartbeats.get(connection.name, event).out_of_order_count
+                if previous_count is not None and (event.out_of_order_count or 0) > previous_count:
                     self._uplink_loss_at = time.monotonic()
                 connection.worker_silence_s, self._heartbeats[connection.name] = worker_silence_s, event
                 if not self._scheduler.set_shard_backlog(connection.name, queued_bytes):
@@ -167,7 +169,10 @@ class ShardLinks:
         """Whether most workers acknowledge the shard's packets, while their own await a retransmission."""
         stalled_count = len(self._heartbeats[name].stalled_keys)
         is_acknowledged = 2 * stalled_count < len(self._scheduler.fleet.shards[name].workers)
-        return is_acknowledged and time.monotonic() < self._uplink_loss_at + _UPLINK_LOSS_LIFETIME_S
+        is_brief = self.connections[name].failed_probe_count <= _MAX_CONGESTED_INTERVAL_COUNT
+        return (
+            is_acknowledged and is_brief and time.monotonic() < self._uplink_loss_at + _UPLINK_LOSS_LIFETIME_S
+        )
 
     def _find_disconnected_shards(self) -> dict[str, str]:
         """Return the cause for each shard that gets no keys from its main process, or no chunks."""

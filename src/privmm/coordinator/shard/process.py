@@ -255,11 +255,9 @@ class Shard:
             self._peer_monitor.check_peers(),
             self._view_expires_at - now,
             list(self._sessions.lossy_keys),
-            sum(
-                item.get_out_of_order_count()
-                for item in self._sessions.active.values()
-                if scheduler.open_bytes
-            ),
+            sum(item.get_out_of_order_count() for item in self._sessions.active.values())
+            if scheduler.open_bytes
+            else None,
         )
 
     async def _send_heartbeats(self) -> None:
