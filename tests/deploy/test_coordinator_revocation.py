@@ -71,3 +71,11 @@ def test_api_refuses_to_revoke_every_holder_of_a_chunk(tmp_path):
         with pytest.raises(privmm.InvalidInputError, match="last copy"):
             client.revoke_certificate(serials[1])
         assert list(harness.get_records(RevocationRecord)) == serials[:1]
+
+
+def test_revoked_name_of_another_cluster_does_not_skip_the_check(tmp_path):
+    with Harness(tmp_path / "harness", 2) as harness:
+        client, config = harness.connect(), harness.nodes[1].config
+        client.revoke_certificates([Revocation("a1", "coordinator", config.name)])
+        with pytest.raises(privmm.InvalidInputError, match="must remain"):
+            client.revoke_certificate(load_identity(config.credential_directory).serial)

@@ -1,5 +1,7 @@
 """What workers and the registry return to restored images of all coordinators."""
 
+import pytest
+
 from privmm.deploy.local.nodes import Node
 from privmm.metadata.access_state import COORDINATOR_FILE_NAME, load_access_state
 from tests.cluster.support import check_result, draw_inputs, list_events, list_worker_names, start_cluster
@@ -103,3 +105,25 @@ def test_images_from_before_two_retirements_keep_their_chunks(run_cli):
         for a, b, expected in products:
             check_result(client.submit(a, b), expected)
         assert not [event for event in client.list_audit_events() if event.action == "revoke"]
+
+
+@pytest.mark.parametrize("external_cluster", [3], indirect=True)
+def test_coordinator_with_chunks_of_another_store_is_not_retired(external_etcd, external_cluster, run_cli):
+    cluster, nodes = external_cluster, external_cluster.coordinators
+    client = cluster.connect()
+    client.upload([[1]])
+    stop_nodes(nodes)
+    external_etcd.restore_disk()
+    start_nodes(cluster, nodes)
+
+    def list_holder_names():
+        return [
+            item.split()[0] for item in client.get_cluster_status().problems if "another metadata" in item
+        ]
+
+    [holder] = [node for name in wait_until(list_holder_names)[:1] for node in nodes if node.name == name]
+    arguments = "coordinator", "retire", holder.name, "-d", cluster.data_directory
+    assert "preserved.txt" in run_cli(*arguments, exit_code=1).stderr
+    (holder.config.data_directory / "chunks/state/preserved.txt").unlink()
+    wait_until(lambda: holder.name not in list_holder_names())
+    run_cli(*arguments)

@@ -160,6 +160,15 @@ async def test_empty_disk_does_not_seed_alone_beside_revoked_names(elections):
     await elections.check_seeds([1])
 
 
+async def test_three_empty_disks_start_although_a_list_has_mostly_revoked_names(elections):
+    save_revoked_names(elections.cluster, ["node-1", "node-2"])
+    elections.start_election(0, EMPTY)
+    elections.start_election(3, EMPTY, listed_indexes=range(4))
+    await elections.check_seeds([])
+    elections.start_election(4, EMPTY, listed_indexes=range(5))
+    await elections.check_seeds([0])
+
+
 async def test_unlisted_hosts_do_not_outvote_the_members(elections):
     for index in (3, 4):
         elections.start_election(index, NEW, cluster_id=2, listed_indexes=(0, 3, 4))

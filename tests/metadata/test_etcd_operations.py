@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import shutil
 from unittest.mock import AsyncMock
 
 import msgspec
@@ -11,11 +12,11 @@ import pytest
 from privmm.deploy.etcd.directory import MemberDirectory, get_client_url
 from privmm.deploy.etcd.member import HostedMember, JoinGate, force_recovery
 from privmm.deploy.etcd.reconfiguration import Reconfigurator
-from privmm.errors import InvalidInputError
+from privmm.errors import InvalidInputError, PrivmmError
 from privmm.metadata.etcd.gateway import EtcdError, Member, Reply
-from privmm.metadata.records import CoordinatorRecord, RetirementRecord
+from privmm.metadata.records import CoordinatorRecord, RetirementRecord, RevocationRecord
 from tests.metadata.etcd_cluster import EtcdCluster, Node, save_revoked_names
-from tests.metadata.test_etcd_damage import cluster
+from tests.metadata.test_etcd_damage import cluster, list_directories
 from tests.waiting import wait_until_async
 
 __all__ = ["cluster"]
@@ -149,3 +150,33 @@ async def test_running_member_keeps_or_restores_its_peer_url(cluster, monkeypatc
         return (await cluster.gateway.list_members(url))[0].peer_urls == members[0].peer_urls
 
     await wait_until_async(is_restored)
+
+
+async def test_changed_name_in_the_member_list_is_reported(tmp_path):
+    async with EtcdCluster(tmp_path) as stopped:
+        config = stopped.nodes[0].config
+        config.data_directory.mkdir()
+        MemberDirectory(config, stopped.members).record_members([], set())
+        path = config.data_directory / "etcd/members.json"
+        path.write_text(path.read_text().replace("node-1", "nodd-1", 1))
+        with pytest.raises(PrivmmError, match="delete it"):
+            MemberDirectory(config, stopped.members)
+
+
+async def test_foreign_directories_can_be_brought_back(cluster):
+    await (await cluster.open_catalog()).transact(
+        {}, {(RevocationRecord, "a"): RevocationRecord(revoked_at=1)}
+    )
+    await wait_until_async(lambda: all(list_directories(node, "data-*/voter") for node in cluster.nodes))
+    await asyncio.gather(*(node.kill() for node in cluster.nodes))
+    paths = [list_directories(node)[0] for node in cluster.nodes[1:]]
+    foreign_paths = [path.rename(path.with_name("foreign-0")) for path in paths]
+    cluster.nodes[0].wipe_disk()
+    await cluster.start_nodes()
+    await asyncio.gather(*(node.kill() for node in cluster.nodes))
+    for path in [path for node in cluster.nodes for path in list_directories(node)]:
+        shutil.rmtree(path)
+    for foreign_path, path in zip(foreign_paths, paths, strict=True):
+        foreign_path.rename(path)
+    await cluster.start_nodes()
+    assert (await cluster.open_catalog("later")).get(RevocationRecord, "a")

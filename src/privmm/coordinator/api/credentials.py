@@ -12,6 +12,7 @@ from privmm.coordinator.control.revocations import store_revocations
 from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import RenewalRecord, RevokedIdentityRecord
+from privmm.metadata.records import RevocationRecord
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import ConflictError, Transaction
 from privmm.protocol.operations_api import RenewalRequest, Revocation, RevocationRequest
@@ -34,7 +35,8 @@ async def _name_coordinators(call: Call, revocations: list[Revocation]) -> list[
     stored = (record.revocation for record in call.api.catalog.get_all(RevokedIdentityRecord).values())
     revoked_names, named = {item.name for item in stored if item.role == "coordinator"}, []
     for item in revocations:
-        if not item.role and (name := names_by_serial.get(item.serial)) and name not in revoked_names:
+        is_new = call.api.catalog.get(RevocationRecord, item.serial) is None
+        if is_new and not item.role and (name := names_by_serial.pop(item.serial, None)):
             status, _ = await read_cluster_status(call.api)
             if cause := find_revocation_conflict(status, name, revoked_names, etcd.members if etcd else ()):
                 raise ConflictError(

@@ -61,6 +61,16 @@ def _list_unavailable_owners(catalog: Catalog, name: str) -> list[str]:
     )
 
 
+def _check_no_preserved_chunks(catalog: Catalog, name: str) -> None:
+    """A peer would delete the copies of such chunks, since this store does not reference them."""
+    inventory = catalog.get(InventoryRecord, name)
+    if inventory and inventory.preserved_chunk_count and catalog.get(CoordinatorRecord, name):
+        raise ConflictError(
+            f"{name!r} keeps {inventory.preserved_chunk_count} chunks of another metadata store: first bring "
+            "that store back, or delete chunks/state/preserved.txt in its data directory"
+        )
+
+
 @routes.add("GET", "/v1/retirements/{name}")
 async def get_retirement_status(call: Call, name: str) -> RetirementStatus:
     """Report whether a retiring coordinator can be stopped for good."""
@@ -110,6 +120,7 @@ async def retire_coordinator(call: Call, name: str) -> None:
             raise NotFoundError(f"no live coordinator is named {name!r}: use one of {sorted(live_names)}")
         if sum(transaction.get(RetirementRecord, other) is None for other in live_names - {name}) < 2:
             raise ConflictError(f"two other coordinators must remain to retire {name!r}: add one first")
+        _check_no_preserved_chunks(call.api.catalog, name)
         transaction.put(name, RetirementRecord(requested_at=time.time()))
         exclusions.append_audit_record(transaction, "retire", name, call.actor)
 
@@ -131,6 +142,7 @@ async def erase_coordinator(call: Call, name: str) -> None:
         current = transaction.get(RetirementRecord, name)
         if not (can_stop and current and drained and current.requested_at == drained.requested_at):
             raise ConflictError(f"{name!r} is not drained: retire it, and wait until it can be stopped")
+        _check_no_preserved_chunks(catalog, name)
         transaction.put(name, ErasureRecord())
         exclusions.append_audit_record(transaction, "erase", name, call.actor)
 

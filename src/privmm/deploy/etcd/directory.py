@@ -16,6 +16,7 @@ import os
 import secrets
 import shutil
 import time
+import zlib
 from collections.abc import Mapping, Sequence, Set
 from pathlib import Path
 from typing import Literal
@@ -52,6 +53,12 @@ class _MemberList(msgspec.Struct):
     format_version: Literal[1] = 1
     unconfirmed_names: set[str] | None = None
     """Configured, and never seen as members. None means all names."""
+    checksum: int | None = None
+    """Of `client_urls`. Version 0.3.0 and earlier wrote none."""
+
+
+def _compute_checksum(client_urls: Mapping[str, str]) -> int:
+    return zlib.crc32(msgspec.json.encode(client_urls))
 
 
 def get_client_url(endpoint: Endpoint) -> str:
@@ -74,6 +81,8 @@ class MemberDirectory:
         configured_urls = {name: get_client_url(endpoint) for name, endpoint in members.items()}
         try:
             stored = msgspec.json.decode(self._member_list_path.read_bytes(), type=_MemberList)
+            if stored.checksum not in (None, _compute_checksum(stored.client_urls)):
+                raise msgspec.DecodeError("it fails its checksum")
         except FileNotFoundError:
             stored = _MemberList(configured_urls)
         except (OSError, msgspec.DecodeError) as error:
@@ -109,7 +118,10 @@ class MemberDirectory:
         urls = {name: url for name, url in self._client_urls.items() if name not in dropped_names}
         urls |= {member.name: member.client_urls[0] for member in members if member.client_urls}
         self._client_urls = urls
-        if (member_list := _MemberList(urls, unconfirmed_names=self._unconfirmed_names)) != self._saved_list:
+        member_list = _MemberList(
+            urls, unconfirmed_names=self._unconfirmed_names, checksum=_compute_checksum(urls)
+        )
+        if member_list != self._saved_list:
             _write_durably(self._member_list_path, msgspec.json.encode(member_list))
             self._saved_list = member_list
 

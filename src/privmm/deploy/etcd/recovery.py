@@ -20,7 +20,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from privmm.config import CoordinatorConfig, EtcdConfig
+from privmm.config import MINIMUM_VOTER_COUNT_AFTER_RETIREMENT, CoordinatorConfig, EtcdConfig
 from privmm.deploy.etcd.database import DatabaseDigest, check_digests, compute_digest
 from privmm.deploy.etcd.directory import UNREADABLE_POSITION, MemberDirectory, RecoveryRequest, get_client_url
 from privmm.deploy.etcd.log import LogPosition, commit_log, read_cluster_id
@@ -318,7 +318,15 @@ class StartElection:
         if own_state.position > UNREADABLE_POSITION and not (has_majority or is_forced):
             names += [state.name for state in states if state.position == UNREADABLE_POSITION]
         # The members that replaced the revoked ones hold the data, and an empty disk may not list them.
-        if not any(own_state.position) and 2 * len(stopped_names & listed_names) >= own_state.member_count:
+        is_list_stale = 2 * len(stopped_names & listed_names) >= own_state.member_count
+        live_count = 1 + sum(
+            peers[name] != "unreachable" for name in peers.keys() - stopped_names - self._revoked_names
+        )
+        if (
+            is_list_stale
+            and not any(own_state.position)
+            and live_count < MINIMUM_VOTER_COUNT_AFTER_RETIREMENT
+        ):
             names += sorted(stopped_names)
         return names
 
