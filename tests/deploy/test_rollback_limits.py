@@ -38,7 +38,8 @@ from tests.deploy.test_rollback import (
     stop_nodes,
 )
 from tests.metadata.etcd_cluster import EtcdCluster
-from tests.waiting import wait_until
+from tests.metadata.test_etcd_operations import has_all_voters
+from tests.waiting import wait_until, wait_until_async
 
 __all__ = ["catalog", "external_etcd"]
 
@@ -176,15 +177,17 @@ async def test_failover_within_an_external_etcd_keeps_the_sharings(tmp_path, mon
     monkeypatch.setattr("privmm.metadata.etcd.processes.REQUEST_TIMEOUT_S", 60.0)
     async with EtcdCluster(tmp_path) as etcd:
         await etcd.start_nodes()
-        config = etcd.create_config("a", {}, [node.client_url for node in etcd.nodes])
+        await wait_until_async(lambda: has_all_voters(etcd))
+        leader, *_ = await etcd.sort_by_leadership()
+        config = etcd.create_config("a", {}, [leader.client_url])  # The other members are discovered.
         async with open_catalog(config) as mirror:
             witness = holders.HistoryWitness(config, mirror, None)
             await retry_until_available(witness.confirm_history)
             await mirror.transact({}, {(SharingSetRecord, "s"): create_sharing_set()})
-            await (await etcd.sort_by_leadership())[0].kill()
+            await leader.kill()
             while not mirror.store.ended_watch_count:
                 await retry_until_available(mirror.synchronize)
             with pytest.raises(ClusterUnavailableError):
                 witness.check_contact()
-            await retry_until_available(witness.confirm_history)
+            await asyncio.wait_for(retry_until_available(witness.confirm_history), 120)
             assert mirror.get(SharingSetRecord, "s")

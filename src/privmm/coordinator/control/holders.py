@@ -119,11 +119,11 @@ class HistoryWitness:
 
     async def _detect_restart(self) -> None:
         """Record a gap if every member may have restarted since the last call."""
-        if not (self._is_external and self._config.etcd and self._store):
+        if not (self._is_external and self._store):
             return
         async with self._lock:
             has_watch_ended, ended_watch_count = self._has_watch_ended(), self._store.ended_watch_count
-            start_times = await self._store.read_start_times(self._config.etcd.external_urls)
+            start_times = await self._store.read_start_times()
             if self._start_times and not start_times and not self._has_gap():
                 if has_watch_ended:
                     raise ClusterUnavailableError("no member of etcd reports its start time")

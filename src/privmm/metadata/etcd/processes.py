@@ -1,4 +1,4 @@
-"""What the members of an external etcd report about their own processes, at their configured URLs."""
+"""What the members of an external etcd report about their own processes, at their client URLs."""
 
 import asyncio
 import contextlib

@@ -72,6 +72,10 @@ class EtcdRouter:
         if local_url is not None:
             self._tasks.append(asyncio.create_task(self._monitor_local_member()))
 
+    @property
+    def member_urls(self) -> set[str]:
+        return {*self._initial_urls, *self._discovered_urls}
+
     async def close(self) -> None:
         await cancel_tasks(self._tasks)
 
@@ -181,7 +185,7 @@ class EtcdRouter:
             if tasks[0].done() and tasks[0].exception() is None:
                 return tasks[0].result() if current_url == self._route.url else self._route
             self._on_failover()
-            urls = {*self._initial_urls, *self._discovered_urls}
+            urls = self.member_urls
             self._errors = {url: self._errors.get(url, f"{url}: no answer") for url in sorted(urls)}
             tasks += [asyncio.create_task(self._probe_until_healthy(url)) for url in urls]
             for task in asyncio.as_completed(tasks):

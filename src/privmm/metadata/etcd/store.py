@@ -99,8 +99,8 @@ class EtcdStore:
         await self.get_revision()  # A member list is current only after a linearizable read.
         return (await self._router.post_with_retries("cluster/member/list", {}, MembersReply)).members
 
-    async def read_start_times(self, urls: Sequence[str]) -> dict[str, bytes]:
-        return await read_start_times(self._router.gateway, [url.rstrip("/") for url in urls])
+    async def read_start_times(self) -> dict[str, bytes]:
+        return await read_start_times(self._router.gateway, self._router.member_urls)
 
     async def list_alarms(self) -> list[str]:
         """Return the names of etcd's alarms, such as NOSPACE. It refuses writes while it has one."""
