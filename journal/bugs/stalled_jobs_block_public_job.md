@@ -6,7 +6,10 @@
 
 **Cause.** They kept their cells and lane slots.
 
-**Fix.** If a job with a public input can run, a stalled job leaves the scheduler and keeps its plan. It returns when the fleet grows or, if the workers are
-only silent, after 2 to 15 s. Preempting one job at a time took 24 s for 100 jobs, so all leave together.
+**Fix.** If a job with a public input can run, all jobs that lack workers leave the scheduler, and keep their plans (`control/preemption.py`). One at a time took 24 s for 100 jobs.
 
-**Test.** `test_running_jobs_that_lack_workers_block_no_job_with_a_public_input` in `tests/coordinator/test_admission.py`.
+**Regression.** A tester of the fixes, a model, showed that a job on very slow workers was then restarted until its deadline (`public_job_preempts_slow_private_job`). If the workers are
+connected, jobs are now preempted only while no public job gets a piece, after a wait that doubles each time, and for a limited time.
+
+**Test.** `test_job_on_slow_workers_*` and
+ `test_running_jobs_that_lack_workers_block_no_job_with_a_public_input` in `tests/coordinator/test_admission.py`.

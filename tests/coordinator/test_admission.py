@@ -11,11 +11,12 @@ from msgspec.structs import replace
 
 from privmm.config import Policy
 from privmm.coordinator import entropy_device, messages
-from privmm.coordinator.control import dispatcher, job_records, streams
+from privmm.coordinator.control import dispatcher, job_records, preemption, streams
 from privmm.coordinator.control.disk_space import compute_capacity
 from privmm.coordinator.control.link_rates import LinkRateKeeper
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord
 from privmm.metadata.records import Chunk, JobRecord, SharingSetRecord
+from privmm.protocol.counters import Counters
 from privmm.scheduling.job_queue import MAX_RUNNING_JOB_COUNT
 from tests.coordinator.leader import start_leader
 
@@ -216,12 +217,38 @@ async def test_running_jobs_that_lack_workers_block_no_job_with_a_public_input(l
     a, b = await leader.create_inputs(TINY_SHAPE)
     await leader.write_records([replace(b, public=True)])
     [public_job] = await leader.submit_jobs((a, b))
-    leader.dispatcher.receive_report(stall)
-    assert messages.StopJob(jobs[0].run_id) in leader.commands
+    await leader.wait_until(
+        lambda: leader.dispatcher.receive_report(stall) or messages.StopJob(jobs[0].run_id) in leader.commands
+    )
     await leader.wait_for_start(public_job.run_id)
     await leader.catalog.transact({}, {(JobRecord, public_job.id): None})
     leader.set_fleet(range(1, 6))
     assert (await leader.wait_for_start(jobs[0].run_id, 1)).run == specs[0].run
+
+
+async def test_job_on_slow_workers_is_preempted_ever_later_and_only_for_a_blocked_job(leader, monkeypatch):
+    clock = SimpleNamespace(now=0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(preemption, "time", clock)
+    run = (await leader.start_job(await leader.create_inputs(TINY_SHAPE))).run
+    a, b = await leader.create_inputs(TINY_SHAPE)
+    await leader.write_records([replace(b, public=True)])
+    public_run = (await leader.start_job((a, b))).run
+
+    def count_stalls_until_preemption(piece_count):
+        traffic = {public_run.run_id: Counters(accepted_piece_count=piece_count)}
+        for count in range(1, 50):
+            clock.now += 1
+            leader.dispatcher.receive_report(messages.TrafficReport(leader.epoch, traffic))
+            leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, run, 2))
+            if leader.commands[-1] == messages.StopJob(run.run_id):
+                return count
+        return None
+
+    assert count_stalls_until_preemption(1) is None
+    for index, expected_count in enumerate([2, 4, 8], 1):
+        assert count_stalls_until_preemption(0) == expected_count
+        leader.dispatcher._preemptor.end_preemption()
+        await leader.wait_for_start(run.run_id, index)
 
 
 async def test_stopped_job_keeps_its_disk_space_until_a_retry_fails_without_progress(leader):

@@ -18,6 +18,7 @@ from privmm.coordinator.control.committer import Committer
 from privmm.coordinator.control.job_planner import MIN_REMAINING_LIFETIME, JobPlanner
 from privmm.coordinator.control.job_table import ActiveJob, JobTable
 from privmm.coordinator.control.link_rates import LinkRateKeeper
+from privmm.coordinator.control.preemption import Preemptor
 from privmm.coordinator.control.sharing_index import SharingIndex
 from privmm.coordinator.control.starter import JobStarter
 from privmm.coordinator.control.streams import Streams
@@ -71,8 +72,7 @@ class Dispatcher:
         self._workers: dict[str, WorkerReport] = {}
         self._stalls: dict[str, float] = {}
         """By run ID: when fewer workers last answered than any plan needs."""
-        self._public_jobs: dict[int, dict[str, JobRecord]] = {1: {}, 2: {}}
-        """By their count of public inputs, and by run ID. They need fewer than 2T + 1 workers."""
+        self._preemptor = Preemptor(self._table, self._planner)
         for job in sorted(
             self._catalog.get_all(JobRecord).values(), key=lambda job: (job.submitted_at, job.request_index)
         ):
@@ -148,6 +148,7 @@ class Dispatcher:
             self._sharings.observe_matrix(name)
         elif record_type is PolicyRecord:
             self._sharings.observe_policy()
+            self._preemptor.end_preemption()
             self._starter.masks.cancel_write()
             self._starter.space.resume_jobs()
             self._table.resume_jobs_for_fleet(sys.maxsize)
@@ -175,6 +176,8 @@ class Dispatcher:
             case messages.TrafficReport(_, traffic):
                 for run_id in traffic.keys() & self._table.jobs.keys():
                     self._table.jobs[run_id].uncommitted.add(traffic[run_id])
+                    if traffic[run_id].accepted_piece_count:
+                        self._preemptor.record_progress(self._table.jobs[run_id])
             case messages.PlanStalled(_, run, responsive_count):
                 if job := self._find_started_job(run):
                     self._handle_stall(job, responsive_count)
@@ -211,8 +214,7 @@ class Dispatcher:
             self._table.remove_job(job)
             self._starter.masks.cancel_write(job)
             self._stalls.pop(run_id, None)
-            for records in self._public_jobs.values():
-                records.pop(run_id, None)
+            self._preemptor.remove_job(job)
             for matrix_id in (job.record.a_id, job.record.b_id):
                 self._sharings.count_use(matrix_id, -1)
         if not (record and is_same_run and record.state not in ("failed", "cancelled")):
@@ -246,8 +248,8 @@ class Dispatcher:
         for matrix_id in (record.a_id, record.b_id):
             self._sharings.count_use(matrix_id, 1)
         inputs = (self._catalog.get(MatrixRecord, matrix_id) for matrix_id in (record.a_id, record.b_id))
-        if public_count := sum(matrix.public for matrix in inputs if matrix):
-            self._public_jobs[public_count][record.run_id] = record
+        if any(matrix and matrix.public for matrix in inputs):
+            self._preemptor.public_jobs.add(job)
         heapq.heappush(self._timers, ((record.submitted_at + record.deadline_at) / 2, False, record.run_id))
         if len(self._timers) > 2 * len(self._table.jobs) + 1024:
             self._timers = sorted(timer for timer in self._timers if timer[2] in self._table.jobs)
@@ -265,25 +267,8 @@ class Dispatcher:
             del self._stalls[job.record.run_id]
             job.worker_limit = responsive_count
             self._table.requeue_job(job)
-        elif self._has_public_job(min(worker_count, min_count - 1)):
-            self._preempt_job(job)
-            for other in list(self._table.started.values()):  # Each would hold the window in turn.
-                if self._planner.usable_count < self._planner.get_min_worker_count(other.record):
-                    self._preempt_job(other)
-
-    def _has_public_job(self, worker_count: int) -> bool:
-        """Whether a job with a public input needs at most `worker_count` workers."""
-        first_records = (next(iter(records.values())) for records in self._public_jobs.values() if records)
-        return any(self._planner.get_min_worker_count(record) <= worker_count for record in first_records)
-
-    def _preempt_job(self, job: ActiveJob) -> None:
-        """Free the cells, lane slot and disk space of a job that lacks workers."""
-        job.has_disk_reservation = False
-        if self._planner.usable_count < self._planner.get_min_worker_count(job.record):
-            self._table.requeue_job(job)  # The starter holds it until the fleet has grown.
-        else:  # Only a further attempt shows whether silent workers answer again.
-            job.retry_delay_s = min(2 * max(job.retry_delay_s, RETRY_DELAY_S), _MAX_RETRY_DELAY_S)
-            self._table.delay_job(job, self._describe_stall(job), job.retry_delay_s)
+        else:
+            self._preemptor.handle_stall(min(worker_count, min_count - 1))
 
     async def _run_timers(self) -> float:
         """Promote and fail jobs, and delete obsolete sharing sets. Return the delay until the next."""
@@ -359,7 +344,8 @@ class Dispatcher:
             return (
                 cause or job.record.retry_cause
             )  # The trusted side failed last, and it may stall the workers.
-        if time.monotonic() < stalled_at + 2 * RETRY_DELAY_S:
+        is_preempted = self._table.max_worker_count < self._planner.get_min_worker_count(job.record)
+        if is_preempted or time.monotonic() < stalled_at + 2 * RETRY_DELAY_S:
             return self._describe_stall(job)
         return cause
 

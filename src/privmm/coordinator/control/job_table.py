@@ -1,6 +1,7 @@
 """The leader's soft state of unfinished jobs: which are queued, deferred, or with the scheduler."""
 
 import asyncio
+import sys
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -68,6 +69,8 @@ class JobTable:
         self.consumer_job_counts = Counter[str | None]()
         self._held_jobs = defaultdict[str | int, set[ActiveJob]](set)
         """By the key of `hold_job`."""
+        self.max_worker_count = sys.maxsize
+        """During a preemption, jobs that need more workers are held."""
         self.queue = JobQueue()
         self.may_start = asyncio.Event()
         self.on_stop: Callable[[JobRecord], None] = lambda record: None
@@ -128,6 +131,7 @@ class JobTable:
         self.may_start.set()
 
     def resume_jobs_for_fleet(self, usable_count: int) -> None:
+        usable_count = min(usable_count, self.max_worker_count)
         for count in [key for key in self._held_jobs if isinstance(key, int) and key <= usable_count]:
             self.resume_jobs(count)
 

@@ -80,11 +80,11 @@ class JobStarter:
     def _hold_for_workers(self, job: ActiveJob) -> bool:
         """Return whether the fleet is too small for the job, which then leaves its lane until it grows."""
         count = 0 if 0 in job.record.shape else self._planner.get_min_worker_count(job.record)
-        if count > self._planner.usable_count:
+        if is_held := count > min(self._planner.usable_count, self._table.max_worker_count):
             self._table.queue.suspend_job(job.record.run_id)
             self._table.hold_job(job, count)
             self._table.may_start.set()
-        return count > self._planner.usable_count
+        return is_held
 
     async def _prepare_job(self, job: ActiveJob, group: WriteGroup, new_sets: list[SharingSetRecord]) -> bool:
         """Return False if the job has to wait for its masks, or for workers with more memory."""

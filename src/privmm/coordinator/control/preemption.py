@@ -1,0 +1,67 @@
+"""Takes the jobs that lack workers from the scheduler, while they block jobs with a public input."""
+
+import asyncio
+import itertools
+import math
+import sys
+import time
+
+from privmm.coordinator.control.job_planner import JobPlanner
+from privmm.coordinator.control.job_table import ActiveJob, JobTable
+
+_MIN_TIMEOUT_S = 2.0
+"""Jobs are preempted for silent workers once no public job has had a piece for this long. The workers may
+only be slow, so the timeout doubles each time. A preemption lasts twice as long as the wait before it."""
+_TIMEOUT_LIFETIME_S = 600.0
+"""The timeout starts again after this long without a stall or a preemption."""
+_MAX_EXAMINED_JOB_COUNT = 512
+
+
+class Preemptor:
+    def __init__(self, table: JobTable, planner: JobPlanner) -> None:
+        self._table, self._planner = table, planner
+        self.public_jobs: set[ActiveJob] = set()
+        self._timeout_s, self._blocked_since, self._stalled_at = _MIN_TIMEOUT_S, 0.0, -math.inf
+        self._timer: asyncio.TimerHandle | None = None
+
+    def remove_job(self, job: ActiveJob) -> None:
+        self.public_jobs.discard(job)
+        if not self.public_jobs:
+            self.end_preemption()
+
+    def record_progress(self, job: ActiveJob) -> None:
+        if job in self.public_jobs:
+            self._blocked_since = time.monotonic()
+
+    def handle_stall(self, worker_count: int) -> None:
+        """A started job needs more than the `worker_count` that answer."""
+        table, planner, now = self._table, self._planner, time.monotonic()
+        if not any(
+            not job.delay_cause and planner.get_min_worker_count(job.record) <= worker_count
+            for job in itertools.islice(self.public_jobs, _MAX_EXAMINED_JOB_COUNT)
+        ):
+            return
+        if now > self._stalled_at + _MIN_TIMEOUT_S:
+            self._blocked_since = now
+        if now > self._stalled_at + _TIMEOUT_LIFETIME_S:
+            self._timeout_s = _MIN_TIMEOUT_S
+        self._stalled_at = now
+        if (
+            worker_count < planner.usable_count
+            and now >= self._blocked_since + self._timeout_s
+            and not self._timer
+        ):
+            table.max_worker_count, self._timeout_s = worker_count, 2 * self._timeout_s
+            self._timer = asyncio.get_running_loop().call_later(self._timeout_s, self.end_preemption)
+        for job in list(table.started.values()):
+            if planner.get_min_worker_count(job.record) > min(planner.usable_count, table.max_worker_count):
+                job.has_disk_reservation = False
+                table.requeue_job(job)  # The starter holds it.
+
+    def end_preemption(self) -> None:
+        """Only a further attempt shows whether silent workers answer again."""
+        if self._timer:
+            self._timer.cancel()
+            self._timer, self._stalled_at, self._blocked_since = None, time.monotonic(), time.monotonic()
+            self._table.max_worker_count = sys.maxsize
+            self._table.resume_jobs_for_fleet(self._planner.usable_count)
