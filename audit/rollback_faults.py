@@ -90,7 +90,11 @@ class RollbackFault(CompoundFault):
 
             def restore_cluster(output_directory: Path) -> set[str]:
                 # An empty cluster rightly refuses a worker's name, and one with a matrix refuses the restore.
-                with self._workers.reinstatement_lock, upload_gate.suspend_cycles():
+                with (
+                    self._workers.reinstatement_lock,
+                    upload_gate.suspend_cycles(),
+                    self._load.history.record_call("empty_cluster"),
+                ):
                     self._replace_disks(self._cluster.coordinators, is_empty=True)
                     self._monitor.wait_for_recovery()
                     self._monitor.client.restore_backup(backup_directory)

@@ -14,6 +14,7 @@ _ALLOWED_ERRORS = {
     "batch_run": ("Killed",),
     "fault": (),
     "snapshot": (),
+    "empty_cluster": (),
     "worker_fault": (),
     "progress": (),
 }

@@ -77,16 +77,25 @@ def _check_reinstatements(events: Sequence[Event], calls: Sequence[Event], repor
     if not calls:
         return  # The reinstatements of an external operator are not in the history.
     for event in select_events(events, "list_audit_events"):
+        # A coordinator writes a reinstatement back, once for each rollback that has lost it.
+        losses = [
+            (call.request["name"], rollback.start)
+            for rollback in reversed(select_events(events, "rollback"))
+            for call in calls
+            if call.start < rollback.start and (call.error or call.end > rollback.request["saved_at"])
+        ]
         for item in (item for item in event.reply or () if item["action"] == "reinstate"):
             name, recorded_at = item["subject"], item["recorded_at"]
-            # A coordinator writes a reinstatement back if the store has lost it.
-            is_written_back = item.get("actor", "").startswith("coordinator-")
             is_requested = any(
                 call.request["name"] == name
                 and call.start <= recorded_at
-                and (call.error or recorded_at <= call.end or is_written_back)
+                and (call.error or recorded_at <= call.end)
                 for call in calls
             )
+            loss = next((loss for loss in losses if loss[0] == name and loss[1] < recorded_at), None)
+            if loss and item["actor"].startswith("coordinator-"):
+                losses.remove(loss)
+                is_requested = True
             report.require(
                 "excluded", is_requested, f"{name} was reinstated at {recorded_at:.3f} with no request"
             )

@@ -17,7 +17,7 @@ _REPEATED_ERRORS = ("ClusterUnavailableError", "TimeoutError")
 def check_rollback_users(events: Sequence[Event], report: Report) -> None:
     writes = reversed(select_events(events, "rollback_upload", "rollback_submit"))
     creations = {event.request["name"]: event for event in writes}
-    rollbacks = select_events(events, "rollback")
+    rollbacks, empty_periods = select_events(events, "rollback"), select_events(events, "empty_cluster")
     compute_digest = functools.cache(compute_expected_digest)
     for event in select_events(events, *ROLLBACK_CALL_KINDS):
         creation = creations[name := event.request["name"]]
@@ -29,7 +29,8 @@ def check_rollback_users(events: Sequence[Event], report: Report) -> None:
                 for write in (creation, *inputs)
                 for rollback in rollbacks
             )
-            report.require("durable", is_explained, message)
+            awaits_restore = any(item.start < event.end and event.start < item.end for item in empty_periods)
+            report.require("durable", is_explained or awaits_restore, message)
         elif event.error:
             report.require("complete", event.error in _REPEATED_ERRORS, message)
         elif event.kind == "rollback_result":

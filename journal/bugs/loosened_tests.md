@@ -5,7 +5,7 @@
 | ID | state |
 |---|---|
 | K31 | See [slow_links_miss_2x](slow_links_miss_2x.md). |
-| K32 | Two users now upload, submit, read and delete through the three rollback faults. The checker excuses only the loss of a write between the saved state and the rollback, and jobs that return must end and be exact. Nine rollbacks under 1,095 reads showed no violation. The usual users still wait, since their listings are checked against every earlier write. Reinstatements and uploads wait while a cluster awaits its restore, which rightly refuses the former and is rightly refused after the latter. One run on two busy cores then logged a sharing over 2 s after a rollback. Its record was not kept. In 18 more rollbacks no share was late; with only pauses as worker faults, 6 of 16 had late shares, by up to 1.65 s. A pause lasts up to 4 s, so a paused worker's 2 s now start when it resumes. Tests: `tests/audit/test_rollback_checks.py` and `test_share_checks.py`. |
+| K32 | Two users now upload, submit, read and delete through the three rollback faults. The checker excuses only the loss of a write between the saved state and the rollback, and jobs that return must end and be exact. Nine rollbacks under 1,095 reads showed no violation. The usual users still wait, since their listings are checked against every earlier write. Reinstatements and uploads wait while a cluster awaits its restore, which rightly refuses the former and is rightly refused after the latter. One run on two busy cores then logged a sharing over 2 s after a rollback. Its record was not kept. In 18 more rollbacks no share was late; with only pauses as worker faults, 6 of 16 had late shares, by up to 1.65 s. A pause lasts up to 4 s, so a paused worker's 2 s now start when it resumes. A run of the suite then failed because the checker did not excuse "not found" from a cluster that awaited its restore. A tester read these changes, and found the allowance for a coordinator's write-back of a reinstatement too wide: it now needs a rollback that lost one. Tests: `tests/audit/test_rollback_checks.py` and `test_share_checks.py`. |
 | K33 | Restored. The test again expects exactly two `renew` events. It failed when both runs fell into one second, where the second renewal changes nothing, so each run now starts in a new second. |
 | K34 | Unchanged. It follows the default tolerance of the interface, and was reviewed when it was made. |
 | K35 | The test of parts also runs with the default window of 3. 19bfd43 was read: it replaced one exact list of recipients by two, after the rule that the old one tested was removed. The others were reviewed when they were made. |
