@@ -12,8 +12,8 @@ ledger IDs cannot both pass.
 
 The URL alone does not decide, because two sites may each have a store with that bucket. The client looks for the other run's ID in its own
 directory. If it is there, the client waits until that run has reported twice more, and is refused, or until its lease has expired. A run that lost
-its lease in a suspension is checked again, and stops if a later one took over. Until that report, at most about 2 s after it resumes, it can still
-act on the jobs. The spool is now cleaned only after the admission.
+its lease in a suspension is checked again, and stops if a later one took over. [Its writes](superseded_run_overwrites_outputs.md) wait
+for that check. The spool is now cleaned only after the admission.
 
 **Cost.** A rerun within 15 s of a kill waits for the rest of the lease, unless it holds the same host's file lock.
 

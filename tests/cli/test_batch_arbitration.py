@@ -9,10 +9,14 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import s3fs
 
-from privmm import Client, InvalidInputError
-from privmm.client.batch.plan import BatchPlan
-from privmm.client.formats import parse_location
+from privmm import Client, InvalidInputError, PrivmmError
+from privmm.client.batch.ledger import Ledger
+from privmm.client.batch.ledger_store import LedgerStore
+from privmm.client.batch.plan import BatchPlan, create_plan
+from privmm.client.batch.reporting import PartReporter
+from privmm.client.formats import Location, parse_location
 from privmm.client.formats.remote_locations import RemoteLocation
 from tests.formats.conftest import bucket_url, s3
 from tests.waiting import wait_until
@@ -98,3 +102,72 @@ def test_suspended_run_stops_after_a_takeover(client, cluster, s3, bucket_url, s
     assert (summary.computed_count, summary.failures, process.returncode) == (2, {}, 1)
     assert client.get_batch_status(summary.batch_id).state == "succeeded"
     assert np.load(io.BytesIO(s3.cat(f"{url}/a__n.npy"))).tolist() == [[7]]
+
+
+def run_with_weight(client, url, weight, **options):
+    return client.run_batch({"a": [[1]]}, {"m": [[weight]]}, url, **options)
+
+
+def intercept_once(monkeypatch, owner, name, action, predicate=lambda instance: True):
+    """Call `action` before the first call of a method whose instance satisfies `predicate`."""
+    method = getattr(owner, name)
+
+    def call_method(self, *arguments, **options):
+        if predicate(self):
+            monkeypatch.setattr(owner, name, method)
+            action()
+        return method(self, *arguments, **options)
+
+    monkeypatch.setattr(owner, name, call_method)
+
+
+@pytest.mark.parametrize(
+    ("suffix", "is_in_flight", "is_kept"),
+    [
+        ("csv", False, True),
+        ("npy", False, True),
+        ("csv", True, False),
+        pytest.param(
+            "csv", True, True, marks=pytest.mark.xfail(strict=True, reason="a write in flight is not fenced")
+        ),
+    ],
+)
+def test_superseded_run_leaves_no_old_scores(
+    client, s3, bucket_url, monkeypatch, suffix, is_in_flight, is_kept
+):
+    url, reporters, contents = f"{bucket_url}/scores", [], []
+    output_url, hold_lease = f"{url}/a__m.{suffix}", PartReporter.hold_lease
+
+    def lose_lease():
+        """A report of an interruption ends the lease as its expiry does, and at once."""
+        reporters[0].update_progress(state="interrupted")
+        reporters[0].send_report()
+        reporters[0]._renewed_at = (0.0, 0.0)
+        run_with_weight(client, url, 2, format=suffix)
+        contents.append(s3.cat(output_url))
+
+    monkeypatch.setattr("privmm.client.batch.reporting.REPORT_PERIOD_S", 3600)
+    monkeypatch.setattr(PartReporter, "hold_lease", lambda self: reporters.append(self) or hold_lease(self))
+    method = (s3fs.S3File, "commit") if is_in_flight else (RemoteLocation, "open_output")
+    intercept_once(monkeypatch, *method, lose_lease, lambda file: output_url.endswith(file.path))
+    with pytest.raises(PrivmmError, match="took over"):
+        run_with_weight(client, url, 1, format=suffix)
+    assert [s3.cat(output_url)] == contents if is_kept else not s3.exists(output_url)
+
+
+def test_outputs_are_checked_again_after_another_run(client, s3, bucket_url, monkeypatch):
+    run_with_weight(client, url := f"{bucket_url}/scores", 1)
+    intercept_once(monkeypatch, PartReporter, "hold_lease", lambda: run_with_weight(client, url, 2))
+    assert client.run_batch({"a": [[1]]}, {"m": [[1]], "n": [[3]]}, url).computed_count == 2
+    assert np.load(io.BytesIO(s3.cat(f"{url}/a__m.npy"))).tolist() == [[1]]
+
+
+def test_run_is_found_while_its_ledger_is_merged(monkeypatch):
+    plan = create_plan(*INPUTS, "scores", {})
+    ledger, store = Ledger(plan), LedgerStore(plan.output_directory, (0, 1))
+    for run_id in ("first", "second"):
+        store.write_entries({f"run/{run_id}": True})
+    intercept_once(
+        monkeypatch, Location, "read_bytes", store.merge_files, lambda file: file.name.startswith("0" * 12)
+    )
+    assert ledger.has_run("first")

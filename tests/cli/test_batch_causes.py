@@ -7,6 +7,7 @@ import pandas as pd
 import pytest
 
 from privmm import JobFailedError
+from privmm.client.batch.plan import create_plan
 
 FEATURES = "patient_id,age,hiv_load\nMRN-77001,54,2\nMRN-77002,61,{}\n"
 WEIGHTS = "feature,risk\nage,1\nhiv_load,{}\n"
@@ -91,3 +92,11 @@ def test_words_in_the_name_of_a_partition_decide_no_cause(client):
     summary = client.run_batch({"north": "north"}, {"m": [[1], [1]]}, "scores")
     [product] = client.list_products(batch_id=summary.batch_id).products
     assert "not a whole number" in product.cause
+
+
+def test_failure_is_not_searched_for_each_ordinary_file_of_its_input():
+    Path("north").mkdir()
+    for name in ("0.csv", "1.csv", "last part.csv"):
+        Path("north", name).touch()
+    [features] = create_plan({"north": "north"}, {"m": [[1]]}, "scores", {}).features
+    assert features.redacted_paths == ["north", "north/last part.csv"]

@@ -396,3 +396,29 @@ def test_cohort_whose_names_were_not_compared_is_not_scored(client, monkeypatch)
     monkeypatch.setattr(runner.OrderChecker, "check_pair", check_during_outage)
     summary = client.run_batch({"a": "a.parquet", "b": "b.parquet"}, MODEL, "scores")
     assert "does not exist" in summary.failures["a__m.npy"]
+
+
+def test_refusal_of_an_adopted_job_does_not_hold_for_other_scales(client, monkeypatch):
+    generator, sparse_weights = np.random.default_rng(0), np.zeros((1000, 1))
+    sparse_weights[:3, 0] = 1.3, -2.1, 0.7
+    features, weights = {"a": generator.normal(size=(500, 1000))}, {"sparse": sparse_weights}
+    options = {"as_float": True, "tolerance": 1e-7}
+    interrupt_batch(
+        client, monkeypatch, features, weights | {"dense": generator.normal(size=(1000, 1))}, **options
+    )
+    client.run_batch(features, weights, "scores", **options)
+    assert client.run_batch(features, weights, "scores", **options).failures == {}
+
+
+def test_unnamed_consumer_batch_reads_a_generated_source_once(client):
+    class GeneratedCohort:
+        shape, dtype, read_count = (1, 2), np.dtype(np.int16), 0
+
+        def __getitem__(self, rows):
+            self.read_count += 1
+            return np.ones(self.shape, self.dtype)
+
+    client.run_batch(
+        {"a": (cohort := GeneratedCohort())}, MODEL, consumer=lambda product, blocks: list(blocks)
+    )
+    assert cohort.read_count == 1

@@ -112,7 +112,9 @@ def group(as_json: bool, dry_run: bool, **arguments: Any) -> None:
         print_line(add_flag_hint(notice, "features"), is_diagnostic=True)
     if summary.failures:
         print_failures(summary.failures)
-        raise click.ClickException(f"{len(summary.failures)} failed; a rerun retries only these")
+        raise click.ClickException(
+            f"{len(summary.failures)} failed; after a repair, a rerun computes only these"
+        )
 
 
 @group.command("list")

@@ -5,7 +5,7 @@ The cluster knows which runs are alive, and the ledger knows which of them start
 
 import time
 
-from privmm.client.batch.ledger import Ledger
+from privmm.client.batch.ledger import Ledger, TakeoverError
 from privmm.client.batch.plan import BatchPlan
 from privmm.errors import InvalidInputError
 from privmm.protocol.batch_api import RunConflict
@@ -19,11 +19,16 @@ class ConcurrentRunError(InvalidInputError):
     """Another process runs the same part in the same output directory."""
 
 
+class OutdatedLedgerError(ConcurrentRunError):
+    """Another run may have written outputs after this one checked them."""
+
+
 class RunArbiter:
     def __init__(self, plan: BatchPlan, ledger: Ledger) -> None:
         self._directory, self._ledger = plan.output_directory, ledger
         self._sequence_numbers: dict[str, set[int]] = {}
         self.ignored_run_ids: list[str] = []
+        self.has_waited = False
         self.started_at: float | None = None
         """The cluster's time of this run's first stored report."""
 
@@ -37,9 +42,9 @@ class RunArbiter:
         is_locked_out = conflict.has_same_destination and not self._directory.is_remote
         if self.started_at is not None:
             if conflict.part.started_at > self.started_at and (has_same_ledger_id or has_same_directory):
-                raise ConcurrentRunError(
+                raise TakeoverError(
                     f"another privmm process took over this part in {self._directory} "
-                    "after the lease of this run expired"
+                    "after the lease of this run expired. Run the batch again, to check its outputs"
                 )
         elif not has_same_directory:
             if has_same_ledger_id:
@@ -52,6 +57,7 @@ class RunArbiter:
                     f"another privmm process runs this part in {self._directory}: "
                     "stop it, or choose another part"
                 )
+            self.has_waited = True
             time.sleep(_POLL_PERIOD_S)
             return
         self.ignored_run_ids.append(other.run_id)

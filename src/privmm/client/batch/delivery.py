@@ -11,6 +11,7 @@ from privmm.client.batch.budget import JobBudget
 from privmm.client.batch.consumer_job import ConsumerJob
 from privmm.client.batch.detachable_job import DetachableJob
 from privmm.client.batch.ledger import Ledger
+from privmm.client.batch.matrices import split_variant
 from privmm.client.batch.options import BatchProduct
 from privmm.client.batch.packed_job import PackedJob, PackScores
 from privmm.client.batch.packs import PackedProduct
@@ -72,6 +73,7 @@ class Deliverer:
                 deliveries = self._deliver_pack(product, job, deliver, map_products)
             else:
                 deliveries = [deliver(product, job)]
+        self._ledger.verify_lease()
         self._ledger.write_records()
         if successes := [index for index, item in enumerate(deliveries) if item.failure_cause is None]:
             with suppress(NotFoundError):
@@ -115,12 +117,13 @@ class Deliverer:
         except _PRODUCT_ERRORS as error:
             self._budget.raise_if_aborted()
             if isinstance(error, ToleranceError) and self._plan.output_directory:
-                self._ledger.record_refusal(product, str(error))
+                self._ledger.record_refusal(product, str(error), split_variant(job.info.b_name)[1])
             return Delivery(None, str(error), job.info.error)
 
     def _write_output(self, product: Product, job: Job) -> None:
         plan, as_float = self._plan, product.scoring.as_float
         if plan.output_directory is not None:
+            job._verify_commit = self._ledger.verify_lease
             job.save(plan.output_directory / product.output_name, as_float=as_float, names=product.names)
         elif plan.options.consumer is not None:
             with closing(job.iterate_blocks(as_float=as_float)) as blocks:

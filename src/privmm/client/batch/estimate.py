@@ -201,13 +201,14 @@ class _Estimator:
 def estimate_batch(plan: BatchPlan, client: "Client") -> BatchEstimate:
     ledger = Ledger(plan)
     products = [product for product in plan.products if not ledger.is_complete(product)]
-    refusals = ledger.find_refusals(products)
     estimate = BatchEstimate(
         missing_count=len(products),
         skipped_count=len(plan.products) - len(products),
-        failures=plan.input_failures | {item.output_name: cause for item, cause in refusals.items()},
+        failures=dict(plan.input_failures),
     )
     estimator = _Estimator(client, plan, estimate)
+    refusals = ledger.find_refusals(products, estimator._preparer.get_variant)
+    estimate.failures |= {item.output_name: cause for item, cause in refusals.items()}
     estimator.add_products([product for product in products if product not in refusals])
     if estimate.plans:
         estimator.add_times()

@@ -63,11 +63,12 @@ def _compute_destination_key(plan: BatchPlan, ledger: Ledger) -> str:
 
 
 def _describe_content(features: Input) -> object:
-    """Return None for invalid features, and for a function, whose call may load a whole cohort."""
+    """Return None for invalid features, and for a source that loads or generates its values on demand."""
     if isinstance(features.source, Matrix):
         return features.source.id
-    with contextlib.suppress(OSError):
-        return None if callable(features.source) else hash_matrix(features)
+    if isinstance(features.source, list | tuple) or hasattr(features.source, "__array__"):
+        with contextlib.suppress(OSError):
+            return hash_matrix(features)
     return None
 
 

@@ -178,8 +178,11 @@ class FileInput(Input):
             return row_count * row_bytes
         return 0  # The upload reports the cause.
 
-    def list_paths(self) -> list[str]:
-        return [str(self._location), *(str(status.location) for status in self._files.values())]
+    @cached_property
+    def redacted_paths(self) -> list[str]:
+        """The input's path, and those below it whose end `redact_cause` cannot find by itself."""
+        names = (name for name in self._files if re.search(r"/.*[\s,:]", name))
+        return [str(self._location), *(str(self._files[name].location) for name in names)]
 
     def check_unchanged(self) -> None:
         if self._list_files() != self._files:

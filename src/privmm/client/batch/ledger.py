@@ -6,18 +6,19 @@ An output that misses the tolerance is never written. Its refusal is recorded in
 """
 
 import contextlib
+import itertools
 import os
 import secrets
 import socket
 import threading
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from privmm.client.batch.change_stamps import create_stamp, read_stamp
 from privmm.client.batch.digests import hash_files
 from privmm.client.batch.inputs import Input, compute_key
-from privmm.client.batch.ledger_store import Entries, LedgerStore, lock_part, read_stores
+from privmm.client.batch.ledger_store import Entries, LedgerStore, lock_part, read_current_stores, read_stores
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.formats.locations import (
     FileStatus,
@@ -28,7 +29,12 @@ from privmm.client.formats.locations import (
 )
 from privmm.client.formats.provenance import METADATA_SUFFIX, read_metadata
 from privmm.client.formats.suffixes import TEXT_SUFFIXES
+from privmm.errors import InvalidInputError, PrivmmError
 from privmm.protocol.batch_api import MAX_PART_COUNT
+
+
+class TakeoverError(PrivmmError):
+    """A later run has the part's lease. Unlike an InvalidInputError, it ends the whole run."""
 
 
 class OutputRecord(NamedTuple):
@@ -110,6 +116,8 @@ class Ledger:
         self._lock = threading.Lock()
         self.records: dict[Product, OutputRecord] = {}
         """Of the products that are known to be complete."""
+        self.verify_lease: Callable[[], None] = lambda: None
+        """Raises unless this run may still write outputs."""
         self.is_new = "batch_id" not in self._entries
         origin = _describe_origin(self._directory) if store and self._directory else None
         if self.is_new or _is_copy(origin, self._entries.get("origin")):
@@ -143,8 +151,27 @@ class Ledger:
         """Return whether the run started in this directory, possibly after this ledger was opened."""
         key = f"run/{run_id}"
         return key in self._entries or bool(
-            self._directory and any(key in entries for entries in read_stores(self._directory))
+            self._directory and any(key in entries for entries in read_current_stores(self._directory))
         )
+
+    def has_new_records(self, products: Iterable[Product]) -> bool:
+        """Return whether another run has recorded one of `products` since this ledger was opened."""
+        stores = read_current_stores(self._directory) if self._directory else []
+        return any(self._find_new_records(stores, product) for product in products)
+
+    def _find_new_records(self, stores: list[Entries], product: Product) -> list[OutputRecord]:
+        known_records = _find_records(self._all_entries, product)
+        return [record for record in _find_records(stores, product) if record not in known_records]
+
+    def _delete_if_overwritten(self, product: Product) -> None:
+        """A write that was in flight during a takeover may have replaced the later run's output."""
+        assert self._directory
+        records = self._find_new_records(read_current_stores(self._directory), product)
+        records = [record for record in records if record.portable_key != product.output_keys.portable]
+        if records and (status := self._get_status(product)):
+            file_key = _compute_file_key(status, _hash_output(status, records)[1])
+            if all(record.file_key != file_key for record in records):
+                status.location.delete_file()
 
     def record_batch_id(self, batch_id: str) -> None:
         """Also write `id` again: a concurrent first run may have written its own before it was refused."""
@@ -244,6 +271,11 @@ class Ledger:
                 stamp=stamp,
                 digest=digest,
             )
+        try:
+            self.verify_lease()  # Otherwise `record` may describe a later run's file.
+        except TakeoverError:
+            self._delete_if_overwritten(product)
+            raise
         self._add_record(product, record)
 
     def _add_record(self, product: Product, record: OutputRecord) -> None:
@@ -251,21 +283,24 @@ class Ledger:
         with self._lock:
             self._unwritten_entries[f"output/{product.output_name}"] = self.records[product]
 
-    def record_refusal(self, product: Product, cause: str) -> None:
+    def record_refusal(self, product: Product, cause: str, variant: str) -> None:
         """A rerun that repeated this product would show workers that it missed the tolerance."""
-        entry = [self._compute_verdict_key(product), cause]
+        entry = [self._compute_verdict_key(product), cause, variant]
         with self._lock:
             self._unwritten_entries[f"refusal/{product.output_name}"] = entry
 
-    def find_refusals(self, products: Iterable[Product]) -> dict[Product, str]:
+    def find_refusals(
+        self, products: Iterable[Product], get_variant: Callable[[Input], str]
+    ) -> dict[Product, str]:
         """Return the cause for each of `products` that would miss the tolerance again."""
-        return {
-            product: entry[1]
-            for product in products
-            for entries in self._all_entries
-            if (entry := entries.get(f"refusal/{product.output_name}"))
-            and entry[0] == self._compute_verdict_key(product)
-        }
+        causes = {}
+        for product, entries in itertools.product(products, self._all_entries):
+            entry = entries.get(f"refusal/{product.output_name}")
+            if entry and entry[0] == self._compute_verdict_key(product):
+                with contextlib.suppress(InvalidInputError):
+                    if entry[2:] == [get_variant(product.features)]:  # The job may have had other scales.
+                        causes[product] = entry[1]
+        return causes
 
     def write_records(self) -> None:
         """Make all calls of `record_output` and `record_refusal` durable, with one write."""

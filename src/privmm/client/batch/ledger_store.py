@@ -61,6 +61,28 @@ def _read_files(locations: list[Location]) -> Entries:
     return {key: value for entries in map_in_threads(_read_file, locations) for key, value in entries.items()}
 
 
+def read_current_stores(directory: Location) -> list[Entries]:
+    """Unlike `read_stores`, omit no store because of a merge or a failed request."""
+    stores = []
+    for suffix, locations in _list_files(directory).items():
+        with contextlib.suppress(PermissionError, InvalidInputError):
+            stores.append(_read_store(directory, suffix, locations)[1])
+    return stores
+
+
+def _read_store(
+    directory: Location, suffix: str, locations: list[Location]
+) -> tuple[list[Location], Entries]:
+    """Return the store's files and entries. A merge may replace `locations` while they are read."""
+    while True:
+        try:
+            return locations, _read_files(locations)
+        except FileNotFoundError:
+            old_locations, locations = locations, _list_files(directory).get(suffix, [])
+            if locations == old_locations:
+                raise
+
+
 def read_stores(directory: Location, excluded_part: tuple[int, int] | None = None) -> list[Entries]:
     """A store that is unreadable, or that its part is merging, only costs a recomputation."""
     stores = []
@@ -78,8 +100,8 @@ class LedgerStore:
         self._location = directory / f"{STORE_NAME}{_get_part_suffix(part)}"
         self._location.create_directory()
         self.spool_directory = self._location / _SPOOL_NAME
-        self._files = _list_files(directory).get(_get_part_suffix(part), [])
-        self.entries = _read_files(self._files)
+        suffix = _get_part_suffix(part)
+        self._files, self.entries = _read_store(directory, suffix, _list_files(directory).get(suffix, []))
         numbers = [int(match[0]) for file in self._files if (match := re.match("[0-9]+", file.name))]
         self._numbers = itertools.count(max(numbers, default=-1) + 1)
 

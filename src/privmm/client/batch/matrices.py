@@ -36,6 +36,12 @@ def create_name(prefix: str, label: str, key: str) -> str:
     return f"{prefix}{replace_unprintable(label[:MAX_LABEL_LENGTH])}{mark}-{key}"
 
 
+def split_variant(name: str) -> tuple[str, str]:
+    """Return a matrix's name without its variant, and that variant or an empty string."""
+    match = re.fullmatch(r"(.*)\+([0-9a-f]+)", name)
+    return (match[1], match[2]) if match else (name, "")
+
+
 def get_stored_size(matrix: Matrix) -> int:
     return math.prod(matrix.shape) * get_item_size(matrix.value_bits)
 
@@ -70,7 +76,7 @@ class BatchMatrices:
         inputs = {item for product in products for item in product.inputs}
         inputs_by_name = {self._get_name(Slot(item, "")): item for item in inputs}
         for matrix in self._client.list_matrices():
-            if item := inputs_by_name.get(re.sub(r"\+[0-9a-f]+$", "", matrix.name)):
+            if item := inputs_by_name.get(split_variant(matrix.name)[0]):
                 self._found_matrices.setdefault(item, []).append(matrix)
             elif matrix.name.startswith(self._ledger.name_prefix):
                 self._client.delete(matrix)

@@ -8,16 +8,17 @@ import concurrent.futures
 import contextlib
 import secrets
 import threading
+import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
 import msgspec
 
-from privmm.client.batch.arbitration import ConcurrentRunError, RunArbiter
+from privmm.client.batch.arbitration import ConcurrentRunError, OutdatedLedgerError, RunArbiter
 from privmm.client.batch.delivery import Delivery
 from privmm.client.batch.identity import create_identity
 from privmm.client.batch.inputs import FileInput, compute_key
-from privmm.client.batch.ledger import Ledger
+from privmm.client.batch.ledger import Ledger, TakeoverError
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.connection import CLEANUP_TIMEOUT_S, Connection
 from privmm.client.transport import create_path
@@ -74,6 +75,9 @@ class PartReporter:
         self._identity: PartIdentity | None = None
         self._batch_id, self._is_joining = ledger.batch_id, plan.part_count > 1
         self._arbiter = RunArbiter(plan, ledger)
+        self._takeover_error: TakeoverError | None = None
+        self._renewed_at = (0.0, 0.0)
+        """Wall and monotonic time before the last accepted report. The second omits a machine's sleep."""
         self.abort_run: Callable[[], None] = lambda: None
         """Called on another thread once another run has taken over the part."""
         self._lock = threading.Lock()
@@ -87,7 +91,7 @@ class PartReporter:
             path
             for item in product.inputs
             if isinstance(item, FileInput)
-            for path in item.list_paths()
+            for path in item.redacted_paths
             if path in delivery.failure_cause
         ]
         if self._plan.output_directory:
@@ -106,24 +110,35 @@ class PartReporter:
             self._progress = msgspec.structs.replace(self._progress, **fields)
 
     def send_report(self) -> BatchStatus:
+        sent_at = time.time(), time.monotonic()
         while conflict := (reply := self._connection.run(self._send_changes())).conflict:
             self._arbiter.resolve_conflict(conflict)
             if self._arbiter.started_at is None:  # The ledger may have a new ID.
                 self._batch_id = self._ledger.batch_id
                 self.update_progress(ledger_id=self._ledger.id)
+        self._renewed_at = sent_at
         return reply
+
+    def _verify_lease(self) -> None:
+        """An object store has no lock, so a write there needs half of the lease to be left."""
+        if self._takeover_error:
+            raise TakeoverError(str(self._takeover_error))
+        directory = self._plan.output_directory
+        age_s = max(time.time() - self._renewed_at[0], time.monotonic() - self._renewed_at[1])
+        if directory and directory.is_remote and age_s > PART_LEASE_S / 2:
+            self.send_report()
 
     @contextlib.contextmanager
     def hold_lease(self) -> Iterator[None]:
         """Report at the start, periodically, and at the end."""
-        stop, takeover_errors = threading.Event(), list[ConcurrentRunError]()
+        stop = threading.Event()
 
         def report_periodically() -> None:
             while not stop.wait(REPORT_PERIOD_S):
                 try:
                     self.send_report()
-                except ConcurrentRunError as error:
-                    takeover_errors.append(error)
+                except TakeoverError as error:
+                    self._takeover_error = error
                     self.abort_run()
                     return
                 except (PrivmmError, OSError):
@@ -133,13 +148,18 @@ class PartReporter:
         self._identity = create_identity(self._plan, self._ledger)  # Its input_age_s is relative to now.
         try:
             self._ledger.record_batch_id(self.send_report().id)
+            if self._arbiter.has_waited or self._ledger.has_new_records(self._products):
+                raise OutdatedLedgerError(
+                    f"another privmm process runs this part in {self._plan.output_directory}"
+                )
+            self._ledger.verify_lease = self._verify_lease
             threading.Thread(target=report_periodically, name="privmm-batch-report", daemon=True).start()
             yield
-        except ConcurrentRunError:
-            raise
         except BaseException as error:
-            if takeover_errors and isinstance(error, Exception):
-                raise takeover_errors[0] from error
+            if isinstance(error, ConcurrentRunError) and self._arbiter.started_at is None:
+                raise
+            if self._takeover_error and isinstance(error, Exception):
+                raise self._takeover_error from error
             self.update_progress(state="interrupted")
             conflict = None
             with contextlib.suppress(PrivmmError, TimeoutError, concurrent.futures.CancelledError):

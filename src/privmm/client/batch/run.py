@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from typing import TYPE_CHECKING
 
-from privmm.client.batch.arbitration import ConcurrentRunError
+from privmm.client.batch.arbitration import ConcurrentRunError, OutdatedLedgerError
 from privmm.client.batch.budget import choose_result_limit, get_free_bytes, get_result_size
 from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.delivery import Delivery
@@ -34,10 +34,24 @@ if TYPE_CHECKING:
 
 Connector = Callable[[bool], AbstractContextManager["Client"]]
 """Gets whether there is anything to compute. It is not called if the cluster is not needed."""
+_MAX_ADMISSION_COUNT = 3
 
 
 def run_batch(plan: BatchPlan, connect: Connector, is_cluster_temporary: bool = False) -> BatchSummary:
     started_at, initial_cpu_s = time.monotonic(), time.process_time()
+    for remaining_count in reversed(range(_MAX_ADMISSION_COUNT)):
+        try:
+            summary = _run_once(plan, connect, is_cluster_temporary)
+            break
+        except OutdatedLedgerError:
+            if not remaining_count:
+                raise
+    summary.elapsed_s = time.monotonic() - started_at
+    summary.client_cpu_s = time.process_time() - initial_cpu_s
+    return summary
+
+
+def _run_once(plan: BatchPlan, connect: Connector, is_cluster_temporary: bool) -> BatchSummary:
     with open_ledger(plan) as ledger:
         plan.compute_keys()
         run = _Run(plan, ledger)
@@ -48,12 +62,7 @@ def run_batch(plan: BatchPlan, connect: Connector, is_cluster_temporary: bool = 
             if not is_cluster_temporary:
                 run.update_cluster_status(connect)
             recover_spooled_products(ledger, [])  # Empties the spool, also without a cluster.
-        summary = run.summarize_outputs()
-    summary.elapsed_s, summary.client_cpu_s = (
-        time.monotonic() - started_at,
-        time.process_time() - initial_cpu_s,
-    )
-    return summary
+        return run.summarize_outputs()
 
 
 class _Run:
@@ -110,7 +119,6 @@ class _Run:
                 reporter.record_outcome(product, delivery)
                 self._record_delivery(product, delivery)
 
-        self._report_progress("")
         with (
             ThreadPool(1) as executor,
             meter.measure_cpu(status),
@@ -123,16 +131,19 @@ class _Run:
         ):
             own_client._connection.transport.copy_preferences(client._connection.transport)
             blas_speed = executor.submit(measure_blas_speed)
+            self._report_progress("")
             reporter.abort_run = own_client.close
             # Only the holder of the lease may delete from the spool.
             spooled = recover_spooled_products(ledger, self.missing)
             for product, spool in spooled.items():
                 report_delivery(product, Delivery(None, None, spool=spool))
-            refusals = ledger.find_refusals(item for item in self.missing if item not in spooled)
+            preparer = Preparer(own_client._connection, plan.scoring, plan.features, plan.weights)
+            refusals = ledger.find_refusals(
+                (item for item in self.missing if item not in spooled), preparer.get_variant
+            )
             for product, cause in refusals.items():
                 report_delivery(product, Delivery(None, cause))
             uncomputed = [item for item in self.missing if item not in spooled and item not in refusals]
-            preparer = Preparer(own_client._connection, plan.scoring, plan.features, plan.weights)
             order_checker = OrderChecker(own_client._connection, plan)
             products = pack_products(uncomputed, preparer, order_checker)
             reporter.update_progress(products_per_job=count_products_per_job(products))

@@ -188,3 +188,4 @@ class TextFormatter:
                 file.seek(spooled.offset_bytes + 8 * column_count * row)
                 data = file.read(8 * column_count * min(height, row_count - row))
             yield np.frombuffer(data, np.float64 if as_float else np.int64).reshape(-1, column_count)
+        self._ledger.verify_lease()
