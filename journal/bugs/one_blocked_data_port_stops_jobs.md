@@ -9,4 +9,7 @@
 **Fix.** After 1 s of silence, the peer's other shards are probed, and the request moves once to one that answers. The jobs take at most 5 s. The status does
 not name the port.
 
+**Regression.** A tester of the fixes, a model, showed that uploads on a full uplink were then restarted, and sent 3.5x their bytes (`slow_uplink_restarts_uploads`).
+A request now moves only if its shard has answered no probe, and it has made no progress while another answered four.
+
 **Test.** `tests/chunks/test_silent_shard.py`.

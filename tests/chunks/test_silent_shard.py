@@ -2,20 +2,30 @@
 
 import asyncio
 import contextlib
+from collections import Counter
 from unittest.mock import Mock
 
+import pytest
+
 from privmm.chunks.http import send_request
-from privmm.chunks.routing import ChunkRouter
+from privmm.chunks.routing import HEDGE_DELAY_S, ChunkRouter
 from privmm.config import Endpoint
 from privmm.metadata.records import CoordinatorRecord
 
 ENDPOINT = Endpoint("peer", 1000)
 
 
-async def test_request_moves_from_a_silent_shard_to_another_of_the_only_candidate():
+@pytest.mark.parametrize(("answers_first_probe", "expected_index"), [(False, 1), (True, 0)])
+async def test_request_leaves_only_a_shard_that_has_answered_no_probe(answers_first_probe, expected_index):
+    probe_counts = Counter()
+
     @contextlib.asynccontextmanager
     async def open_response(url, **_):
-        if url.port == ENDPOINT.get_data_port(0):
+        is_first_shard, is_probe = url.port == ENDPOINT.get_data_port(0), url.path == "/ping"
+        probe_counts[url.port] += is_probe
+        if is_first_shard and answers_first_probe and not is_probe:
+            await asyncio.sleep(4 * HEDGE_DELAY_S)  # A transfer behind a full queue.
+        elif is_first_shard and not (answers_first_probe and probe_counts[url.port] == 1):
             await asyncio.Event().wait()
         yield Mock(ok=True, url=url, headers={})
 
@@ -27,5 +37,5 @@ async def test_request_moves_from_a_silent_shard_to_another_of_the_only_candidat
     router.set_coordinators([CoordinatorRecord(name="peer", endpoint=ENDPOINT, shard_count=2)])
     router.peers["peer"].small_frame_shard = 0
     assert await router.run_hedged("read", router.order_peers(), fetch_port) == {
-        "peer": ENDPOINT.get_data_port(1)
+        "peer": ENDPOINT.get_data_port(expected_index)
     }

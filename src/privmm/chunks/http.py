@@ -20,6 +20,8 @@ from privmm.protocol.tls_sockets import open_tls_connection
 
 SLICE_BYTES = 256 << 10
 PROBE_INTERVAL_S = HEDGE_DELAY_S / 4
+_COMPARISON_PROBE_COUNT = 4
+"""Another shard must answer this many before a request's own answers any. A congested link delays both."""
 ATTEMPT_HEADER = "Privmm-Attempt"
 """A random ID of a request, by which a probe asks about it."""
 PROGRESS_HEADER = "Privmm-Progress"
@@ -118,11 +120,18 @@ async def _find_answering_shard(session: aiohttp.ClientSession, attempt: Attempt
     async def probe_shard(index: int) -> None:
         if (url := attempt.peer.build_url("/ping", index)).port != own_url.port:
             with contextlib.suppress(OSError, aiohttp.ClientError):
-                async with session.get(url, timeout=_NO_TIMEOUT):
+                for _ in range(_COMPARISON_PROBE_COUNT):
+                    await asyncio.sleep(PROBE_INTERVAL_S)
+                    if attempt.probed_at:
+                        return
+                    async with session.get(url, timeout=_NO_TIMEOUT):
+                        pass
+                if not attempt.probed_at and attempt.progressed_at == progressed_at:
                     attempt.answering_shard_index = index
 
     while not attempt.is_silent:
         await asyncio.sleep(PROBE_INTERVAL_S)
+    progressed_at = attempt.progressed_at
     if (
         attempt.shard_index is None
     ):  # On a congested link, repeated restarts could keep a frame from arriving.
