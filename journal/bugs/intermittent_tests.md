@@ -13,7 +13,8 @@
 | The cold start after a retirement | It slept 1 s for `members.json`. | It waits for the files. |
 | Two tests of collection | One slow listing delayed the next sweep by 50 times as long. | That backoff is off in them. |
 | The probes of an idle store | It allowed two reads in the first 3 s, which the start of the watch uses up. One slow reply added a probe. | It waits for 3 s with no read at all. |
-| A join with a corrupt copy | It failed once in CI, on an idle machine, with "member not found". Its one attempt fell into the same second as the first join, so etcd gave it the removed member's ID. | The attempt starts in a later second. No assertion changed. No other model has checked this one. |
+| A join with a corrupt copy | It failed once in CI, on an idle machine, with "member not found". Its one attempt fell into the same second as the first join, so etcd gave it the removed member's ID. | The attempt starts in a later second. No assertion changed. A tester broke each guard of its three tests, and each failed. |
+| Requests from the OpenAPI description | New routes changed its draws, and one validly raised T to 8 on eight workers. The final job then rightly waited. | It sets T back before that job. The seed and the assertions are unchanged. |
 | Cancellation after a forgery | The count of rejected pieces could arrive after the cancellation. | It waits for the count, and then checks that the cancellation keeps it. |
 
 A tester who wrote none of this read each change but that of the idle store, which another model checked: sound, although a longer burst at the start now passes. It found the held requests' count slightly looser, and accepted that. It asked for the test of the timer.

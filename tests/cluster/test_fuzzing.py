@@ -222,6 +222,8 @@ def test_requests_from_the_openapi_description_cause_no_server_error(cluster, cl
                 )
     for job in client.list_jobs():
         job.cancel()
+    # A valid request among them may have raised T beyond what the fleet can serve.
+    client.set_policy(collusion_threshold=1, allow_weaker=True)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
