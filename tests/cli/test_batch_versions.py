@@ -422,3 +422,18 @@ def test_unnamed_consumer_batch_reads_a_generated_source_once(client):
         {"a": (cohort := GeneratedCohort())}, MODEL, consumer=lambda product, blocks: list(blocks)
     )
     assert cohort.read_count == 1
+
+
+def test_key_of_a_large_npz_file_needs_no_reader(monkeypatch):
+    np.savez("a.npz", VERSIONS[0])
+    monkeypatch.setattr(inputs, "_MAX_UNCHECKED_BYTES", 0)
+    monkeypatch.delattr("privmm.client.scoring.factors.open_source")
+    assert inputs.FileInput("a", LocalLocation(Path("a.npz")), "features", {}).get_keys().portable
+
+
+def test_batch_keeps_its_id_without_the_first_ledger_file_of_its_last_run(client, monkeypatch):
+    batch_id = client.run_batch({"a": VERSIONS[0]}, MODEL, "scores").batch_id
+    interrupt_batch(client, monkeypatch, {"a": VERSIONS[1]}, MODEL)
+    sorted(Path("scores", STORE_NAME).glob("*.json"))[1].unlink()
+    assert client.run_batch({"a": VERSIONS[1]}, MODEL, "scores").batch_id == batch_id
+    assert client.list_jobs() == client.list_matrices() == []

@@ -196,7 +196,9 @@ class FileInput(Input):
         if not isinstance(self._location, LocalLocation):
             key = self._compute_key((str(self._location), versions))
             return InputKeys(key, key)
-        if sum(status.size_bytes for status in self._files.values()) > _MAX_UNCHECKED_BYTES:
+        size_bytes = sum(status.size_bytes for status in self._files.values())
+        # Opening a .npz file may load all of it.
+        if size_bytes > _MAX_UNCHECKED_BYTES and get_suffix(self._location) != ".npz":
             check_size(self)
         portable_key = self._compute_key((get_suffix(self._location), hash_files(self._files)))
         return InputKeys(compute_key(portable_key, os.path.realpath(self._location), versions), portable_key)

@@ -173,10 +173,13 @@ class Ledger:
             if all(record.file_key != file_key for record in records):
                 status.location.delete_file()
 
-    def record_batch_id(self, batch_id: str) -> None:
-        """Also write `id` again: a concurrent first run may have written its own before it was refused."""
+    def record_batch_id(self, batch_id: str, run_id: str) -> None:
+        """Also write `id` again: a concurrent first run may have written its own before it was refused.
+
+        `run_id` is repeated so that the loss of one file does not make this ledger look like a clone.
+        """
         entries = {self._batch_id_key: batch_id} if batch_id != self.batch_id else {}
-        self._write_entries(entries | {"batch_id": self.id})
+        self._write_entries(entries | {"batch_id": self.id, f"run/{run_id}": True})
         self.batch_id = batch_id
 
     @property

@@ -147,7 +147,7 @@ class PartReporter:
         self._ledger.record_started_run(self._progress.run_id)
         self._identity = create_identity(self._plan, self._ledger)  # Its input_age_s is relative to now.
         try:
-            self._ledger.record_batch_id(self.send_report().id)
+            self._ledger.record_batch_id(self.send_report().id, self._progress.run_id)
             if self._arbiter.has_waited or self._ledger.has_new_records(self._products):
                 raise OutdatedLedgerError(
                     f"another privmm process runs this part in {self._plan.output_directory}"
