@@ -10,6 +10,7 @@
 not name the port.
 
 **Regression.** A tester of the fixes, a model, showed that uploads on a full uplink were then restarted, and sent 3.5x their bytes (`slow_uplink_restarts_uploads`).
-A request now moves only if its shard has answered no probe, and it has made no progress while another answered four.
+A request now moves only if its shard has answered no probe, and it has made no progress while another answered four. The script takes 40 s, from 112 s.
+With 6 shards and a queue of 30 kB, three runs took 57 to 82 s, and three of 0.3.0 took 51 to 63 s: a smaller cost is not ruled out.
 
 **Test.** `tests/chunks/test_silent_shard.py`.

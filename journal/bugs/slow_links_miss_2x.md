@@ -55,3 +55,5 @@ the threads that it equals, which gives R = 7 and 1.67x: see `test_slowing_exact
 
 **Still open.** A batch keeps its code, so the miss remains if they slow down after it is planned. A new code would send every share again at each swing.
 `test_slowing_exactly_the_large_half_after_planning_costs_at_most_2x` is an expected failure. The ratios at full size are simulated only.
+
+The plans for 300 workers are unchanged. Their twelve simulations were repeated, and give the figures of docs/scheduling.md: 103, 299 and 1,393 s, and 1.75, 1.82 and 1.83.
