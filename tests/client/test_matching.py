@@ -157,6 +157,13 @@ def test_default_names_are_kept_after_a_column_is_left_out(client, ignored_colum
     assert client.multiply(frame, sparse_model, features_options=options, missing_weights="zero") == 5
 
 
+def test_filtered_coefficients_that_may_be_positions_are_refused(client):
+    weights = pd.Series({1: 5})
+    with pytest.raises(InvalidInputError, match="or their positions"):
+        client.multiply(pd.DataFrame([["p1", 1, 10, 100]]), weights, missing_weights="zero")
+    assert client.multiply(pd.DataFrame([[1, 10, 100]]), weights, missing_weights="zero") == 50
+
+
 def test_row_numbers_do_not_replace_a_column_of_codes(score):
     features = "id,1,2,3\np1,1,10,100\n"
     with pytest.raises(InvalidInputError, match="may hold row IDs"):

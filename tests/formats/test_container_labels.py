@@ -357,7 +357,7 @@ def test_coordinate_of_integer_codes_names_the_features(tmp_path, name, is_weigh
 
     array = xr.DataArray(VALUES, {"concept": ("f", [31, 12]), "age": ("p", [7, 9, 8])}, ("p", "f"), "x")
     assert read_names(array) == ["31", "12"]
-    array, option_name = array.assign_coords(rank=("f", [2, 1])), "row_ids" if is_weights else "column_names"
+    array, option_name = array.assign_coords(item=("f", [2, 1])), "row_ids" if is_weights else "column_names"
     with pytest.raises(InvalidInputError, match=f"Set {option_name}"):
         read_names(array)
     assert read_names(array, **{option_name: "concept"}) == ["31", "12"]

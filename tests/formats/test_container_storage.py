@@ -1,10 +1,15 @@
 """Only the values that were written to a container are read, however it is opened."""
 
 import io
+import itertools
 import os
 import shutil
+import sys
+import tracemalloc
 from collections import Counter
+from unittest.mock import Mock
 
+import fsspec.config
 import h5netcdf
 import h5netcdf.legacyapi
 import h5py
@@ -13,7 +18,7 @@ import pytest
 import xarray as xr
 import zarr
 
-from privmm.client.formats import open_source
+from privmm.client.formats import datasets, open_source
 from privmm.client.formats.locations import LocalLocation
 from privmm.errors import InvalidInputError
 from tests.formats.http_server import serve_directory
@@ -221,3 +226,165 @@ def test_storage_that_changes_during_the_read_is_refused(tmp_path, kind):
                 os.utime(tmp_path / name, (1, 1))
             with pytest.raises(InvalidInputError, match="changed while it was read"):
                 list(source.iterate_blocks(10))
+
+
+def test_zarr_over_http_uses_the_configuration_of_fsspec(tmp_path, monkeypatch):
+    monkeypatch.setitem(fsspec.config.conf, "http", {"client_kwargs": {"headers": {"X-Site": "north"}}})
+    zarr.save_array(tmp_path / "a.zarr", VALUES)
+    with serve_directory(tmp_path, lambda request: "X-Site" not in request.headers and 403) as url:
+        assert read_matrix(f"{url}/a.zarr")[0] == VALUES.tolist()
+
+
+@pytest.mark.filterwarnings("ignore:.*missing_value")
+@pytest.mark.parametrize("dtype", ["int16", "float32"])
+@pytest.mark.parametrize(
+    ("attributes", "expected_error"),
+    [
+        ({"missing_value": "NA"}, None),
+        ({"missing_value": "-999"}, None),
+        ({"missing_value": "12"}, "missing value"),
+        ({"missing_value": "-999,12"}, "has the text"),
+        ({"valid_range": "0-100"}, None),
+        ({"valid_range": "-5, 69"}, "missing value"),
+        ({"valid_min": "12"}, "missing value"),
+        ({"valid_range": "below 5"}, "has the text"),
+    ],
+    ids=str,
+)
+def test_text_attributes_are_read_as_numbers(tmp_path, dtype, attributes, expected_error):
+    save_with_xarray(path := tmp_path / "a.zarr", VALUES.astype(dtype), 3)
+    zarr.open_array(path / "x").attrs.update(attributes)
+    for source in (path, xr.open_dataarray(path, engine="zarr", consolidated=False)):
+        if expected_error:
+            with pytest.raises(InvalidInputError, match=expected_error):
+                read_matrix(source)
+        else:
+            assert read_matrix(source)[0] == VALUES.tolist()
+
+
+@pytest.mark.parametrize("inline_array", [False, True])
+def test_dask_data_array_with_a_lost_chunk_is_refused(tmp_path, inline_array):
+    pytest.importorskip("dask")
+    save_with_xarray(path := tmp_path / "a.zarr", VALUES, 2)
+    array = xr.open_dataarray(path, engine="zarr", consolidated=False, chunks={}, inline_array=inline_array)
+    assert read_matrix(array)[0] == VALUES.tolist()
+    (path / "x/2.0").unlink()
+    with pytest.raises(InvalidInputError, match="1 of the 3 chunks"):
+        read_matrix(array)
+    assert not array.values[20:].any()
+
+
+@pytest.mark.filterwarnings("ignore:Without h5py")
+@pytest.mark.parametrize("has_h5py", [False, True])
+@pytest.mark.parametrize("file_format", ["NETCDF4", "NETCDF3_CLASSIC"])
+def test_writable_netcdf4_data_array_is_checked(tmp_path, monkeypatch, file_format, has_h5py):
+    with pytest.importorskip("netCDF4").Dataset(tmp_path / "a.nc", "w", format=file_format) as file:
+        file.createDimension("p", 30)
+        file.createDimension("f", 2)
+        file.createVariable("x", "i2", ("p", "f"))[:20] = VALUES[:20]
+    if not has_h5py:
+        monkeypatch.setitem(sys.modules, "h5py", None)
+    with xr.open_dataset(tmp_path / "a.nc", engine="netcdf4", mode="a") as dataset:
+        assert read_matrix(dataset.x[:20])[0] == VALUES[:20].tolist()
+        with pytest.raises(InvalidInputError, match="missing values that xarray reads as numbers"):
+            read_matrix(dataset.x)
+
+
+def test_source_of_many_virtual_mappings_is_scanned_once(tmp_path, monkeypatch):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        source = h5py.VirtualSource(file.create_dataset("source", data=VALUES, chunks=(1, 2)))
+        layout = h5py.VirtualLayout((10, 2), VALUES.dtype)
+        for row in range(7):
+            layout[[0, 1, 3, 9] if row == 0 else [2, 4, 5, 6, 7, 8][row - 1]] = source[row or slice(4)]
+        expected = file.create_virtual_dataset("x", layout)[:].tolist()
+    monkeypatch.setattr(datasets, "find_absent_chunks", scan := Mock(wraps=datasets.find_absent_chunks))
+    assert read_matrix(tmp_path / "a.h5", dataset="x")[0] == expected
+    assert scan.call_count == 2
+
+
+@pytest.mark.parametrize("engine", ["zarr", "h5netcdf", "scipy"])
+def test_lazily_transposed_selections_are_read(tmp_path, engine):
+    loaded = xr.DataArray(np.arange(0.0, 240, 2).reshape(15, 8), name="x")
+    encoding = {"x": {"dtype": "int16", "scale_factor": 2.0, "_FillValue": -1}}
+    if engine == "zarr":
+        loaded.to_zarr(tmp_path / "a", encoding=encoding, zarr_format=2)
+    else:
+        loaded.to_netcdf(tmp_path / "a", engine=engine, encoding=encoding)
+    keys = [slice(None), slice(2, 3), slice(None, None, -2), [5, 0, 5], [-2, -1]]
+    with xr.open_dataarray(tmp_path / "a", engine=engine) as array:
+        for key in itertools.product(keys, repeat=2):
+            assert read_matrix(array[key].T)[0] == loaded[key].T.values.tolist()
+            assert read_matrix(array.T[key])[0] == loaded.T[key].values.tolist()
+
+
+def test_lazily_transposed_array_takes_no_index_for_each_cell(tmp_path):
+    values = np.ones((1000, 2000), "int8")
+    xr.DataArray(values, name="x").to_zarr(tmp_path / "a.zarr", zarr_format=2)
+    with open_source(xr.open_dataarray(tmp_path / "a.zarr", engine="zarr").T) as matrix:
+        tracemalloc.start()
+        try:
+            assert sum(block.sum() for block in matrix.iterate_blocks(1000)) == values.size
+            assert tracemalloc.get_traced_memory()[1] < 8 * values.nbytes
+        finally:
+            tracemalloc.stop()
+
+
+@pytest.mark.parametrize(
+    ("values", "chunks"),
+    [(np.hstack([2019 + np.arange(30)[:, None] // 10, VALUES]), (10, 1)), (VALUES % 5 + 1, (1, 2))],
+    ids=["years", "answers"],
+)
+def test_lost_chunk_of_whole_numbers_is_refused(tmp_path, values, chunks):
+    array = zarr.create_array(tmp_path, data=values, chunks=chunks)
+    (tmp_path / "c/1/0").unlink()
+    with pytest.raises(InvalidInputError, match="lacks 1 of"):
+        read_matrix(array)
+
+
+@pytest.mark.parametrize("status", [429, 503])
+def test_failed_probe_is_not_an_absent_chunk(tmp_path, status):
+    zarr.create_array(tmp_path / "a.zarr", data=VALUES, chunks=(10, 2))
+    with (
+        serve_directory(tmp_path, lambda request: "/c/1/0" in request.path and status) as url,
+        pytest.raises(InvalidInputError, match=f"{status}, message") as error,
+    ):
+        read_matrix(f"{url}/a.zarr?signature=secret")
+    assert "secret" not in str(error.value)
+
+
+def test_lazy_dataset_with_a_site_indicator_is_read(tmp_path):
+    dataset = xr.Dataset({"is_north": ("p", np.repeat([0, 1], 15)), "age": ("p", VALUES[:, 0])})
+    dataset.to_zarr(tmp_path / "a.zarr", zarr_format=2, encoding={"is_north": {"chunks": (15,)}})
+    (tmp_path / "a.zarr/is_north/0").unlink(missing_ok=True)
+    rows = read_matrix(xr.open_dataset(tmp_path / "a.zarr", engine="zarr"))[0]
+    assert sorted(map(sorted, rows)) == dataset.to_pandas().values.tolist()
+
+
+@pytest.mark.parametrize("dtype", ["int8", "int16"])
+def test_valid_range_of_lazy_unsigned_bytes_is_unsigned(tmp_path, dtype):
+    attributes = {"_Unsigned": "true", "valid_range": np.array([0, 250]).astype(dtype)}
+    stored = xr.DataArray(np.array([[1, 200], [2, 251]]).astype("int8"), name="x", attrs=attributes)
+    stored.to_netcdf(tmp_path / "a.h5", engine="h5netcdf")
+    with xr.open_dataarray(tmp_path / "a.h5", engine="h5netcdf") as array:
+        assert read_matrix(array[:1])[0] == [[1, 200]]
+        with pytest.raises(InvalidInputError, match="valid_range"):
+            read_matrix(array)
+
+
+def test_dense_layer_does_not_replace_the_sparse_matrix_of_anndata(tmp_path):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.update({"X/data": [1], "X/indices": [0], "X/indptr": [0] + [1] * 30, "layers/scaled": VALUES})
+    with pytest.raises(InvalidInputError, match="'X' as a sparse matrix"):
+        read_matrix(tmp_path / "a.h5")
+    assert read_matrix(tmp_path / "a.h5", dataset="layers/scaled")[0] == VALUES.tolist()
+
+
+def test_attributes_of_virtual_sources_may_differ(tmp_path):
+    def read_rows(name, *values):
+        path = save_virtual_dataset(tmp_path, (0, 0), [{name: value} for value in values], 10)
+        return read_matrix(path, fill_missing=0)[0]
+
+    assert read_rows("scale_factor", 2.0, [2.0]) == (2 * VALUES).tolist()
+    assert read_rows("valid_range", [12, 50], [13, 69]) == (VALUES * (VALUES > 11) * (VALUES < 70)).tolist()
+    with pytest.raises(InvalidInputError, match=r"part0\.h5 has cells outside"):
+        read_rows("valid_range", [12, 99], [0, 99])

@@ -102,3 +102,86 @@ def test_list_of_data_arrays_is_refused_if_it_has_labels():
     with pytest.raises(InvalidInputError, match="have labels"):
         read_matrix(list(xr.DataArray(VALUES, {"patient": IDS, "feature": NAMES})))
     assert read_matrix(list(xr.DataArray(VALUES)))[0] == VALUES.tolist()
+
+
+@pytest.mark.parametrize(
+    "coordinate",
+    [{"order": [1, 0]}, {"order": [2, 1]}, {"units": ["kg", "cm"]}, {"group_id": [4, 4]}],
+    ids=str,
+)
+def test_unrelated_coordinate_does_not_replace_the_positions_of_features(save_array, coordinate):
+    coordinates = {name: ("feature", labels) for name, labels in coordinate.items()}
+    assert read_labels(save_array(VALUES, feature=[0, 1], **coordinates))[1] == ["0", "1"]
+
+
+def test_positions_give_way_to_one_of_several_coordinates_of_names(save_array):
+    coordinates = {"description": ("feature", ["years", "systolic"]), "feature_name": ("feature", NAMES)}
+    assert read_labels(save_array(VALUES, feature=[0, 1], **coordinates))[1] == NAMES
+
+
+def test_ranks_do_not_label_weights(save_array):
+    source = save_array(VALUES, rank=("row", [2, 0, 1]))
+    assert read_labels(source, is_weights=True) == read_labels(save_array(VALUES), is_weights=True)
+
+
+def test_whole_floats_are_codes_only_under_a_name_of_codes(save_array):
+    source = save_array(VALUES, concept=("feature", [31.0, 12.0]), maximum=("feature", [61.0, 135.0]))
+    assert read_labels(source)[1] == ["31.0", "12.0"]
+
+
+@pytest.mark.parametrize("sample_ids", [[0, 1, 2], [7.0, 9.0, 8.0]], ids=["positions", "floats"])
+def test_scale_with_an_id_name_precedes_distinct_integers(tmp_path, sample_ids):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.update({"x": VALUES, "sample_id": sample_ids, "visit_time": [1700, 1800, 1900]})
+        for name in ("sample_id", "visit_time"):
+            file[name].make_scale(name)
+            file["x"].dims[0].attach_scale(file[name])
+    assert read_labels(tmp_path / "a.h5")[0] == list(map(str, sample_ids))
+
+
+@pytest.mark.parametrize("name", ["site_name", "patient_name", "rownames", "names"])
+def test_repeated_names_are_row_ids_only_if_they_name_the_rows(tmp_path, name):
+    np.savez(tmp_path / "a.npz", x=VALUES, **{name: list("aab")})
+    assert read_labels(tmp_path / "a.npz")[0] == (None if name == "site_name" else list("aab"))
+
+
+def test_matrix_of_letters_holds_no_labels(tmp_path):
+    calls = np.array([list("AC"), list("GT"), list("TT")], "S1")
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.update({"x": VALUES, "calls": calls, "alleles": calls[:2], "variant_id": NAMES})
+    assert read_labels(tmp_path / "a.h5", dataset="x") == (None, NAMES)
+    with h5netcdf.File(tmp_path / "b.h5", "w") as file:
+        for name, values in {"x": VALUES, "calls": calls}.items():
+            file.create_variable(name, ("patient", "variant"), data=values)
+    assert read_labels(tmp_path / "b.h5", dataset="x") == (None, None)
+
+
+@pytest.mark.parametrize("counter", [[1, 2], [0.0, 1.0], [1.0, 2.0]], ids=str)
+def test_no_counter_hides_the_names_of_features(save_array, counter):
+    assert read_labels(save_array(VALUES, feature=counter, feature_name=("feature", NAMES)))[1] == NAMES
+
+
+def test_own_labels_that_contradict_an_ancestor_are_refused(tmp_path):
+    path, dimensions = tmp_path / "a.zarr", ("patient", "feature")
+    xr.Dataset(coords={"patient": [9, 7, 8], "feature": NAMES}).to_zarr(path, consolidated=False)
+    coordinates = {"patient_id": ("patient", IDS), "sex": ("patient", list("FMF"))}
+    array = xr.DataArray(VALUES, coordinates, dimensions, "x")
+    array.to_zarr(path, group="controls", consolidated=False)
+    array.drop_vars("patient_id").to_zarr(path, group="cases", consolidated=False)
+    with pytest.raises(InvalidInputError, match="ancestor group"):
+        read_labels(path, dataset="controls/x")
+    assert read_labels(path, dataset="controls/x", row_ids="controls/patient_id") == (IDS, NAMES)
+    assert read_labels(path, dataset="cases/x") == (["9", "7", "8"], NAMES)
+
+
+def test_visit_id_does_not_make_the_rows_ambiguous(save_array):
+    source = save_array(VALUES, patient_id=("row", [9, 7, 8]), visit_id=("row", [4, 5, 6]))
+    assert read_labels(source)[0] == ["9", "7", "8"]
+    assert read_labels(save_array(VALUES, visit_id=("row", [4, np.nan, 6]))) == read_labels(
+        save_array(VALUES)
+    )
+
+
+def test_repeated_units_do_not_compete_with_names(tmp_path):
+    np.savez(tmp_path / "a.npz", x=VALUES, name=NAMES, units=["kg", "kg"])
+    assert read_labels(tmp_path / "a.npz")[1] == NAMES

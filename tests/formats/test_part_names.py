@@ -51,6 +51,7 @@ def test_incomplete_table_is_refused(tmp_path, files, message):
         {"part-00000.csv": TEXT, "part-00002.csv": TEXT},
         {"part-2020.csv": TEXT, "part-2022.csv": TEXT},
         {"part.1.csv": TEXT, "part.2.csv": TEXT},
+        {"part-03.csv": TEXT, "part-06.csv": TEXT, "part-12.csv": TEXT},
     ],
     ids=[
         "empty_task",
@@ -63,6 +64,7 @@ def test_incomplete_table_is_refused(tmp_path, files, message):
         "hadoop",
         "years",
         "from_one",
+        "months",
     ],
 )
 def test_whole_table_is_read(tmp_path, files):

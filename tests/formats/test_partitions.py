@@ -351,3 +351,11 @@ def test_key_value_with_an_underscore_is_no_number(tmp_path):
     pd.DataFrame({"sbp": [120], "age": "18_30"}).to_parquet(tmp_path, partition_cols=["age"])
     with pytest.raises(InvalidInputError, match="18_30"):
         read_matrix(tmp_path, partition_columns=["age"])
+
+
+@pytest.mark.parametrize("notes", [("seen", ""), ("", "seen"), ("", "")], ids=str)
+def test_unlisted_text_column_may_be_empty_in_some_parts(tmp_path, notes):
+    for index, note in enumerate(notes):
+        (tmp_path / f"part-{index}.csv").write_text(f"patient_id,age,note\np{index},5{index},{note}\n")
+    matrix = read_matrix(tmp_path, listed_columns={"age"}, fill_missing=0)[1]
+    assert matrix.column_names == (["age"] if any(notes) else ["age", "note"])

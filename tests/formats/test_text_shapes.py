@@ -8,6 +8,7 @@ import pytest
 
 from privmm.errors import InvalidInputError
 from tests.formats import test_text
+from tests.formats.reading import read_matrix
 
 read_text = test_text.read_text
 USED = {"used_columns": {"age", "sbp"}}
@@ -357,3 +358,23 @@ def test_spaces_around_an_empty_cell_of_pandas_are_not_merged(read_text, empty_n
     assert read_text(frame.to_csv(sep=" "), "a.txt")[0] == ROWS
     assert read_text(" id age\np10  54\n p2  61\n", "a.txt")[0] == [[54], [61]]
     assert read_text(" id age\np10  54\np20  61\n", "a.txt")[0] == [[54], [61]]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "15,30,60,sex\n9,7,8,F\n5,6,4,\n",
+        "0,30,60,sex\n" + "9,7,8,F\n5,6,4,M\n" * 4,
+        '"0","30","60","120"\n"9","7","8",\n"5","6","4","3"\n',
+    ],
+    ids=["gap", "categories", "quoted"],
+)
+def test_increasing_numbers_that_may_be_a_header_are_refused(tmp_path, text):
+    (tmp_path / "a.csv").write_text(text)
+    with pytest.raises(InvalidInputError, match="Set header"):
+        read_matrix(tmp_path / "a.csv", ignore_columns=[3])
+
+
+def test_increasing_numbers_beside_a_category_are_data(tmp_path):
+    (tmp_path / "a.csv").write_text("0,30,60,F\n" + "9,7,8,F\n5,6,4,M\n" * 4)
+    assert read_matrix(tmp_path / "a.csv", ignore_columns=[3])[0][0] == [0, 30, 60]

@@ -28,6 +28,20 @@ def is_matched_by_name(names: Sequence[str] | None, row_ids: Sequence[str] | Non
     return names == row_ids or not (len(names) == len(row_ids) and is_numbered and is_counter(row_ids))
 
 
+def check_partial_model(features: Labels, weights: Labels) -> None:
+    """Refuse an unnamed index that selects other columns as pandas' default names than as positions."""
+    names, row_ids = features.default_column_names or [], weights.row_ids or []
+    names_by_position = {str(position): name for position, name in enumerate(names)}
+    if weights.row_id_name or not set(row_ids) < names_by_position.keys():
+        return
+    if any(names_by_position[row_id] != row_id for row_id in row_ids):
+        raise InvalidInputError(
+            f"The weights' row IDs ({format_names(row_ids)}) may be the features' column labels "
+            f"({format_names(names)}) or their positions. Give the features' columns names, and use "
+            "those in the weights, or name the weights' index if it holds the labels."
+        )
+
+
 def get_row_order(
     features: Labels, weights: Labels, column_count: int, match_by_position: bool
 ) -> list[int] | None:

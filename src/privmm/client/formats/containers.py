@@ -22,7 +22,13 @@ from privmm.client.formats.names import format_label, format_names
 from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.parallel import prepare_zarr_loop
 from privmm.client.formats.source import MatrixReader
-from privmm.client.formats.vectors import add_auxiliary_labels, add_labels, get_shape, select_scale
+from privmm.client.formats.vectors import (
+    add_auxiliary_labels,
+    add_labels,
+    check_inherited_labels,
+    get_shape,
+    select_scale,
+)
 from privmm.client.formats.zarr_stores import allow_unlisted, clear_listings
 from privmm.errors import InvalidInputError
 
@@ -74,10 +80,12 @@ def open_zarr(location: Location, options: ReadSettings) -> MatrixReader:
         from privmm.client.formats.http_stores import open_http_store
 
         node = zarr.open(open_http_store(description, cast(Any, location).path), mode="r")
-    else:
+    elif location.is_remote:
         # With a cached listing, a chunk that was written later is absent, and reads as the fill value.
-        storage_options = {"use_listings_cache": False} if location.is_remote else None
-        node = zarr.open(description, mode="r", storage_options=storage_options)
+        store = zarr.storage.FsspecStore.from_url(description, {"use_listings_cache": False}, read_only=True)
+        node = zarr.open(store, mode="r")
+    else:
+        node = zarr.open(description, mode="r")
     if not isinstance(node, zarr.Group):
         return _open_zarr_array(description, node, options)
     members = _list_zarr_members(node)
@@ -187,8 +195,21 @@ def _open_member(
         for name in ("row_ids", "column_names")
         if isinstance(value := options.get(name), str) and value in array.attrs and value not in members
     }
-    add_labels(reader, path, vectors, _get_coordinates(path, members), cast(Any, {**options, **paths}))
-    add_auxiliary_labels(reader, _get_auxiliary_coordinates(path, members), options)
+    coordinates = _get_coordinates(path, members, options)
+    add_labels(reader, path, vectors, coordinates, cast(Any, {**options, **paths}))
+    auxiliary_coordinates = _get_auxiliary_coordinates(path, members)
+    add_auxiliary_labels(reader, auxiliary_coordinates, options)
+    for axis, dimension in enumerate(() if hasattr(array, "dims") else _get_dimension_names(array)):
+        group = posixpath.dirname(path)
+        if coordinates[axis] is not None and posixpath.join(group, dimension) not in members:
+            own_vectors = {
+                name: member
+                for name, member in members.items()
+                if posixpath.dirname(name) == group and get_shape(member) == (array.shape[axis],)
+                if name in auxiliary_coordinates[axis]
+                or (member.dtype.kind in "OSTU" and _get_dimension_names(member) == [dimension])
+            }
+            check_inherited_labels(reader, axis, own_vectors, options)
     reader.vector_names = {
         *reader.vector_names,
         *(name for name in array.attrs if posixpath.join(path, name) in vectors),
@@ -196,7 +217,7 @@ def _open_member(
     return reader
 
 
-def _get_coordinates(path: str, members: Mapping[str, Any]) -> list[Any]:
+def _get_coordinates(path: str, members: Mapping[str, Any], options: ReadSettings) -> list[Any]:
     """Return the vector that the format attaches to each axis of the array at `path`, or None."""
     array = members[path]
     if hasattr(array, "dims"):
@@ -206,9 +227,10 @@ def _get_coordinates(path: str, members: Mapping[str, Any]) -> list[Any]:
                     scale.name: flatten_text(scale)
                     for scale in dimension.values()
                     if _NETCDF_PLACEHOLDER not in str(scale.attrs.get("NAME"))
-                }
+                },
+                holds_patients=axis == 0 and not options.get("is_weights"),
             )
-            for dimension in array.dims
+            for axis, dimension in enumerate(array.dims)
         ]
     axes = zip(_get_dimension_names(array), array.shape, strict=True)
     return [members.get(_resolve_vector(path, name, length, members) or "/") for name, length in axes]
@@ -324,6 +346,11 @@ def _select_dataset(description: str, members: Mapping[str, Any], options: ReadO
     matrix_names = [name for name, member in members.items() if len(get_shape(member)) == 2]
     if not matrix_names:
         raise InvalidInputError(f"{description} holds no 2-dimensional array.")
+    if dataset is None and "X/indptr" in members:  # AnnData's other matrices are derived from X.
+        raise InvalidInputError(
+            f"{description} stores 'X' as a sparse matrix. Load it and pass the SciPy matrix, or set dataset "
+            f"to one of {format_names(matrix_names)}."
+        )
     if dataset is None and len(matrix_names) == 1:
         return matrix_names[0]
     if dataset is not None and dataset.strip("/") in matrix_names:

@@ -7,7 +7,7 @@ import numpy as np
 from privmm.client.formats.columns import find_unused_names, is_id_name
 from privmm.client.formats.options import ReadSettings, convert_to_list
 from privmm.client.formats.source import MatrixReader
-from privmm.client.formats.vectors import find_coordinate
+from privmm.client.formats.vectors import find_coordinate, find_counter_start, find_position_override
 
 _ENCODING_ATTRIBUTES = {"scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned"}
 
@@ -52,9 +52,13 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
         holds_features = axis == (0 if options.get("is_weights") else 1)
         # The coordinate 0, 1, ... identifies patients, but would match features by position.
         is_labeled = dimension in source.coords and axis == 0 and not holds_features
-        if choice is None and not is_labeled and labels.equals(pandas.RangeIndex(len(labels))):
+        counter_start = None if choice is not None or is_labeled else find_counter_start(labels)
+        if counter_start is not None and (holds_features or not counter_start):
             others = {name: index.tolist() for name, index in coordinates.items() if name != dimension}
-            choice = find_coordinate("The DataArray", others, option_name, holds_features)
+            if dimension in source.coords and holds_features:
+                choice = find_position_override(others, counter_start)
+            else:
+                choice = find_coordinate("The DataArray", others, option_name, holds_features)
         if isinstance(choice, str) and choice in coordinates:
             setattr(frame, ("index", "columns")[axis], coordinates[choice])
     reader = open_frame(frame, options, source if is_sliced else None)

@@ -1,6 +1,7 @@
 """What an HDF5 dataset or a Zarr array says about its values: packing, missing values and sources."""
 
 import base64
+import re
 import struct
 from functools import partial
 from pathlib import Path
@@ -12,8 +13,9 @@ from numpy.typing import NDArray
 from privmm.client.formats.arrays import create_slice_reader
 from privmm.client.formats.hdf5_sources import check_external_files, iterate_virtual_sources
 from privmm.client.formats.locations import FileStatus, LocalLocation
+from privmm.client.formats.names import format_label, format_names
 from privmm.client.formats.options import ReadSettings
-from privmm.client.formats.source import MatrixReader
+from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader
 from privmm.client.formats.stored_chunks import find_absent_chunks
 from privmm.client.formats.zarr_stores import read_chunk_versions
 from privmm.errors import InvalidInputError
@@ -22,6 +24,8 @@ _PACKING_DEFAULTS = {"scale_factor": 1, "add_offset": 0}
 _VALUE_ATTRIBUTES = (*_PACKING_DEFAULTS, "valid_range", "valid_min", "valid_max", "_Unsigned")
 _NETCDF_BYTE_FILL_VALUES = {"int8": -127, "uint8": 255}
 """The library sets these by default, but its conventions count every byte as valid."""
+_NUMBER_PATTERN = r"([-+]?(?:\d+(?:\.\d*)?|\.\d+)(?:[eE][-+]?\d+)?)"
+_NUMBERS_PATTERN = re.compile(rf"{_NUMBER_PATTERN}(?:(?:,?\s+|\s*-\s*){_NUMBER_PATTERN})?")
 
 
 def open_dataset(array: Any, description: str, options: ReadSettings) -> MatrixReader:
@@ -67,22 +71,39 @@ class ArrayDecoder:
         is_raw = options.get("raw_values") or array.dtype.kind not in "biuf"
         names = () if is_raw else _VALUE_ATTRIBUTES
         attributes = self.attributes = {name: array.attrs[name] for name in names if name in array.attrs}
+        for name, count in {"valid_range": 2, "valid_min": 1, "valid_max": 1}.items():
+            if _is_text(attributes.get(name)) and (
+                limits := _parse_numbers(description, name, attributes.pop(name), count)
+            ):
+                attributes[name] = np.squeeze(limits)
         self._marked_values = [] if is_raw else _get_marked_values(array, ignores_zarr_fill_value)
         self._missing_values = [] if is_raw else self._marked_values + _get_hdf5_fill_values(array)
+        if not is_raw and _is_text(text := array.attrs.get("missing_value")):  # xarray does not mask it.
+            numbers = _parse_numbers(description, "missing_value", text)
+            self._missing_values += _convert_to_stored(numbers, array.dtype)
         self._ambiguous_values: list[Any] = []
         """Those that only some sources of a virtual dataset declare as missing."""
         self._paths = set(check_external_files(array, description))
-        sources = []
+        sources: dict[tuple[str, str], ArrayDecoder] = {}
         for source, bounds in iterate_virtual_sources(array, description):
-            sources.append(ArrayDecoder(source, f"{description}: its source {source.file.filename}", options))
-            sources[-1].check_selection(bounds)
-            self._paths |= sources[-1]._paths | {Path(source.file.filename)} - {Path(array.file.filename)}
+            if (key := (source.file.filename, source.name)) not in sources:
+                sources[key] = ArrayDecoder(source, f"{description}: its source {key[0]}", options)
+                self._paths |= sources[key]._paths | {Path(key[0])} - {Path(array.file.filename)}
+            sources[key].check_selection(bounds)
         self._statuses, self._chunk_versions = self._read_statuses(), read_chunk_versions(array)
+        inherits_limits = not any(name.startswith("valid_") for name in attributes)
         if sources:
-            self._inherit_declarations(sources)
+            self._inherit_declarations(list(sources.values()))
+        self._minimum: Any
+        self._maximum: Any
         self._minimum, self._maximum = attributes.get(
             "valid_range", (attributes.get("valid_min"), attributes.get("valid_max"))
         )
+        # If the sources differ in their limits, a cell beyond those of each is still missing.
+        if self._minimum is None and all(source._minimum is not None for source in sources.values()):
+            self._minimum = min((source._minimum for source in sources.values()), default=None)
+        if self._maximum is None and all(source._maximum is not None for source in sources.values()):
+            self._maximum = max((source._maximum for source in sources.values()), default=None)
         self._scale, self._offset = (
             np.asarray(attributes.get(name, default), float).item()
             for name, default in _PACKING_DEFAULTS.items()
@@ -92,6 +113,24 @@ class ArrayDecoder:
         self._absent_chunks = list(
             find_absent_chunks(array, self._chunk_versions, description, self._missing_values, options)
         )
+        if (
+            inherits_limits
+            and len({str((source._minimum, source._maximum)) for source in sources.values()}) > 1
+        ):
+            for source, bounds in iterate_virtual_sources(array, description):
+                self._check_source_limits(sources[source.file.filename, source.name], source, bounds)
+
+    def _check_source_limits(self, decoder: "ArrayDecoder", source: Any, bounds: tuple[slice, ...]) -> None:
+        """Refuse a cell that is outside the limits of its own source, but would be read as a value."""
+        rows = range(len(source))[bounds[0] if bounds else slice(None)]
+        step = 1 + READ_SIZE_BYTES * len(source) // max(1, source.nbytes)
+        for start in rows[::step]:
+            stored = source[start : min(start + step, rows.stop), *bounds[1:]]
+            if (decoder._find_outside(stored) & ~np.logical_or.reduce(self._find_missing(stored))).any():
+                raise InvalidInputError(
+                    f"{decoder.description} has cells outside its valid_range that another source allows. "
+                    "Give the virtual dataset the attribute valid_range, or score each source by itself."
+                )
 
     def _inherit_declarations(self, sources: "list[ArrayDecoder]") -> None:
         """A virtual dataset returns the stored numbers of its sources, and has none of their attributes."""
@@ -100,7 +139,7 @@ class ArrayDecoder:
                 continue
             default = self.attributes.get(name, _PACKING_DEFAULTS.get(name))
             values: list[Any] = [source.attributes.get(name, default) for source in sources]
-            if all(np.array_equal(value, values[0]) for value in values):
+            if all(np.array_equal(np.ravel(value), np.ravel(values[0])) for value in values):
                 self.attributes.setdefault(name, values[0])
             elif not name.startswith("valid_"):
                 raise InvalidInputError(
@@ -168,6 +207,12 @@ class ArrayDecoder:
     def _find_outside(self, values: NDArray[Any]) -> Any:
         minimum = -np.inf if self._minimum is None else self._minimum
         maximum = np.inf if self._maximum is None else self._maximum
+        if values.dtype.kind == "i" and format_label(self.attributes.get("_Unsigned")).lower() == "true":
+            modulus = 1 << 8 * values.dtype.itemsize
+            minimum, maximum = (
+                int(end) + modulus if -np.inf < end < 0 else end for end in (minimum, maximum)
+            )
+            values = values.astype(f"u{values.dtype.itemsize}")
         if values.dtype.kind == "f":  # A float32 cell at a float64 limit is that limit, rounded.
             with np.errstate(over="ignore"):
                 minimum, maximum = (np.asarray(limit, values.dtype) for limit in (minimum, maximum))
@@ -184,13 +229,31 @@ def _get_hdf5_fill_values(array: Any) -> list[Any]:
 
 
 def _get_marked_values(array: Any, ignores_zarr_fill_value: bool) -> list[Any]:
-    values = [array.attrs.get("_FillValue"), *np.ravel(array.attrs.get("missing_value"))]
+    missing_values = np.ravel(array.attrs.get("missing_value"))
+    values = [array.attrs.get("_FillValue"), *([] if _is_text(missing_values) else missing_values)]
     if isinstance(values[0], str):  # xarray's encoding of a float in Zarr 3.
         values[0] = struct.unpack("<d", base64.b64decode(values[0]))[0]
     if "_ARRAY_DIMENSIONS" in array.attrs and not ignores_zarr_fill_value:  # xarray's _FillValue in Zarr 2.
         values.append(getattr(array, "fill_value", None))
-    return [
-        np.asarray(value, array.dtype if array.dtype.kind == "f" else None)
-        for value in values
-        if value is not None
-    ]
+    return _convert_to_stored(values, array.dtype)
+
+
+def _convert_to_stored(values: list[Any], dtype: np.dtype[Any]) -> list[Any]:
+    return [np.asarray(value, dtype if dtype.kind == "f" else None) for value in values if value is not None]
+
+
+def _is_text(attribute: Any) -> bool:
+    return any(isinstance(item, str | bytes) for item in np.ravel(attribute))
+
+
+def _parse_numbers(description: str, name: str, attribute: Any, count: int | None = None) -> list[float]:
+    """Parse a text attribute such as "-999" or "0-100". One without a digit, such as "NA", has no numbers."""
+    texts = [text for text in map(format_label, np.ravel(attribute)) if re.search(r"\d", text)]
+    matches = [_NUMBERS_PATTERN.fullmatch(text.strip("[] ")) for text in texts]
+    numbers = [float(number) for match in matches if match for number in match.groups() if number]
+    if not all(matches) or (count and len(numbers) not in (0, count)):
+        raise InvalidInputError(
+            f"{description} has the text {format_names(texts)} as its {name}. Save that attribute as "
+            "numbers, or set raw_values=True to read the stored numbers, unscaled."
+        )
+    return numbers

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from privmm.client.formats.columns import is_id_name
 from privmm.client.formats.extras import import_extra
 
 
@@ -65,8 +66,15 @@ def _list_members(root: Any, path: str) -> dict[str, Any]:
 
 
 def _holds_characters(member: Any) -> bool:
-    """netCDF stores a vector of byte strings as a matrix of single characters."""
-    return len(getattr(member, "shape", None) or ()) == 2 and member.dtype == "S1" and member.size > 0
+    """netCDF stores a vector of byte strings as a matrix of single characters.
+
+    Unlike a matrix of letters such as allele calls, it has a second dimension that only characters use.
+    """
+    if len(getattr(member, "shape", None) or ()) != 2 or member.dtype != "S1" or not member.size:
+        return False
+    if not len(scales := member.dims[1]):
+        return is_id_name(posixpath.basename(member.name).removesuffix("s"))
+    return all(member.file[item[0]].dtype == "S1" for item in scales[0].attrs.get("REFERENCE_LIST", ()))
 
 
 def _is_text_row_or_column(member: Any) -> bool:

@@ -84,5 +84,10 @@ def _count_mapped_cells(spaces: list[Any]) -> int:
         return 0
     union = slabs[0].copy()
     for slab in slabs[1:]:
-        union.modify_select(slab, h5py.h5s.SELECT_OR)
+        if slab.is_regular_hyperslab():  # modify_select needs h5py 3.16.
+            start, stride, count, block = slab.get_regular_hyperslab()
+            union.select_hyperslab(start, count, stride, block, h5py.h5s.SELECT_OR)
+            continue
+        for first, last in slab.get_select_hyper_blocklist():
+            union.select_hyperslab(tuple(first), tuple(last - first + 1), op=h5py.h5s.SELECT_OR)
     return int(union.get_select_npoints())

@@ -14,8 +14,9 @@ def open_http_store(public_url: str, url: str) -> FsspecStore:
 class _SignedFileSystem(HTTPFileSystem):  # type: ignore[misc]
     cachable = False
 
-    def __init__(self, url: str) -> None:
-        super().__init__(asynchronous=True, use_listings_cache=False)
+    def __init__(self, url: str, **options: Any) -> None:
+        """fsspec passes the user's configuration of the protocol as `options`."""
+        super().__init__(**options | {"asynchronous": True, "use_listings_cache": False})
         self._root_url = super().encode_url(url)
 
     def encode_url(self, url: str) -> Any:

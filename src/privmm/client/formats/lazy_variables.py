@@ -2,13 +2,16 @@
 
 import copy
 import importlib.util
+import warnings
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
 from xarray.backends import BackendArray
+from xarray.core import indexing
 
 from privmm.client.formats.datasets import ArrayDecoder
 from privmm.client.formats.options import ReadSettings
@@ -41,13 +44,19 @@ def add_read_checks(variable: Any, name: object, options: ReadSettings) -> list[
         if (inner := wrap_backend(data.array)) is not data.array:
             data = copy.copy(data)
             data.array = inner
-        return data
+        return _replace_transposition(data)
 
     data = variable._data
     if not hasattr(data, "__dask_graph__"):
         variable._data = wrap_backend(data)
         return final_checks
-    graph = {key: wrap_backend(task) for key, task in data.__dask_graph__().items()}
+    graph: dict[Any, Any] = {}
+    for layer in data.__dask_graph__().layers.values():
+        if hasattr(layer, "indices"):  # With inline_array, the data is an argument of a Blockwise layer.
+            layer = copy.copy(layer)
+            layer.indices = tuple((wrap_backend(argument), axes) for argument, axes in layer.indices)
+            vars(layer).pop("_cached_dict", None)
+        graph |= {key: wrap_backend(task) for key, task in layer.items()}
     rebuild, arguments = data.__dask_postpersist__()
     variable._data = rebuild(graph, *arguments)
     return final_checks
@@ -57,19 +66,77 @@ def add_read_checks(variable: Any, name: object, options: ReadSettings) -> list[
 def _open_stored_array(backend: Any) -> Iterator[Any]:
     """Yield the h5py dataset or the Zarr array behind `backend`, or None for any other format."""
     array: Any = backend.get_array() if hasattr(backend, "get_array") else None
-    array = getattr(array, "_h5ds", array)
     library_name = type(array).__module__.partition(".")[0]
-    if library_name == "netCDF4" and importlib.util.find_spec("h5py"):
+    if library_name == "netCDF4":
+        with ExitStack() as resources:
+            yield _open_netcdf4_storage(array, resources)
+    elif library_name == "h5netcdf":
+        yield array._h5ds
+    elif library_name == "zarr":
+        prepare_zarr_loop()
+        yield array
+    else:
+        yield None
+
+
+def _open_netcdf4_storage(variable: Any, resources: ExitStack) -> Any:
+    """Return the h5py dataset of `variable`, or else an object with only its attributes and fill value."""
+    group = variable.group()
+    if importlib.util.find_spec("h5py"):
         import h5py
 
-        if h5py.is_hdf5(path := array.group().filepath()):
-            with h5py.File(path, "r") as file:
-                group = file[array.group().path]
-                yield group.get(f"_nc4_non_coord_{array.name}", group.get(array.name))
-            return
-    if library_name == "zarr":
-        prepare_zarr_loop()
-    yield array if library_name in ("h5py", "zarr") else None
+        if h5py.is_hdf5(path := group.filepath()):
+            try:
+                file = h5py.File(path, "r")
+            except BlockingIOError:  # netCDF4's own copy of HDF5 has the file open for writing.
+                group.sync()
+                file = h5py.File(path, "r", locking=False)
+            members = resources.enter_context(file)[group.path]
+            return members.get(f"_nc4_non_coord_{variable.name}", members.get(variable.name))
+    elif group.disk_format == "HDF5":
+        message = f"Without h5py, {variable.name!r} is not checked for unwritten chunks. Install h5py."
+        warnings.warn(message, stacklevel=1)
+    if not isinstance(variable.dtype, np.dtype):
+        return None
+    attributes = {name: variable.getncattr(name) for name in variable.ncattrs()}
+    default_fill_value = importlib.import_module("netCDF4").default_fillvals.get(variable.dtype.str[1:])
+    return SimpleNamespace(
+        attrs=attributes,
+        dtype=variable.dtype,
+        fillvalue=attributes.get("_FillValue", default_fill_value if variable.dtype.itemsize > 1 else 0),
+        size=0,
+    )
+
+
+def _replace_transposition(data: Any) -> Any:
+    """xarray reads a lazily transposed matrix with an index for each cell, about 40 bytes of memory each."""
+    if not isinstance(data, indexing.LazilyVectorizedIndexedArray) or data.ndim != 2 or data.array.ndim != 2:
+        return data
+    rows, columns = data.key.tuple
+    if rows.shape != (1, data.shape[1]) or columns.shape != (data.shape[0], 1):
+        return data
+    return indexing.LazilyIndexedArray(_TransposedBackend(data.array, columns.ravel(), rows.ravel()))
+
+
+class _TransposedBackend(BackendArray):
+    """Cell (i, j) is cell (column_indexes[j], row_indexes[i]) of `backend`."""
+
+    def __init__(self, backend: Any, row_indexes: Any, column_indexes: Any) -> None:
+        self._backend, self._indexes = backend, (row_indexes, column_indexes)
+        self.shape, self.dtype = (len(row_indexes), len(column_indexes)), backend.dtype
+
+    def __getitem__(self, key: Any) -> Any:
+        rows, columns = (indexes[item] for indexes, item in zip(self._indexes, key.tuple, strict=True))
+        stored_key = indexing.OuterIndexer((_convert_to_slice(columns), _convert_to_slice(rows)))
+        stored = np.asarray(indexing.LazilyIndexedArray(self._backend, stored_key))
+        return stored.T.reshape(rows.shape + columns.shape)
+
+
+def _convert_to_slice(indexes: Any) -> Any:
+    """Return consecutive `indexes` as a slice, and any others as a vector."""
+    indexes = np.atleast_1d(indexes)
+    is_range = len(indexes) and indexes[0] >= 0 and (np.diff(indexes) == 1).all()
+    return slice(int(indexes[0]), int(indexes[-1]) + 1) if is_range else indexes
 
 
 class _CheckedBackend(BackendArray):

@@ -65,6 +65,7 @@ class ReadSettings(ReadOptions, total=False):
         used_columns: Any other named column may hold anything, and is read as 0. It is not left out,
             because workers see the shape.
         listed_columns: Any other column of text is left out, if a column with an ID's name holds the row IDs.
+        omits_empty_columns: Whether an empty column counts as text for `listed_columns`.
     """
 
     expects_decimals: bool
@@ -73,6 +74,7 @@ class ReadSettings(ReadOptions, total=False):
     is_read_by_xarray: bool
     used_columns: Container[str] | None
     listed_columns: Container[str] | None
+    omits_empty_columns: bool
 
 
 def convert_to_list(value: Any) -> list[Any]:

@@ -22,8 +22,9 @@ _MIN_YEAR = 1900
 def _match_series(names: Collection[str]) -> list[re.Match[str]]:
     """Match the names of Dask and Arrow, which skip no number. Dask pads only to the width of the last."""
     matches = list(filter(None, map(_NUMBERED_PART_PATTERN.fullmatch, names)))
-    has_unpadded_number = any(match[2] == str(int(match[2])) for match in matches)
-    return matches if has_unpadded_number and min(int(match[2]) for match in matches) < _MIN_YEAR else []
+    are_padded = [match[2] != str(int(match[2])) for match in matches]
+    max_start = 1 if any(are_padded) else _MIN_YEAR - 1  # Later numbers may be months, days or years.
+    return matches if not all(are_padded) and min(int(match[2]) for match in matches) <= max_start else []
 
 
 def check_single_series(directory: Location, names: list[str]) -> None:

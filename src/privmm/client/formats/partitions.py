@@ -54,6 +54,10 @@ class PartitionedTable:
             + [PartitionKey(key) for key in stored_keys if key not in value_keys],
         }
         self._first, has_one_row = self._open_first_part()
+        if self._has_part_with_only_listed_columns():
+            self._part_options["omits_empty_columns"] = True
+            if self._has_unlisted_columns(self._first):
+                self._first, has_one_row = self._open_first_part()
         if id_column is None:
             unused_keys = [key for key in keys if key not in (*value_keys, *ignore_columns)]
             self._id_key = self._detect_id_key(unused_keys, has_one_row)
@@ -106,6 +110,24 @@ class PartitionedTable:
             if row_count != 0:
                 break
         return table, row_count == 1
+
+    def _has_unlisted_columns(self, table: MatrixReader) -> bool:
+        listed_columns = self._options.get("listed_columns")
+        return listed_columns is not None and any(
+            name not in listed_columns for name in table.column_names or ()
+        )
+
+    def _has_part_with_only_listed_columns(self) -> bool:
+        """Such a part shows that the unlisted columns hold text, although another part has them empty."""
+        if self._options.get("listed_columns") is None:
+            return False
+        if not self._has_unlisted_columns(self._first):
+            return True
+        for part in self._parts[1:]:
+            with self._open_part(part) as table:
+                if table.column_names and not self._has_unlisted_columns(table):
+                    return True
+        return False
 
     def _detect_id_key(self, keys: list[str], has_one_row: bool) -> str | None:
         first = self._first

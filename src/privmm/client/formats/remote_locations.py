@@ -198,6 +198,10 @@ class _InputFile(fsspec.spec.AbstractBufferedFile):  # type: ignore[misc]
             **options,
         )
 
+    def read(self, length: int | None = -1) -> Any:
+        """Up to fsspec 2026.6, a block cache fails if `length` reaches past the end of the file."""
+        return super().read(length and min(length, max(0, self.size - self.loc)))
+
     def _fetch_range(self, start: int, end: int) -> bytes:
         """One connection to an object store carries under 100 MB/s. See journal/tables.md."""
         offsets = range(start, min(end, self.size), REQUEST_SIZE_BYTES)

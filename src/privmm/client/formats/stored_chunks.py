@@ -125,7 +125,8 @@ def _read_shard_indexes(array: Any, is_shard_stored: Any) -> Any:
 
     codec, counts = array.metadata.codecs[0], get_grid_shape(array.shards, array.chunks)
     checksum_bytes = 4 * (len(codec.index_codecs) - 1)  # The bytes codec, and optionally crc32c.
-    size_bytes, is_at_start = 16 * math.prod(counts) + checksum_bytes, codec.index_location.value == "start"
+    size_bytes = 16 * math.prod(counts) + checksum_bytes
+    is_at_start = codec.to_dict()["configuration"]["index_location"] == "start"
     byte_range = RangeByteRequest(0, size_bytes) if is_at_start else SuffixByteRequest(size_bytes)
     is_stored = np.zeros(np.multiply(is_shard_stored.shape, counts), bool)
 
@@ -153,10 +154,10 @@ def _stores_fill_value(array: Any, is_stored: Any, chunk_shape: tuple[int, ...])
 def _has_dense_column(array: Any, is_stored: Any, chunk_shape: tuple[int, ...], fill_value: Any) -> bool:
     """Return whether a column that crosses an absent chunk never holds the fill value in the other chunks.
 
-    Two kinds of column do so in a whole array, and do not count. One is constant within each chunk, as a
-    site's indicator is. The other holds counts in chunks of one row, which are omitted if the count is 0.
+    Two kinds of column do so in a whole array, and do not count. One holds a site's indicator or code,
+    which is constant within each chunk. The other holds counts in chunks of one row, which are omitted at 0.
     """
-    has_empty_rows = not is_stored.reshape(len(is_stored), -1).any(axis=1).all()
+    has_empty_rows = array.ndim > 1 and not is_stored.reshape(len(is_stored), -1).any(axis=1).all()
     for band in np.argwhere(~is_stored.all(axis=0)).tolist():
         is_dense = is_constant = is_whole = np.True_
         minimum, maximum, row_count = np.inf, -np.inf, 0
@@ -170,7 +171,11 @@ def _has_dense_column(array: Any, is_stored: Any, chunk_shape: tuple[int, ...], 
             if cells.dtype.kind in "biuf":
                 is_whole = is_whole & (cells == np.floor(cells)).all(axis=0)
                 minimum, maximum = np.fmin(minimum, cells.min(axis=0)), np.fmax(maximum, cells.max(axis=0))
-        is_explained = is_constant if chunk_shape[0] > 1 else is_whole & (minimum == 1)
+        starts_at_one = is_whole & (minimum == 1)
+        if chunk_shape[0] > 1:
+            is_explained = is_constant & (starts_at_one | (fill_value != 0))
+        else:  # If a row of several counts is all 0, other rows have some zeros.
+            is_explained = starts_at_one & (is_dense.size == 1 or not is_dense.all())
         if has_empty_rows:  # A column of one value is then more likely an intercept.
             is_explained = is_explained & (minimum < maximum)
         if (is_dense & ~is_explained).any() and row_count >= _MIN_COMPARED_ROW_COUNT:

@@ -1,6 +1,7 @@
 """The vectors of a container that label the axes of one of its matrices."""
 
 import posixpath
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import PurePosixPath
@@ -9,9 +10,11 @@ from typing import Any
 from privmm.client.formats.columns import is_id_name, is_person_id_name
 from privmm.client.formats.datasets import read_vector
 from privmm.client.formats.names import (
+    CODE_NAME_PATTERN,
     check_label_count,
     check_text_ids,
     format_column_names,
+    format_label,
     format_names,
     format_row_ids,
     is_counter,
@@ -20,15 +23,39 @@ from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
 from privmm.errors import InvalidInputError
 
+_RANK_NAME_PATTERN = re.compile(r"(.*[\W_])?rank(ing)?s?([\W_].*)?", re.IGNORECASE)
+_UNIT_NAME_PATTERN = re.compile(r"(.*[\W_])?(units?|uom)([\W_].*)?", re.IGNORECASE)
+_ROW_NAME_PREFIXES = ("", "col", "column", "var", "obs", "full", "last", "sur")
+
 
 def get_shape(member: Any) -> tuple[int, ...]:
     return tuple(getattr(member, "shape", None) or ())
 
 
-def _are_codes(labels: list[Any]) -> bool:
-    """Return whether `labels` are distinct integers other than the positions 0, 1, ..."""
-    is_distinct = all(type(label) is int for label in labels) and len(set(labels)) == len(labels) > 1
-    return is_distinct and labels != list(range(len(labels)))
+def _are_distinct(labels: list[Any]) -> bool:
+    return len({label for label in labels if label is not None and label == label}) == len(labels)
+
+
+def _are_positions(labels: list[Any]) -> bool:
+    return labels == list(range(len(labels)))
+
+
+def find_counter_start(labels: Iterable[object]) -> int | None:
+    """Return 0 or 1 if `labels` count from it, as integers or as floats."""
+    texts = [str(label).removesuffix(".0") for label in labels]
+    return next((start for start in (0, 1) if is_counter(texts, [start])), None)
+
+
+def _are_codes(path: str, labels: list[Any]) -> bool:
+    """Return whether `labels` are distinct integers other than ranks and the positions 0, 1, ...
+
+    Floats may be statistics of the features, so they need a name of codes.
+    """
+    if _RANK_NAME_PATTERN.fullmatch(name := posixpath.basename(path)):
+        return False
+    types = (int, float) if CODE_NAME_PATTERN.fullmatch(name) else (int,)
+    is_whole = all(type(label) in types and label % 1 == 0 for label in labels)
+    return is_whole and len(labels) > 1 and _are_distinct(labels) and not _are_positions(labels)
 
 
 def _are_distinct_text(labels: list[Any]) -> bool:
@@ -39,35 +66,69 @@ def find_coordinate(
     description: str, coordinates: Mapping[str, list[Any]], option_name: str, holds_features: bool
 ) -> str | None:
     """Return the one coordinate of distinct text or of IDs, or else, with `holds_features`, of codes."""
-    names = [
+    paths = _find_label_coordinates(coordinates, holds_features)
+    if not holds_features and not any(_are_distinct_text(coordinates[path]) for path in paths):
+        paths = [path for path in paths if is_person_id_name(posixpath.basename(path))] or paths
+    if len(paths) > 1:
+        raise InvalidInputError(
+            f"{description} has several coordinates that may hold its {option_name}: {format_names(paths)}. "
+            f"Set {option_name} to the name of one, or to False."
+        )
+    return paths[0] if paths else None
+
+
+def find_position_override(coordinates: Mapping[str, list[Any]], counter_start: int) -> str | None:
+    """Return the coordinate that replaces a dimension coordinate that counts the features.
+
+    A permutation of the positions would reorder the features. Any other choice among distinct labels
+    agrees with the other side, leaves the match by position, or is refused at alignment.
+    """
+    paths = _find_label_coordinates(
+        {
+            path: labels
+            for path, labels in sorted(coordinates.items())
+            if _are_distinct(labels) and not _UNIT_NAME_PATTERN.fullmatch(posixpath.basename(path))
+            if is_id_name(posixpath.basename(path))
+            or not any(set(labels) == set(range(start, start + len(labels))) for start in (0, 1))
+            if not _are_positions(labels)
+        },
+        holds_features=True,
+    )
+    if counter_start:  # 1, 2, ... may also be codes, so only the name of a label overrides them.
+        names = zip(paths, map(posixpath.basename, paths), strict=True)
+        paths = [path for path, name in names if is_id_name(name) or CODE_NAME_PATTERN.fullmatch(name)]
+    return max(paths, key=lambda path: is_id_name(posixpath.basename(path)), default=None)
+
+
+def _find_label_coordinates(coordinates: Mapping[str, list[Any]], holds_features: bool) -> list[str]:
+    paths = [
         path
         for path, labels in coordinates.items()
         if _are_distinct_text(labels)
         or (
             is_id_name(name := posixpath.basename(path))
-            and (is_person_id_name(name) or holds_features or len(set(labels)) == len(labels))
+            and (is_person_id_name(name) or holds_features or _are_distinct(labels))
         )
     ]
-    if not names and holds_features:
-        names = [path for path, labels in coordinates.items() if _are_codes(labels)]
-    if len(names) > 1:
-        raise InvalidInputError(
-            f"{description} has several coordinates that may hold its {option_name}: {format_names(names)}. "
-            f"Set {option_name} to the name of one, or to False."
-        )
-    return names[0] if names else None
+    if not paths and holds_features:
+        return [path for path, labels in coordinates.items() if _are_codes(path, labels)]
+    return paths
 
 
-def select_scale(scales: Mapping[str, Any]) -> Any:
+def select_scale(scales: Mapping[str, Any], holds_patients: bool) -> Any:
     """Return the one of an HDF5 axis's dimension `scales` that identifies its entries, or else the first."""
-    if len(scales) > 1:
-        for path, scale in scales.items():
-            if is_person_id_name(posixpath.basename(path).removesuffix("s")):
-                return scale
-        for scale in scales.values():
-            if _are_distinct_text(labels := scale[:].tolist()) or _are_codes(labels):
-                return scale
-    return next(iter(scales.values()), None)
+
+    def get_priority(path: str) -> tuple[bool, ...]:
+        name, labels = posixpath.basename(path).removesuffix("s"), scales[path][:].ravel().tolist()
+        # The name `row` or `index` does not make positions the patients' IDs.
+        has_id_name = is_id_name(name) and (name.lower().endswith("id") or not _are_positions(labels))
+        return (
+            is_person_id_name(name),
+            holds_patients and has_id_name and _are_distinct(labels),
+            _are_distinct_text(labels) or _are_codes(path, labels),
+        )
+
+    return scales[max(scales, key=get_priority)] if len(scales) > 1 else next(iter(scales.values()), None)
 
 
 def format_axis_labels(
@@ -127,19 +188,24 @@ def add_labels(
 def add_auxiliary_labels(
     reader: MatrixReader, coordinates_by_axis: Sequence[Mapping[str, Any]], options: ReadSettings
 ) -> None:
-    """Label patients and features that have no labels yet. For features, 0, 1, ... count as none."""
+    """Label patients and features that have no labels yet. For features, a counter is none."""
     option_names = ("row_ids",) if options.get("is_weights") else ("row_ids", "column_names")
     for axis, option_name in enumerate(option_names):
         labels, holds_features = getattr(reader, option_name), option_name == option_names[-1]
-        is_labeled = labels is not None and not (holds_features and is_counter(labels, [0]))
-        if is_labeled or options.get(option_name) is not None:
+        counter_start = find_counter_start(labels) if labels and holds_features else None
+        if (labels is not None and counter_start is None) or options.get(option_name) is not None:
             continue
         coordinates = {
             path: read_vector(vector, reader.description, options)
             for path, vector in coordinates_by_axis[axis].items()
-            if is_id_name(posixpath.basename(path)) or (holds_features and vector.dtype.kind != "f")
+            if is_id_name(name := posixpath.basename(path))
+            or (holds_features and (vector.dtype.kind != "f" or CODE_NAME_PATTERN.fullmatch(name)))
         }
-        if not (path := find_coordinate(reader.description, coordinates, option_name, holds_features)):
+        if counter_start is None:
+            path = find_coordinate(reader.description, coordinates, option_name, holds_features)
+        else:
+            path = find_position_override(coordinates, counter_start)
+        if not path:
             continue
         if path in coordinates_by_axis[1 - axis]:
             raise InvalidInputError(
@@ -150,6 +216,24 @@ def add_auxiliary_labels(
             reader,
             option_name,
             format_axis_labels(reader.description, option_name, coordinates[path], options),
+        )
+
+
+def check_inherited_labels(
+    reader: MatrixReader, axis: int, own_vectors: Mapping[str, Any], options: ReadSettings
+) -> None:
+    """Refuse labels of an ancestor group if `own_vectors` hold others. Only a DataTree inherits them."""
+    option_name, feature_axis = ("row_ids", "column_names")[axis], 0 if options.get("is_weights") else 1
+    if options.get(option_name) is not None:
+        return
+    vectors = {path: read_vector(vector, reader.description, options) for path, vector in own_vectors.items()}
+    paths = _find_label_coordinates(vectors, axis == feature_axis)
+    if paths and getattr(reader, option_name) not in [
+        list(map(format_label, vectors[path])) for path in paths
+    ]:
+        raise InvalidInputError(
+            f"{reader.description} may have its {option_name} in {format_names(paths)}, or in the coordinate "
+            f"of an ancestor group. Set {option_name} to the path of its labels, or to False."
         )
 
 
@@ -171,6 +255,8 @@ def _find_candidates(
     if holds_patients and set(id_names) <= set(text_names):
         text_names = [name for name in text_names if not _holds_categories(name, vectors[name])]
     names = [name for name in text_names if path in owners[name]]
+    if len(names) > 1 and not holds_patients:
+        names = [name for name in names if not _holds_categories(name, vectors[name])] or names
     if not names:
         return text_names, bool(text_names)  # Another group's labels may be shared, or not.
     first_labels = list(vectors[names[0]][:]) if len(names) > 1 else None
@@ -200,7 +286,9 @@ def _find_owners(vector_names: Sequence[str], matrix_names: Sequence[str]) -> di
 def _holds_categories(path: str, vector: Any) -> bool:
     """Return whether text repeats, like `sex` or `site_id`, under no name of patients or features."""
     name = posixpath.basename(path).lower().removesuffix("s")
-    if is_person_id_name(name) or name.endswith("name") or (is_id_name(name) and not name.endswith("_id")):
+    if name.endswith("name") and (name := name.removesuffix("name").rstrip("_.- ")) in _ROW_NAME_PREFIXES:
+        return False
+    if is_person_id_name(name) or (is_id_name(name) and not name.endswith("_id")):
         return False
     labels = vector[:].tolist()
     return len(set(labels)) < len(labels)

@@ -9,7 +9,6 @@ import numpy as np
 from privmm.client.formats.locations import LocalLocation
 
 _TRANSIENT_STATUSES = (408, 421, 423, 425, 429)
-_MAX_REQUEST_COUNT = 32
 
 
 @contextmanager
@@ -38,11 +37,12 @@ def request_chunks(
     array: Any, indexes: Iterable[Iterable[int]], send_request: Callable[[Any], Awaitable[Any]]
 ) -> list[Any]:
     """Call `send_request` with the StorePath of each chunk, several at once."""
+    from zarr import config
     from zarr.core.common import concurrent_map
     from zarr.core.sync import sync
 
     arguments = [(key,) for key in _get_chunk_keys(array, indexes)]
-    return sync(concurrent_map(arguments, send_request, _MAX_REQUEST_COUNT))
+    return sync(concurrent_map(arguments, send_request, config.get("async.concurrency")))
 
 
 def get_grid_shape(shape: tuple[int, ...], chunk_shape: tuple[int, ...]) -> list[int]:
@@ -73,7 +73,10 @@ def read_chunk_versions(array: Any) -> list[object]:
 
     async def request_version(key: Any) -> object:
         with allow_unlisted():
-            return get_version(await store.fs._info(f"{root}/{key.path}"))
+            try:
+                return get_version(await store.fs._info(f"{root}/{key.path}"))
+            except FileNotFoundError as error:  # fsspec raises it from any failure, such as status 503.
+                raise error.__cause__ or error from None
         return None
 
     # fsspec lists an HTTP directory with serial requests for each file.

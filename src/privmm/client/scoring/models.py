@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from privmm.client.formats.names import check_unique_names
 from privmm.client.labels import Labels
-from privmm.client.matching import get_feature_names, get_row_order, is_matched_by_name
+from privmm.client.matching import check_partial_model, get_feature_names, get_row_order, is_matched_by_name
 from privmm.client.scoring.options import ScoringOptions
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import check_inner_dimension
@@ -40,6 +40,7 @@ def align_weights(
     names, ids = get_feature_names(features, column_count), labels.row_ids
     # A model that lists only its intercept shares no name with the features.
     if scoring.missing_weights and names and ids is not None and (not ids or is_matched_by_name(names, ids)):
+        check_partial_model(features, labels)
         listed_names = set(ids)
         ids = ids + [name for name in names if name not in listed_names]
         values = np.pad(values, ((0, len(ids) - len(values)), (0, 0)))

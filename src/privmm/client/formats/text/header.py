@@ -223,10 +223,12 @@ def _is_header(description: str, first: Record, rows: list[Record], options: Rea
     corner, next_id = first.cells[0], rows[0].cells[0] if rows else ""
     number_count = sum(QUANTITY_PATTERN.fullmatch(cell) is not None for cell in first.cells)
     is_only_row = number_count > 0 and not rows
+    has_labels = _has_increasing_numbers(first)
     ignored_indexes = set(map(str, convert_to_list(options.get("ignore_columns"))))
     # Text above a column of text may be data, and so may that of an ignored column in the only row.
     name_count = sum(
-        _is_name(cell) and not _is_text_column(rows, index, allows_missing=number_count > 0)
+        _is_name(cell)
+        and not _is_text_column(rows, index, allows_missing=number_count > 0 and not has_labels)
         for index, cell in enumerate(first.cells)
         if not (is_only_row and str(index) in ignored_indexes)
     )
@@ -245,10 +247,31 @@ def _is_header(description: str, first: Record, rows: list[Record], options: Rea
         is_data = has_id and name_count <= (0 if rows else 1)  # In a single row, the ID counted as a name.
     else:
         is_header, is_data = False, not name_count and not is_counter(first.cells, [0])
+        if has_labels and rows:
+            # A writer that quotes every cell but a null may have written a header.
+            is_data &= not (
+                first.first_line.endswith('"') and number_count == len(first.cells) and not rows[0].cells[-1]
+            )
+            is_data &= not (corner == "0" and _has_name_above_categories(first, rows))
         is_data &= first.cells not in (["NA"], ["na"])  # Sodium, or a missing value.
     if not is_header and not is_data:
         raise _create_header_error(description, first)
     return bool(is_header)
+
+
+def _has_increasing_numbers(record: Record) -> bool:
+    """Return whether the cells that are no names are 3 or more increasing integers, as in `0,30,60,sex`."""
+    cells = [cell for cell in record.cells if not _is_name(cell)]
+    is_whole = len(cells) > 2 and all(map(str.isdecimal, cells))
+    return is_whole and not _is_id(record.cells[0]) and all(float(a) < float(b) for a, b in pairwise(cells))
+
+
+def _has_name_above_categories(record: Record, rows: list[Record]) -> bool:
+    """Return whether a text cell of `record` is absent from its column, which repeats a few values."""
+    columns = {
+        cell: {row.get_cell(i) for row in rows} for i, cell in enumerate(record.cells) if _is_name(cell)
+    }
+    return any(name not in cells and 4 * len(cells) <= len(rows) for name, cells in columns.items())
 
 
 def _is_text_column(rows: list[Record], index: int, allows_missing: bool) -> bool:

@@ -66,7 +66,7 @@ def detect_layout(
         lambda index: _has_labels(description, filled_rows, index),
         options if names else {**options, "used_columns": None},
         empty_columns=empty_columns,
-        has_only_text=lambda index: _has_only_text(filled_rows, index),
+        has_only_text=lambda index: _has_only_text(filled_rows, index, options),
     )
     indexes = selection.value_indexes[:_SAMPLE_COLUMN_COUNT]
     values = [[row.get_cell(index) for index in indexes] for row in filled_rows]
@@ -154,7 +154,9 @@ def _check_final_spaces(description: str, name: str, lines: list[str]) -> None:
         )
 
 
-def _has_only_text(rows: list[Record], index: int) -> bool:
+def _has_only_text(rows: list[Record], index: int, options: ReadSettings) -> bool:
+    if options.get("omits_empty_columns") and not any(row.get_cell(index) for row in rows):
+        return True
     has_number = any(QUANTITY_PATTERN.fullmatch(row.get_cell(index)) for row in rows)
     return not has_number and any(is_label(row.get_cell(index)) for row in rows)
 
