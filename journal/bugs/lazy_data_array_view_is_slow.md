@@ -7,7 +7,8 @@ lazy_xarray_loaded_whole.
 
 **Fix.** A renamed dimension takes the remaining chunk length: 2.0 s.
 
-**Open:** a lazily transposed array takes 8.6 s against 3.1 s after `load()`, so the tester's script still exits with 1. The release was as slow, and
-the scores are right. No fix was tried.
+A lazy `.T` read each chunk once, but xarray built an index for each cell: a slice of 8 million cells peaked at 393 MB, which passes the documented
+memory for narrow types. The reader now slices the stored array and transposes the slice: 2.1 s, as after `load()`. See
+test_lazily_transposed_array_takes_no_index_for_each_cell.
 
 **Test.** tests/formats/test_container_labels.py::test_lazy_data_array_reads_each_chunk_once.

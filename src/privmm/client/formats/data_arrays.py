@@ -25,10 +25,12 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
     variables = {source.name: source.variable} if is_array else source.data_vars.variables
     unread_names = find_unused_names(list(map(str, variables)), options)
     unread_names.update(convert_to_list(options.get("ignore_columns")))
-    final_checks = []
-    for name, variable in variables.items():
-        if is_array or str(name) not in unread_names or is_id_name(str(name)):
-            final_checks += add_read_checks(variable, name, options)
+    read_variables = {
+        name: variable
+        for name, variable in variables.items()
+        if is_array or str(name) not in unread_names or is_id_name(str(name))
+    }
+    final_checks = add_read_checks(read_variables, options)
     source = source if options.get("raw_values") else _decode_values(source, is_array)
     # An array that xarray opened lazily may not fit the memory, so it is read by slices of rows.
     is_sliced = (

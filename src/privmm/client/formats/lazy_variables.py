@@ -3,9 +3,9 @@
 import copy
 import importlib.util
 import warnings
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
-from functools import partial
+from collections.abc import Callable, Mapping
+from contextlib import ExitStack, nullcontext
+from functools import cache, partial
 from types import SimpleNamespace
 from typing import Any
 
@@ -19,11 +19,23 @@ from privmm.client.formats.parallel import prepare_zarr_loop
 from privmm.errors import InvalidInputError
 
 
-def add_read_checks(variable: Any, name: object, options: ReadSettings) -> list[Callable[[], None]]:
-    """Replace the data of `variable`, a shallow copy of the user's, by checked data.
+def add_read_checks(variables: Mapping[Any, Any], options: ReadSettings) -> list[Callable[[], None]]:
+    """Replace the data of `variables`, shallow copies of the user's, by checked data.
 
     Return the checks that follow the last read.
     """
+    with ExitStack() as resources:
+        open_file = cache(lambda group: resources.enter_context(_open_hdf5_file(group)))
+        return [
+            check
+            for name, variable in variables.items()
+            for check in _wrap_variable(variable, name, options, open_file)
+        ]
+
+
+def _wrap_variable(
+    variable: Any, name: object, options: ReadSettings, open_file: Callable[[Any], Any]
+) -> list[Callable[[], None]]:
     final_checks: list[Callable[[], None]] = []
     # A calculation drops the encoding. It may have replaced the missing values, as `where` does.
     checks_values = "dtype" in variable.encoding
@@ -31,12 +43,11 @@ def add_read_checks(variable: Any, name: object, options: ReadSettings) -> list[
     def wrap_backend(data: Any) -> Any:
         """xarray has no public way to a variable's backend. Each of its lazy wrappers holds an `array`."""
         if isinstance(data, BackendArray):
-            with _open_stored_array(data) as array:
-                if array is None:
-                    return data
-                decoder = ArrayDecoder(
-                    array, f"The xarray variable {name!r}", {**options, "is_read_by_xarray": True}
-                )
+            if (array := _open_stored_array(data, open_file)) is None:
+                return data
+            decoder = ArrayDecoder(
+                array, f"The xarray variable {name!r}", {**options, "is_read_by_xarray": True}
+            )
             final_checks.append(partial(decoder.check_unchanged, array))
             return _CheckedBackend(data, decoder, checks_values)
         if not type(data).__module__.startswith("xarray.") or not hasattr(data, "array"):
@@ -62,40 +73,43 @@ def add_read_checks(variable: Any, name: object, options: ReadSettings) -> list[
     return final_checks
 
 
-@contextmanager
-def _open_stored_array(backend: Any) -> Iterator[Any]:
-    """Yield the h5py dataset or the Zarr array behind `backend`, or None for any other format."""
+def _open_stored_array(backend: Any, open_file: Callable[[Any], Any]) -> Any:
+    """Return the h5py dataset or the Zarr array behind `backend`, or None for any other format."""
     array: Any = backend.get_array() if hasattr(backend, "get_array") else None
     library_name = type(array).__module__.partition(".")[0]
     if library_name == "netCDF4":
-        with ExitStack() as resources:
-            yield _open_netcdf4_storage(array, resources)
-    elif library_name == "h5netcdf":
-        yield array._h5ds
-    elif library_name == "zarr":
+        return _get_netcdf4_storage(array, open_file(array.group()))
+    if library_name == "zarr":
         prepare_zarr_loop()
-        yield array
-    else:
-        yield None
+        return array
+    return array._h5ds if library_name == "h5netcdf" else None
 
 
-def _open_netcdf4_storage(variable: Any, resources: ExitStack) -> Any:
-    """Return the h5py dataset of `variable`, or else an object with only its attributes and fill value."""
-    group = variable.group()
-    if importlib.util.find_spec("h5py"):
-        import h5py
+def _open_hdf5_file(group: Any) -> Any:
+    """Return a context manager that yields the h5py file of a netCDF4 `group`, or None."""
+    if group.disk_format != "HDF5":
+        return nullcontext()
+    if not importlib.util.find_spec("h5py"):
+        warnings.warn(
+            "Without h5py, netCDF files are not checked for unwritten chunks. Install it.", stacklevel=1
+        )
+        return nullcontext()
+    import h5py
 
-        if h5py.is_hdf5(path := group.filepath()):
-            try:
-                file = h5py.File(path, "r")
-            except BlockingIOError:  # netCDF4's own copy of HDF5 has the file open for writing.
-                group.sync()
-                file = h5py.File(path, "r", locking=False)
-            members = resources.enter_context(file)[group.path]
-            return members.get(f"_nc4_non_coord_{variable.name}", members.get(variable.name))
-    elif group.disk_format == "HDF5":
-        message = f"Without h5py, {variable.name!r} is not checked for unwritten chunks. Install h5py."
-        warnings.warn(message, stacklevel=1)
+    if not h5py.is_hdf5(path := group.filepath()):  # It is in memory, or behind a URL.
+        return nullcontext()
+    try:
+        return h5py.File(path, "r")
+    except BlockingIOError:  # netCDF4's own copy of HDF5 has the file open for writing.
+        group.sync()
+        return h5py.File(path, "r", locking=False)
+
+
+def _get_netcdf4_storage(variable: Any, file: Any) -> Any:
+    """Return the dataset of `variable` in `file`, or else an object with its attributes and fill value."""
+    if file is not None:
+        members = file[variable.group().path]
+        return members.get(f"_nc4_non_coord_{variable.name}", members.get(variable.name))
     if not isinstance(variable.dtype, np.dtype):
         return None
     attributes = {name: variable.getncattr(name) for name in variable.ncattrs()}
