@@ -388,3 +388,12 @@ def test_attributes_of_virtual_sources_may_differ(tmp_path):
     assert read_rows("valid_range", [12, 50], [13, 69]) == (VALUES * (VALUES > 11) * (VALUES < 70)).tolist()
     with pytest.raises(InvalidInputError, match=r"part0\.h5 has cells outside"):
         read_rows("valid_range", [12, 99], [0, 99])
+
+
+def test_netcdf4_file_is_opened_once_for_all_variables(tmp_path, monkeypatch):
+    pytest.importorskip("netCDF4")
+    xr.Dataset({"a": ("p", VALUES[:, 0]), "b": ("p", VALUES[:, 1])}).to_netcdf(tmp_path / "a.nc")
+    with xr.open_dataset(tmp_path / "a.nc", engine="netcdf4") as dataset:
+        monkeypatch.setattr(h5py, "File", open_file := Mock(wraps=h5py.File))
+        assert read_matrix(dataset)[0] == VALUES.tolist()
+    assert open_file.call_count == 1
