@@ -1,11 +1,15 @@
 """A revoked coordinator never starts again, so its revocation must cost no data and no quorum."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 import privmm
-from privmm.metadata.records import RevocationRecord
+from privmm.coordinator.control.revocations import select_replayable_revocations
+from privmm.deploy.fleet import send_revocations
+from privmm.metadata.records import MatrixRecord, RetirementRecord, RevocationRecord
 from privmm.protocol.identity import load_identity
 from privmm.protocol.operations_api import ReplicationInfo, Revocation
 from privmm.protocol.revocation_checks import find_revocation_conflict
@@ -79,3 +83,36 @@ def test_revoked_name_of_another_cluster_does_not_skip_the_check(tmp_path):
         client.revoke_certificates([Revocation("a1", "coordinator", config.name)])
         with pytest.raises(privmm.InvalidInputError, match="must remain"):
             client.revoke_certificate(load_identity(config.credential_directory).serial)
+
+
+@pytest.mark.parametrize(
+    ("status_fields", "expected_omitted"),
+    [
+        ({"names": "abce", "dead_names": "e"}, "de"),
+        ({"names": "abce", "holder_names": "abce"}, "e"),
+        ({"names": "abce", "holder_names": "abce", "dead_names": "e", "under_replicated_count": 1}, "e"),
+        ({"names": "abce", "holder_names": "abc", "dead_names": "e"}, ""),
+        ({"names": "abc", "holder_names": "abc"}, ""),
+    ],
+)
+def test_registry_repeats_no_revocation_of_an_undrained_coordinator(status_fields, expected_omitted):
+    deployment, client = Mock(settings=SimpleNamespace(etcd_members=[])), Mock()
+    deployment.list_revocations.return_value = [Revocation(name, "coordinator", name) for name in "de"]
+    client.get_cluster_status.return_value = create_status(**status_fields)
+    assert send_revocations(deployment, client) == list(expected_omitted)
+    [sent] = client.revoke_certificates.call_args.args
+    assert {item.name for item in sent} == set("de") - set(expected_omitted)
+
+
+def test_file_repeats_no_revocation_of_stopped_holders_that_are_retiring(tmp_path):
+    with Harness(tmp_path / "harness", 2) as harness:
+        harness.connect().upload([[1]])
+        [(name, matrix)] = harness.get_records(MatrixRecord).items()
+        chunks = tuple(replace(chunk, id="absent-0", holders=("d", "e")) for chunk in matrix.chunks)
+        writes = {
+            (MatrixRecord, name): replace(matrix, chunks=chunks),
+            (RetirementRecord, "d"): RetirementRecord(),
+        }
+        harness.run(harness.catalog.transact({}, writes))
+        revocations = [Revocation(name, "coordinator", name) for name in "def"]
+        assert select_replayable_revocations(harness.catalog, revocations) == revocations[2:]

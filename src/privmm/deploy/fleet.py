@@ -15,11 +15,10 @@ from privmm.deploy.deployment import Deployment
 from privmm.errors import InvalidInputError
 from privmm.private_files import lock_file
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
-from privmm.protocol.operations_api import WorkerInfo
+from privmm.protocol.operations_api import ClusterStatus, WorkerInfo
 from privmm.protocol.revocation_checks import (
     COORDINATOR_ROLES,
     find_revocation_conflict,
-    omit_required_coordinators,
 )
 
 _MAX_UNLISTED_FRACTION = 0.1
@@ -51,11 +50,32 @@ def send_revocations(
     """Send the registry's revocations. Return the coordinators that were omitted, unless requested."""
     revocations, serials = deployment.list_revocations(), set(requested_serials)
     revoked_names = {item.name for item in revocations if item.role in COORDINATOR_ROLES}
-    coordinators = client.get_cluster_status().coordinators if len(revoked_names) > 1 else []
-    selected, omitted_names = omit_required_coordinators(revocations, {info.name for info in coordinators})
-    serials.update(item.serial for item in selected)
+    omitted_names: list[str] = []
+    if len(revoked_names) > 1:
+        omitted_names = _find_required_names(
+            client.get_cluster_status(), revoked_names, deployment.settings.etcd_members
+        )
+    serials.update(
+        item.serial
+        for item in revocations
+        if item.role not in COORDINATOR_ROLES or item.name not in omitted_names
+    )
     client.revoke_certificates([item for item in revocations if item.serial in serials])
     return omitted_names
+
+
+def _find_required_names(
+    status: ClusterStatus, revoked_names: set[str], host_names: Collection[str]
+) -> list[str]:
+    """Return those of `revoked_names` that the cluster relies on. The last one is drained too, if it runs."""
+    holder_names = {name for name, count in status.replication.chunks_by_holder.items() if count}
+    is_reachable = {info.name: info.is_reachable for info in status.coordinators}
+    names = sorted(revoked_names & holder_names.union(is_reachable))
+    return [
+        name
+        for name in names
+        if len(names) > 1 or is_reachable.get(name) or find_revocation_conflict(status, name, (), host_names)
+    ]
 
 
 def revoke_coordinator(deployment: Deployment, client: Client, name: str, *, is_forced: bool) -> list[str]:

@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from privmm.chunks.index import get_chunk_index
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.control.exclusions import (
     add_audited_exclusion,
@@ -101,7 +102,8 @@ def list_coordinator_names(catalog: Catalog) -> set[str]:
 def select_replayable_revocations(catalog: Catalog, revocations: list[Revocation]) -> list[Revocation]:
     """Return those of a file's or a replica's `revocations` that this store can take without losing data."""
     known = revocations + list_revocations(catalog)
-    selected, omitted_names = omit_required_coordinators(known, list_coordinator_names(catalog))
+    names = list_coordinator_names(catalog).union(get_chunk_index(catalog).chunk_ids_by_holder)
+    selected, omitted_names = omit_required_coordinators(known, names)
     serials = {item.serial for item in selected} | catalog.get_all(RevocationRecord).keys()
     if any(item.serial not in serials for item in revocations):
         _logger.error("revoked_coordinators_not_retired", extra={"coordinators": omitted_names})
