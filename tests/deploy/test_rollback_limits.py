@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -22,6 +24,7 @@ from privmm.deploy.enrollment import join_cluster
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import get_policy
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.etcd.gateway import EtcdGateway
 from privmm.metadata.records import SharingSetRecord
 from privmm.protocol.identity import load_identity
 from tests.cluster.support import list_worker_names, start_cluster
@@ -191,3 +194,23 @@ async def test_failover_within_an_external_etcd_keeps_the_sharings(tmp_path, mon
                 witness.check_contact()
             await asyncio.wait_for(retry_until_available(witness.confirm_history), 120)
             assert mirror.get(SharingSetRecord, "s")
+
+
+async def test_load_balancer_before_an_external_etcd_keeps_the_sharings(external_etcd, tmp_path, monkeypatch):
+    monkeypatch.setattr(holders, "MAX_CONTACT_GAP_S", 3600.0)
+    monkeypatch.setattr(holders, "_START_TIME_INTERVAL_S", -1.0)
+    monkeypatch.setattr(holders.HistoryWitness, "_has_watch_ended", lambda _: False)
+    page = b'\netcd_server_id{server_id="%d"} 1\nprocess_start_time_seconds %d\n'
+    pages = itertools.cycle(page % (index, index) for index in range(3))
+    monkeypatch.setattr(EtcdGateway, "fetch_page", AsyncMock(side_effect=pages))
+    etcd = EtcdConfig(
+        credential_directory=external_etcd.credential_directory, external_urls=[external_etcd.url]
+    )
+    config = replace(create_config("a", 1), etcd=etcd, data_directory=tmp_path / "a")
+    async with open_catalog(config) as mirror:
+        witness = holders.HistoryWitness(config, mirror, None)
+        await witness.confirm_history()
+        await mirror.transact({}, {(SharingSetRecord, "s"): create_sharing_set()})
+        for _ in range(4):
+            await witness.confirm_history()
+        assert mirror.get(SharingSetRecord, "s")

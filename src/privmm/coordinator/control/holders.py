@@ -128,10 +128,13 @@ class HistoryWitness:
                 if has_watch_ended:
                     raise ClusterUnavailableError("no member of etcd reports its start time")
                 return
-            is_comparable = has_watch_ended or (start_times and self._start_times)
-            if is_comparable and start_times.items().isdisjoint(self._start_times.items()):
+            if start_times.items() & self._start_times.items():
+                self._start_times |= start_times
+            elif has_watch_ended or start_times.keys() & self._start_times.keys():
                 self._confirmed_at, self._gap_count = -math.inf, self._gap_count + 1
-            self._start_times = self._start_times | start_times if start_times else {}
+                self._start_times = start_times
+            else:  # An unknown member may be behind a load balancer, or be part of a restored cluster.
+                self._start_times = self._start_times or start_times
             self._ended_watch_count, self._start_times_read_at = ended_watch_count, time.monotonic()
 
     def _has_watch_ended(self) -> bool:

@@ -10,7 +10,9 @@ import msgspec
 from privmm.metadata.etcd.gateway import REQUEST_TIMEOUT_S, EtcdError, EtcdGateway, decode_reply
 from privmm.metadata.etcd.router import PROBE_READ
 
-_START_TIME_PATTERN = re.compile(rb"\nprocess_start_time_seconds (\S+)")
+_START_TIME_PATTERN = re.compile(
+    rb'\netcd_server_id\{server_id="(\w+)".*?\nprocess_start_time_seconds (\S+)', re.DOTALL
+)
 _LISTEN_OPTION_PATTERN = re.compile(r"(?:^| )--?listen-client(?:-http)?-urls[= ](\S+)")
 
 
@@ -19,14 +21,14 @@ class _Variables(msgspec.Struct):
 
 
 async def read_start_times(gateway: EtcdGateway, urls: Iterable[str]) -> dict[str, bytes]:
-    """Return, by URL, when the process of each member that has a quorum started."""
+    """Return, by member ID, when the process of each member that has a quorum started."""
     start_times = {}
 
     async def read_start_time(url: str) -> None:
         with contextlib.suppress(EtcdError):
             has_quorum = await gateway.find_quorum([url], PROBE_READ, REQUEST_TIMEOUT_S)
             if has_quorum and (match := _START_TIME_PATTERN.search(await gateway.fetch_page(url, "metrics"))):
-                start_times[url] = match[1]
+                start_times[match[1].decode()] = match[2]
 
     await asyncio.gather(*map(read_start_time, urls))
     return start_times
