@@ -408,3 +408,23 @@ def test_save_survives_a_cleanup_before_its_lock(monkeypatch):
     monkeypatch.setattr(fcntl, "flock", clean_up_and_lock)
     parse_location("other.npy").write_bytes(b"scores")
     assert Path("other.npy").read_bytes() == b"scores"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/stale_part_counts_as_succeeded.md")
+@pytest.mark.parametrize("replacing_part", ["0/2", "0/1"])
+def test_part_with_outputs_of_a_reverted_cohort_counts_as_not_started(run_part, replacing_part):
+    save_cohort(1)
+    for part in ("0/2", "1/2"):
+        run_part(part)
+    save_cohort(2)
+    run_part(replacing_part)
+    save_cohort(1)
+    assert get_outcome(run_part("1/2")) == ("incomplete", 1)
+
+
+def test_copies_that_differ_in_their_bytes_may_share_an_output_directory(run_part):
+    for index, dtype in enumerate([np.int16, np.int32]):
+        save_cohort(dtype(1), f"machine{index}")
+    wait_until(lambda: time.time() > os.stat("machine1/a.npy").st_ctime + 2)
+    outcomes = [get_outcome(run_part((index, 2), site=f"machine{index}")) for index in range(2)]
+    assert outcomes == [("incomplete", 1), ("succeeded", 2)]
