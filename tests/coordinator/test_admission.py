@@ -245,9 +245,12 @@ async def test_job_on_slow_workers_is_preempted_ever_later_and_only_for_a_blocke
         return None
 
     assert count_stalls_until_preemption(1) is None
-    for index, expected_count in enumerate([2, 4, 8], 1):
+    for index, expected_count in enumerate([2, 4, 8, 16], 1):
         assert count_stalls_until_preemption(0) == expected_count
-        leader.dispatcher._preemptor.end_preemption()
+        assert leader.dispatcher._preemptor._timer.when() <= leader.task.get_loop().time() + 10
+        leader.set_fleet(range(1, 5))
+        leader.set_fleet(range(1, 6))  # A worker connects.
+        assert leader.dispatcher._preemptor._timer is None
         await leader.wait_for_start(run.run_id, index)
 
 

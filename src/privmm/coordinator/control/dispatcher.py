@@ -189,7 +189,9 @@ class Dispatcher:
                     for job in self._list_reported_jobs().values():
                         job.max_fleet_size = max(job.max_fleet_size, previous_size)
                 self._table.resume_jobs_for_fleet(self._planner.usable_count)
-                self._replan_for_larger_fleet(self._planner.responsive_count > previous_count)
+                if is_growing := self._planner.responsive_count > previous_count:
+                    self._preemptor.end_preemption()
+                self._replan_for_larger_fleet(is_growing)
 
     def _replan_for_larger_fleet(self, is_growing: bool) -> None:
         count = self._planner.responsive_count

@@ -12,6 +12,8 @@ from privmm.coordinator.control.job_table import ActiveJob, JobTable
 _MIN_TIMEOUT_S = 2.0
 """Jobs are preempted for silent workers once no public job has had a piece for this long. The workers may
 only be slow, so the timeout doubles each time. A preemption lasts twice as long as the wait before it."""
+_MAX_PREEMPTION_S = 10.0
+"""Bounds the wait of held jobs after silent workers have recovered."""
 _TIMEOUT_LIFETIME_S = 600.0
 """The timeout starts again after this long without a stall or a preemption."""
 _MAX_EXAMINED_JOB_COUNT = 512
@@ -52,7 +54,8 @@ class Preemptor:
             and not self._timer
         ):
             table.max_worker_count, self._timeout_s = worker_count, 2 * self._timeout_s
-            self._timer = asyncio.get_running_loop().call_later(self._timeout_s, self.end_preemption)
+            duration_s = min(self._timeout_s, _MAX_PREEMPTION_S)
+            self._timer = asyncio.get_running_loop().call_later(duration_s, self.end_preemption)
         for job in list(table.started.values()):
             if planner.get_min_worker_count(job.record) > min(planner.usable_count, table.max_worker_count):
                 job.has_disk_reservation = False
