@@ -78,6 +78,7 @@ class RollbackFault(CompoundFault):
             running.restart()
             self._monitor.wait_for_recovery()
             self._finish_jobs(session, jobs)
+        self._release_preserved_chunks(running)
         self._retire_node(running)
 
     def restore_backup(self) -> None:
@@ -157,6 +158,16 @@ class RollbackFault(CompoundFault):
             return any(info.name == name and info.excluded_at for info in self._monitor.client.list_workers())
 
         self._monitor.wait_until(is_excluded, f"the exclusion of {name}")
+
+    def _release_preserved_chunks(self, node: CoordinatorNode) -> None:
+        """The operator's step after an intended rollback. A retirement is refused without it."""
+
+        def are_released() -> bool:
+            (node.directory / "data/chunks/state/preserved.txt").unlink(missing_ok=True)
+            problems = self._monitor.client.get_cluster_status().problems
+            return not any(problem.startswith(f"{node.name} keeps ") for problem in problems)
+
+        self._monitor.wait_until(are_released, f"the release of the preserved chunks of {node.name}")
 
     def _save_disks(self, nodes: Sequence[CoordinatorNode]) -> None:
         self._saved_at = time.time()

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from privmm.coordinator.control import resignation
+from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.metadata.etcd.store import EtcdStore
 from tests.cluster.support import (
     check_result,
@@ -82,4 +83,7 @@ async def test_leader_resigns_only_after_consecutive_replies_of_a_peer(
     task = asyncio.create_task(resignation.resign_without_store(context))
     await wait_until_async(lambda: context.catalog.wait_until.await_count > len(peer_replies))
     task.cancel()
-    assert sum("DELETE" in call.args for call in fetch_reply.await_args_list) == expected_count
+    indexes = [index for index, call in enumerate(fetch_reply.await_args_list) if "DELETE" in call.args]
+    assert len(indexes) == expected_count
+    for index in indexes:  # One more interval precedes the first read, and one follows the last.
+        assert resignation.MIN_STORE_SILENCE_S + (index + 2) * HEARTBEAT_INTERVAL_S <= 5.0
