@@ -370,3 +370,12 @@ async def test_later_job_overtakes_a_promoted_one_only_before_its_last_quarter(l
         await leader.wait_until(lambda job=job: queue.get_position(job.run_id).matrix_sequence < 0)
         positions.append(queue.get_position(job.run_id))
     assert (positions[1] < positions[0]) == is_overtaken
+
+
+async def test_grid_job_is_observed_after_its_inputs_are_deleted(leader):
+    """A mirror that catches up applies all changes before it reports the first."""
+    [job] = await leader.submit_jobs(await leader.create_inputs(TINY_SHAPE))
+    job = replace(job, id="ended", run_id="ended", a_id="deleted", a_use_count=2, b_use_count=2)
+    leader.dispatcher.observe_change(JobRecord, job.id, job)
+    leader.dispatcher.observe_change(JobRecord, job.id, None)
+    assert job.run_id not in leader.dispatcher._table.jobs

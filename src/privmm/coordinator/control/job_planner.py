@@ -105,7 +105,9 @@ class JobPlanner:
 
     def _try_plan(self, job: JobRecord) -> tuple[planner.Problem, planner.Choice] | None:
         """Return what the job's plan would be now, if it can have one."""
-        if 0 in job.shape or self.usable_count < self.get_min_worker_count(job):
+        # A mirror that catches up reports a job's creation after its end and the deletion of its inputs.
+        has_inputs = all(self._catalog.get(MatrixRecord, key) for key in (job.a_id, job.b_id))
+        if 0 in job.shape or not has_inputs or self.usable_count < self.get_min_worker_count(job):
             return None
         try:
             problem = self._build_problem(job, self._list_usable_sets(job, ()), has_reported_block=False)
