@@ -278,3 +278,11 @@ def test_linear_kernel_whose_own_sum_cancels():
     model = KernelRidge(alpha=0.01).fit(features, TARGETS["value"])
     weights = privmm.export_weights(model)["score"].to_numpy()
     assert features @ weights[:-1] + weights[-1] == pytest.approx(model.predict(features), abs=1e-4)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_ill_conditioned_kernel_is_refused():
+    normal = np.random.default_rng(0).normal(size=(500, 5))
+    features = normal[:, :4] * [1, 10, 75_000, 0.01] + [5, 130, 250_000, 0.1]
+    with pytest.raises(privmm.InvalidInputError, match=r"ill-conditioned|no weights reproduce"):
+        privmm.export_weights(KernelRidge(alpha=0.01).fit(features, normal @ [3, 5, 7, 11, 1]))

@@ -8,6 +8,7 @@ import importlib
 import itertools
 import warnings
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -33,6 +34,9 @@ _MAX_RELATIVE_ERROR = 1e-9
 """Of the sum of a score's absolute terms."""
 _MAX_KERNEL_ERROR = 1e-5
 """Likewise, for an estimator that sums over training rows. Its own terms cancel, so it rounds more."""
+_MAX_TRAINING_ROW_ERROR = 1e-3
+"""Of the largest score or intercept, on the training rows that such an estimator stores."""
+_MAX_TRAINING_ROW_COUNT = 256
 
 
 def export_weights(estimator: Any, name: str = "score", feature_names: Sequence[str] | None = None) -> Any:
@@ -57,14 +61,9 @@ def export_weights(estimator: Any, name: str = "score", feature_names: Sequence[
         ) from None
     fitted_names = getattr(first, "feature_names_in_", None)
     names = _get_feature_names(first.n_features_in_, fitted_names, feature_names)
-
-    def compute_scores(rows: Floats) -> Floats:
-        rows = rows.copy()  # A step with copy=False overwrites its input.
-        features = rows if fitted_names is None else pandas.DataFrame(rows, columns=fitted_names, copy=False)
-        return np.asarray(getattr(estimator, method)(features), np.float64).reshape(len(rows), -1)
-
-    has_kernel = any(hasattr(step.estimator, "kernel") for step in steps)
-    max_relative_error = _MAX_KERNEL_ERROR if has_kernel else _MAX_RELATIVE_ERROR
+    compute_scores = partial(_compute_scores, Step(estimator, method), fitted_names)
+    kernel_steps = [step for step in steps if hasattr(step.estimator, "kernel")]
+    max_relative_error = _MAX_KERNEL_ERROR if kernel_steps else _MAX_RELATIVE_ERROR
     try:
         for step in steps:
             check_affine(step)
@@ -75,6 +74,8 @@ def export_weights(estimator: Any, name: str = "score", feature_names: Sequence[
             f"the {description}'s {method} is not an affine function of its features: {error}. "
             "Apply any nonlinear step to the cohorts, and export a linear model that was fitted on the result"
         ) from error
+    for step in kernel_steps:
+        _check_kernel_rounding(step)
     # A multi-output classifier has an array of classes for each output, which names none of them.
     classes = [item for item in getattr(estimator, "classes_", []) if np.ndim(item) == 0]
     if is_pairwise(steps[-1].estimator):
@@ -85,6 +86,33 @@ def export_weights(estimator: Any, name: str = "score", feature_names: Sequence[
     # Such a column may hold text or IDs. Another branch of the estimator may still use it.
     is_dropped = table.index.isin(_find_dropped_names(steps)) & ~weights.any(axis=1)
     return table[~is_dropped]
+
+
+def _compute_scores(step: Step, fitted_names: Any, rows: Floats) -> Floats:
+    features = rows.copy()  # A step with copy=False overwrites its input.
+    if fitted_names is not None:
+        features = import_extra("pandas", "pandas").DataFrame(features, columns=fitted_names, copy=False)
+    estimator, method = step
+    return np.asarray(getattr(estimator, method)(features), np.float64).reshape(len(rows), -1)
+
+
+def _check_kernel_rounding(step: Step) -> None:
+    """Probe rows give each feature one magnitude, which hides the rounding of a large feature's weight."""
+    names = [name for name in ("X_fit_", "X_train_", "support_vectors_") if hasattr(step.estimator, name)]
+    rows = getattr(step.estimator, names[0]) if names else None
+    if rows is None or not rows.shape[0]:
+        return
+    rows = rows[:: 1 + rows.shape[0] // _MAX_TRAINING_ROW_COUNT]
+    rows = np.asarray(rows.toarray() if hasattr(rows, "toarray") else rows, np.float64)
+    compute_scores = partial(_compute_scores, step, getattr(step.estimator, "feature_names_in_", None))
+    with warnings.catch_warnings(action="ignore"):
+        weights, expected = _measure_weights(compute_scores, rows.shape[1], None), compute_scores(rows)
+    error = np.abs(rows @ weights[:-1] + weights[-1] - expected).max()
+    if error > _MAX_TRAINING_ROW_ERROR * np.abs([*expected, weights[-1]]).max():
+        raise InvalidInputError(
+            f"the {type(step.estimator).__name__} is ill-conditioned: its weights miss the scores of its "
+            f"training rows by {error:.3g}. Scale the features, as StandardScaler does, and fit again"
+        )
 
 
 def _find_dropped_names(steps: Sequence[Step]) -> set[str]:
@@ -111,9 +139,9 @@ def _get_feature_names(count: int, fitted_names: Any, given_names: Sequence[str]
 
 
 def _measure_weights(
-    compute_scores: Callable[[Floats], Floats], feature_count: int, max_relative_error: float
+    compute_scores: Callable[[Floats], Floats], feature_count: int, max_relative_error: float | None
 ) -> Floats:
-    """Return the weights followed by the intercepts. Raise ValueError unless they reproduce the scores."""
+    """Return the weights followed by the intercepts. Raise ValueError if they miss `max_relative_error`."""
 
     def score_each_feature(value: float) -> Floats:
         height = 1 + _MAX_BLOCK_ENTRY_COUNT // feature_count
@@ -127,6 +155,8 @@ def _measure_weights(
     # Both calls sum in the same order, so the weight of an unused feature is exactly 0.
     negative_scores = score_each_feature(-_STEP)
     weights = (score_each_feature(_STEP) - negative_scores) / (2 * _STEP)
+    if max_relative_error is None:
+        return np.vstack([weights, intercepts])
     rows = np.random.default_rng(0).normal(size=(len(_CHECK_MAGNITUDES), feature_count))
     rows *= _CHECK_MAGNITUDES[:, None]
     rows[::2] = np.rint(rows[::2])
