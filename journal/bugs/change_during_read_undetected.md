@@ -7,6 +7,7 @@ old and half new.
 
 **Fix.** The versions of a Zarr array's chunks, and of HDF5 sources and external files, are compared after the last read. That covers open arrays and
 lazy xarray objects too. It costs a listing, or over HTTP a HEAD request for each chunk. A server that sends neither an ETag nor a date shows no
-change, and a date has a resolution of 1 s.
+change. A date has a resolution of 1 s, and the tester's script later failed once in three runs. The read now starts only after the second of the
+newest chunk has passed. That uses the client's clock, so a server whose clock is behind keeps the gap.
 
 **Test.** tests/formats/test_container_storage.py::test_storage_that_changes_during_the_read_is_refused.

@@ -164,6 +164,13 @@ def test_filtered_coefficients_that_may_be_positions_are_refused(client):
     assert client.multiply(pd.DataFrame([[1, 10, 100]]), weights, missing_weights="zero") == 50
 
 
+def test_sorted_row_numbers_do_not_replace_a_column_of_codes(score):
+    features = "id,1,2,3\np1,1,10,100\n"
+    with pytest.raises(InvalidInputError, match="may hold row IDs"):
+        score(features, ",concept,risk\n2,3,7\n1,2,5\n3,1,5\n")
+    assert score(features, ",risk,cost\n2,3,7\n1,2,5\n3,1,5\n") == [132, 575]
+
+
 def test_row_numbers_do_not_replace_a_column_of_codes(score):
     features = "id,1,2,3\np1,1,10,100\n"
     with pytest.raises(InvalidInputError, match="may hold row IDs"):

@@ -397,3 +397,12 @@ def test_netcdf4_file_is_opened_once_for_all_variables(tmp_path, monkeypatch):
         monkeypatch.setattr(h5py, "File", open_file := Mock(wraps=h5py.File))
         assert read_matrix(dataset)[0] == VALUES.tolist()
     assert open_file.call_count == 1
+
+
+def test_rewrite_right_after_the_first_write_is_refused_over_http(tmp_path):
+    with serve_directory(tmp_path) as url:
+        array = zarr.create_array(tmp_path / "a.zarr", data=VALUES)
+        with open_source(f"{url}/a.zarr") as source:
+            array[:] = VALUES + 1
+            with pytest.raises(InvalidInputError, match="changed while it was read"):
+                list(source.iterate_blocks(10))

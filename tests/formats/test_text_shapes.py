@@ -378,3 +378,8 @@ def test_increasing_numbers_that_may_be_a_header_are_refused(tmp_path, text):
 def test_increasing_numbers_beside_a_category_are_data(tmp_path):
     (tmp_path / "a.csv").write_text("0,30,60,F\n" + "9,7,8,F\n5,6,4,M\n" * 4)
     assert read_matrix(tmp_path / "a.csv", ignore_columns=[3])[0][0] == [0, 30, 60]
+
+
+def test_first_row_whose_only_value_is_missing_is_data(tmp_path):
+    (tmp_path / "a.csv").write_text("p0,south,NA\np1,NA,12\np2,south,58\n")
+    assert read_matrix(tmp_path / "a.csv", ignore_columns=[1], fill_missing=9)[0] == [[9], [12], [58]]

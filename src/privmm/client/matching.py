@@ -3,7 +3,13 @@
 import re
 from collections.abc import Sequence
 
-from privmm.client.formats.names import DefaultNames, check_unique_names, format_names, is_counter
+from privmm.client.formats.names import (
+    CODE_NAME_PATTERN,
+    DefaultNames,
+    check_unique_names,
+    format_names,
+    is_counter,
+)
 from privmm.client.labels import Labels
 from privmm.errors import InvalidInputError
 
@@ -50,7 +56,7 @@ def get_row_order(
     is_by_name = is_matched_by_name(names, row_ids)
     problem = None if is_by_name else _find_position_problem(features, weights)
     # pandas and R add row numbers, which match features that are named by numbers.
-    has_row_numbers = is_counter(row_ids or [])
+    has_row_numbers = weights.has_id_like_column and _may_have_row_numbers(weights, column_count)
     if problem is None and weights.has_id_like_column and (has_row_numbers or not is_by_name):
         problem = (
             "A column of the weights' values may hold row IDs. Set id_column for the weights, "
@@ -59,6 +65,14 @@ def get_row_order(
     if problem and not match_by_position:
         raise InvalidInputError(f"{problem}, or set match_by_position=True if both have the same order.")
     return _order_by_name(names, row_ids) if names and row_ids and is_by_name else None
+
+
+def _may_have_row_numbers(weights: Labels, column_count: int) -> bool:
+    """After a sort or a filter, only a column with a name of codes distinguishes them from small codes."""
+    row_ids = weights.row_ids or []
+    has_code_column = any(map(CODE_NAME_PATTERN.fullmatch, weights.column_names or []))
+    numbers = (float(row_id) for row_id in row_ids if row_id.isdecimal())
+    return is_counter(row_ids) or (has_code_column and all(number <= column_count for number in numbers))
 
 
 def _are_unsorted_positions(labels: Sequence[str]) -> bool:

@@ -1,7 +1,9 @@
 """Requests to a Zarr store about the chunks of an array."""
 
+import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager
+from email.utils import mktime_tz, parsedate_tz
 from typing import Any
 
 import numpy as np
@@ -9,6 +11,9 @@ import numpy as np
 from privmm.client.formats.locations import LocalLocation
 
 _TRANSIENT_STATUSES = (408, 421, 423, 425, 429)
+_DATE_RESOLUTION_S = 1.05
+"""It includes a margin for the coarse clock of a file system."""
+_MAX_CLOCK_SKEW_S = 5
 
 
 @contextmanager
@@ -49,6 +54,14 @@ def get_grid_shape(shape: tuple[int, ...], chunk_shape: tuple[int, ...]) -> list
     return [-(-length // step) for length, step in zip(shape, chunk_shape, strict=True)]
 
 
+def _wait_for_next_second(http_date: str | None) -> None:
+    """Last-Modified counts whole seconds, so it does not show another write within the same one."""
+    if fields := parsedate_tz(http_date or ""):
+        delay_s = mktime_tz(fields) + _DATE_RESOLUTION_S - time.time()
+        if 0 < delay_s < _MAX_CLOCK_SKEW_S:
+            time.sleep(min(delay_s, _DATE_RESOLUTION_S))
+
+
 def read_chunk_versions(array: Any) -> list[object]:
     """Return the version of each chunk or shard, in row-major order, and None for an absent one.
 
@@ -71,17 +84,20 @@ def read_chunk_versions(array: Any) -> list[object]:
 
     root = store.path.rstrip("/")
 
-    async def request_version(key: Any) -> object:
+    async def request_info(key: Any) -> Any:
         with allow_unlisted():
             try:
-                return get_version(await store.fs._info(f"{root}/{key.path}"))
+                return await store.fs._info(f"{root}/{key.path}")
             except FileNotFoundError as error:  # fsspec raises it from any failure, such as status 503.
                 raise error.__cause__ or error from None
         return None
 
     # fsspec lists an HTTP directory with serial requests for each file.
     if root.startswith(("http://", "https://")):
-        return request_chunks(array, indexes, request_version)
+        responses = request_chunks(array, indexes, request_info)
+        for date in {info.get("Last-Modified") for info in responses if info}:
+            _wait_for_next_second(date)
+        return [info and get_version(info) for info in responses]
     infos = {}
     clear_listings(store)
     with allow_unlisted():

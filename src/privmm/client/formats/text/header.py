@@ -223,12 +223,13 @@ def _is_header(description: str, first: Record, rows: list[Record], options: Rea
     corner, next_id = first.cells[0], rows[0].cells[0] if rows else ""
     number_count = sum(QUANTITY_PATTERN.fullmatch(cell) is not None for cell in first.cells)
     is_only_row = number_count > 0 and not rows
+    has_gap_after_id = any(map(str.isdigit, corner)) and any(map(MISSING_PATTERN.fullmatch, first.cells))
+    may_be_data = number_count > 0 or has_gap_after_id
     has_labels = _has_increasing_numbers(first)
     ignored_indexes = set(map(str, convert_to_list(options.get("ignore_columns"))))
     # Text above a column of text may be data, and so may that of an ignored column in the only row.
     name_count = sum(
-        _is_name(cell)
-        and not _is_text_column(rows, index, allows_missing=number_count > 0 and not has_labels)
+        _is_name(cell) and not _is_text_column(rows, index, allows_missing=may_be_data and not has_labels)
         for index, cell in enumerate(first.cells)
         if not (is_only_row and str(index) in ignored_indexes)
     )
