@@ -93,6 +93,7 @@ def test_revoked_name_of_another_cluster_does_not_skip_the_check(tmp_path):
         ({"names": "abce", "holder_names": "abce", "dead_names": "e", "under_replicated_count": 1}, "e"),
         ({"names": "abce", "holder_names": "abc", "dead_names": "e"}, ""),
         ({"names": "abc", "holder_names": "abc"}, ""),
+        ({"holder_names": "abc", "dead_names": "de"}, ""),
     ],
 )
 def test_registry_repeats_no_revocation_of_an_undrained_coordinator(status_fields, expected_omitted):
@@ -104,15 +105,35 @@ def test_registry_repeats_no_revocation_of_an_undrained_coordinator(status_field
     assert {item.name for item in sent} == set("de") - set(expected_omitted)
 
 
-def test_file_repeats_no_revocation_of_stopped_holders_that_are_retiring(tmp_path):
-    with Harness(tmp_path / "harness", 2) as harness:
+def select_revoked_names(directory, holder_pairs):
+    """Return which of d, e and f are revoked again, if chunks have these holders and d is retiring."""
+    with Harness(directory / "harness", 2) as harness:
         harness.connect().upload([[1]])
         [(name, matrix)] = harness.get_records(MatrixRecord).items()
-        chunks = tuple(replace(chunk, id="absent-0", holders=("d", "e")) for chunk in matrix.chunks)
+        chunks = tuple(
+            replace(matrix.chunks[0], id=f"absent-{pair}", holders=tuple(pair)) for pair in holder_pairs
+        )
         writes = {
             (MatrixRecord, name): replace(matrix, chunks=chunks),
             (RetirementRecord, "d"): RetirementRecord(),
         }
         harness.run(harness.catalog.transact({}, writes))
         revocations = [Revocation(name, "coordinator", name) for name in "def"]
-        assert select_replayable_revocations(harness.catalog, revocations) == revocations[2:]
+
+        async def select_revocations():
+            return select_replayable_revocations(harness.nodes[0].config, harness.catalog, revocations)
+
+        return "".join(item.name for item in harness.run(select_revocations()))
+
+
+def test_file_repeats_no_revocation_of_stopped_holders_that_are_retiring(tmp_path):
+    assert select_revoked_names(tmp_path, ["de"]) == "f"
+
+
+def test_file_repeats_the_revocations_of_holders_whose_chunks_have_other_copies(tmp_path):
+    assert select_revoked_names(tmp_path, ["ad", "be"]) == "def"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their revocation would lose the chunk")
+def test_sole_holders_of_a_chunk_stay_revoked_after_a_rollback(tmp_path):
+    assert select_revoked_names(tmp_path, ["de"]) == "def"

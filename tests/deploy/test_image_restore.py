@@ -92,6 +92,22 @@ def test_images_from_before_two_retirements_keep_their_chunks(run_cli):
         client, nodes = cluster.connect(), cluster.coordinators
         inputs = [draw_inputs(seed, 3, 2, 2) for seed in range(10)]
         products = [(client.upload(a), client.upload(b), expected) for a, b, expected in inputs]
+
+        def list_files(holders):
+            matrix_ids = tuple(matrix.id for a, b, _ in products for matrix in (a, b))
+            return {
+                path.name
+                for node in holders
+                for path in (node.config.data_directory / "chunks").rglob("*")
+                if path.name.startswith(matrix_ids)
+            }
+
+        def upload_until_sole_holders():
+            a, b, expected = inputs[0]
+            products.append((client.upload(a), client.upload(b), expected))
+            return list_files(nodes[3:]) - list_files(nodes[:3])
+
+        wait_until(upload_until_sole_holders)
         save_images(cluster)
         for node in nodes[3:]:
             run_cli("coordinator", "retire", node.name, "-d", cluster.data_directory)

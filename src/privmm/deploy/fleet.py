@@ -74,7 +74,7 @@ def _find_required_names(
     return [
         name
         for name in names
-        if len(names) > 1 or is_reachable.get(name) or find_revocation_conflict(status, name, (), host_names)
+        if is_reachable.get(name) or find_revocation_conflict(status, name, set(names) - {name}, host_names)
     ]
 
 

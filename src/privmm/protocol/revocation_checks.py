@@ -2,28 +2,9 @@
 
 from collections.abc import Collection
 
-from privmm.protocol.operations_api import ClusterStatus, Revocation
+from privmm.protocol.operations_api import ClusterStatus
 
 COORDINATOR_ROLES = ("coordinator", "etcd")
-
-
-def omit_required_coordinators(
-    revocations: list[Revocation], coordinator_names: Collection[str]
-) -> tuple[list[Revocation], list[str]]:
-    """Return the past `revocations` that may be repeated, and the names of the omitted coordinators.
-
-    A store that went back may still rely on `coordinator_names` that were replaced later. Each chunk has two
-    copies, so it can lose only one of them at a time.
-    """
-    members = {
-        item for item in revocations if item.role in COORDINATOR_ROLES and item.name in coordinator_names
-    }
-    names = sorted({item.name for item in members})
-    return (
-        ([item for item in revocations if item not in members], names)
-        if len(names) > 1
-        else (revocations, [])
-    )
 
 
 def find_revocation_conflict(

@@ -50,7 +50,7 @@ _logger = logging.getLogger(__name__)
 class AccessReplicator:
     def __init__(self, config: CoordinatorConfig, catalog: Catalog) -> None:
         """The key comes from the worker issuer's, which all coordinators share and any image holds."""
-        self._catalog, self._name = catalog, config.name
+        self._config, self._catalog, self._name = config, catalog, config.name
         key_path = config.credential_directory / ISSUER_KEY_FILE_NAME
         # A credential of version 0.1.0 may lack the issuer. Its replicas then end with this process.
         secret = key_path.read_bytes() if key_path.exists() else secrets.token_bytes(32)
@@ -106,7 +106,7 @@ class AccessReplicator:
         return replace(state, revocations=revocations, exclusions=exclusions) if is_missing else None
 
     async def merge_state(self, state: AccessState) -> None:
-        revocations = select_replayable_revocations(self._catalog, state.revocations)
+        revocations = select_replayable_revocations(self._config, self._catalog, state.revocations)
         await store_revocations(self._catalog, revocations, self._name)
         await store_exclusions(self._catalog, state.exclusions, (), self._name)
         await run_transaction(self._catalog, lambda transaction: self._tighten_policy(state, transaction))

@@ -48,7 +48,7 @@ from privmm.metadata.records import (
 )
 from privmm.metadata.transactions import Transaction, run_transaction
 from privmm.protocol.operations_api import Revocation
-from privmm.protocol.revocation_checks import omit_required_coordinators
+from privmm.protocol.revocation_checks import COORDINATOR_ROLES
 from privmm.runtime import wait_for_event
 
 _BATCH_SIZE = 40
@@ -99,20 +99,41 @@ def list_coordinator_names(catalog: Catalog) -> set[str]:
     return (seen_names | catalog.get_all(CoordinatorRecord).keys()) - catalog.get_all(ErasureRecord).keys()
 
 
-def select_replayable_revocations(catalog: Catalog, revocations: list[Revocation]) -> list[Revocation]:
-    """Return those of a file's or a replica's `revocations` that this store can take without losing data."""
-    known = revocations + list_revocations(catalog)
-    names = list_coordinator_names(catalog).union(get_chunk_index(catalog).chunk_ids_by_holder)
-    selected, omitted_names = omit_required_coordinators(known, names)
-    serials = {item.serial for item in selected} | catalog.get_all(RevocationRecord).keys()
-    if any(item.serial not in serials for item in revocations):
-        _logger.error("revoked_coordinators_not_retired", extra={"coordinators": omitted_names})
-    return [item for item in revocations if item.serial in serials]
+def select_replayable_revocations(
+    config: CoordinatorConfig, catalog: Catalog, revocations: list[Revocation]
+) -> list[Revocation]:
+    """Return those of a file's or a replica's `revocations` that this store can take without losing data.
+
+    A store that went back may rely on coordinators that were replaced later. It can always lose one.
+    """
+    index, member_names = get_chunk_index(catalog), list_coordinator_names(catalog)
+    names = {item.name for item in revocations + list_revocations(catalog) if item.role in COORDINATOR_ROLES}
+    names &= member_names.union(index.chunk_ids_by_holder)
+    chunks = (index.get_chunk(key) for name in names for key in index.chunk_ids_by_holder.get(name, ()))
+    host_names = member_names.intersection(config.etcd.members if config.etcd else ())
+    is_required = len(names) > 1 and (
+        any(chunk and names.issuperset(chunk.holders) for chunk in chunks)
+        or len(member_names - names) < 2
+        or (bool(host_names) and 2 * len(host_names - names) <= len(host_names))
+    )
+    omitted = {
+        item
+        for item in revocations
+        if is_required
+        and item.role in COORDINATOR_ROLES
+        and item.name in names
+        and not catalog.get(RevocationRecord, item.serial)
+    }
+    if omitted:
+        _logger.error("revoked_coordinators_not_retired", extra={"coordinators": sorted(names)})
+    return [item for item in revocations if item not in omitted]
 
 
 async def restore_access_state(config: CoordinatorConfig, catalog: Catalog) -> None:
     """Store what this coordinator's files hold and the metadata store lacks."""
-    revocations = select_replayable_revocations(catalog, load_revocations(config.credential_directory))
+    revocations = select_replayable_revocations(
+        config, catalog, load_revocations(config.credential_directory)
+    )
     await store_revocations(catalog, revocations, config.name)
     state = load_access_state(config.credential_directory / COORDINATOR_FILE_NAME)
     await store_exclusions(catalog, state.exclusions, state.reinstatements, config.name)

@@ -1,0 +1,16 @@
+# A restored etcd readmitted two revoked coordinators
+
+**Found by** the tester of the operator's fixes, a model. **Open in part.**
+
+**Symptom.** An external etcd was restored to before two revocations. One of those coordinators started, and received new chunks. Neither held any before.
+
+**Cause.** [The fix against stranded chunks](image_restore_strands_chunks.md) omitted the revocations of any two coordinators that the store had seen.
+
+**Fix.** A file's or a worker's are omitted only if a chunk has no other holder, etcd would lose its quorum, or fewer than two coordinators would remain.
+The registry omits those that run, or that `credential revoke` would refuse.
+
+**Open.** Coordinators that the store needs can serve until they are retired again, or revoked by name. The earlier fix stays, because the alternative loses their chunks.
+Untried: retire them automatically while two others remain, so that they get no new chunk.
+
+**Tests.** In `tests/deploy/test_coordinator_revocation.py`, `test_file_repeats_the_revocations_of_holders_whose_chunks_have_other_copies`, and the expected failure
+`test_sole_holders_of_a_chunk_stay_revoked_after_a_rollback`.
