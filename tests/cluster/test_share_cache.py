@@ -27,7 +27,12 @@ class Product:
 
 
 def list_cache_files(cluster):
-    return {path for worker in cluster.workers for path in worker.config.cache_directory.glob("*.share")}
+    return {
+        path
+        for worker in cluster.workers
+        for path in worker.config.cache_directory.iterdir()
+        if "access-replica" not in path.name
+    }
 
 
 def spill_shares(client):

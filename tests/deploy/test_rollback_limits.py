@@ -15,7 +15,7 @@ from privmm import InvalidInputError
 from privmm.coding.parameters import Code, Partition
 from privmm.config import EtcdConfig
 from privmm.coordinator.control import holders
-from privmm.coordinator.control.policy import wait_for_founders
+from privmm.coordinator.control.policy import FOUNDER_TIMEOUT_S, wait_for_founders
 from privmm.coordinator.control.supervisor import retry_until_available
 from privmm.coordinator.messages import HOLDER_ID_BYTES
 from privmm.deploy.coordinator import open_store
@@ -112,7 +112,8 @@ def test_image_restore_without_running_workers_keeps_later_access_changes(run_cl
 
 
 @pytest.mark.parametrize(
-    "timeout_s", [None, pytest.param(0, marks=mark_known_issue("a coordinator may stay absent for good"))]
+    "timeout_s",
+    [FOUNDER_TIMEOUT_S, pytest.param(0, marks=mark_known_issue("a coordinator may stay absent for good"))],
 )
 async def test_two_stale_coordinators_do_not_serve_an_empty_external_etcd(
     catalog, tmp_path, monkeypatch, timeout_s
