@@ -190,7 +190,9 @@ def test_stale_consolidated_metadata_hides_nothing(tmp_path, zarr_format):
 )
 def test_lost_zarr_chunk_is_refused(tmp_path, options):
     values = np.arange(1.0, 61).reshape(30, 2)
-    zarr.create_array(tmp_path / "a.zarr", data=values, **{"chunks": (10, 2)} | options)
+    zarr.create_array(tmp_path / "a.zarr", shape=(30, 2), dtype=float, **{"chunks": (10, 2)} | options)[:] = (
+        values
+    )
     assert read_matrix(tmp_path / "a.zarr")[0] == values.tolist()
     (tmp_path / "a.zarr/c/1/0").unlink()
     with pytest.raises(InvalidInputError, match=r"lacks 1 of the 3 chunks.*raw_values"):

@@ -406,3 +406,22 @@ def test_rewrite_right_after_the_first_write_is_refused_over_http(tmp_path):
             array[:] = VALUES + 1
             with pytest.raises(InvalidInputError, match="changed while it was read"):
                 list(source.iterate_blocks(10))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The object is read as xarray shows it.")
+@pytest.mark.parametrize("case", ["rewritten", "scipy", "dask_astype"])
+def test_lazy_data_array_that_contradicts_its_file_is_refused(tmp_path, case):
+    path, array = tmp_path / "a", xr.DataArray(VALUES, {"f": [31, 12]}, ("p", "f"), "x")
+    if case == "rewritten":
+        array.to_zarr(path, zarr_format=2)
+        source = xr.open_dataarray(path, engine="zarr")
+        array[:, ::-1].to_zarr(path, mode="w", zarr_format=2)
+    elif case == "scipy":
+        array.assign_attrs(valid_min=12).to_netcdf(path, engine="scipy")
+        source = xr.open_dataarray(path, engine="scipy")
+    else:
+        pytest.importorskip("dask")
+        array.assign_attrs(valid_min=12).to_zarr(path, zarr_format=2)
+        source = xr.open_dataarray(path, engine="zarr", chunks={}).astype(float)
+    with pytest.raises(InvalidInputError):
+        read_matrix(source)

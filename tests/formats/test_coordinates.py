@@ -185,3 +185,18 @@ def test_visit_id_does_not_make_the_rows_ambiguous(save_array):
 def test_repeated_units_do_not_compete_with_names(tmp_path):
     np.savez(tmp_path / "a.npz", x=VALUES, name=NAMES, units=["kg", "kg"])
     assert read_labels(tmp_path / "a.npz")[1] == NAMES
+
+
+def test_link_to_a_zarr_subgroup_inherits_coordinates(tmp_path):
+    site = xr.DataArray(VALUES, {"patient": [9, 7, 8], "feature": [31, 12]}, name="x").to_dataset()
+    groups = {
+        "/": site.coords.to_dataset(),
+        "/a/b": site,
+        "/c": site.assign_coords(mrn=("patient", [4, 5, 6])),
+    }
+    xr.DataTree.from_dict(groups).to_zarr(tmp_path / "study.zarr", consolidated=False)
+    (tmp_path / "b.zarr").symlink_to(tmp_path / "study.zarr/a/b")
+    (tmp_path / "c.zarr").symlink_to(tmp_path / "study.zarr/c")
+    assert read_labels(tmp_path / "b.zarr") == (["9", "7", "8"], ["31", "12"])
+    with pytest.raises(InvalidInputError, match="ancestor group"):
+        read_labels(tmp_path / "c.zarr")

@@ -2,7 +2,7 @@
 
 import posixpath
 import zipfile
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from contextlib import ExitStack
 from functools import partial
 from io import BufferedIOBase
@@ -89,7 +89,25 @@ def open_zarr(location: Location, options: ReadSettings) -> MatrixReader:
     if not isinstance(node, zarr.Group):
         return _open_zarr_array(description, node, options)
     members = _list_zarr_members(node)
-    return _open_member(description, _select_dataset(description, members, options), members, options)
+    path = _select_dataset(description, members, options)
+    outer_coordinates = _open_outer_coordinates(node.store, path, members)
+    return _open_member(description, path, members | outer_coordinates, options, outer_coordinates)
+
+
+def _open_outer_coordinates(store: Any, path: str, members: Mapping[str, Any]) -> dict[str, Any]:
+    """Open the coordinates that the array at `path` inherits from above `store`, a link to a subgroup."""
+    zarr, array, coordinates = import_extra("zarr", "zarr"), members[path], dict[str, Any]()
+    store, name = _get_parent_store(store)
+    with allow_unlisted():
+        while store is not None and not name.endswith(".zarr"):
+            group = _open_zarr_node(store, array.metadata.zarr_format, use_consolidated=False)
+            for dimension, length in zip(_get_dimension_names(array), array.shape, strict=True):
+                vector = None if dimension in members else group.get(dimension)
+                is_unlabeled = not _resolve_vector(path, dimension, length, members)
+                if is_unlabeled and isinstance(vector, zarr.Array) and get_shape(vector) == (length,):
+                    coordinates.setdefault(dimension, vector)
+            store, name = _get_parent_store(store)
+    return coordinates
 
 
 def _open_zarr_node(store: Any, zarr_format: int, path: str | None = None, **arguments: Any) -> Any:
@@ -176,9 +194,16 @@ def _get_vector_names(options: ReadSettings) -> list[str]:
 
 
 def _open_member(
-    description: str, path: str, members: Mapping[str, Any], options: ReadSettings
+    description: str,
+    path: str,
+    members: Mapping[str, Any],
+    options: ReadSettings,
+    outer_names: Container[str] = (),
 ) -> MatrixReader:
-    """Open an array, with the labels in other members and in its own and the groups' attributes."""
+    """Open an array, with the labels in other members and in its own and the groups' attributes.
+
+    `outer_names` are the members that lie above the container's root.
+    """
     array = members[path]
     reader = open_dataset(array, description, options)
     attributes = {
@@ -201,7 +226,8 @@ def _open_member(
     add_auxiliary_labels(reader, auxiliary_coordinates, options)
     for axis, dimension in enumerate(() if hasattr(array, "dims") else _get_dimension_names(array)):
         group = posixpath.dirname(path)
-        if coordinates[axis] is not None and posixpath.join(group, dimension) not in members:
+        is_inherited = dimension in outer_names or posixpath.join(group, dimension) not in members
+        if coordinates[axis] is not None and is_inherited:
             own_vectors = {
                 name: member
                 for name, member in members.items()
