@@ -18,5 +18,8 @@ longer do. A task is also late if a holder of the share is idle while over a ten
 
 On processes they take 1.80x and 1.40x. Counting only a cell's own workers toward the tenth passed in the simulator, and left 2.33x on processes.
 
+**Cost.** On 12 processes with links of 2 MB/s, on a busy machine, 100 tiny jobs mostly took 3.3 s instead of 5.3 s. But a single one, of 40 stripes, took 0.4 to 0.8 s (twice about 2 s)
+instead of 0.3 to 0.6 s. A queue of 0.1 s did not clearly help. The cause is not established, nor is that of the higher estimates that a tester saw after such backlogs.
+
 **Test.** `test_idle_holders_race_*` in `tests/scheduling/test_stall_reports.py`, and
  `test_small_products_cost_at_most_2x_on_slow_links` in `tests/scheduling/test_slow_fleets.py`.

@@ -9,4 +9,6 @@
 **Fix.** The known reservations are subtracted from it. If too little remains, a small product is admitted like any other. Later jobs also leave 5% of the reserved space,
 up to 64 MiB, because the metadata grows on the same disk.
 
-**Test.** `test_small_product_does_not_take_the_space_of_a_started_job` in `tests/coordinator/test_admission.py`.
+A tester of the fixes, a model, showed that this margin refused the reservation's own job after a restart (`restarted_job_refused_by_own_margin`). Returning the margin did not suffice: a holder is not admitted again, and a new leader counts the restored reservations at once.
+
+**Test.** `test_retried_job_is_not_refused_*` and `test_small_product_does_not_take_the_space_of_a_started_job` in `tests/coordinator/test_admission.py`.

@@ -7,6 +7,7 @@
 **Cause.** Only jobs that were with the scheduler counted.
 
 **Fix.** A job keeps its reservation between plans, and a new leader restores it if a block is stored. So that a stuck job blocks no other, it ends at a retry
-without progress, and when the job waits for larger workers or for result space, or is preempted. A failover before the first block still loses it.
+without progress, and when the job waits for larger workers or for result space. Ending it at a preemption too gave it to later private jobs,
+as a tester of the fixes, a model, showed (`preemption_gives_away_disk_space`). A failover before the first block still loses it.
 
 **Test.** The two `*_keeps_its_disk_space_*` in `tests/coordinator/test_admission.py`.

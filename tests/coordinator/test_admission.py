@@ -221,6 +221,7 @@ async def test_running_jobs_that_lack_workers_block_no_job_with_a_public_input(l
         lambda: leader.dispatcher.receive_report(stall) or messages.StopJob(jobs[0].run_id) in leader.commands
     )
     await leader.wait_for_start(public_job.run_id)
+    assert leader.dispatcher._table.jobs[jobs[0].run_id].has_disk_reservation
     await leader.catalog.transact({}, {(JobRecord, public_job.id): None})
     leader.set_fleet(range(1, 6))
     assert (await leader.wait_for_start(jobs[0].run_id, 1)).run == specs[0].run
@@ -296,6 +297,17 @@ async def test_small_product_does_not_take_the_space_of_a_started_job(leader):
     )
     assert not leader.list_specs(job.run_id)
     await leader.start_job(await leader.create_inputs(TINY_SHAPE))
+
+
+async def test_retried_job_is_not_refused_for_the_margin_of_its_own_reservation(leader):
+    set_free_bytes(leader, 1.03 * PRODUCT_BYTES)
+    spec = await leader.start_job(await leader.create_inputs(SHAPE))
+    space = leader.dispatcher._starter.space
+    space._measured_at -= 60
+    set_free_bytes(leader, PRODUCT_BYTES)
+    await fail_plan(leader, spec)
+    await leader.wait_until(lambda: space._waiting_sizes or leader.list_specs(spec.run.run_id)[1:])
+    assert not space._waiting_sizes
 
 
 async def test_partly_stored_product_keeps_its_disk_space_after_a_restart(tmp_path):

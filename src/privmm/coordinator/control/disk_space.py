@@ -59,8 +59,12 @@ class DiskSpace:
     async def reserve_space(self, job: ActiveJob, size_bytes: int, subject: str) -> bool:
         """Return whether `size_bytes` fit. If not, the job leaves its lane until they do.
 
-        This ends the job's earlier reservation. The caller sets `has_disk_reservation` for the new one.
+        This ends an earlier reservation that is smaller. The caller sets `has_disk_reservation`.
         """
+        if job.has_disk_reservation and size_bytes <= count_unstored_bytes(job):
+            return True
+        if self._measured_at == -math.inf and not self._reserved_bytes:  # Those of an earlier leader.
+            self._reserved_bytes = sum(self._list_unstored_sizes().values())
         if job.has_disk_reservation:
             job.has_disk_reservation = False
             self._available_bytes += count_unstored_bytes(job)

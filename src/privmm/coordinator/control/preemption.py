@@ -58,7 +58,6 @@ class Preemptor:
             self._timer = asyncio.get_running_loop().call_later(duration_s, self.end_preemption)
         for job in list(table.started.values()):
             if planner.get_min_worker_count(job.record) > min(planner.usable_count, table.max_worker_count):
-                job.has_disk_reservation = False
                 table.requeue_job(job)  # The starter holds it.
 
     def end_preemption(self) -> None:
