@@ -6,7 +6,7 @@
 
 **Cause.** A [takeover](object_store_has_no_lock.md) closed the run's client, which did not stop the formatting of its spool.
 
-**Fix.** An output is committed and recorded only if no takeover is known. In an object store, the last accepted report must also be under 7.5 s old, or the run reports first. So outputs there now wait for the cluster during an outage.
+**Fix.** An output is committed and recorded only if no takeover is known. In an object store, the last accepted report must also be under 7.5 s old, or the writer waits for the next. So outputs there now wait for the cluster during an outage.
 
 **Open in part.** A write that had passed this check when the process was suspended still lands. The run then deletes that file, if the later run has recorded another, and its error asks for a rerun. So those few outputs are missing and not wrong, unless the later run has yet to write its record, or this one is killed in between. Preventing the write needs a conditional PUT on the old version, which fsspec's common interface lacks. On a shared disk, another host's resumed run can write until its next report, for about 2 s.
 

@@ -1,5 +1,6 @@
 """Runs of one part whose output directory is in an object store, which has no lock."""
 
+import contextlib
 import io
 import signal
 import subprocess
@@ -140,13 +141,21 @@ def test_superseded_run_leaves_no_old_scores(
 
     def lose_lease():
         """A report of an interruption ends the lease as its expiry does, and at once."""
-        reporters[0].update_progress(state="interrupted")
-        reporters[0].send_report()
-        reporters[0]._renewed_at = (0.0, 0.0)
-        run_with_weight(client, url, 2, format=suffix)
+        reporter = reporters[0]
+        reporter.update_progress(state="interrupted")
+        with report_lock:
+            reporter.send_report()
+            run_with_weight(client, url, 2, format=suffix, part="0/2" if suffix == "npy" else "0/1")
+            reporter._renewed_at = (0.0, 0.0, float("inf"))
         contents.append(s3.cat(output_url))
 
-    monkeypatch.setattr("privmm.client.batch.reporting.REPORT_PERIOD_S", 3600)
+    report_lock, send_report = threading.RLock(), PartReporter.send_report
+
+    def send_unless_suspended(self):
+        with report_lock if self is reporters[0] else contextlib.nullcontext():
+            return send_report(self)
+
+    monkeypatch.setattr(PartReporter, "send_report", send_unless_suspended)
     monkeypatch.setattr(PartReporter, "hold_lease", lambda self: reporters.append(self) or hold_lease(self))
     method = (s3fs.S3File, "commit") if is_in_flight else (RemoteLocation, "open_output")
     intercept_once(monkeypatch, *method, lose_lease, lambda file: output_url.endswith(file.path))
@@ -171,3 +180,12 @@ def test_run_is_found_while_its_ledger_is_merged(monkeypatch):
         monkeypatch, Location, "read_bytes", store.merge_files, lambda file: file.name.startswith("0" * 12)
     )
     assert ledger.has_run("first")
+
+
+@pytest.mark.parametrize(("retry_time", "is_aborted"), [(-3600.0, False), (float("inf"), True)])
+def test_writers_share_one_deadline_for_the_lease(client, tmp_path, retry_time, is_aborted):
+    plan = create_plan(*INPUTS, f"memory://{tmp_path.name}", {})
+    reporter = PartReporter(client._connection, plan, ledger := Ledger(plan))
+    reporter._renewed_at, ledger.is_aborted = (0.0, 0.0, retry_time), is_aborted
+    with pytest.raises(PrivmmError, match="has not renewed the lease"):
+        reporter._verify_lease()

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from privmm import Client, ClusterUnavailableError, InvalidInputError, Job
+from privmm import Client, ClusterUnavailableError, InvalidInputError, Job, JobFailedError
 from privmm.client.batch.ledger import open_ledger
 from privmm.client.batch.plan import create_plan
 from privmm.client.formats import parse_location
@@ -283,9 +283,14 @@ def test_unnamed_batch_in_memory_leaves_the_failure_of_another_in_view(client, n
 
 
 @pytest.mark.parametrize("is_uploaded", [False, True])
-def test_repair_of_the_weights_resolves_an_unnamed_batch_in_memory(client, name, is_uploaded):
+def test_repair_of_the_consumer_resolves_an_unnamed_batch_in_memory(client, name, is_uploaded):
     cohort, other_cohort = (client.upload(item) if is_uploaded else item for item in ([[1, 1]], [[2, 1]]))
-    assert consume_batch(client, {name: cohort}, {"m": np.full((2, 1), np.nan)}) == 1
+
+    def fail_product(product, blocks):
+        raise JobFailedError("planted failure")
+
+    client.run_batch({name: cohort}, {"m": WEIGHTS["m"]}, consumer=fail_product)
+    assert consume_batch(client, {name: cohort}, {"m": WEIGHTS["n"]}) == 0
     assert consume_batch(client, {name: other_cohort}, {"m": WEIGHTS["m"]}) == 0
     assert consume_batch(client, {name: cohort}, {"m": WEIGHTS["m"]}) == -1
 
@@ -428,3 +433,12 @@ def test_copies_that_differ_in_their_bytes_may_share_an_output_directory(run_par
     wait_until(lambda: time.time() > os.stat("machine1/a.npy").st_ctime + 2)
     outcomes = [get_outcome(run_part((index, 2), site=f"machine{index}")) for index in range(2)]
     assert outcomes == [("incomplete", 1), ("succeeded", 2)]
+
+
+def test_refusal_with_stored_weights_is_not_repeated(client):
+    inputs = (
+        {"a": np.random.default_rng(0).normal(size=(20, 2))},
+        {"m": client.upload(WEIGHTS["m"], value_bits=8)},
+    )
+    first, second = (client.run_batch(*inputs, "scores", as_float=True, tolerance=1e-13) for _ in range(2))
+    assert first.failures and (second.failures, second.uploaded_bytes) == (first.failures, 0)

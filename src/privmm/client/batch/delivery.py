@@ -7,6 +7,7 @@ from concurrent.futures import CancelledError, wait
 from contextlib import closing, nullcontext, suppress
 from typing import TYPE_CHECKING, NamedTuple, cast
 
+from privmm.chunks.manifests import Matrix
 from privmm.client.batch.budget import JobBudget
 from privmm.client.batch.consumer_job import ConsumerJob
 from privmm.client.batch.detachable_job import DetachableJob
@@ -117,7 +118,8 @@ class Deliverer:
         except _PRODUCT_ERRORS as error:
             self._budget.raise_if_aborted()
             if isinstance(error, ToleranceError) and self._plan.output_directory:
-                self._ledger.record_refusal(product, str(error), split_variant(job.info.b_name)[1])
+                name = job.info.a_name if isinstance(product.weights.source, Matrix) else job.info.b_name
+                self._ledger.record_refusal(product, str(error), split_variant(name)[1])
             return Delivery(None, str(error), job.info.error)
 
     def _write_output(self, product: Product, job: Job) -> None:

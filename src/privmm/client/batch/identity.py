@@ -58,17 +58,21 @@ def _compute_destination_key(plan: BatchPlan, ledger: Ledger) -> str:
         for item in plan.features
         if not isinstance(item, FileInput)
     ]
+    if versions and plan.part_count == 1:  # Nor does a name such as "model" identify weights.
+        versions += [
+            _describe_content(item) or ledger.id for item in plan.weights if not isinstance(item, FileInput)
+        ]
     has_local_file = any(isinstance(item, FileInput) and not item.source.is_remote for item in plan.features)
     return compute_key(has_local_file and socket.gethostname(), sides, pairs, versions)
 
 
-def _describe_content(features: Input) -> object:
-    """Return None for invalid features, and for a source that loads or generates its values on demand."""
-    if isinstance(features.source, Matrix):
-        return features.source.id
-    if isinstance(features.source, list | tuple) or hasattr(features.source, "__array__"):
+def _describe_content(item: Input) -> object:
+    """Return None for an invalid input, and for a source that loads or generates its values on demand."""
+    if isinstance(item.source, Matrix):
+        return item.source.id
+    if isinstance(item.source, list | tuple) or hasattr(item.source, "__array__"):
         with contextlib.suppress(OSError):
-            return hash_matrix(features)
+            return hash_matrix(item)
     return None
 
 

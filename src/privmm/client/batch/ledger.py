@@ -118,6 +118,8 @@ class Ledger:
         """Of the products that are known to be complete."""
         self.verify_lease: Callable[[], None] = lambda: None
         """Raises unless this run may still write outputs."""
+        self.is_aborted = False
+        """Set after an error or an interrupt. `verify_lease` then no longer waits."""
         self.is_new = "batch_id" not in self._entries
         origin = _describe_origin(self._directory) if store and self._directory else None
         if self.is_new or _is_copy(origin, self._entries.get("origin")):

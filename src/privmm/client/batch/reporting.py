@@ -22,7 +22,7 @@ from privmm.client.batch.ledger import Ledger, TakeoverError
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.connection import CLEANUP_TIMEOUT_S, Connection
 from privmm.client.transport import create_path
-from privmm.errors import PrivmmError
+from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.protocol.batch_api import (
     MAX_CAUSE_LENGTH,
     MAX_FILE_NAME_LENGTH,
@@ -76,8 +76,8 @@ class PartReporter:
         self._batch_id, self._is_joining = ledger.batch_id, plan.part_count > 1
         self._arbiter = RunArbiter(plan, ledger)
         self._takeover_error: TakeoverError | None = None
-        self._renewed_at = (0.0, 0.0)
-        """Wall and monotonic time before the last accepted report. The second omits a machine's sleep."""
+        self._renewed_at = (0.0, 0.0, 0.0)
+        """Wall, monotonic and retry time before the last accepted report. Only the first counts sleep."""
         self.abort_run: Callable[[], None] = lambda: None
         """Called on another thread once another run has taken over the part."""
         self._lock = threading.Lock()
@@ -110,7 +110,7 @@ class PartReporter:
             self._progress = msgspec.structs.replace(self._progress, **fields)
 
     def send_report(self) -> BatchStatus:
-        sent_at = time.time(), time.monotonic()
+        sent_at = time.time(), time.monotonic(), self._connection.transport.clock.get_time()
         while conflict := (reply := self._connection.run(self._send_changes())).conflict:
             self._arbiter.resolve_conflict(conflict)
             if self._arbiter.started_at is None:  # The ledger may have a new ID.
@@ -121,12 +121,21 @@ class PartReporter:
 
     def _verify_lease(self) -> None:
         """An object store has no lock, so a write there needs half of the lease to be left."""
-        if self._takeover_error:
-            raise TakeoverError(str(self._takeover_error))
-        directory = self._plan.output_directory
-        age_s = max(time.time() - self._renewed_at[0], time.monotonic() - self._renewed_at[1])
-        if directory and directory.is_remote and age_s > PART_LEASE_S / 2:
-            self.send_report()
+        directory, transport = self._plan.output_directory, self._connection.transport
+        while not self._takeover_error:
+            wall_time, monotonic_time, retry_time = self._renewed_at
+            age_s = max(time.time() - wall_time, time.monotonic() - monotonic_time)
+            if not (directory and directory.is_remote) or age_s <= PART_LEASE_S / 2:
+                return
+            # All writers wait for the periodic report, with one deadline.
+            deadline = retry_time + PART_LEASE_S / 2 + transport.retry_timeout_s
+            if self._ledger.is_aborted or transport.clock.get_time() > deadline:
+                raise ClusterUnavailableError(
+                    f"the cluster has not renewed the lease of {directory} for {age_s:.0f} s: "
+                    "check that the coordinators run"
+                )
+            time.sleep(REPORT_PERIOD_S / 20)
+        raise TakeoverError(str(self._takeover_error))
 
     @contextlib.contextmanager
     def hold_lease(self) -> Iterator[None]:

@@ -134,7 +134,7 @@ class TextFormatter:
             yield
             self._executor.shutdown()
         except BaseException:
-            self._error = CancelledError()
+            self._error, self._ledger.is_aborted = CancelledError(), True
             self._executor.shutdown(cancel_futures=True)
             raise
         self._raise_if_stopped()

@@ -6,9 +6,12 @@ from privmm.metadata.catalog import Catalog
 from privmm.protocol.batch_api import PartIdentity, PartReport, RunConflict
 
 
-def find_conflict(catalog: Catalog, report: PartReport, identity: PartIdentity) -> RunConflict | None:
+def find_conflict(
+    catalog: Catalog, report: PartReport, identity: PartIdentity, previous: BatchPartRecord | None
+) -> RunConflict | None:
     """Return a running part with the same outputs, or else the last run of the same ledger.
 
+    A part that started after `previous`, the reporting run's own record, counts even if it has ended.
     Equal keys prove nothing: two object stores can have one URL, and two disks one ledger. So the client
     decides, and lists the runs that do not exclude it in `ignored_run_ids`.
     """
@@ -27,7 +30,7 @@ def find_conflict(catalog: Catalog, report: PartReport, identity: PartIdentity) 
         if (
             has_same_destination
             and (is_same_part or 1 in (part_count, report.part_count))
-            and is_running(part)
+            and (is_running(part) or (previous and part.started_at > previous.started_at))
         ):
             running.append(candidate)
         if part.progress.ledger_id == report.progress.ledger_id:

@@ -54,7 +54,7 @@ def _admit_report(
         return batch_id, None
     if identity and identity.is_run_recorded and not (previous and is_running(previous)):
         transaction.get(PartAdmissionRecord, "last")
-        if conflict := find_conflict(transaction.catalog, report, identity):
+        if conflict := find_conflict(transaction.catalog, report, identity, previous):
             return conflict.batch_id, conflict
         transaction.put("last", PartAdmissionRecord(run_id=run_id))
     _store_report(transaction, batch_id, report, actor)

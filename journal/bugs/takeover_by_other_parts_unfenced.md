@@ -1,0 +1,11 @@
+# takeover_by_other_parts_unfenced
+
+**Found by** the second tester of the batch fixes, a model.
+
+**How it showed.** A suspended run resumed after a finished rerun with another `--part`, and replaced its outputs with old scores.
+
+**Cause.** An ended run was found only by its ledger ID, and each part has its own.
+
+**Fix.** After a lost lease, any later run with the same outputs is a conflict. Runs with two different part counts above 1 still exclude each other nowhere, also not on a disk.
+
+**Test.** `tests/cli/test_batch_arbitration.py`: the `npy` case of `test_superseded_run_leaves_no_old_scores`.
