@@ -139,7 +139,7 @@ def test_scale_with_an_id_name_precedes_distinct_integers(tmp_path, sample_ids):
     assert read_labels(tmp_path / "a.h5")[0] == list(map(str, sample_ids))
 
 
-@pytest.mark.parametrize("name", ["site_name", "patient_name", "rownames", "names"])
+@pytest.mark.parametrize("name", ["site_name", "patient_name", "donor_names", "rownames", "names"])
 def test_repeated_names_are_row_ids_only_if_they_name_the_rows(tmp_path, name):
     np.savez(tmp_path / "a.npz", x=VALUES, **{name: list("aab")})
     assert read_labels(tmp_path / "a.npz")[0] == (None if name == "site_name" else list("aab"))
@@ -200,3 +200,35 @@ def test_link_to_a_zarr_subgroup_inherits_coordinates(tmp_path):
     assert read_labels(tmp_path / "b.zarr") == (["9", "7", "8"], ["31", "12"])
     with pytest.raises(InvalidInputError, match="ancestor group"):
         read_labels(tmp_path / "c.zarr")
+
+
+@pytest.mark.parametrize(("counter", "items"), [([0, 1], [2, 1]), ([1, 2], [2, 5])], ids=str)
+def test_codes_that_overlap_the_counter_are_refused(save_array, counter, items):
+    source = save_array(VALUES, feature=counter, item=("feature", items))
+    with pytest.raises(InvalidInputError, match="Set column_names"):
+        read_labels(source)
+    assert read_labels(source, column_names="item")[1] == list(map(str, items))
+    assert read_labels(source, column_names="feature")[1] == list(map(str, counter))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a counter in order gives way to names.")
+def test_reordered_array_has_the_same_labels():
+    array = xr.DataArray(VALUES, {"f": [1, 2], "feature_name": ("f", NAMES)}, ("p", "f"))
+    assert read_labels(array[:, ::-1])[1] == read_labels(array)[1][::-1]
+
+
+def test_second_scale_with_an_id_name_does_not_replace_the_first(tmp_path):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.update({"x": VALUES, "barcode": IDS, "visit_id": [5, 6, 7]})
+        for name in ("barcode", "visit_id"):
+            file[name].make_scale(name)
+            file["x"].dims[0].attach_scale(file[name])
+    assert read_labels(tmp_path / "a.h5")[0] == IDS
+
+
+def test_copied_character_array_does_not_block_its_file(tmp_path):
+    xr.Dataset({"colnames": ("f", np.array(NAMES, "S"))}).to_netcdf(tmp_path / "a.h5", engine="h5netcdf")
+    with h5py.File(tmp_path / "a.h5") as file, h5py.File(tmp_path / "b.h5", "w") as copy:
+        copy["x"] = VALUES
+        file.copy("colnames", copy)
+    assert read_labels(tmp_path / "b.h5", dataset="x")[1] == NAMES

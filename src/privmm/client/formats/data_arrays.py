@@ -58,7 +58,7 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
         if counter_start is not None and (holds_features or not counter_start):
             others = {name: index.tolist() for name, index in coordinates.items() if name != dimension}
             if dimension in source.coords and holds_features:
-                choice = find_position_override(others, counter_start)
+                choice = find_position_override("The DataArray", others, option_name, counter_start)
             else:
                 choice = find_coordinate("The DataArray", others, option_name, holds_features)
         if isinstance(choice, str) and choice in coordinates:

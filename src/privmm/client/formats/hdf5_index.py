@@ -1,6 +1,7 @@
 """The index of an HDF5 file's members. It holds no handle, so it may outlive an upload."""
 
 import posixpath
+from contextlib import suppress
 from dataclasses import dataclass, field
 from types import SimpleNamespace
 from typing import Any
@@ -9,6 +10,9 @@ import numpy as np
 
 from privmm.client.formats.columns import is_id_name
 from privmm.client.formats.extras import import_extra
+
+_MAX_REFERENCE_COUNT = 8
+"""Of the users of a dimension. To open all for each would take quadratic time."""
 
 
 @dataclass
@@ -72,9 +76,13 @@ def _holds_characters(member: Any) -> bool:
     """
     if len(getattr(member, "shape", None) or ()) != 2 or member.dtype != "S1" or not member.size:
         return False
-    if not len(scales := member.dims[1]):
-        return is_id_name(posixpath.basename(member.name).removesuffix("s"))
-    return all(member.file[item[0]].dtype == "S1" for item in scales[0].attrs.get("REFERENCE_LIST", ()))
+    # A copy or a deletion leaves stale references.
+    with suppress(KeyError, RuntimeError, ValueError, OSError):
+        if len(scales := member.dims[1]):
+            references = scales[0].attrs.get("REFERENCE_LIST", ())[:_MAX_REFERENCE_COUNT]
+            return all(member.file[item[0]].dtype == "S1" for item in references)
+    name = posixpath.basename(member.name).lower().removesuffix("s")
+    return is_id_name(name) or name.endswith(("name", "label", "column"))
 
 
 def _is_text_row_or_column(member: Any) -> bool:

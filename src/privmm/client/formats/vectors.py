@@ -25,7 +25,7 @@ from privmm.errors import InvalidInputError
 
 _RANK_NAME_PATTERN = re.compile(r"(.*[\W_])?rank(ing)?s?([\W_].*)?", re.IGNORECASE)
 _UNIT_NAME_PATTERN = re.compile(r"(.*[\W_])?(units?|uom)([\W_].*)?", re.IGNORECASE)
-_ROW_NAME_PREFIXES = ("", "col", "column", "var", "obs", "full", "last", "sur")
+_SITE_NAME_PATTERN = re.compile(r"(site|hospital|clinic|cent(er|re)).?name")
 
 
 def get_shape(member: Any) -> tuple[int, ...]:
@@ -77,27 +77,40 @@ def find_coordinate(
     return paths[0] if paths else None
 
 
-def find_position_override(coordinates: Mapping[str, list[Any]], counter_start: int) -> str | None:
+def find_position_override(
+    description: str, coordinates: Mapping[str, list[Any]], option_name: str, counter_start: int
+) -> str | None:
     """Return the coordinate that replaces a dimension coordinate that counts the features.
 
-    A permutation of the positions would reorder the features. Any other choice among distinct labels
-    agrees with the other side, leaves the match by position, or is refused at alignment.
+    Labels that overlap the counter are refused, because they could meet the other side's counter. Any other
+    choice agrees with the other side, leaves the match by position, or is refused at alignment.
     """
     paths = _find_label_coordinates(
         {
             path: labels
             for path, labels in sorted(coordinates.items())
             if _are_distinct(labels) and not _UNIT_NAME_PATTERN.fullmatch(posixpath.basename(path))
-            if is_id_name(posixpath.basename(path))
+            if _has_label_name(path)
             or not any(set(labels) == set(range(start, start + len(labels))) for start in (0, 1))
-            if not _are_positions(labels)
+            if find_counter_start(labels) is None
         },
         holds_features=True,
     )
     if counter_start:  # 1, 2, ... may also be codes, so only the name of a label overrides them.
-        names = zip(paths, map(posixpath.basename, paths), strict=True)
-        paths = [path for path, name in names if is_id_name(name) or CODE_NAME_PATTERN.fullmatch(name)]
-    return max(paths, key=lambda path: is_id_name(posixpath.basename(path)), default=None)
+        paths = list(filter(_has_label_name, paths))
+    if not paths:
+        return None
+    path = max(paths, key=lambda path: is_id_name(posixpath.basename(path)))
+    if not set(coordinates[path]).isdisjoint(range(counter_start, counter_start + len(coordinates[path]))):
+        raise InvalidInputError(
+            f"{description} numbers its features differently in {path!r} and in their dimension coordinate. "
+            f"Set {option_name} to the name of the one that the other side uses."
+        )
+    return path
+
+
+def _has_label_name(path: str) -> bool:
+    return is_id_name(name := posixpath.basename(path)) or bool(CODE_NAME_PATTERN.fullmatch(name))
 
 
 def _find_label_coordinates(coordinates: Mapping[str, list[Any]], holds_features: bool) -> list[str]:
@@ -124,8 +137,9 @@ def select_scale(scales: Mapping[str, Any], holds_patients: bool) -> Any:
         has_id_name = is_id_name(name) and (name.lower().endswith("id") or not _are_positions(labels))
         return (
             is_person_id_name(name),
-            holds_patients and has_id_name and _are_distinct(labels),
-            _are_distinct_text(labels) or _are_codes(path, labels),
+            (holds_patients and has_id_name and _are_distinct(labels))
+            or _are_distinct_text(labels)
+            or _are_codes(path, labels),
         )
 
     return scales[max(scales, key=get_priority)] if len(scales) > 1 else next(iter(scales.values()), None)
@@ -204,7 +218,7 @@ def add_auxiliary_labels(
         if counter_start is None:
             path = find_coordinate(reader.description, coordinates, option_name, holds_features)
         else:
-            path = find_position_override(coordinates, counter_start)
+            path = find_position_override(reader.description, coordinates, option_name, counter_start)
         if not path:
             continue
         if path in coordinates_by_axis[1 - axis]:
@@ -286,7 +300,7 @@ def _find_owners(vector_names: Sequence[str], matrix_names: Sequence[str]) -> di
 def _holds_categories(path: str, vector: Any) -> bool:
     """Return whether text repeats, like `sex` or `site_id`, under no name of patients or features."""
     name = posixpath.basename(path).lower().removesuffix("s")
-    if name.endswith("name") and (name := name.removesuffix("name").rstrip("_.- ")) in _ROW_NAME_PREFIXES:
+    if name.endswith("name") and not _SITE_NAME_PATTERN.fullmatch(name):
         return False
     if is_person_id_name(name) or (is_id_name(name) and not name.endswith("_id")):
         return False

@@ -1,0 +1,9 @@
+# item_numbers_matched_by_position
+
+**Found by** the third files tester, a model. `item` = 3, 1, 4, 2 beside the positions was ignored.
+
+**Cause.** Each permutation of a counter was taken for a rank.
+
+**Fix.** Under a name of codes it is refused as ambiguous.
+
+**Test.** tests/formats/test_coordinates.py::test_codes_that_overlap_the_counter_are_refused.
