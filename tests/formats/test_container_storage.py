@@ -244,6 +244,8 @@ def test_zarr_over_http_uses_the_configuration_of_fsspec(tmp_path, monkeypatch):
         ({"missing_value": "-999"}, None),
         ({"missing_value": "12"}, "missing value"),
         ({"missing_value": "-999,12"}, "has the text"),
+        ({"missing_value": "-9,-8, -7"}, None),
+        ({"valid_range": "0,100"}, None),
         ({"valid_range": "0-100"}, None),
         ({"valid_range": "-5, 69"}, "missing value"),
         ({"valid_min": "12"}, "missing value"),
@@ -425,3 +427,22 @@ def test_lazy_data_array_that_contradicts_its_file_is_refused(tmp_path, case):
         source = xr.open_dataarray(path, engine="zarr", chunks={}).astype(float)
     with pytest.raises(InvalidInputError):
         read_matrix(source)
+
+
+def test_netcdf4_groups_are_checked_one_file_at_a_time(tmp_path, monkeypatch):
+    pytest.importorskip("netCDF4")
+    variables, files, open_file = {}, [], h5py.File
+    for name, row_count in {"a": 30, "b": 20}.items():
+        with h5netcdf.File(tmp_path / name, "w") as file:
+            file.dimensions = {"p": 30}
+            file.create_variable("site/x", ("p",), int, chunks=(10,))[:row_count] = VALUES[:row_count, 0]
+        variables[name] = xr.open_dataarray(tmp_path / name, engine="netcdf4", group="site")
+
+    def open_only_file(*arguments):
+        assert not any(files)
+        files.append(open_file(*arguments))
+        return files[-1]
+
+    monkeypatch.setattr(h5py, "File", open_only_file)
+    with pytest.raises(InvalidInputError, match="never written"):
+        read_matrix(xr.Dataset(variables))

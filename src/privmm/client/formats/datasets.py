@@ -25,7 +25,7 @@ _VALUE_ATTRIBUTES = (*_PACKING_DEFAULTS, "valid_range", "valid_min", "valid_max"
 _NETCDF_BYTE_FILL_VALUES = {"int8": -127, "uint8": 255}
 """The library sets these by default, but its conventions count every byte as valid."""
 _NUMBER_PATTERN = r"([-+]?(?:\d+(?:\.\d*)?|\.\d+)(?:[eE][-+]?\d+)?)"
-_NUMBERS_PATTERN = re.compile(rf"{_NUMBER_PATTERN}(?:(?:,?\s+|\s*-\s*){_NUMBER_PATTERN})?")
+_NUMBERS_PATTERN = re.compile(rf"{_NUMBER_PATTERN}(?:(?:\s+|\s*-\s*){_NUMBER_PATTERN})?")
 
 
 def open_dataset(array: Any, description: str, options: ReadSettings) -> MatrixReader:
@@ -249,7 +249,9 @@ def _is_text(attribute: Any) -> bool:
 def _parse_numbers(description: str, name: str, attribute: Any, count: int | None = None) -> list[float]:
     """Parse a text attribute such as "-999" or "0-100". One without a digit, such as "NA", has no numbers."""
     texts = [text for text in map(format_label, np.ravel(attribute)) if re.search(r"\d", text)]
-    matches = [_NUMBERS_PATTERN.fullmatch(text.strip("[] ")) for text in texts]
+    separator = "," if count == 2 else r",(?=[\s-])"  # Any other comma may be a decimal mark.
+    items = [item for text in texts for item in re.split(separator, text)]
+    matches = [_NUMBERS_PATTERN.fullmatch(item.strip("[] ")) for item in items]
     numbers = [float(number) for match in matches if match for number in match.groups() if number]
     if not all(matches) or (count and len(numbers) not in (0, count)):
         raise InvalidInputError(

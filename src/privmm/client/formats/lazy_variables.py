@@ -5,7 +5,7 @@ import importlib.util
 import warnings
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack, nullcontext
-from functools import cache, partial
+from functools import lru_cache, partial
 from types import SimpleNamespace
 from typing import Any
 
@@ -25,7 +25,12 @@ def add_read_checks(variables: Mapping[Any, Any], options: ReadSettings) -> list
     Return the checks that follow the last read.
     """
     with ExitStack() as resources:
-        open_file = cache(lambda group: resources.enter_context(_open_hdf5_file(group)))
+
+        @lru_cache(maxsize=1)
+        def open_file(group: Any) -> Any:
+            resources.close()  # A dataset may have more files than the process has descriptors.
+            return resources.enter_context(_open_hdf5_file(group))
+
         return [
             check
             for name, variable in variables.items()
@@ -87,6 +92,8 @@ def _open_stored_array(backend: Any, open_file: Callable[[Any], Any]) -> Any:
 
 def _open_hdf5_file(group: Any) -> Any:
     """Return a context manager that yields the h5py file of a netCDF4 `group`, or None."""
+    while group.parent is not None:  # Only the root has a disk_format.
+        group = group.parent
     if group.disk_format != "HDF5":
         return nullcontext()
     if not importlib.util.find_spec("h5py"):
