@@ -167,13 +167,21 @@ async def test_sqlite_loses_no_commit_with_a_damaged_write_ahead_log(tmp_path):
     for index in range(30):
         await store.transact({}, [Write(f"key-{index}", b"value")])
     log = (tmp_path / "running-wal").read_bytes()
-    for offset in (16, 100, len(log) // 2, log.rindex(b"key-29")):
+    for offset in (16, 100, len(log.rstrip(b"\0")) // 2, log.rindex(b"key-29")):
         (tmp_path / f"crashed-{offset}").write_bytes((tmp_path / "running").read_bytes())
         damaged_log = log[:offset] + bytes([log[offset] ^ 1]) + log[offset + 1 :]
         (tmp_path / f"crashed-{offset}-wal").write_bytes(damaged_log)
         restarted = SqliteStore(tmp_path / f"crashed-{offset}")
         assert await restarted.read_all() == await store.read_all()
         await restarted.close()
+    await store.close()
+
+
+async def test_sqlite_allocates_its_write_ahead_log_before_the_disk_is_full(tmp_path):
+    store = SqliteStore(tmp_path / "store")
+    for index in range(3):
+        await store.transact({}, [Write(f"key-{index}", b"value")])
+        assert (tmp_path / "store-wal").stat().st_blocks * 512 >= 4 << 20
     await store.close()
 
 

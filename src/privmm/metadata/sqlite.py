@@ -1,6 +1,7 @@
 """The metadata store of a single coordinator: one SQLite file that one process holds open."""
 
 import asyncio
+import contextlib
 import itertools
 import os
 import sqlite3
@@ -17,6 +18,8 @@ from privmm.metadata.store import Checkpoint, Entry, Write
 FORMAT_VERSION = 1
 HISTORY_TRANSACTION_COUNT = 1024
 EXPIRY_INTERVAL_S = 0.25
+LOG_RESERVE_BYTES = 4 << 20
+"""Allocated to the write-ahead log in advance, so that a full disk still records deletions."""
 
 _SCHEMA = f"""
 BEGIN EXCLUSIVE;
@@ -190,4 +193,6 @@ def _open_database(path: Path) -> sqlite3.Connection:
     except sqlite3.Error as error:
         connection.close()
         raise PrivmmError(f"cannot open the metadata file {path}: {error}") from error
+    with contextlib.suppress(OSError), open(f"{path}-wal", "r+b") as log:  # A nearly full disk still starts.
+        os.posix_fallocate(log.fileno(), 0, LOG_RESERVE_BYTES)
     return connection
