@@ -446,3 +446,11 @@ def test_netcdf4_groups_are_checked_one_file_at_a_time(tmp_path, monkeypatch):
     monkeypatch.setattr(h5py, "File", open_only_file)
     with pytest.raises(InvalidInputError, match="never written"):
         read_matrix(xr.Dataset(variables))
+
+
+def test_minimum_of_packed_netcdf3_is_a_value(tmp_path):
+    pytest.importorskip("netCDF4")
+    stored = xr.DataArray(np.array([[-32767, 5]], "int16"), name="x", attrs={"scale_factor": 2.0})
+    stored.to_netcdf(tmp_path / "a.nc", engine="scipy")
+    with xr.open_dataarray(tmp_path / "a.nc", engine="netcdf4") as array:
+        assert read_matrix(array)[0] == [[-65534, 10]]

@@ -232,3 +232,11 @@ def test_copied_character_array_does_not_block_its_file(tmp_path):
         copy["x"] = VALUES
         file.copy("colnames", copy)
     assert read_labels(tmp_path / "b.h5", dataset="x")[1] == NAMES
+
+
+def test_own_integer_ids_that_contradict_an_ancestor_are_refused(tmp_path):
+    xr.Dataset(coords={"p": [9, 7, 8]}).to_zarr(path := tmp_path / "a.zarr", consolidated=False)
+    controls = xr.Dataset({"x": (("p", "f"), VALUES), "patient_id": ("p", [4, 5, 6])})
+    controls.to_zarr(path, group="controls", consolidated=False)
+    with pytest.raises(InvalidInputError, match="ancestor group"):
+        read_labels(path)

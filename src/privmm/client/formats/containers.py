@@ -231,9 +231,13 @@ def _open_member(
             own_vectors = {
                 name: member
                 for name, member in members.items()
+                if name not in outer_names
                 if posixpath.dirname(name) == group and get_shape(member) == (array.shape[axis],)
                 if name in auxiliary_coordinates[axis]
-                or (member.dtype.kind in "OSTU" and _get_dimension_names(member) == [dimension])
+                or (
+                    (member.dtype.kind in "OSTU" or is_id_name(posixpath.basename(name)))
+                    and _get_dimension_names(member) == [dimension]
+                )
             }
             check_inherited_labels(reader, axis, own_vectors, options)
     reader.vector_names = {

@@ -121,10 +121,12 @@ def _get_netcdf4_storage(variable: Any, file: Any) -> Any:
         return None
     attributes = {name: variable.getncattr(name) for name in variable.ncattrs()}
     default_fill_value = importlib.import_module("netCDF4").default_fillvals.get(variable.dtype.str[1:])
+    # Bytes and packed numbers use their whole range.
+    has_default_fill = variable.dtype.itemsize > 1 and "scale_factor" not in attributes
     return SimpleNamespace(
         attrs=attributes,
         dtype=variable.dtype,
-        fillvalue=attributes.get("_FillValue", default_fill_value if variable.dtype.itemsize > 1 else 0),
+        fillvalue=attributes.get("_FillValue", default_fill_value if has_default_fill else 0),
         size=0,
     )
 
