@@ -202,7 +202,7 @@ def test_link_to_a_zarr_subgroup_inherits_coordinates(tmp_path):
         read_labels(tmp_path / "c.zarr")
 
 
-@pytest.mark.parametrize(("counter", "items"), [([0, 1], [2, 1]), ([1, 2], [2, 5])], ids=str)
+@pytest.mark.parametrize(("counter", "items"), [([0, 1], [2, 1]), ([0, 1], [1, 2]), ([1, 2], [2, 5])])
 def test_codes_that_overlap_the_counter_are_refused(save_array, counter, items):
     source = save_array(VALUES, feature=counter, item=("feature", items))
     with pytest.raises(InvalidInputError, match="Set column_names"):

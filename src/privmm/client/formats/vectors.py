@@ -92,7 +92,7 @@ def find_position_override(
             if _are_distinct(labels) and not _UNIT_NAME_PATTERN.fullmatch(posixpath.basename(path))
             if _has_label_name(path)
             or not any(set(labels) == set(range(start, start + len(labels))) for start in (0, 1))
-            if find_counter_start(labels) is None
+            if find_counter_start(labels) != counter_start
         },
         holds_features=True,
     )

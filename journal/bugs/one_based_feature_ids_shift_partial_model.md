@@ -1,0 +1,10 @@
+# one_based_feature_ids_shift_partial_model
+
+**Found by** the third files tester, a model. `feature_id` = 1, 2, ... beside `feature` = 0, 1, ... was ignored, so a partial model shifted
+by one. A regression of counter_override_differs_by_side.
+
+**Cause.** Each auxiliary counter was dropped.
+
+**Fix.** Only an equal one is. Another overlaps the dimension's, so it is refused until the option names one, even beside a plain array.
+
+**Test.** tests/formats/test_coordinates.py::test_codes_that_overlap_the_counter_are_refused.
