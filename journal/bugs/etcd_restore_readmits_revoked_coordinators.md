@@ -10,7 +10,10 @@
 The registry omits those that run, or that `credential revoke` would refuse.
 
 **Open.** Coordinators that the store needs can serve until they are retired again, or revoked by name. The earlier fix stays, because the alternative loses their chunks.
-Untried: retire them automatically while two others remain, so that they get no new chunk.
+
+**Rejected, by reading: retiring them automatically.** A retiring coordinator keeps a valid certificate, so it can still read mask keys and chunks.
+The replay also takes a retirement as the operator's consent, and stops counting that coordinator. If one of two holds nothing, the next start would revoke the other, even with a chunk's only copy.
+It would also revoke drained hosts whose etcd members the quorum still needs.
 
 **Tests.** In `tests/deploy/test_coordinator_revocation.py`, `test_file_repeats_the_revocations_of_holders_whose_chunks_have_other_copies`, and the expected failure
 `test_sole_holders_of_a_chunk_stay_revoked_after_a_rollback`.

@@ -23,8 +23,12 @@ Of 30,000 random single flips in a database of 72 KiB, 25,079 changed no record,
 That one also made a sole intact peer look damaged. Without the check of versions, 59 of 100,000 did. 20 cold starts after kills under load, with compactions, raised no alarm.
 One pass took up to 1.3 s for a key space of 100,000, and a cold start waits for up to four.
 
-**Limits.** A damaged member still leads if it is ahead and no majority is readable, which takes a second fault or a cluster of two. A joining member's count
-misses a hidden write whose key has an earlier, uncompacted one. etcd 3.5 was not available for a test.
+**Two later gaps,** each of one fault, were found by a fixer, a model. A join accepted a copy in which a hidden write had exposed the key's earlier value, because the counts were equal.
+It now also compares every key's revision with the voter's, which costs two more reads of all keys. A damaged voter exits at that read, and rejoins.
+In a cluster of two, a damaged member that was ahead led the cold start. It now yields, because the other holds every acknowledged write.
+
+**Limits.** With three or more members, a damaged one leads only if it is ahead and a second disk is lost, damaged or given up: the others are otherwise a readable majority.
+By reading: a running leader whose damage hides only deletions does not notice it, so joins that copy its database are refused until it restarts. etcd 3.5 was not available for a test.
 
 **Same mistake.** A rejoining member verifies its copy before it is promoted and deletes its old directory. The voters
 verify theirs when a join is stuck.

@@ -10,3 +10,4 @@
 next join replaces it. Removing it was rejected: a failure of name resolution would then shrink the quorum.
 
 **Test.** `test_member_joins_while_the_name_of_a_lost_host_does_not_resolve` in `tests/metadata/test_etcd_operations.py`.
+It first passed without the fix: its other members have IP addresses, and the join ended after about 40 s. It now also checks the replaced URL. It does not show etcd's exit.

@@ -112,6 +112,12 @@ async def test_member_with_a_changed_entry_count_does_not_lead_a_cold_start(clus
     assert "invalid layout" in cluster.nodes[0].log_path.read_text()
 
 
+async def test_damaged_member_of_two_does_not_lead_although_it_is_ahead(tmp_path):
+    async with EtcdCluster(tmp_path, member_count=2) as cluster:
+        await cluster.start_nodes()
+        assert await start_on_damaged_database(cluster, hide_last_entries) == RECORD
+
+
 async def test_false_alarm_on_every_member_does_not_stop_a_cold_start(cluster, monkeypatch):
     def report_damage(*_):
         raise CorruptRecordError("a false alarm")
@@ -144,7 +150,8 @@ async def test_record_with_a_damaged_checksum_marker_fails_verification(tmp_path
             await verify_database(cluster.gateway, cluster.nodes[0].client_url)
 
 
-async def test_joining_member_refuses_a_copy_that_lacks_a_record(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_overwrite", [False, True])
+async def test_joining_member_refuses_a_copy_that_lacks_a_record(tmp_path, monkeypatch, is_overwrite):
     options = (*process._FIXED_OPTIONS, "--snapshot-count=100")
     monkeypatch.setattr(process, "_FIXED_OPTIONS", options)
     async with EtcdCluster(tmp_path, member_count=2) as cluster:
@@ -160,6 +167,9 @@ async def test_joining_member_refuses_a_copy_that_lacks_a_record(tmp_path, monke
 
         values = [bytes(100)] * 60 + [b"original evidence"] + [bytes(100)] * 60
         puts = [{"request_put": {"key": b"%d" % index, "value": value}} for index, value in enumerate(values)]
+        if is_overwrite:
+            earlier_puts = [{"request_put": put["request_put"] | {"value": b"old"}} for put in puts]
+            await post_requests("kv/txn", {"success": earlier_puts})
         await post_requests("kv/txn", {"success": puts})
         # A learner that is over 5,000 log entries behind gets the database in place of the log.
         await asyncio.gather(*(post_requests("kv/deleterange", {"key": b"x"}, 170) for _ in range(32)))
@@ -167,7 +177,11 @@ async def test_joining_member_refuses_a_copy_that_lacks_a_record(tmp_path, monke
         with (directory / "member/snap/db").open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
             mapping[:] = hide_last_entries(mapping[:])
         node.config.data_directory.mkdir()
-        with pytest.raises(CorruptRecordError, match="copied etcd database"):
+        # etcd exits when it reads a row that its index lists and its database lacks.
+        expected = (
+            (EtcdError, voter.client_url) if is_overwrite else (CorruptRecordError, "copied etcd database")
+        )
+        with pytest.raises(expected[0], match=expected[1]):
             await join_quorum(cluster, node, voter)
 
 

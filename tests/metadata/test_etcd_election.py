@@ -169,6 +169,16 @@ async def test_three_empty_disks_start_although_a_list_has_mostly_revoked_names(
     await elections.check_seeds([0])
 
 
+async def test_empty_disk_does_not_seed_beside_new_hosts_that_wait_for_a_member(elections):
+    save_revoked_names(elections.cluster, ["node-1"])
+    elections.start_election(0, EMPTY, listed_indexes=(0, 1))
+    for index in (3, 4):
+        elections.start_election(index, EMPTY, listed_indexes=(0, 2, 3, 4))
+    await elections.check_seeds([])
+    elections.start_election(2, NEW, listed_indexes=(0, 2))
+    await elections.check_seeds([2])
+
+
 async def test_unlisted_hosts_do_not_outvote_the_members(elections):
     for index in (3, 4):
         elections.start_election(index, NEW, cluster_id=2, listed_indexes=(0, 3, 4))

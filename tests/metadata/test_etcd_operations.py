@@ -65,6 +65,10 @@ async def test_member_joins_while_the_name_of_a_lost_host_does_not_resolve(clust
     cluster.nodes.append(added)
     await added.start()
     await wait_until_async(lambda: "etcd_member_joined" in added.log_path.read_text())
+    # With these peers, whose URLs have IP addresses, etcd also joins beside the unresolvable URL, but late.
+    members = {member.name: member for member in await cluster.gateway.list_members(added.client_url)}
+    assert members[lost.name].peer_urls[0].startswith("unixs://")
+    assert not members[lost.name].is_learner
     lost.log_path.unlink()
     await lost.start()
     await wait_until_async(lambda: "etcd_member_joined" in lost.log_path.read_text())

@@ -65,6 +65,8 @@ class WaitingState(msgspec.Struct, frozen=True):
     """Whether the database has failed its check, which runs only once this member would be the seed."""
     removed_name: str = ""
     """A retired member that the others may still list."""
+    absent_names: frozenset[str] = frozenset()
+    """The listed members that reported no state in this one's last poll, except revoked ones."""
 
     @property
     def rank(self) -> tuple[LogPosition, bool, int, str]:
@@ -136,6 +138,7 @@ class StartElection:
             secrets.token_hex(8),
             client_url=get_client_url(etcd.members[config.name]),
             member_count=len(directory.other_client_urls) + 1,
+            absent_names=frozenset(directory.other_client_urls),
         )
         self._is_waiting = False
         """Only then is the state served. Before and after, peers count this member as running."""
@@ -224,6 +227,9 @@ class StartElection:
                     peers[name] = WaitingState(
                         name, min(peer.position, UNREADABLE_POSITION), None, peer.nonce
                     )
+            listed_names = self._directory.other_client_urls
+            absent_names = frozenset(name for name in listed_names if isinstance(peers[name], str))
+            self._state = replace(self._state, absent_names=absent_names)
             waiting = [state for state in peers.values() if isinstance(state, WaitingState)]
             requests = filter(None, (state.recovery_request for state in [self._state, *waiting]))
             request = max(requests, key=lambda request: request.requested_at, default=None)
@@ -320,7 +326,9 @@ class StartElection:
         # The members that replaced the revoked ones hold the data, and an empty disk may not list them.
         is_list_stale = 2 * len(stopped_names & listed_names) >= own_state.member_count
         live_count = 1 + sum(
-            peers[name] != "unreachable" for name in peers.keys() - stopped_names - self._revoked_names
+            isinstance(peer, WaitingState) and peer.absent_names <= stopped_names
+            for name, peer in peers.items()
+            if name not in stopped_names | self._revoked_names
         )
         if (
             is_list_stale
@@ -347,6 +355,14 @@ class StartElection:
         is_unfit = self._fails_as_seed or self._state.is_damaged
         if is_foreign or (is_unfit and 2 * readable_count > self._state.member_count):
             self._state = replace(self._state, position=UNREADABLE_POSITION, cluster_id=0)
+        elif (
+            self._state.is_damaged
+            and readable_count == 1
+            and self._state.member_count == 2
+            and len(counts) == 1
+        ):
+            # Each of two members holds every acknowledged write. Of equal logs, the undamaged one leads.
+            self._state = replace(self._state, position=min(self._state.position, waiting[0].position))
 
     def _observe_state(self, state: WaitingState) -> None:
         if state.rank > self._state.rank:

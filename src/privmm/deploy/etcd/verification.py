@@ -1,10 +1,12 @@
 """Checks the records in one member's database. A join copies one database, and deletes another."""
 
+from collections.abc import AsyncIterator
+
 import msgspec
 
 from privmm.metadata.catalog import get_record_types
 from privmm.metadata.checksums import CorruptRecordError, has_checksum, verify_record
-from privmm.metadata.etcd.gateway import EtcdGateway, RangeReply, Reply
+from privmm.metadata.etcd.gateway import EtcdGateway, KeyValue, RangeReply, Reply
 from privmm.metadata.etcd.store import ALL_KEYS, PAGE_ENTRY_COUNT, decode_key
 from privmm.metadata.records import Record
 
@@ -19,6 +21,7 @@ async def verify_copy(gateway: EtcdGateway, url: str, voter_url: str) -> None:
     """Raise CorruptRecordError if the learner at `url` holds a corrupt record, or lacks one.
 
     A running voter counts keys in its memory, so its count includes those that damage has hidden on its disk.
+    A hidden overwrite changes only a key's revision. A voter with that damage exits when it reads the key.
     """
     await verify_database(gateway, url)
     request = {**ALL_KEYS, "count_only": True}
@@ -27,19 +30,28 @@ async def verify_copy(gateway: EtcdGateway, url: str, voter_url: str) -> None:
     original = await gateway.post(voter_url, "kv/range", request, _CountReply)
     if copy.count < original.count:
         raise CorruptRecordError(f"the copied etcd database has {copy.count} of {original.count} records")
+    options = {"revision": copy.header.revision, "keys_only": True}
+    copied_keys = [item async for item in _read_items(gateway, url, serializable=True, **options)]
+    if copied_keys != [item async for item in _read_items(gateway, voter_url, **options)]:
+        raise CorruptRecordError(f"the copied etcd database differs from that of {voter_url}")
 
 
 async def verify_database(gateway: EtcdGateway, url: str) -> None:
     """Raise CorruptRecordError if the member at `url`, which may be a learner, holds a corrupt record."""
-    request = {**ALL_KEYS, "limit": PAGE_ENTRY_COUNT, "serializable": True}
     types = get_record_types()
+    async for item in _read_items(gateway, url, serializable=True):
+        key = decode_key(item.key)
+        verify_record(key, item.value)
+        if not has_checksum(item.value) and (record_type := types.get(key.partition("/")[0] + "/")):
+            _verify_encoding(key, item.value, record_type)
+
+
+async def _read_items(gateway: EtcdGateway, url: str, **options: object) -> AsyncIterator[KeyValue]:
+    request = {**ALL_KEYS, "limit": PAGE_ENTRY_COUNT, **options}
     while True:
         page = await gateway.post(url, "kv/range", request, RangeReply, PAGE_TIMEOUT_S)
         for item in page.kvs:
-            key = decode_key(item.key)
-            verify_record(key, item.value)
-            if not has_checksum(item.value) and (record_type := types.get(key.partition("/")[0] + "/")):
-                _verify_encoding(key, item.value, record_type)
+            yield item
         if not page.more:
             return
         request["key"] = page.kvs[-1].key + b"\0"
