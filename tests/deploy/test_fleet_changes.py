@@ -6,6 +6,7 @@ import os
 import sqlite3
 import time
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -200,3 +201,25 @@ def test_enrollment_that_cannot_write_its_key_leaves_the_name_free(deployment, r
     run_cli("client", "enroll", "alice", "-d", "cluster", "-o", "output", exit_code=1)
     run_cli("client", "enroll", "alice", "-d", "cluster")
     assert [item.name for item in deployment.authority.list_certificates()].count("alice") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=privmm.InvalidInputError, reason="releasing a name needs a write")
+def test_enrollment_that_cannot_write_the_registry_leaves_the_name_free(deployment, run_cli, monkeypatch):
+    def fail_registry(*_, **__):
+        patch.setattr(sqlite3, "connect", Mock(side_effect=sqlite3.OperationalError("disk is full")))
+        raise OSError("No space left on device")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Deployment, "write_config", fail_registry)
+        run_cli("client", "enroll", "alice", "-d", "cluster", exit_code=1)
+    assert deployment.register_identities("client", ["alice"]) == ["alice"]
+
+
+def test_failed_addition_of_a_coordinator_leaves_its_address_free(run_cli):
+    run_cli("cluster", "init", "-d", "cluster", "--workers", 0, "--coordinators", 3)
+    settings = Deployment.load(Path("cluster")).settings
+    Path("cluster/coordinators/coordinator-3/credential/key.pem").mkdir(parents=True)
+    arguments = "coordinator", "add", "127.0.0.1:1100", "--hosts-etcd", "-d", "cluster"
+    assert "key.pem" in run_cli(*arguments, exit_code=1).stderr
+    assert Deployment.load(Path("cluster")).settings == settings
+    run_cli(*arguments)

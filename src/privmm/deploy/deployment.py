@@ -227,12 +227,14 @@ class Deployment:
         with self.lock_settings() as settings:
             check_settings(settings)
             [name] = self.authority.register_identities("coordinator", [name])
-            self.save_settings(
+            extended_settings = msgspec.structs.replace(
                 settings,
                 coordinators=settings.coordinators | {name: endpoint},
                 etcd_members=settings.etcd_members + [name] * hosts_etcd,
             )
-            return self._enroll_coordinator(name)
+            directory = Deployment(self.directory, extended_settings)._enroll_coordinator(name)
+            self.save_settings(extended_settings)  # Last, so that a failed enrollment leaves `endpoint` free.
+            return directory
 
     def remove_coordinator(self, name: str) -> None:
         """Leave a retired coordinator out of later configuration files, and delete this copy of its keys."""
