@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 import privmm
+from privmm.config import EtcdConfig
 from privmm.coordinator.control.revocations import select_replayable_revocations
 from privmm.deploy.fleet import send_revocations
 from privmm.metadata.records import MatrixRecord, RetirementRecord, RevocationRecord
@@ -105,7 +106,7 @@ def test_registry_repeats_no_revocation_of_an_undrained_coordinator(status_field
     assert {item.name for item in sent} == set("de") - set(expected_omitted)
 
 
-def select_revoked_names(directory, holder_pairs):
+def select_revoked_names(directory, holder_pairs, hosts_etcd=False):
     """Return which of d, e and f are revoked again, if chunks have these holders and d is retiring."""
     with Harness(directory / "harness", 2) as harness:
         harness.connect().upload([[1]])
@@ -119,9 +120,13 @@ def select_revoked_names(directory, holder_pairs):
         }
         harness.run(harness.catalog.transact({}, writes))
         revocations = [Revocation(name, "coordinator", name) for name in "def"]
+        members = {node.config.name: node.config.endpoint for node in harness.nodes if hosts_etcd}
+        config = replace(
+            harness.nodes[0].config, etcd=EtcdConfig(credential_directory=directory, members=members)
+        )
 
         async def select_revocations():
-            return select_replayable_revocations(harness.nodes[0].config, harness.catalog, revocations)
+            return select_replayable_revocations(config, harness.catalog, revocations)
 
         return "".join(item.name for item in harness.run(select_revocations()))
 
@@ -132,6 +137,11 @@ def test_file_repeats_no_revocation_of_stopped_holders_that_are_retiring(tmp_pat
 
 def test_file_repeats_the_revocations_of_holders_whose_chunks_have_other_copies(tmp_path):
     assert select_revoked_names(tmp_path, ["ad", "be"]) == "def"
+
+
+@pytest.mark.parametrize("holder_pairs", [["ad", "be"], ["be"]])
+def test_file_repeats_no_revocations_that_may_end_the_quorum_of_unlisted_hosts(tmp_path, holder_pairs):
+    assert select_revoked_names(tmp_path, holder_pairs, hosts_etcd=True) == "f"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="their revocation would lose the chunk")

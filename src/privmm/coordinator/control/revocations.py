@@ -108,9 +108,16 @@ def select_replayable_revocations(
     """
     index, member_names = get_chunk_index(catalog), list_coordinator_names(catalog)
     names = {item.name for item in revocations + list_revocations(catalog) if item.role in COORDINATOR_ROLES}
-    names &= member_names.union(index.chunk_ids_by_holder)
+    listed_names = config.etcd.members if config.etcd else {}
+    retiring_voter_names = {
+        name
+        for name, record in catalog.get_all(RetirementRecord).items()
+        if listed_names and not record.is_member_removed and not catalog.get(ErasureRecord, name)
+    }
+    names &= member_names.union(index.chunk_ids_by_holder, retiring_voter_names)
     chunks = (index.get_chunk(key) for name in names for key in index.chunk_ids_by_holder.get(name, ()))
-    host_names = member_names.intersection(config.etcd.members if config.etcd else ())
+    # `etcd.members` may lack added hosts, and etcd's own list rejoining ones, so any of `names` may vote.
+    host_names = member_names.intersection(listed_names) | names if listed_names else set()
     is_required = len(names) > 1 and (
         any(chunk and names.issuperset(chunk.holders) for chunk in chunks)
         or len(member_names - names) < 2
