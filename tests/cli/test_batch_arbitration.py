@@ -12,11 +12,12 @@ import numpy as np
 import pytest
 import s3fs
 
-from privmm import Client, InvalidInputError, PrivmmError
+from privmm import Client, ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.ledger_store import LedgerStore
 from privmm.client.batch.plan import BatchPlan, create_plan
 from privmm.client.batch.reporting import PartReporter
+from privmm.client.batch.spool import TextFormatter
 from privmm.client.formats import Location, parse_location
 from privmm.client.formats.remote_locations import RemoteLocation
 from tests.formats.conftest import bucket_url, s3
@@ -123,21 +124,28 @@ def intercept_once(monkeypatch, owner, name, action, predicate=lambda instance: 
 
 
 @pytest.mark.parametrize(
-    ("suffix", "is_in_flight", "is_kept"),
+    ("suffix", "is_in_flight", "is_kept", "has_equal_record"),
     [
-        ("csv", False, True),
-        ("npy", False, True),
-        ("csv", True, False),
+        ("csv", False, True, False),
+        ("npy", False, True, False),
+        ("csv", True, False, False),
+        ("csv", True, False, True),
         pytest.param(
-            "csv", True, True, marks=pytest.mark.xfail(strict=True, reason="a write in flight is not fenced")
+            "csv",
+            True,
+            True,
+            False,
+            marks=pytest.mark.xfail(strict=True, reason="a write in flight is not fenced"),
         ),
     ],
 )
 def test_superseded_run_leaves_no_old_scores(
-    client, s3, bucket_url, monkeypatch, suffix, is_in_flight, is_kept
+    client, s3, bucket_url, monkeypatch, suffix, is_in_flight, is_kept, has_equal_record
 ):
     url, reporters, contents = f"{bucket_url}/scores", [], []
     output_url, hold_lease = f"{url}/a__m.{suffix}", PartReporter.hold_lease
+    if has_equal_record:
+        run_with_weight(client, url, 2, format=suffix)
 
     def lose_lease():
         """A report of an interruption ends the lease as its expiry does, and at once."""
@@ -189,3 +197,17 @@ def test_writers_share_one_deadline_for_the_lease(client, tmp_path, retry_time, 
     reporter._renewed_at, ledger.is_aborted = (0.0, 0.0, retry_time), is_aborted
     with pytest.raises(PrivmmError, match="has not renewed the lease"):
         reporter._verify_lease()
+
+
+@pytest.mark.xfail(strict=True, reason="a write needs the lease", raises=ClusterUnavailableError)
+def test_spool_is_formatted_during_an_outage(client, tmp_path, monkeypatch):
+    """Only the first and the final report reach the cluster."""
+    reporters, hold_lease = [], PartReporter.hold_lease
+
+    def expire_lease():
+        reporters[0]._renewed_at = tuple(time_s - 3600 for time_s in reporters[0]._renewed_at)
+
+    monkeypatch.setattr("privmm.client.batch.reporting.REPORT_PERIOD_S", 3600)
+    monkeypatch.setattr(PartReporter, "hold_lease", lambda self: reporters.append(self) or hold_lease(self))
+    intercept_once(monkeypatch, TextFormatter, "_write_outputs", expire_lease)
+    assert run_with_weight(client, f"memory://{tmp_path.name}", 1, format="csv").computed_count == 1

@@ -382,6 +382,35 @@ def test_function_that_raises_fails_alone(client, as_float):
     assert summary.computed_count == 1 and "absent.npy" in summary.failures["b__m.npy"]
 
 
+@pytest.mark.parametrize("error_type", [OSError, RuntimeError])
+@pytest.mark.parametrize("is_loader_error", [False, True])
+def test_transient_read_error_is_not_reported_as_a_change(error_type, is_loader_error):
+    errors = []
+
+    class LazyMatrix:
+        shape, dtype = (1, 2), np.dtype(np.int64)
+
+        def __getitem__(self, rows):
+            if errors:
+                raise errors.pop()
+            return np.ones(self.shape, self.dtype)[rows]
+
+    def load_features():
+        if errors and is_loader_error:
+            raise errors.pop()
+        return LazyMatrix()
+
+    unhashed, hashed = (
+        create_plan({"a": load_features}, WEIGHTS, "scores", {}).features[0] for _ in range(2)
+    )
+    errors.append(error_type("database timeout"))
+    assert unhashed.key != hashed.key
+    unhashed.verify_key()
+    errors.append(error_type("database timeout"))
+    with pytest.raises(InvalidInputError, match="database timeout"):
+        hashed.verify_key()
+
+
 @pytest.mark.parametrize("as_float", [False, True])
 @pytest.mark.parametrize("is_file", [False, True])
 def test_oversized_input_is_refused_before_it_is_read(client, monkeypatch, is_file, as_float):

@@ -8,7 +8,7 @@ import xxhash
 from privmm.client.formats import FileStatus, Location
 from privmm.client.formats.extras import import_extra
 from privmm.client.formats.locations import LocalLocation
-from privmm.client.formats.source import translate_read_errors
+from privmm.client.formats.source import ReadError, translate_read_errors
 from privmm.client.formats.suffixes import HDF5_SUFFIXES, get_suffix
 from privmm.client.scoring.factors import Factor, iterate_blocks
 from privmm.errors import InvalidInputError
@@ -38,25 +38,29 @@ def check_size(factor: Factor) -> None:
 
 
 def hash_matrix(factor: Factor) -> tuple[object, ...] | None:
-    """Describe the values and labels that the reader returns. Return None if the input is invalid."""
+    """Describe the values and labels that the reader returns. Return None if the input is invalid.
+
+    A ReadError is raised, because a description that lacks one pass would differ from the next one.
+    """
     description: tuple[object, ...] = ()
     for as_float in (False, True):
         try:
-            source = factor.open_source(as_float)
+            with factor.open_source(as_float) as source:
+                digest = xxhash.xxh3_128()
+                for block in iterate_blocks(source):
+                    digest.update(block.data)
+                digest.update(ascii([source.row_ids, source.row_id_name, source.column_names]).encode())
+                shape = (source.row_count, source.column_count)
+                description += (*shape, source.value_bits, as_float, digest.hexdigest())
+                # The error bound and the tolerance also depend on what the rounding to integers removes.
+                if as_float or not source.max_rounding_error:
+                    return description
         except MatrixSizeError:
             return None
+        except ReadError:
+            raise
         except InvalidInputError:
             continue
-        with contextlib.suppress(InvalidInputError), source:
-            digest = xxhash.xxh3_128()
-            for block in iterate_blocks(source):
-                digest.update(block.data)
-            digest.update(ascii([source.row_ids, source.row_id_name, source.column_names]).encode())
-            shape = (source.row_count, source.column_count)
-            description += (*shape, source.value_bits, as_float, digest.hexdigest())
-            # The error bound and the tolerance also depend on what the rounding to integers removes.
-            if as_float or not source.max_rounding_error:
-                return description
     return None
 
 

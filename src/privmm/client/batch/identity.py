@@ -9,6 +9,7 @@ from privmm.client.batch.digests import hash_matrix
 from privmm.client.batch.inputs import FileInput, Input, InputListing, compute_key
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan
+from privmm.client.formats.source import ReadError
 from privmm.protocol.batch_api import PartIdentity
 
 _MAX_INPUT_AGE_S = 12 * 3600.0
@@ -71,7 +72,7 @@ def _describe_content(item: Input) -> object:
     if isinstance(item.source, Matrix):
         return item.source.id
     if isinstance(item.source, list | tuple) or hasattr(item.source, "__array__"):
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, ReadError):
             return hash_matrix(item)
     return None
 

@@ -16,7 +16,7 @@ from privmm.client.batch.digests import check_size, hash_files, hash_matrix, is_
 from privmm.client.formats import INPUT_SUFFIXES, FileStatus, Location, get_stem, parse_location
 from privmm.client.formats.directories import check_directory
 from privmm.client.formats.locations import LocalLocation
-from privmm.client.formats.source import translate_read_errors
+from privmm.client.formats.source import ReadError, translate_read_errors
 from privmm.client.formats.suffixes import get_suffix
 from privmm.client.scoring.factors import Factor
 from privmm.errors import InvalidInputError
@@ -93,7 +93,7 @@ class Input(Factor):
         if self._keys is None:
             try:
                 self._keys = self._compute_keys()
-            except (OSError, MatrixSizeError):
+            except (OSError, MatrixSizeError, ReadError):
                 self._keys = _create_random_keys()
         return self._keys
 

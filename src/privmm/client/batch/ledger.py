@@ -168,7 +168,9 @@ class Ledger:
     def _delete_if_overwritten(self, product: Product) -> None:
         """A write that was in flight during a takeover may have replaced the later run's output."""
         assert self._directory
-        records = self._find_new_records(read_current_stores(self._directory), product)
+        stores = read_current_stores(self._directory)
+        # A run writes no new record for an output that it skips as complete.
+        records = self._find_new_records(stores, product) or _find_records(stores, product)
         records = [record for record in records if record.portable_key != product.output_keys.portable]
         if records and (status := self._get_status(product)):
             file_key = _compute_file_key(status, _hash_output(status, records)[1])
@@ -233,7 +235,7 @@ class Ledger:
     def is_complete(self, product: Product) -> bool:
         """Return whether the output is the unchanged product of the current inputs and options.
 
-        No record of version 0.2.0 or earlier counts, because those versions misread some inputs.
+        No record of version 0.3.0 or earlier counts, because those versions misread some inputs.
         """
         records = _find_records(self._all_entries, product)
         if records and (status := self._get_status(product)):

@@ -208,6 +208,10 @@ def check_unscaled(description: str, fractional_bits: int, options: ReadOptions)
         )
 
 
+class ReadError(InvalidInputError):
+    """The source or its library raised an exception. Unlike a refusal of its values, it may be transient."""
+
+
 @contextmanager
 def translate_read_errors(description: str) -> Iterator[None]:
     """Report a library's failure on a corrupt or unreadable input, whatever its type, as invalid input."""
@@ -222,4 +226,4 @@ def translate_read_errors(description: str) -> Iterator[None]:
         ) from error
     except Exception as error:
         cause = _URL_QUERY_PATTERN.sub(r"\1", str(error))
-        raise InvalidInputError(f"Cannot read {description}: {cause}") from error
+        raise ReadError(f"Cannot read {description}: {cause}") from error
