@@ -1,3 +1,10 @@
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+
+from privmm.protocol.messages import Echo
+from privmm.testing.throttling import ThrottledConnection, ThrottledLink
 from privmm.worker.meters import LinkMeter
 
 
@@ -17,3 +24,21 @@ def test_a_busy_shard_does_not_make_a_link_look_slow():
 def test_the_rate_follows_a_link_that_is_the_limit():
     assert measure_rate([(0.001, False), *[(1.0, False)] * 50]) < 1001
     assert measure_rate([(1.0, False), *[(0.001, True)] * 80]) > 0.99e6
+
+
+@pytest.mark.parametrize("is_connection_lost", [False, True])
+async def test_every_payload_that_a_throttled_link_queues_ends_its_transfer(is_connection_lost):
+    """Otherwise the meter counts all later idle time as transfer time."""
+    delivered, downlink = asyncio.Queue(), ThrottledLink()
+    downlink.bytes_per_second = 1e6
+    listener = Mock(receive_message=lambda *arguments: delivered.put_nowait(arguments))
+    connection = ThrottledConnection(listener, False, downlink, ThrottledLink())
+    connection.connection_made(Mock())
+    for _ in range(3):  # One read of the socket may contain several frames.
+        connection.receive_message(Echo(), connection.begin_payload(Echo(), 100))
+    if is_connection_lost:
+        connection.connection_lost(None)
+    else:
+        for _ in range(3):
+            await delivered.get()
+    assert listener.link.begin_transfer.call_count == listener.link.end_transfer.call_count == 3

@@ -52,7 +52,8 @@ class CoordinatorConnection(Connection[messages.CoordinatorMessage]):
         self.peers: messages.Peers | None = None
         """What a shard last announced."""
         self._listener = listener
-        self._is_receiving = False
+        self._transfer_count = 0
+        """Payloads that have begun and are not delivered. A subclass that delays them may have several."""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -60,12 +61,13 @@ class CoordinatorConnection(Connection[messages.CoordinatorMessage]):
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
-        self._end_transfer(0, is_lower_bound=True)
+        while self._transfer_count:
+            self._end_transfer(0, is_lower_bound=True)
         self._listener.remove_connection(self)
         self.closed.set()
 
     def begin_payload(self, message: messages.CoordinatorMessage, size_bytes: int) -> memoryview | None:
-        self._is_receiving = True
+        self._transfer_count += 1
         self._listener.link.begin_transfer(time.monotonic())
         return np.empty(size_bytes, np.uint8).data
 
@@ -76,8 +78,8 @@ class CoordinatorConnection(Connection[messages.CoordinatorMessage]):
         self._listener.receive_message(self, message, payload)
 
     def _end_transfer(self, size_bytes: int, is_lower_bound: bool) -> None:
-        if self._is_receiving:
-            self._is_receiving = False
+        if self._transfer_count:
+            self._transfer_count -= 1
             self._listener.link.end_transfer(size_bytes, is_lower_bound, time.monotonic())
 
 
