@@ -7,7 +7,7 @@
 **Cause.** Tiny tasks were all assigned at once, in turn. In the deep job, slow workers got tasks while they downloaded B, and were too many for the quorum that
 makes a task late.
 
-**Fix.** Where the workers are the limit, each holds two tiny tasks or 20 ms of them. That alone left 2.7x, because full workers raced late tasks, which they no
+**Fix.** Where the workers are the limit, each holds two tiny tasks or 0.1 s of them. That alone left 2.7x, because full workers raced late tasks, which they no
 longer do. A task is also late if a holder of the share is idle while over a tenth of the fleet lacks it. Without that tenth, another shape went from 1.96x to
 2.4x with `hoard`.
 
@@ -18,8 +18,7 @@ longer do. A task is also late if a holder of the share is idle while over a ten
 
 On processes they take 1.80x and 1.40x. Counting only a cell's own workers toward the tenth passed in the simulator, and left 2.33x on processes.
 
-**Cost.** On 12 processes with links of 2 MB/s, on a busy machine, 100 tiny jobs mostly took 3.3 s instead of 5.3 s. But a single one, of 40 stripes, took 0.4 to 0.8 s (twice about 2 s)
-instead of 0.3 to 0.6 s. A queue of 0.1 s did not clearly help. The cause is not established, nor is that of the higher estimates that a tester saw after such backlogs.
+**Regression.** The first bound, 20 ms, slowed single jobs: see [express_queue_slows_tiny_job](express_queue_slows_tiny_job.md).
 
 **Test.** `test_idle_holders_race_*` in `tests/scheduling/test_stall_reports.py`, and
  `test_small_products_cost_at_most_2x_on_slow_links` in `tests/scheduling/test_slow_fleets.py`.

@@ -334,6 +334,15 @@ def test_an_express_cell_gets_extra_tasks_on_the_holders_of_most_shares_however_
     assert sorted(harness.list_assignees(-1)) == [f"holder{index}" for index in range(R + 1)]
 
 
+@pytest.mark.parametrize(("is_cached", "expected_count"), [(True, 7), (False, 2)])
+def test_a_cached_share_does_not_count_toward_the_express_queue(is_cached, expected_count):
+    """On these links a piece takes 15 ms, and two shares take 300 ms."""
+    held = list_sharing_ids("tiny", 10) * is_cached
+    harness = Harness(R, held=held, macs_per_second=1e12, link_bytes_per_second=4e6)
+    harness.add_job("tiny", 10, size_class=0, limit="link")
+    assert {harness.count_tasks(key) for key in harness.keys} == {expected_count}
+
+
 def test_a_draining_worker_and_one_without_the_memory_get_no_task():
     harness = Harness()
     harness.scheduler.update_worker("w0", replace(harness.status, is_draining=True), harness.now)

@@ -185,14 +185,19 @@ class TaskQueues:
         )
         expected_s = sum(stages_s) + tuning.MESSAGE_LATENCY_S
         shard_s = (piece_bytes + share_bytes) * cell.recovery_threshold / self._fleet.shard_bytes_per_second
+        service_s = max(stages_s)
+        if cell.job.is_express:  # No share is sent ahead, but only the first task that uses one downloads it.
+            missing = (share for share in (cell.a, cell.b) if worker not in share.holders.held_or_pending)
+            missing_bytes = sum(share.spec.packed_bytes for share in missing)
+            service_s = max(*stages_s[:2], missing_bytes / pace.link_bytes_per_second)
         count = worker.history.interruption_count
-        return Assignment(now, expected_s, expected_s, shard_s, max(stages_s), timing, count)
+        return Assignment(now, expected_s, expected_s, shard_s, service_s, timing, count)
 
     def _update_express_room(self, worker: FleetWorker) -> float:
         """Return the service time of the worker's express tasks."""
         times_s = self._queues[worker].express_times_s
         total_s = sum(times_s.values())
-        is_full = len(times_s) >= tuning.MIN_QUEUE_LENGTH and total_s > tuning.MESSAGE_LATENCY_S
+        is_full = len(times_s) >= tuning.MIN_QUEUE_LENGTH and total_s > tuning.EXPRESS_QUEUE_S
         self.without_express_room = self.without_express_room.with_membership(worker, is_full)
         return total_s
 

@@ -1,0 +1,17 @@
+# express_queue_slows_tiny_job
+
+**Found by** the fixer of the scheduler, a model. It is a regression of the fix of small_output_misses_2x, and is in no release.
+
+**How it showed.** On 12 healthy workers with links of 2 MB/s, one job of 100 x 100 x 100 took 1.5 to 2 times as long as in 0.3.0.
+
+**Cause.** A worker held 20 ms of express tasks, and each task was charged for the download of both shares, even if the worker held them. So it got two of
+the job's 25 tasks in each round trip.
+
+**Fix.** A task is charged only for the shares that it orders. The bound is 0.1 s, since a round trip may exceed 20 ms. Correct link rates
+(throttled_link_counts_idle_time) did not help alone. A bound of 0.25 s took simulated backlogs to 2.3x with a slow half; at 0.1 s five cases take 1.87x to 1.97x.
+
+In three runs beside 0.3.0, the medians of 15 jobs were 0.11 to 0.14 s, and 0.10 to 0.13 s in 0.3.0. The 60 tiny jobs of small_output_misses_2x take 1.83x on processes.
+
+**Not checked.** Round trips above 0.1 s, at which the bound would still idle a worker. A delay could not be added to the test network.
+
+**Test.** `test_a_cached_share_does_not_count_toward_the_express_queue` in `tests/scheduling/test_tasks.py`.
