@@ -10,5 +10,6 @@
 up to 64 MiB, because the metadata grows on the same disk.
 
 A tester of the fixes, a model, showed that this margin refused the reservation's own job after a restart (`restarted_job_refused_by_own_margin`). Returning the margin did not suffice: a holder is not admitted again, and a new leader counts the restored reservations at once.
+The same refusal followed a new plan after a loss of workers, and deadlocked a grid that was read in order (`replan_gives_away_disk_space`). The same fix ends it.
 
 **Test.** `test_retried_job_is_not_refused_*` and `test_small_product_does_not_take_the_space_of_a_started_job` in `tests/coordinator/test_admission.py`.

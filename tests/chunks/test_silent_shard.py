@@ -15,15 +15,29 @@ from privmm.metadata.records import CoordinatorRecord
 ENDPOINT = Endpoint("peer", 1000)
 
 
-@pytest.mark.parametrize(("answers_first_probe", "expected_index"), [(False, 1), (True, 0)])
-async def test_request_leaves_only_a_shard_that_has_answered_no_probe(answers_first_probe, expected_index):
+@pytest.mark.parametrize(
+    ("is_reachable", "answers_first_probe", "expected_index"),
+    [
+        (False, False, 1),
+        (True, True, 0),
+        pytest.param(
+            True,
+            False,
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, reason="a slow transfer restarts if its probes are lost", raises=AssertionError
+            ),
+        ),
+    ],
+)
+async def test_request_leaves_only_an_unreachable_shard(is_reachable, answers_first_probe, expected_index):
     probe_counts = Counter()
 
     @contextlib.asynccontextmanager
     async def open_response(url, **_):
         is_first_shard, is_probe = url.port == ENDPOINT.get_data_port(0), url.path == "/ping"
         probe_counts[url.port] += is_probe
-        if is_first_shard and answers_first_probe and not is_probe:
+        if is_first_shard and is_reachable and not is_probe:
             await asyncio.sleep(4 * HEDGE_DELAY_S)  # A transfer behind a full queue.
         elif is_first_shard and not (answers_first_probe and probe_counts[url.port] == 1):
             await asyncio.Event().wait()

@@ -326,6 +326,21 @@ async def test_partly_stored_product_keeps_its_disk_space_after_a_restart(tmp_pa
         await leader.wait_for_start(spec.run.run_id)
 
 
+@pytest.mark.xfail(strict=True, reason="a job that lacks workers keeps its disk space", raises=AssertionError)
+async def test_disk_reservation_of_a_job_that_lacks_workers_blocks_no_job_with_a_public_input(leader):
+    set_free_bytes(leader, 1.5 * PRODUCT_BYTES)
+    spec = await leader.start_job(await leader.create_inputs(SHAPE))
+    leader.set_fleet(range(1, 3))
+    a, b = await leader.create_inputs(SHAPE)
+    await leader.write_records([replace(b, public=True)])
+    [public_job] = await leader.submit_jobs((a, b))
+    space = leader.dispatcher._starter.space
+    await leader.wait_until(lambda: space._waiting_sizes or leader.list_specs(public_job.run_id))
+    leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, spec.run, 2))
+    await space.resume_fitting_jobs()
+    assert not space._waiting_sizes
+
+
 async def test_restart_keeps_the_order_of_a_request(tmp_path):
     async with start_leader(tmp_path) as leader:
         jobs = await leader.submit_jobs(await leader.create_inputs(TINY_SHAPE), 4)
