@@ -1,13 +1,12 @@
 # Bugs
 
 Each file says who found a bug, how it showed, its cause, its fix and its test. All testers were models. The first six groups were found at 6515fbe.
-A bug is fixed unless the first table lists it. [costs.md](costs.md) has what the fixes cost.
+A bug is fixed, and a lead is fixed or ruled out, unless the first table lists it. [costs.md](costs.md) has what the fixes cost.
 
 ## Not wholly fixed
 
 | bug | state |
 |---|---|
-| [metadata_bit_flip](metadata_bit_flip.md) | Open in part: damage that hides a whole record. |
 | [known_k1_numeric_labels](known_k1_numeric_labels.md) | Open in part: the header `7,3`, and numeric IDs under an unknown name. Ordinary files have the same bytes. |
 | [known_k2_incomplete_input](known_k2_incomplete_input.md) | Open in part: losses that leave no evidence. |
 | [short_line_is_scored](short_line_is_scored.md) | Open in part: a cut inside the last cell. |
@@ -15,28 +14,35 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 | [r_table_empty_last_column_shifts](r_table_empty_last_column_shifts.md) | Open in part: unquoted, with row names other than 1, 2, ... |
 | [r_spaces_empty_column_shifts](r_spaces_empty_column_shifts.md) | Open in part: likewise. |
 | [unsaved_index_of_one_partition](unsaved_index_of_one_partition.md) | Open in part: an Arrow table that was sorted after `from_pandas`. |
-| [whole_containers_now_refused](whole_containers_now_refused.md) | Open in part: a whole Zarr array whose zeros are all in omitted chunks. A fix caused this. |
-| [values_show_to_workers](values_show_to_workers.md) | Open, except the position of a score beyond `result_bits`. |
-| [image_restore_readmits](image_restore_readmits.md) | Open in part: until a worker that kept running reconnects. |
-| [rollback_keeps_sharings](rollback_keeps_sharings.md) | Open in part: a restore within one outage of under 10 s. |
-| [empty_store_takes_lower_threshold](empty_store_takes_lower_threshold.md) | Open in part: two stale coordinators on an external etcd. |
-| [unadvertised_etcd_listener](unadvertised_etcd_listener.md) | Open. No fix was tried. |
-| [slow_links_miss_2x](slow_links_miss_2x.md) | Open in part: the slowed half is exactly the large machines. |
-| [sites_with_one_name_are_paired](sites_with_one_name_are_paired.md) | Open. |
-| [unnamed_repair_stays_unresolved](unnamed_repair_stays_unresolved.md) | Open. |
-| [object_store_has_no_lock](object_store_has_no_lock.md) | Open. No fix was tried. |
-| [lead_copied_ledger](lead_copied_ledger.md) | Open in part: a clone of a whole disk. |
-| [failover_loses_stream_counters](failover_loses_stream_counters.md) | Open. No fix was tried. |
-| [thread_after_main_returns](thread_after_main_returns.md) | Open in part: Zarr inputs. |
-| [loosened_tests](loosened_tests.md) | Open in part: K32 and K36. |
+| [whole_containers_now_refused](whole_containers_now_refused.md) | Open in part: a whole Zarr array whose measurement is 0 in exactly some whole chunks. A fix caused this. |
+| [values_show_to_workers](values_show_to_workers.md) | Open, except the position of a score beyond `result_bits`, and the refused pairs of a rerun. |
+| [image_restore_readmits](image_restore_readmits.md) | Open in part: until a worker reconnects with its disk. |
+| [empty_store_takes_lower_threshold](empty_store_takes_lower_threshold.md) | Open in part: every coordinator that knows the change stays down for over 30 s. |
+| [unadvertised_etcd_listener](unadvertised_etcd_listener.md) | Open in part: a listener in etcd's environment or configuration file. |
+| [slow_links_miss_2x](slow_links_miss_2x.md) | Open in part: exactly the large machines slow down after the plan. |
+| [sites_with_one_name_are_paired](sites_with_one_name_are_paired.md) | Open. An attempt broke valid batches. |
+| [unnamed_repair_stays_unresolved](unnamed_repair_stays_unresolved.md) | Open in part: repaired values, or function sources. |
+| [object_store_has_no_lock](object_store_has_no_lock.md) | Open in part: runs on two clusters. |
+| [loosened_tests](loosened_tests.md) | Open in part: K36, the long runs of the audit. |
 | [intermittent_tests](intermittent_tests.md) | Some tests were only read as possibly intermittent, and are unchanged. |
 | [known_k24_outages_need_operator](known_k24_outages_need_operator.md) | The quota is fixed. The rest are two faults, or have no safe fix. |
 | [known_k25_shared_disk](known_k25_shared_disk.md) | Not reproduced. |
 | [lead_vanished_part](lead_vanished_part.md) | Ruled out. |
 | [lead_sqlite_full_disk](lead_sqlite_full_disk.md) | No loss found. |
 | [lead_unsynced_writes](lead_unsynced_writes.md) | No loss found, with the lost writes simulated. |
-| [loaded_leader_without_etcd](loaded_leader_without_etcd.md) | Open. The fix of the lost leases caused it. |
-| [partial_link_with_silent_worker](partial_link_with_silent_worker.md) | Open in part: a worker that is too small for any share. |
+| [lazy_xarray_contradicts_its_file](lazy_xarray_contradicts_its_file.md) | Open. No fix was tried. |
+| [change_during_read_undetected](change_during_read_undetected.md) | Open in part: an HTTP server whose clock is behind. |
+| [superseded_run_overwrites_outputs](superseded_run_overwrites_outputs.md) | Open in part: writes in flight. |
+| [etcd_restore_readmits_revoked_coordinators](etcd_restore_readmits_revoked_coordinators.md) | Open in part: sole holders and needed voters. A fix of lost chunks caused this. |
+| [counter_override_differs_by_side](counter_override_differs_by_side.md) | Open in part: a reordered side is refused. A fix caused this. |
+| [slow_follower_link_stalls_jobs](slow_follower_link_stalls_jobs.md) | Open. No fix was tried. |
+| [one_blocked_data_port_stops_jobs](one_blocked_data_port_stops_jobs.md) | Open in part: its fix restarts some uploads on a full uplink. |
+| [reserved_space_blocks_public_job](reserved_space_blocks_public_job.md) | Open. A fix caused this. |
+| [outage_ends_s3_formatting](outage_ends_s3_formatting.md) | Open. A fix caused this. |
+| [absent_part_still_succeeded](absent_part_still_succeeded.md) | Open in part: a directory that is deleted between two parts. |
+| [stale_part_counts_as_succeeded](stale_part_counts_as_succeeded.md) | Open. An attempt broke valid batches. |
+| [full_cluster_directory_uses_name](full_cluster_directory_uses_name.md) | Open in part: the name stays used. |
+| [lead_sigterm_hangs_batch](lead_sigterm_hangs_batch.md) | Seen once, and not reproduced. |
 
 ## Loss of confirmed data
 
@@ -46,7 +52,7 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 - [backup_overlap](backup_overlap.md)
 - [known_losses](known_losses.md)
 - [added_hosts_split_cluster](added_hosts_split_cluster.md)
-- [metadata_bit_flip](metadata_bit_flip.md) (see above)
+- [metadata_bit_flip](metadata_bit_flip.md)
 - [rollback_hidden_by_compaction](rollback_hidden_by_compaction.md)
 
 ## Wrong answers
@@ -100,7 +106,7 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 - [log_holds_request_line](log_holds_request_line.md)
 - [excluded_worker_keeps_shares](excluded_worker_keeps_shares.md)
 - [labels_without_quorum](labels_without_quorum.md)
-- [rollback_keeps_sharings](rollback_keeps_sharings.md) (see above)
+- [rollback_keeps_sharings](rollback_keeps_sharings.md)
 - [image_restore_readmits](image_restore_readmits.md) (see above)
 - [values_show_to_workers](values_show_to_workers.md) (see above)
 
@@ -171,7 +177,7 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 - [backup_full_disk](backup_full_disk.md)
 - [down_during_start](down_during_start.md)
 - [transfer_ignores_retry_timeout](transfer_ignores_retry_timeout.md)
-- [thread_after_main_returns](thread_after_main_returns.md) (see above)
+- [thread_after_main_returns](thread_after_main_returns.md)
 - [dead_part_is_healthy](dead_part_is_healthy.md)
 - [cause_matches_user_text](cause_matches_user_text.md)
 - [repaired_batch_stays_failed](repaired_batch_stays_failed.md)
@@ -193,84 +199,234 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 
 ## Found by later testers
 
+- [absent_part_still_succeeded](absent_part_still_succeeded.md) (see above)
 - [absent_part_with_same_inputs](absent_part_with_same_inputs.md)
+- [adopted_job_refusal_is_permanent](adopted_job_refusal_is_permanent.md)
+- [ancestor_coordinate_beats_own_labels](ancestor_coordinate_beats_own_labels.md)
+- [anndata_layer_scored_instead_of_x](anndata_layer_scored_instead_of_x.md)
+- [auxiliary_coordinate_replaces_feature_index](auxiliary_coordinate_replaces_feature_index.md)
+- [auxiliary_vectors_refuse_valid_files](auxiliary_vectors_refuse_valid_files.md)
+- [balanced_etcd_deletes_sharings](balanced_etcd_deletes_sharings.md)
+- [batch_start_races_save](batch_start_races_save.md)
+- [bgzf_without_end_marker_is_scored](bgzf_without_end_marker_is_scored.md)
+- [brief_outage_keeps_small_code](brief_outage_keeps_small_code.md)
+- [cause_matches_part_file_name](cause_matches_part_file_name.md)
 - [chain_outputs_share_one_name](chain_outputs_share_one_name.md)
+- [change_during_read_undetected](change_during_read_undetected.md) (see above)
+- [character_array_names_ignored](character_array_names_ignored.md)
+- [checksum_marker_flip_destroys_store](checksum_marker_flip_destroys_store.md)
+- [cold_start_waits_for_removed_member](cold_start_waits_for_removed_member.md)
+- [column_major_npz_quadratic_time](column_major_npz_quadratic_time.md)
+- [concurrent_listings_all_time_out](concurrent_listings_all_time_out.md)
 - [congested_link_drops_healthy_shards](congested_link_drops_healthy_shards.md)
+- [congested_uplink_drops_healthy_shards](congested_uplink_drops_healthy_shards.md)
 - [consumer_batch_resolves_other_cohort](consumer_batch_resolves_other_cohort.md)
+- [consumer_hash_skips_source_rows](consumer_hash_skips_source_rows.md)
 - [consumer_invalid_input_continues](consumer_invalid_input_continues.md)
+- [container_row_ids_wrong_or_lost](container_row_ids_wrong_or_lost.md)
+- [counter_override_differs_by_side](counter_override_differs_by_side.md) (see above)
 - [csv_zero_scores_refused](csv_zero_scores_refused.md)
 - [dangling_link_freezes_zarr_key](dangling_link_freezes_zarr_key.md)
+- [dask_padded_part_numbers](dask_padded_part_numbers.md)
 - [data_array_numeric_codes_ignored](data_array_numeric_codes_ignored.md)
 - [data_array_site_id_labels_rows](data_array_site_id_labels_rows.md)
+- [date_column_beats_participant](date_column_beats_participant.md)
+- [dated_part_names_refused](dated_part_names_refused.md)
+- [dead_retiring_voter_is_healthy](dead_retiring_voter_is_healthy.md)
+- [default_names_shift_after_id_column](default_names_shift_after_id_column.md)
+- [dns_outage_detaches_live_leader](dns_outage_detaches_live_leader.md)
 - [dropped_connection_hangs_transfer](dropped_connection_hangs_transfer.md)
+- [dropped_pool_fails_request](dropped_pool_fails_request.md)
 - [emptied_etcd_erases_access_state](emptied_etcd_erases_access_state.md)
+- [empty_cluster_waits_for_retired_hosts](empty_cluster_waits_for_retired_hosts.md)
 - [empty_cohort_directory_skipped](empty_cohort_directory_skipped.md)
+- [empty_disk_seeds_past_revoked_names](empty_disk_seeds_past_revoked_names.md)
+- [empty_text_column_in_one_part_refused](empty_text_column_in_one_part_refused.md)
+- [enrollment_full_disk_uses_name](enrollment_full_disk_uses_name.md)
+- [etcd_restore_readmits_revoked_coordinators](etcd_restore_readmits_revoked_coordinators.md) (see above)
+- [expiry_multiplies_queued_stripes](expiry_multiplies_queued_stripes.md)
+- [export_accepts_ill_conditioned_kernel](export_accepts_ill_conditioned_kernel.md)
+- [export_refuses_in_place_scaler](export_refuses_in_place_scaler.md)
+- [export_refuses_linear_svc](export_refuses_linear_svc.md)
 - [external_etcd_restore_refused](external_etcd_restore_refused.md)
 - [external_etcd_single_coordinator](external_etcd_single_coordinator.md)
 - [failed_check_logs_traceback](failed_check_logs_traceback.md)
+- [failure_reports_list_every_chunk](failure_reports_list_every_chunk.md)
 - [fill_list_decimal_comma](fill_list_decimal_comma.md)
+- [filtered_coefficients_shift_by_one](filtered_coefficients_shift_by_one.md)
+- [first_row_without_numbers_dropped](first_row_without_numbers_dropped.md)
 - [float32_bound_marks_valid_cell_missing](float32_bound_marks_valid_cell_missing.md)
+- [float_codes_matched_by_position](float_codes_matched_by_position.md)
 - [follower_partial_link_stops_jobs](follower_partial_link_stops_jobs.md)
 - [follower_without_data_links_stops_jobs](follower_without_data_links_stops_jobs.md)
 - [follower_without_etcd_stops_jobs](follower_without_etcd_stops_jobs.md)
 - [frozen_main_process_slow_failover](frozen_main_process_slow_failover.md)
+- [full_cluster_directory_uses_name](full_cluster_directory_uses_name.md) (see above)
 - [grid_label_reads_time_out](grid_label_reads_time_out.md)
+- [group_patient_ids_lose_to_root](group_patient_ids_lose_to_root.md)
 - [headerless_first_row_dropped](headerless_first_row_dropped.md)
+- [headerless_first_row_still_dropped](headerless_first_row_still_dropped.md)
 - [held_mask_write_blocks_others](held_mask_write_blocks_others.md)
 - [http_body_cut_is_scored](http_body_cut_is_scored.md)
+- [http_zarr_fails_with_fsspec_config](http_zarr_fails_with_fsspec_config.md)
+- [http_zarr_serial_chunk_probes](http_zarr_serial_chunk_probes.md)
+- [intercept_only_model_refused](intercept_only_model_refused.md)
+- [item_numbers_matched_by_position](item_numbers_matched_by_position.md)
+- [late_write_survives_equal_record](late_write_survives_equal_record.md)
 - [lazy_data_array_rereads_chunks](lazy_data_array_rereads_chunks.md)
+- [lazy_data_array_skips_storage_checks](lazy_data_array_skips_storage_checks.md)
+- [lazy_data_array_view_is_slow](lazy_data_array_view_is_slow.md)
+- [lazy_netcdf4_dataset_is_slow](lazy_netcdf4_dataset_is_slow.md)
+- [lazy_xarray_checks_crash](lazy_xarray_checks_crash.md)
 - [lazy_xarray_loaded_whole](lazy_xarray_loaded_whole.md)
+- [lazy_xarray_whole_inputs_refused](lazy_xarray_whole_inputs_refused.md)
+- [leader_without_data_links_blocks_masks](leader_without_data_links_blocks_masks.md)
+- [lease_checks_queue_in_outage](lease_checks_queue_in_outage.md)
+- [ledger_merge_admits_second_run](ledger_merge_admits_second_run.md)
+- [letter_matrix_becomes_labels](letter_matrix_becomes_labels.md)
+- [linked_fixed_point_csv_is_scored](linked_fixed_point_csv_is_scored.md)
+- [listed_etcd_member_loss_stalls_jobs](listed_etcd_member_loss_stalls_jobs.md)
+- [loader_error_ends_batch](loader_error_ends_batch.md)
 - [loader_functions_exhaust_memory](loader_functions_exhaust_memory.md)
 - [local_reopen_after_dead_retirement](local_reopen_after_dead_retirement.md)
 - [local_up_after_coordinator_revocation](local_up_after_coordinator_revocation.md)
+- [long_label_reads_time_out](long_label_reads_time_out.md)
 - [long_name_job_id_collision](long_name_job_id_collision.md)
+- [long_scans_fail_other_submissions](long_scans_fail_other_submissions.md)
+- [long_tasks_cause_false_replan](long_tasks_cause_false_replan.md)
+- [lost_chunk_exemptions_too_wide](lost_chunk_exemptions_too_wide.md)
+- [lost_ledger_file_splits_batch](lost_ledger_file_splits_batch.md)
+- [many_unreadable_inputs_block_others](many_unreadable_inputs_block_others.md)
 - [matrix_ignores_column_names_option](matrix_ignores_column_names_option.md)
+- [matrix_weights_refusal_repeats_job](matrix_weights_refusal_repeats_job.md)
+- [multifile_dataset_exhausts_descriptors](multifile_dataset_exhausts_descriptors.md)
+- [narrow_model_checks_time_out](narrow_model_checks_time_out.md)
+- [netcdf4_group_skips_storage_check](netcdf4_group_skips_storage_check.md)
+- [netcdf_byte_default_fill_masks_values](netcdf_byte_default_fill_masks_values.md)
+- [netcdf_variable_labels_dropped](netcdf_variable_labels_dropped.md)
+- [new_hosts_let_empty_disk_seed](new_hosts_let_empty_disk_seed.md)
+- [non_utf8_path_unreadable](non_utf8_path_unreadable.md)
+- [numeric_header_scored_as_patient](numeric_header_scored_as_patient.md)
 - [old_disk_outranks_restored_cluster](old_disk_outranks_restored_cluster.md)
+- [old_member_list_splits_cluster](old_member_list_splits_cluster.md)
 - [old_store_deletes_product_blocks](old_store_deletes_product_blocks.md)
+- [one_based_coordinate_hides_feature_names](one_based_coordinate_hides_feature_names.md)
+- [one_based_feature_ids_shift_partial_model](one_based_feature_ids_shift_partial_model.md)
+- [one_blocked_data_port_stops_jobs](one_blocked_data_port_stops_jobs.md) (see above)
 - [one_column_tsv_split_at_decimal_comma](one_column_tsv_split_at_decimal_comma.md)
 - [open_dataset_scans_whole_file](open_dataset_scans_whole_file.md)
 - [ordinary_text_now_refused](ordinary_text_now_refused.md)
-- [partial_link_with_silent_worker](partial_link_with_silent_worker.md) (see above)
+- [other_model_resolves_unnamed_batch](other_model_resolves_unnamed_batch.md)
+- [outage_ends_s3_formatting](outage_ends_s3_formatting.md) (see above)
+- [packed_netcdf3_minimum_refused](packed_netcdf3_minimum_refused.md)
+- [packet_loss_keeps_unreachable_shard](packet_loss_keeps_unreachable_shard.md)
+- [padded_month_parts_refused](padded_month_parts_refused.md)
+- [pairs_iterator_hides_failure](pairs_iterator_hides_failure.md)
+- [pandas_spaces_empty_column_shifts](pandas_spaces_empty_column_shifts.md)
+- [partial_link_with_silent_worker](partial_link_with_silent_worker.md)
+- [partition_key_underscore_is_number](partition_key_underscore_is_number.md)
 - [patient_column_dropped_for_site_id](patient_column_dropped_for_site_id.md)
+- [preemption_gives_away_disk_space](preemption_gives_away_disk_space.md)
+- [preemption_outlasts_outage](preemption_outlasts_outage.md)
+- [promoted_backlog_starves_small_jobs](promoted_backlog_starves_small_jobs.md)
+- [promoted_job_starved_by_short_deadlines](promoted_job_starved_by_short_deadlines.md)
+- [public_job_preempts_slow_private_job](public_job_preempts_slow_private_job.md)
 - [quoted_final_delimiter_shifts](quoted_final_delimiter_shifts.md)
 - [r_spaces_empty_column_shifts](r_spaces_empty_column_shifts.md) (see above)
+- [range_coordinate_hides_feature_names](range_coordinate_hides_feature_names.md)
 - [rare_code_scan_times_out](rare_code_scan_times_out.md)
+- [read_error_makes_refusal_permanent](read_error_makes_refusal_permanent.md)
+- [reconcile_on_empty_store_revokes_fleet](reconcile_on_empty_store_revokes_fleet.md)
+- [recover_as_root_blocks_member](recover_as_root_blocks_member.md)
+- [recover_fails_on_full_disk](recover_fails_on_full_disk.md)
 - [recover_seed_crash_loses_writes](recover_seed_crash_loses_writes.md)
 - [recovery_crash_keeps_sharings](recovery_crash_keeps_sharings.md)
 - [refused_host_stops_cluster](refused_host_stops_cluster.md)
+- [refused_host_votes_after_cold_start](refused_host_votes_after_cold_start.md)
+- [remote_hdf5_reads_local_storage](remote_hdf5_reads_local_storage.md)
+- [repeated_donor_names_dropped](repeated_donor_names_dropped.md)
+- [replan_gives_away_disk_space](replan_gives_away_disk_space.md)
+- [replayed_revocations_end_quorum](replayed_revocations_end_quorum.md)
+- [reserved_space_blocks_public_job](reserved_space_blocks_public_job.md) (see above)
+- [restart_after_revocation_hangs](restart_after_revocation_hangs.md)
+- [restart_reorders_grid_disk_deadlock](restart_reorders_grid_disk_deadlock.md)
+- [restarted_job_refused_by_own_margin](restarted_job_refused_by_own_margin.md)
+- [restore_banner_never_shown](restore_banner_never_shown.md)
 - [restore_reopens_used_token](restore_reopens_used_token.md)
 - [restore_replaces_confirmed_upload](restore_replaces_confirmed_upload.md)
+- [restored_batch_ignores_rerun](restored_batch_ignores_rerun.md)
+- [resume_adopts_misread_weights](resume_adopts_misread_weights.md)
 - [retire_failed_disk_claims_erasure](retire_failed_disk_claims_erasure.md)
 - [retired_host_seeds_restore](retired_host_seeds_restore.md)
 - [retirement_erases_upload](retirement_erases_upload.md)
+- [revocation_ignores_frozen_holder](revocation_ignores_frozen_holder.md)
 - [revocation_strands_last_copies](revocation_strands_last_copies.md)
+- [s3_unreadable_metadata_keeps_old_scale](s3_unreadable_metadata_keeps_old_scale.md)
 - [s3_zarr_cached_listing_reads_zeros](s3_zarr_cached_listing_reads_zeros.md)
+- [second_scale_replaces_sample_ids](second_scale_replaces_sample_ids.md)
 - [shared_points_delay_new_plan](shared_points_delay_new_plan.md)
 - [sharing_limit_blames_entropy_device](sharing_limit_blames_entropy_device.md)
+- [signed_url_probe_other_statuses](signed_url_probe_other_statuses.md)
 - [signed_url_text_unreadable](signed_url_text_unreadable.md)
+- [site_name_becomes_row_ids](site_name_becomes_row_ids.md)
+- [size_check_loads_sparse_cohorts](size_check_loads_sparse_cohorts.md)
 - [slow_consumer_ends_batch](slow_consumer_ends_batch.md)
+- [slow_follower_link_stalls_jobs](slow_follower_link_stalls_jobs.md) (see above)
+- [slow_uplink_restarts_uploads](slow_uplink_restarts_uploads.md)
+- [small_output_misses_2x](small_output_misses_2x.md)
+- [small_products_take_reserved_space](small_products_take_reserved_space.md)
+- [sorted_row_numbers_beat_code_column](sorted_row_numbers_beat_code_column.md)
+- [sqlite_full_disk_refuses_deletions](sqlite_full_disk_refuses_deletions.md)
+- [sqlite_wal_flip_drops_writes](sqlite_wal_flip_drops_writes.md)
+- [stale_character_scale_blocks_file](stale_character_scale_blocks_file.md)
 - [stale_file_overrides_founder_policy](stale_file_overrides_founder_policy.md)
+- [stale_part_counts_as_succeeded](stale_part_counts_as_succeeded.md) (see above)
+- [stalled_jobs_block_public_job](stalled_jobs_block_public_job.md)
+- [superseded_run_overwrites_outputs](superseded_run_overwrites_outputs.md) (see above)
+- [takeover_by_other_parts_unfenced](takeover_by_other_parts_unfenced.md)
+- [text_attribute_lists_refused](text_attribute_lists_refused.md)
+- [text_missing_value_of_integers_ignored](text_missing_value_of_integers_ignored.md)
+- [throttled_probe_counts_as_lost_chunk](throttled_probe_counts_as_lost_chunk.md)
+- [unfinished_retirement_strands_chunks](unfinished_retirement_strands_chunks.md)
 - [unreadable_input_jobs_block_others](unreadable_input_jobs_block_others.md)
+- [unresolvable_host_blocks_join](unresolvable_host_blocks_join.md)
 - [upgrade_keeps_abandoned_upload](upgrade_keeps_abandoned_upload.md)
 - [upgrade_keeps_misread_output](upgrade_keeps_misread_output.md)
 - [virtual_dataset_overlap_hides_gap](virtual_dataset_overlap_hides_gap.md)
+- [virtual_mappings_recount_chunks](virtual_mappings_recount_chunks.md)
+- [virtual_source_attributes_compared_wrongly](virtual_source_attributes_compared_wrongly.md)
+- [virtual_source_storage_unchecked](virtual_source_storage_unchecked.md)
+- [visit_id_scale_replaces_patient_ids](visit_id_scale_replaces_patient_ids.md)
+- [waiting_job_keeps_matrix_position](waiting_job_keeps_matrix_position.md)
+- [waiting_run_trusts_old_ledger](waiting_run_trusts_old_ledger.md)
+- [weight_row_numbers_beat_code_column](weight_row_numbers_beat_code_column.md)
 - [whole_containers_now_refused](whole_containers_now_refused.md) (see above)
+- [zarr_inherited_codes_ignored](zarr_inherited_codes_ignored.md)
+- [zarr_member_labels_keep_stale_output](zarr_member_labels_keep_stale_output.md)
 - [zarr_member_path_loses_coordinates](zarr_member_path_loses_coordinates.md)
+- [zarr_rate_limit_drops_labels](zarr_rate_limit_drops_labels.md)
 - [zarr_shard_hides_absent_chunks](zarr_shard_hides_absent_chunks.md)
+- [zarr_url_loses_query](zarr_url_loses_query.md)
 - [zero_led_decimal_read_as_thousands](zero_led_decimal_read_as_thousands.md)
 
 ## Leads that were tried
 
 - [lead_accounting_dash](lead_accounting_dash.md)
 - [lead_batch_deletes_running_save](lead_batch_deletes_running_save.md)
+- [lead_client_clock_steps_back](lead_client_clock_steps_back.md)
 - [lead_concurrent_init](lead_concurrent_init.md)
-- [lead_copied_ledger](lead_copied_ledger.md) (see above)
+- [lead_copied_ledger](lead_copied_ledger.md)
 - [lead_default_names_in_two_orders](lead_default_names_in_two_orders.md)
 - [lead_dry_run_variable](lead_dry_run_variable.md)
+- [lead_forger_with_result_bits](lead_forger_with_result_bits.md)
+- [lead_full_cache_disk](lead_full_cache_disk.md)
+- [lead_full_tmpdir_ends_batch](lead_full_tmpdir_ends_batch.md)
 - [lead_hdf5_external_links](lead_hdf5_external_links.md)
+- [lead_hdf5_external_storage](lead_hdf5_external_storage.md)
 - [lead_numpy_str_names](lead_numpy_str_names.md)
 - [lead_one_column_csv](lead_one_column_csv.md) (see above)
 - [lead_order_check_read_error](lead_order_check_read_error.md)
+- [lead_oversized_input_is_read](lead_oversized_input_is_read.md)
 - [lead_packed_coordinates](lead_packed_coordinates.md)
 - [lead_parts_fill_queue](lead_parts_fill_queue.md)
 - [lead_plink_repeated_iids](lead_plink_repeated_iids.md)
@@ -278,63 +434,90 @@ A bug is fixed unless the first table lists it. [costs.md](costs.md) has what th
 - [lead_preserved_chunks_and_mounts](lead_preserved_chunks_and_mounts.md)
 - [lead_read_only_best_log](lead_read_only_best_log.md)
 - [lead_reconcile_while_reconnecting](lead_reconcile_while_reconnecting.md)
+- [lead_refused_scan_runs_twice](lead_refused_scan_runs_twice.md)
+- [lead_resignation_under_packet_loss](lead_resignation_under_packet_loss.md)
 - [lead_restore_after_deletion](lead_restore_after_deletion.md)
 - [lead_restore_drops_renewals](lead_restore_drops_renewals.md)
+- [lead_result_bits_with_consumer](lead_result_bits_with_consumer.md)
 - [lead_s3_version_id](lead_s3_version_id.md)
+- [lead_sigterm_hangs_batch](lead_sigterm_hangs_batch.md) (see above)
+- [lead_small_caches_and_planning_time](lead_small_caches_and_planning_time.md)
 - [lead_split_pack_races_upload](lead_split_pack_races_upload.md)
 - [lead_sqlite_full_disk](lead_sqlite_full_disk.md) (see above)
 - [lead_stale_consolidated_metadata](lead_stale_consolidated_metadata.md)
 - [lead_stray_quotes](lead_stray_quotes.md)
 - [lead_swapped_outputs](lead_swapped_outputs.md)
+- [lead_text_variants](lead_text_variants.md)
+- [lead_transient_error_reported_as_change](lead_transient_error_reported_as_change.md)
 - [lead_two_clusters](lead_two_clusters.md)
 - [lead_unsynced_writes](lead_unsynced_writes.md) (see above)
 - [lead_upload_during_restore](lead_upload_during_restore.md)
+- [lead_upload_takes_reserved_space](lead_upload_takes_reserved_space.md)
 - [lead_urls_differ_in_query](lead_urls_differ_in_query.md)
 - [lead_vanished_part](lead_vanished_part.md) (see above)
 - [lead_watch_skips_revisions](lead_watch_skips_revisions.md)
+- [lead_weights_with_only_a_header](lead_weights_with_only_a_header.md)
+- [lead_zarr_url_query](lead_zarr_url_query.md)
 
 ## Found while fixing, in the journal, or in the build that did not land
 
 - [api_contradictions](api_contradictions.md)
+- [busy_share_exceeds_memory](busy_share_exceeds_memory.md)
 - [category_vector_labels_rows](category_vector_labels_rows.md)
 - [chunk_listing_unaudited](chunk_listing_unaudited.md)
 - [chunk_mount_free_space](chunk_mount_free_space.md)
 - [contradictions](contradictions.md)
+- [deleted_input_logs_key_error](deleted_input_logs_key_error.md)
 - [empty_store_takes_lower_threshold](empty_store_takes_lower_threshold.md) (see above)
 - [enrollment_uses_up_name](enrollment_uses_up_name.md)
 - [erasure_refused_after_drain](erasure_refused_after_drain.md)
+- [express_queue_slows_tiny_job](express_queue_slows_tiny_job.md)
 - [failed_job_reports_no_traffic](failed_job_reports_no_traffic.md)
-- [failover_loses_stream_counters](failover_loses_stream_counters.md) (see above)
+- [failover_loses_stream_counters](failover_loses_stream_counters.md)
+- [image_restore_strands_chunks](image_restore_strands_chunks.md)
 - [intermittent_tests](intermittent_tests.md) (see above)
+- [interrupt_is_lost](interrupt_is_lost.md)
 - [known_k24_outages_need_operator](known_k24_outages_need_operator.md) (see above)
 - [known_k25_shared_disk](known_k25_shared_disk.md) (see above)
 - [known_k30_unused_text_column](known_k30_unused_text_column.md)
-- [loaded_leader_without_etcd](loaded_leader_without_etcd.md) (see above)
+- [lazy_xarray_checks_skipped](lazy_xarray_checks_skipped.md)
+- [lazy_xarray_contradicts_its_file](lazy_xarray_contradicts_its_file.md) (see above)
+- [linked_zarr_subgroup_loses_coordinates](linked_zarr_subgroup_loses_coordinates.md)
+- [loaded_leader_without_etcd](loaded_leader_without_etcd.md)
 - [lost_message_stalls_cell](lost_message_stalls_cell.md)
+- [member_list_has_no_checksum](member_list_has_no_checksum.md)
 - [object_store_has_no_lock](object_store_has_no_lock.md) (see above)
 - [power_loss_after_join](power_loss_after_join.md)
+- [readers_fail_on_other_library_versions](readers_fail_on_other_library_versions.md)
+- [rerun_reads_every_output](rerun_reads_every_output.md)
+- [restored_exclusion_unaudited](restored_exclusion_unaudited.md)
+- [retirement_drops_preserved_chunks](retirement_drops_preserved_chunks.md)
+- [revoked_namesake_skips_check](revoked_namesake_skips_check.md)
 - [silent_leader_lists_workers_offline](silent_leader_lists_workers_offline.md)
 - [sites_with_one_name_are_paired](sites_with_one_name_are_paired.md) (see above)
+- [slow_masks_outlast_sharings](slow_masks_outlast_sharings.md)
 - [space_before_empty_last_column](space_before_empty_last_column.md)
+- [stopped_job_loses_disk_space](stopped_job_loses_disk_space.md)
 - [takeover_waits_for_former_leader](takeover_waits_for_former_leader.md)
+- [throttled_link_counts_idle_time](throttled_link_counts_idle_time.md)
 - [unadvertised_etcd_listener](unadvertised_etcd_listener.md) (see above)
 - [unnamed_repair_stays_unresolved](unnamed_repair_stays_unresolved.md) (see above)
+- [worker_replica_overwritten](worker_replica_overwritten.md)
 
 ## Leads that nobody has tried
 
-- **Wrong answers.** A lazily opened `DataArray` may bypass the check for unwritten HDF5 chunks. Remote HDF5 with external storage. Zarr URLs lose their query.
-- **Loss and security.** Restored images that predate the replacement of two coordinators may get both revocations, and strand their chunks.
-  A worker overwrites its copy of the access state before the merge is durable. Exclusions that workers return have no audit event.
-  A forger that passes the piece check under `result_bits`. An external etcd of several members.
-- **Hangs.** Two long scans of rare codes may hold both check slots. A job with public weights may wait behind one that lacks workers. A mask write that outlasts
-  `sharing_lifetime_s`. `TMPDIR` fills while a consumer's call is detached. A replanned job may lose its disk reservation. An upload takes a started job's disk space.
-  Each expiry of a sharing quadruples a job's stripes. A leader's resignation under packet loss. `result_bits` with a consumer.
-- **Others.** A backward step of the client's clock. The growth of a coordinator's main process in a soak. A column-major `.npz` is read in quadratic time.
-  File names that are not UTF-8. The limits on matrices, uploads and chunks. The page's banners for an etcd alarm, a restore, low disk and mixed versions.
+- **Wrong answers.** The default names 1, 3, 4 meet weights 1, 2, 3 by position. An S3 credential that is denied all metadata leaves an old scale in place. Parts 0/2 and 0/3 do not conflict.
+- **Loss and security.** A repeated revocation counts a listed holder whose disk is empty. `sudo credential revoke coordinator` may leave a lock file that root owns.
+  `recover` frees the reserve up to 10 minutes early. `etcdctl snapshot restore`, and a restore behind a load balancer.
+- **Hangs.** Two jobs with reservations may fill a disk that shrinks. Two retries without progress end a job's reservation. `finish_outputs` joins threads without a timeout.
+  With 19,800 queued jobs, a failover took 4.3 s after a kill and 7.7 s after a pause. Under a large load, a follower without etcd delayed one call by 15.6 s.
+  One cluster was unhealthy 90 s after a disk was wiped. The bounded queue of tiny jobs may idle workers at round trips above 0.1 s.
+- **Refusals.** A whole sorted CSV without a final newline. CSV parts with two unlisted text columns that are empty in different parts. The headerless first row `0,45,120,130,Other`.
+- **Others.** The growth of a coordinator's main process in a soak. An unnamed `consumer` batch hashes lazy sources before its first job.
 
 ## Fixes that no tester has tried to break
 
-- Every fix of a bug that a tester of fixes found.
-- Read and not run: `coordinator recover`, flipped bits, `reconcile`, `forget`, renewals, disk admission, the queue's order and the status page.
-- Not covered: directories and Spark, S3 and HTTP inputs, `valid_range`, `.npy` retries, inputs that change between reads, the log line, long listings, most of the
-  workers' penalties, TLS metering and the slow-link plan.
+- Those of the third testers' finds, from commit 2694f6b on: disk reservations, counters and codes as labels, netCDF4 groups, the fence between part counts, repeated revocations,
+  the seed with new hosts, a join's comparison of revisions, SQLite's allocated log, and the queue of tiny jobs.
+- Read and not run: `lead_full_tmpdir_ends_batch`, `lead_oversized_input_is_read`, `interrupt_is_lost`, `lead_refused_scan_runs_twice`, and most fixes of local clusters and retirements.
+- Not covered: `busy_share_exceeds_memory`, `waiting_job_keeps_matrix_position`, `partial_link_with_silent_worker`, `many_unreadable_inputs_block_others` and `member_list_has_no_checksum`.

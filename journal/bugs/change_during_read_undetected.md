@@ -10,4 +10,6 @@ lazy xarray objects too. It costs a listing, or over HTTP a HEAD request for eac
 change. A date has a resolution of 1 s, and the tester's script later failed once in three runs. The read now starts only after the second of the
 newest chunk has passed. That uses the client's clock, so a server whose clock is behind keeps the gap.
 
+**Open.** `test_rewrite_is_refused_over_http_if_the_server_clock_is_behind` is an expected failure. Untried: the reply's `Date` header, which fsspec does not return.
+
 **Test.** tests/formats/test_container_storage.py::test_storage_that_changes_during_the_read_is_refused.

@@ -7,6 +7,7 @@ import shutil
 import sys
 import tracemalloc
 from collections import Counter
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import fsspec.config
@@ -18,7 +19,7 @@ import pytest
 import xarray as xr
 import zarr
 
-from privmm.client.formats import datasets, open_source
+from privmm.client.formats import datasets, open_source, zarr_stores
 from privmm.client.formats.locations import LocalLocation
 from privmm.errors import InvalidInputError
 from tests.formats.http_server import serve_directory
@@ -406,6 +407,20 @@ def test_rewrite_right_after_the_first_write_is_refused_over_http(tmp_path):
         array = zarr.create_array(tmp_path / "a.zarr", data=VALUES)
         with open_source(f"{url}/a.zarr") as source:
             array[:] = VALUES + 1
+            with pytest.raises(InvalidInputError, match="changed while it was read"):
+                list(source.iterate_blocks(10))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The wait uses the client's clock.")
+def test_rewrite_is_refused_over_http_if_the_server_clock_is_behind(tmp_path, monkeypatch):
+    delays_s, chunk_path = [], tmp_path / "a.zarr/c/0/0"
+    monkeypatch.setattr(zarr_stores, "time", SimpleNamespace(time=lambda: 1060.0, sleep=delays_s.append))
+    with serve_directory(tmp_path) as url:
+        array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, compressors=None)
+        os.utime(chunk_path, (1000, 1000))
+        with open_source(f"{url}/a.zarr") as source:
+            array[:] = VALUES + 1
+            os.utime(chunk_path, (1000, 1000 + sum(delays_s)))
             with pytest.raises(InvalidInputError, match="changed while it was read"):
                 list(source.iterate_blocks(10))
 
