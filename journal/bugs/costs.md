@@ -16,8 +16,21 @@ first run of 6515fbe, which is in its ranges.
 | `benchmarks.formats --size-gb 0.1`: decimal CSV, s | 0.57 (0.53 to 0.63) | 0.61 (0.57 to 0.64) |
 | The same: integer CSV, s | 0.48 (0.45 to 0.50) | 0.53 (0.50 to 0.55) |
 
-Decimal batches cost the client about a third more CPU, for the proof of each score. The rerun's files were in the page cache. **From disk, a rerun reads every input and every finished
-output whole:** up to 2.5 TB for the main job. Nothing was measured at that size, or on separate machines.
+Decimal batches cost the client about a third more CPU, for the proof of each score. The rerun's files were in the page cache. A rerun reads every input whole. At 993d7c4 it read
+every output too, which [has ended](rerun_reads_every_output.md). Nothing was measured at the main job's size, or on separate machines.
+
+6515fbe against ae2aa01, in the same way:
+
+| | 6515fbe | with the fixes |
+|---|---|---|
+| The scoring batch, s | 3.28 (3.25 to 5.04) | 4.08 (4.04 to 4.21) |
+| Its client's CPU, s | 4.84 (4.65 to 8.12) | 6.18 (6.12 to 6.46) |
+| The small night, s | 12.1 (11.3 to 13.5) | 11.7 (11.7 to 12.6) |
+| Idle latency, p50, ms | 70 (68 to 80) | 72 (71 to 77) |
+| `multiply` of 100 x 100 x 100 on SQLite with 12 workers, p50 of 100, ms | 37.1 (36.7 to 37.4) | **41.6** (40.0 to 41.8) |
+| A batch of two int16 cohorts of 50,000 x 1,000 by three models of 500 columns, s | 3.78 (3.70 to 3.96) | 3.91 (3.72 to 4.12) |
+| `benchmarks.formats --size-gb 0.2`: Zarr, s | 0.18 (0.16 to 0.23) | 0.21 (0.20 to 0.22) |
+| The same: HDF5, s | 0.03 (0.03 to 0.04) | 0.03 (0.03 to 0.04) |
 
 ## Not timed against the release
 
@@ -26,9 +39,13 @@ Each bug's file has the details.
 - The first batch after the upgrade computes all its outputs again. The first start writes every record again, with a checksum.
 - The worker protocol is version 4. Records, SQLite, etcd and the chunk directory gain fields, a table, keys and `chunks/state/`.
 - Under a large load, a silent coordinator stays registered for 16 s, not 4.
-- An outage of an external etcd of over 10 s deletes the sharings, so all shares are sent again.
+- An outage of an external etcd of over 10 s, or a restart of all its members, deletes the sharings, so all shares are sent again.
 - A cold start waits for an operator if the logs are damaged or foreign, and no majority settles it.
-- On slow worker links, simulated, 60 healthy workers are 8% slower, and 120 degraded ones 16% slower. That keeps both within 2x.
+- A cold start checks the seed's database: about 15 s with the election, at 466,750 keys on a busy machine.
+- A frozen member of an external etcd stops jobs for up to 3.2 s, against 1.0 s.
+- On a lossy network, a shard behind an MTU black hole is removed after 8 s, not 2 s.
+- A rerun within 15 s of a kill waits for the lease, in an object store or on another host. A rerun with complete outputs waits for the retry timeout if the cluster is down.
+- A lazy netCDF4 `Dataset` of 1,000 variables takes 3.4 s, against 2.3 s. A column-major `.npz` above 32 MiB takes its size in `TMPDIR`.
 - On a saturated link with a short queue, a job took 44 to 49 s against 40 to 41, on a loaded machine.
 - A partial partition that begins on lossy links is found later, at worst after 60 s.
 - A fixed-point submission of models on rare codes checks every row: 7 to 95 s for 200,000 x 300 by 4,000, against 1.3.
