@@ -295,6 +295,12 @@ def test_repair_of_the_consumer_resolves_an_unnamed_batch_in_memory(client, name
     assert consume_batch(client, {name: cohort}, {"m": WEIGHTS["m"]}) == -1
 
 
+@pytest.mark.xfail(strict=True, reason="nothing tells this repair from a batch of another model")
+def test_repair_of_the_weights_resolves_an_unnamed_batch_in_memory(client, name):
+    consume_batch(client, {name: [[1, 1]]}, {"m": np.full((2, 1), np.nan)})
+    assert consume_batch(client, {name: [[1, 1]]}, {"m": WEIGHTS["m"]}) == -1
+
+
 @pytest.mark.xfail(strict=True, reason="nothing tells this repair from a batch of another cohort")
 def test_repair_of_an_unnamed_batch_in_memory_resolves_it(client, name):
     cohort = np.array([[np.nan, 1]])

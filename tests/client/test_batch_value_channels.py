@@ -42,6 +42,14 @@ def test_invalid_value_does_not_change_the_jobs(client, events, tmp_path):
     assert events.count("submit") == 2
 
 
+@expect_failure("a rerun repeats only the products whose values changed")
+def test_rerun_does_not_show_which_cohort_changed(client, events, tmp_path):
+    for cohort in (-COHORT, COHORT[::-1]):
+        events.clear()
+        client.run_batch({"a": COHORT, "b": cohort}, {"m": MODEL}, tmp_path / "out", as_float=True)
+    assert events.count("submit") == 2
+
+
 def test_rerun_does_not_show_which_pairs_were_refused(client, events, tmp_path):
     for _ in range(2):
         events.clear()

@@ -215,6 +215,12 @@ def test_enrollment_that_cannot_write_the_registry_leaves_the_name_free(deployme
     assert deployment.register_identities("client", ["alice"]) == ["alice"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed addition releases only the address")
+def test_failed_addition_of_a_coordinator_leaves_its_name_free(run_cli):
+    test_failed_addition_of_a_coordinator_leaves_its_address_free(run_cli)
+    assert "coordinator-3" in Deployment.load(Path("cluster")).settings.coordinators
+
+
 def test_failed_addition_of_a_coordinator_leaves_its_address_free(run_cli):
     run_cli("cluster", "init", "-d", "cluster", "--workers", 0, "--coordinators", 3)
     settings = Deployment.load(Path("cluster")).settings

@@ -175,7 +175,8 @@ async def test_restore_within_a_short_outage_loses_no_holder(external_etcd, tmp_
         assert has_diverged.is_set() or cut_off.get(SharingSetRecord, "s") is None
 
 
-async def test_failover_within_an_external_etcd_keeps_the_sharings(tmp_path, monkeypatch):
+@pytest.mark.parametrize("lists_all_members", [True, False])
+async def test_failover_within_an_external_etcd_keeps_the_sharings(tmp_path, monkeypatch, lists_all_members):
     monkeypatch.setattr(holders, "MAX_CONTACT_GAP_S", 3600.0)
     monkeypatch.setattr("privmm.metadata.etcd.gateway.REQUEST_TIMEOUT_S", 60.0)
     monkeypatch.setattr("privmm.metadata.etcd.processes.REQUEST_TIMEOUT_S", 60.0)
@@ -183,12 +184,13 @@ async def test_failover_within_an_external_etcd_keeps_the_sharings(tmp_path, mon
         await etcd.start_nodes()
         await wait_until_async(lambda: has_all_voters(etcd))
         leader, *_ = await etcd.sort_by_leadership()
-        config = etcd.create_config("a", {}, [leader.client_url])  # The other members are discovered.
+        listed_nodes = etcd.nodes if lists_all_members else [leader]  # The other members are discovered.
+        config = etcd.create_config("a", {}, [node.client_url for node in listed_nodes])
         async with open_catalog(config) as mirror:
             witness = holders.HistoryWitness(config, mirror, None)
             await retry_until_available(witness.confirm_history)
             await mirror.transact({}, {(SharingSetRecord, "s"): create_sharing_set()})
-            await leader.kill()
+            await ((await etcd.sort_by_leadership())[0] if lists_all_members else leader).kill()
             while not mirror.store.ended_watch_count:
                 await retry_until_available(mirror.synchronize)
             with pytest.raises(ClusterUnavailableError):

@@ -5,6 +5,7 @@ import contextlib
 import datetime
 import json
 import os
+import socket
 import sqlite3
 import subprocess
 import time
@@ -13,6 +14,7 @@ from collections import defaultdict
 from pathlib import Path
 
 import msgspec
+import xxhash
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -22,13 +24,13 @@ from privmm.runtime import die_with_parent
 
 PEM = serialization.Encoding.PEM
 LEASE_TTL_S = 4
-SNAPSHOT_NAMES = ["v1/sqlite", "v1/etcd", "v2/sqlite", "v2/etcd", "v3/sqlite", "v3/etcd"]
+SNAPSHOT_NAMES = [f"v{version}/{store}" for version in (1, 2, 3, 4) for store in ("sqlite", "etcd")]
 
 
 class Snapshot:
     def __init__(self, name):
         header, *lines = map(json.loads, (Path(__file__).parent / f"{name}.jsonl").read_text().splitlines())
-        self.version = int(name[1])
+        self.name, self.version = name, int(name[1])
         self.files = [line for line in lines if "path" in line]
         self._etcd_records = [line for line in lines if "key" in line]
         self._age_s = round(time.time() - header["captured_at"])
@@ -45,10 +47,11 @@ class Snapshot:
                 self._write_database(path, file["schema"], dict(file["tables"]))
             elif path.suffix == ".pem":
                 self._write_certificate(path, file["text"])
+            elif "text" in file:
+                text = file["text"].replace("$host", socket.gethostname())
+                path.write_bytes(text.replace("$directory", str(directory.resolve())).encode())
             else:
-                path.write_bytes(
-                    file["text"].encode() if "text" in file else base64.b64decode(file["base64"])
-                )
+                path.write_bytes(base64.b64decode(file["base64"]))
             path.chmod(int(file["mode"], 8))
             if "mtime_ns" in file:
                 os.utime(path, ns=(file["mtime_ns"],) * 2)
@@ -75,9 +78,11 @@ class Snapshot:
             connection.executescript(";".join(schema))
             for table, rows in tables.items():
                 columns = [row[1] for row in connection.execute(f"PRAGMA table_info({table})")]
+                values = [list(map(self._restore_value, row, columns)) for row in rows]
+                for row in values if table == "entries" else ():
+                    row[1] = update_checksum(*row[:2])
                 connection.executemany(
-                    f"INSERT INTO {table} VALUES ({', '.join('?' * len(columns))})",
-                    [list(map(self._restore_value, row, columns)) for row in rows],
+                    f"INSERT INTO {table} VALUES ({', '.join('?' * len(columns))})", values
                 )
 
     def _write_certificate(self, path, text):
@@ -136,10 +141,17 @@ class Snapshot:
                 value = self._restore_value(record["value"])
                 if not isinstance(value, bytes):
                     value = b"" if value is None else msgspec.msgpack.encode(value)
-                request = {"key": record["key"].encode(), "value": value}
+                request = {"key": record["key"].encode(), "value": update_checksum(record["key"], value)}
                 if record["is_leased"]:
                     request["lease"] = post_to_etcd(f"{url}/v3/lease/grant", {"TTL": LEASE_TTL_S})["ID"]
                 post_to_etcd(f"{url}/v3/kv/put", request)
+
+
+def update_checksum(key, value):
+    """Compute a record's checksum as version 0.3.0 did, since its times have changed."""
+    if not isinstance(value, bytes) or not value[:-8].endswith(b"\xa8checksum\xc4\x08"):
+        return value
+    return value[:-8] + xxhash.xxh3_64_digest(value[:-8], seed=xxhash.xxh3_64_intdigest(key.encode()))
 
 
 def post_to_etcd(url, body):
