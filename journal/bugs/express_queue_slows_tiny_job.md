@@ -12,6 +12,18 @@ the job's 25 tasks in each round trip.
 
 In three runs beside 0.3.0, the medians of 15 jobs were 0.11 to 0.14 s, and 0.10 to 0.13 s in 0.3.0. The 60 tiny jobs of small_output_misses_2x take 1.83x on processes.
 
-**Not checked.** Round trips above 0.1 s, at which the bound would still idle a worker. A delay could not be added to the test network.
+**Distant workers.** With a simulated round trip of 150 ms, 0.1 s still idled the workers. The bound is therefore at least the shortest latency of an express task
+beyond its service time. The whole latency includes the download of B, and slowed one job from 1.8 s to 2.4 s.
 
-**Test.** `test_a_cached_share_does_not_count_toward_the_express_queue` in `tests/scheduling/test_tasks.py`.
+| 20 simulated workers, 150 ms | 0.3.0 | bound of 0.1 s | now |
+|---|---|---|---|
+| 60 jobs at 1 MB/s | 1.77 s | 2.83 s | 1.88 s |
+| 25 jobs at 200 kB/s | 4.54 s | 6.36 s | 3.43 s |
+| one job at 2 MB/s | 0.58 s | 0.58 s | 0.58 s |
+| one job at 200 kB/s | 0.73 s | 0.94 s | 0.97 s |
+
+**Open.** The last row, which is 0.49 s against 0.41 s at 60 ms. Also, one nearby worker or one overestimated task keeps the bound at 0.1 s until the scheduler restarts.
+Long round trips were not run on processes, because the test network could not add a delay.
+
+**Test.** `test_a_cached_share_does_not_count_toward_the_express_queue` in `tests/scheduling/test_tasks.py`, and
+`test_express_queue_bound_does_not_slow_distant_workers` in `tests/scheduling/test_slow_fleets.py`, with the last row as a strict xfail.

@@ -46,6 +46,25 @@ def test_small_products_cost_at_most_2x_on_slow_links(case):
     assert hostile_s <= 2 * healthy_s
 
 
+@pytest.mark.parametrize(
+    "case",
+    [
+        Case((200, 100, 40), 60, 1, None, 1e6),
+        pytest.param(
+            Case((100, 100, 100), 1, 1, None, 2e5),
+            marks=pytest.mark.xfail(strict=True, reason="the bound costs round trips", raises=AssertionError),
+        ),
+    ],
+    ids=["backlog", "one job"],
+)
+def test_express_queue_bound_does_not_slow_distant_workers(case, monkeypatch):
+    for module in "clock", "worker":
+        monkeypatch.setattr(f"privmm.testing.simulator.{module}.MESSAGE_LATENCY_S", 0.075)
+    bounded_s = simulate_case(Settings(2, 2), 20, case, "honest", 0)[0]
+    monkeypatch.setattr("privmm.scheduling.tuning.EXPRESS_QUEUE_S", float("inf"))
+    assert bounded_s <= 1.1 * simulate_case(Settings(2, 2), 20, case, "honest", 0)[0]
+
+
 @pytest.mark.xfail(strict=True, reason="started jobs keep their code", raises=AssertionError)
 def test_slowing_exactly_the_large_half_after_planning_costs_at_most_2x():
     case, durations_s = CASES["mixed/50/cold"].scale_rates(15), []

@@ -50,6 +50,8 @@ class TaskQueues:
         """The workers that should get another early task."""
         self.without_express_room = NO_WORKERS
         """The workers whose express tasks last until the next could arrive."""
+        self._round_trip_s: float | None = None
+        """The least latency of an express task beyond its service time. A slow worker cannot raise it."""
 
     @property
     def is_fleet_idle(self) -> bool:
@@ -137,6 +139,10 @@ class TaskQueues:
         self._update_sets(worker)
         return assignment
 
+    def record_round_trip(self, duration_s: float) -> None:
+        if self._round_trip_s is None or duration_s < self._round_trip_s:
+            self._round_trip_s = duration_s
+
     def free_express_room(self, cell: Cell, worker: FleetWorker) -> None:
         if self._queues[worker].express_times_s.pop(cell, None) is not None:
             self._update_express_room(worker)
@@ -197,7 +203,8 @@ class TaskQueues:
         """Return the service time of the worker's express tasks."""
         times_s = self._queues[worker].express_times_s
         total_s = sum(times_s.values())
-        is_full = len(times_s) >= tuning.MIN_QUEUE_LENGTH and total_s > tuning.EXPRESS_QUEUE_S
+        max_total_s = max(tuning.EXPRESS_QUEUE_S, self._round_trip_s or 0.0)
+        is_full = len(times_s) >= tuning.MIN_QUEUE_LENGTH and total_s > max_total_s
         self.without_express_room = self.without_express_room.with_membership(worker, is_full)
         return total_s
 

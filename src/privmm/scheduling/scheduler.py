@@ -294,6 +294,8 @@ class Scheduler:
         if worker in cell.assignments:
             assignment = self._queues.end_task(cell, worker)
             latency_s = now - assignment.assigned_at
+            if cell.job.is_express:
+                self._queues.record_round_trip(latency_s - assignment.service_s)
             may_recover = worker in self.fleet.overdue and not cell.job.is_express
             if may_recover and now < self.deadlines.get_deadlines(cell, assignment)[1]:
                 self._queues.set_overdue(worker, False)

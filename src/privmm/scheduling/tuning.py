@@ -63,8 +63,7 @@ QUEUE_MEMORY_FRACTION = 0.5
 EXPRESS_SPARE_FRACTION = 0.25
 """Of R: the extra tasks of an express cell, which then waits for no straggler."""
 EXPRESS_QUEUE_S = 0.1
-"""The service time of the express tasks that a worker may hold. It must exceed the round trip of a distant
-worker or a busy coordinator, or the worker idles."""
+"""The service time of the express tasks that a worker may hold, unless the measured round trip is longer."""
 LATE_FACTOR = 1.25
 """A task is late at this multiple of its expected time, and of the time that the cell's quorum took."""
 IDLE_FLEET_FRACTION = 2 / 3
