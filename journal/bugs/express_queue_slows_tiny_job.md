@@ -10,7 +10,8 @@ the job's 25 tasks in each round trip.
 **Fix.** A task is charged only for the shares that it orders. The bound is 0.1 s, since a round trip may exceed 20 ms. Correct link rates
 (throttled_link_counts_idle_time) did not help alone. A bound of 0.25 s took simulated backlogs to 2.3x with a slow half; at 0.1 s five cases take 1.87x to 1.97x.
 
-In three runs beside 0.3.0, the medians of 15 jobs were 0.11 to 0.14 s, and 0.10 to 0.13 s in 0.3.0. The 60 tiny jobs of small_output_misses_2x take 1.83x on processes.
+In three runs beside 0.3.0, the medians of 15 jobs were 0.11 to 0.14 s, and 0.10 to 0.13 s in 0.3.0. Two runs of the final code on busier cores gave 0.17 to 0.25 s,
+and 0.17 to 0.22 s in 0.3.0, so a cost of about a tenth under load is not ruled out. The 60 tiny jobs of small_output_misses_2x take 1.83x on processes.
 
 **Distant workers.** With a simulated round trip of 150 ms, 0.1 s still idled the workers. The bound is therefore at least the shortest latency of an express task
 beyond its service time. The whole latency includes the download of B, and slowed one job from 1.8 s to 2.4 s.
