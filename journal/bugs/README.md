@@ -42,6 +42,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [absent_part_still_succeeded](absent_part_still_succeeded.md) | Open in part: a directory that is deleted between two parts. |
 | [stale_part_counts_as_succeeded](stale_part_counts_as_succeeded.md) | Open. An attempt broke valid batches. |
 | [full_cluster_directory_uses_name](full_cluster_directory_uses_name.md) | Open in part: the name stays used. |
+| [express_queue_slows_tiny_job](express_queue_slows_tiny_job.md) | Open in part: slow links with long round trips. A fix caused this. |
 | [lead_sigterm_hangs_batch](lead_sigterm_hangs_batch.md) | Seen once, and not reproduced. |
 
 ## Loss of confirmed data
@@ -471,7 +472,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [empty_store_takes_lower_threshold](empty_store_takes_lower_threshold.md) (see above)
 - [enrollment_uses_up_name](enrollment_uses_up_name.md)
 - [erasure_refused_after_drain](erasure_refused_after_drain.md)
-- [express_queue_slows_tiny_job](express_queue_slows_tiny_job.md)
+- [express_queue_slows_tiny_job](express_queue_slows_tiny_job.md) (see above)
 - [failed_job_reports_no_traffic](failed_job_reports_no_traffic.md)
 - [failover_loses_stream_counters](failover_loses_stream_counters.md)
 - [image_restore_strands_chunks](image_restore_strands_chunks.md)
@@ -511,9 +512,9 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
   `recover` frees the reserve up to 10 minutes early. `etcdctl snapshot restore`, and a restore behind a load balancer.
 - **Hangs.** Two jobs with reservations may fill a disk that shrinks. Two retries without progress end a job's reservation. `finish_outputs` joins threads without a timeout.
   With 19,800 queued jobs, a failover took 4.3 s after a kill and 7.7 s after a pause. Under a large load, a follower without etcd delayed one call by 15.6 s.
-  One cluster was unhealthy 90 s after a disk was wiped. The bounded queue of tiny jobs may idle workers at round trips above 0.1 s.
+  One cluster was unhealthy 90 s after a disk was wiped.
 - **Refusals.** A whole sorted CSV without a final newline. CSV parts with two unlisted text columns that are empty in different parts. The headerless first row `0,45,120,130,Other`.
-- **Others.** The growth of a coordinator's main process in a soak. An unnamed `consumer` batch hashes lazy sources before its first job.
+- **Others.** The growth of a coordinator's main process in a soak. An unnamed `consumer` batch hashes lazy sources before its first job. Three Python processes crashed in libhdf5 while netCDF inputs were tested; whose they were is unknown.
 
 ## Fixes that no tester has tried to break
 

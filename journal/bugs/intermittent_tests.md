@@ -22,3 +22,6 @@ A tester who wrote none of this read each change but that of the idle store, whi
 **Left.** These were read as possible, and have not failed: the third write in `test_slow_disk_is_hedged_only_after_the_busy_delay`,
 a lease of 2 s before its write, certificate lifetimes of 6 to 20 s, jobs of 3 s that must still run, eight exclusions within a deadline of 4 s, and single
 status reads while a peer takes over 0.75 s.
+
+The whole suite of bde823f passed on two cores, in 59 minutes. The 215 test functions added up to 09e12f9 ran three times on two busy cores. The one failure, of
+`test_suspended_run_stops_after_a_takeover`, came from the loop: its shell exited while the test's child was stopped, and the child got SIGHUP. That was reproduced, and 192 other runs passed.

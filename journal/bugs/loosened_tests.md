@@ -9,4 +9,8 @@
 | K33 | Restored. The test again expects exactly two `renew` events. It failed when both runs fell into one second, where the second renewal changes nothing, so each run now starts in a new second. |
 | K34 | Unchanged. It follows the default tolerance of the interface, and was reviewed when it was made. |
 | K35 | The test of parts also runs with the default window of 3. 19bfd43 was read: it replaced one exact list of recipients by two, after the rule that the old one tested was removed. The others were reviewed when they were made. |
-| K36 | **Open.** The long runs of the audit belong after the last fix. |
+| K36 | **Open.** The long runs of the audit belong after the last fix. So far every promise held under 228 faults at bde823f, and under 112 rollbacks with the new users at ac6857b, all with three coordinators on a busy machine. |
+
+A model that wrote none of them read the later changes of tests. Two lost cases are back: the repair of in-memory weights, as an expected failure, and
+the failover of an external etcd whose members are all listed. Two remain looser. `test_running_jobs_that_lack_workers_block_no_job_with_a_public_input` repeats its stall report,
+since a preemption now waits first. The test of integer codes no longer has a coordinate named `rank`, which labels nothing now.
