@@ -19,6 +19,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [image_restore_readmits](image_restore_readmits.md) | Open in part: until a worker reconnects with its disk. |
 | [empty_store_takes_lower_threshold](empty_store_takes_lower_threshold.md) | Open in part: every coordinator that knows the change stays down for over 30 s. |
 | [unadvertised_etcd_listener](unadvertised_etcd_listener.md) | Open in part: a listener in etcd's environment or configuration file. |
+| [frozen_workers_delay_waves](frozen_workers_delay_waves.md) | Open again: its script misses 2x on an idle machine. |
 | [slow_links_miss_2x](slow_links_miss_2x.md) | Open in part: exactly the large machines slow down after the plan. |
 | [sites_with_one_name_are_paired](sites_with_one_name_are_paired.md) | Open. An attempt broke valid batches. |
 | [unnamed_repair_stays_unresolved](unnamed_repair_stays_unresolved.md) | Open in part: repaired values, or function sources. |
@@ -132,7 +133,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [release_livelock](release_livelock.md)
 - [grant_window_held](grant_window_held.md)
 - [restart_plans_on_first_reports](restart_plans_on_first_reports.md)
-- [frozen_workers_delay_waves](frozen_workers_delay_waves.md)
+- [frozen_workers_delay_waves](frozen_workers_delay_waves.md) (see above)
 - [unread_transfers_leak](unread_transfers_leak.md)
 - [false_cache_report_cost](false_cache_report_cost.md)
 - [reconnect_refetch](reconnect_refetch.md)
