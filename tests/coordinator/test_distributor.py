@@ -186,6 +186,54 @@ async def test_silent_workers_do_not_hold_the_window(clock):
     await asyncio.wait_for(waiter, 30)
 
 
+def create_window(worker_count):
+    """Return a window of 1 MiB, and the sessions of its fleet."""
+    window = SendWindow()
+    window.set_rates(1e6, 1e9, [SimpleNamespace(get_min_round_trip_s=lambda: 0.0)] * worker_count)
+    return window, [Session(1 + index) for index in range(worker_count)]
+
+
+async def send_until_blocked(window, recipients, frozen, tile_bytes=300_000):
+    """Return the number of tiles sent. The sessions in `frozen` acknowledge none, and the others all."""
+    for index, session in enumerate(recipients):
+        waiter = asyncio.create_task(window.wait_for_room())
+        await asyncio.sleep(0)
+        if waiter.cancel():
+            return index
+        session.buffered_bytes += tile_bytes * (session in frozen)
+        window.add_transfer(session, tile_bytes)
+    return len(recipients)
+
+
+async def test_unacknowledged_tiles_of_a_frozen_tenth_delay_no_other_tile(clock):
+    window, sessions = create_window(20)
+    assert await send_until_blocked(window, sessions[:11] * 10, sessions[:2]) == 110
+
+
+async def test_adjacent_workers_that_timed_out_do_not_hold_the_window_again(clock):
+    window, sessions = create_window(40)
+    assert await send_until_blocked(window, sessions, sessions[:4]) == 4
+    clock.now += 1
+    assert await send_until_blocked(window, sessions * 3, sessions[:4]) == 120
+
+
+async def test_at_most_a_tenth_of_the_fleet_is_exempt_from_the_window(clock):
+    window, sessions = create_window(40)
+    for index in range(0, 40, 4):
+        assert await send_until_blocked(window, sessions[index : index + 4], sessions) == 4
+        clock.now += 0.2
+    assert await send_until_blocked(window, sessions[::-1], sessions) == 4 + 4
+
+
+async def test_an_exemption_from_the_window_expires(clock):
+    window, sessions = create_window(40)
+    await send_until_blocked(window, sessions, sessions)
+    clock.now += 1
+    await window.wait_for_room()
+    clock.now += 10
+    assert await send_until_blocked(window, sessions, sessions) == 4
+
+
 async def count_tiles_in_transit(shard_bytes_per_second, link_bytes_per_second, round_trips_s):
     window = SendWindow()
     workers = [SimpleNamespace(get_min_round_trip_s=lambda value=value: value) for value in round_trips_s]

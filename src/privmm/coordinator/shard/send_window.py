@@ -10,8 +10,10 @@ import random
 import statistics
 import time
 from collections.abc import Collection
+from typing import NamedTuple
 
 from privmm.coordinator.sessions import WorkerSession
+from privmm.scheduling.tuning import MALICIOUS_FRACTION
 
 _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 1 << 20, 12 << 20
 _TYPICAL_TILE_BYTES = 1 << 19
@@ -24,12 +26,26 @@ _MAX_TRANSFER_S = 0.4
 _MIN_BYTES_PER_SECOND = 1e7
 """A tile no longer counts after _MAX_TRANSFER_S, or after the time that the whole window takes at this rate.
 So workers that are slow or silent, by accident or on purpose, cannot hold a shard below it."""
+_EXEMPTION_S = 5.0
+"""A tile that times out, or that a whole window of later tiles overtakes, waits for its worker and not for
+the shard's link. That worker's tiles do not count for this long. At most a tenth of the fleet is exempt."""
+_MAX_DELAYED_ACK_BYTES = 1 << 16  # Any receiver may delay the acknowledgement of one segment.
 _ROUND_TRIP_SAMPLE_COUNT = 15
+
+
+class _Transfer(NamedTuple):
+    session: WorkerSession
+    size_bytes: int
+    sent_at: float
+    stop_offset: int
+    """The bytes that the shard had sent to all workers, with this tile."""
 
 
 class SendWindow:
     def __init__(self) -> None:
-        self._transfers: list[tuple[WorkerSession, int, float]] = []
+        self._transfers: list[_Transfer] = []
+        self._sent_bytes = self._max_exempt_count = 0
+        self._exempt_until: dict[WorkerSession, float] = {}
         self._size_bytes, self._limit_bytes = 0, _MIN_WINDOW_BYTES
         self._poll_interval_s = _MIN_POLL_INTERVAL_S
         self._poll_lock = asyncio.Lock()
@@ -43,6 +59,7 @@ class SendWindow:
         transit_s = _TYPICAL_TILE_BYTES / link_bytes_per_second + round_trip_s + _MIN_POLL_INTERVAL_S
         size_bytes = int(shard_bytes_per_second * transit_s)
         self._limit_bytes = min(max(size_bytes, _MIN_WINDOW_BYTES), _MAX_WINDOW_BYTES)
+        self._max_exempt_count = int(MALICIOUS_FRACTION * len(sessions))
 
     async def wait_for_room(self) -> None:
         async with self._poll_lock:
@@ -60,14 +77,31 @@ class SendWindow:
 
     def add_transfer(self, session: WorkerSession, size_bytes: int) -> None:
         size_bytes = max(size_bytes, _MIN_TRANSFER_BYTES)  # Bounds the length of the list.
-        self._transfers.append((session, size_bytes, time.monotonic()))
+        self._sent_bytes += size_bytes
+        self._transfers.append(_Transfer(session, size_bytes, time.monotonic(), self._sent_bytes))
         self._size_bytes += size_bytes
 
     def _update_transfers(self) -> None:
-        since = time.monotonic() - min(_MAX_TRANSFER_S, self._limit_bytes / _MIN_BYTES_PER_SECOND)
-        self._transfers = [
-            (session, remaining_bytes, sent_at)
-            for session, size_bytes, sent_at in self._transfers
-            if sent_at > since and (remaining_bytes := min(size_bytes, session.get_bytes_in_transit()))
-        ]
-        self._size_bytes = sum(size_bytes for _, size_bytes, _ in self._transfers)
+        now = time.monotonic()
+        since = now - min(_MAX_TRANSFER_S, self._limit_bytes / _MIN_BYTES_PER_SECOND)
+        transit_bytes = {s: s.get_bytes_in_transit() for s in {item.session for item in self._transfers}}
+        transfers, later_transit_bytes, self._size_bytes = [], 0, 0
+        for transfer in reversed(self._transfers):  # A connection's bytes in transit are of its latest tiles.
+            session = transfer.session
+            remaining_bytes = min(transfer.size_bytes, transit_bytes[session])
+            overtaking_bytes = self._sent_bytes - transfer.stop_offset - later_transit_bytes
+            transit_bytes[session] -= remaining_bytes
+            later_transit_bytes += remaining_bytes
+            if transfer.sent_at <= since or overtaking_bytes >= self._limit_bytes:
+                if remaining_bytes > _MAX_DELAYED_ACK_BYTES:
+                    self._exempt_session(session, now)
+            elif remaining_bytes:
+                transfers.append(transfer)
+                self._size_bytes += remaining_bytes if self._exempt_until.get(session, now) <= now else 0
+        self._transfers = transfers[::-1]
+
+    def _exempt_session(self, session: WorkerSession, now: float) -> None:
+        self._exempt_until.pop(session, None)
+        self._exempt_until[session] = now + _EXEMPTION_S
+        while len(self._exempt_until) > self._max_exempt_count:
+            del self._exempt_until[next(iter(self._exempt_until))]
