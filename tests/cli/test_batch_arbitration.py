@@ -5,6 +5,7 @@ import io
 import signal
 import subprocess
 import threading
+import time
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -12,11 +13,12 @@ import numpy as np
 import pytest
 import s3fs
 
-from privmm import Client, ClusterUnavailableError, InvalidInputError, PrivmmError
+from privmm import Client, InvalidInputError, LocalCluster, PrivmmError
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.ledger_store import LedgerStore
 from privmm.client.batch.plan import BatchPlan, create_plan
 from privmm.client.batch.reporting import PartReporter
+from privmm.client.batch.run import run_batch
 from privmm.client.batch.spool import TextFormatter
 from privmm.client.formats import Location, parse_location
 from privmm.client.formats.remote_locations import RemoteLocation
@@ -46,7 +48,9 @@ def count_running_parts(client):
     return sum(part.progress.state == "running" for part in parts)
 
 
-@pytest.mark.parametrize("parts", [("0/1", "0/1"), ("0/2", "0/2"), ("0/1", "1/2")], ids="+".join)
+@pytest.mark.parametrize(
+    "parts", [("0/1", "0/1"), ("0/2", "0/2"), ("0/1", "1/2"), ("0/2", "0/3")], ids="+".join
+)
 def test_one_of_two_simultaneous_first_runs_is_refused(client, bucket_url, may_submit, monkeypatch, parts):
     def run_part(part):
         return client.run_batch(*INPUTS, f"{bucket_url}/scores", part=part, format="csv")
@@ -110,6 +114,13 @@ def run_with_weight(client, url, weight, **options):
     return client.run_batch({"a": [[1]]}, {"m": [[weight]]}, url, **options)
 
 
+def deny_abort(monkeypatch):
+    def deny_access(*arguments):
+        raise PermissionError("Access Denied")
+
+    monkeypatch.setattr(RemoteLocation, "_iterate_uploads", deny_access, raising=False)
+
+
 def intercept_once(monkeypatch, owner, name, action, predicate=lambda instance: True):
     """Call `action` before the first call of a method whose instance satisfies `predicate`."""
     method = getattr(owner, name)
@@ -130,18 +141,17 @@ def intercept_once(monkeypatch, owner, name, action, predicate=lambda instance: 
         ("npy", False, True, False),
         ("csv", True, False, False),
         ("csv", True, False, True),
-        pytest.param(
-            "csv",
-            True,
-            True,
-            False,
-            marks=pytest.mark.xfail(strict=True, reason="a write in flight is not fenced"),
-        ),
+        ("csv", True, True, False),
+        ("csv", True, True, True),
+        ("npy", True, True, False),
     ],
 )
 def test_superseded_run_leaves_no_old_scores(
     client, s3, bucket_url, monkeypatch, suffix, is_in_flight, is_kept, has_equal_record
 ):
+    """Without `is_kept`, the credential may not abort uploads, so the late write is deleted."""
+    if not is_kept:
+        deny_abort(monkeypatch)
     url, reporters, contents = f"{bucket_url}/scores", [], []
     output_url, hold_lease = f"{url}/a__m.{suffix}", PartReporter.hold_lease
     if has_equal_record:
@@ -154,7 +164,6 @@ def test_superseded_run_leaves_no_old_scores(
         with report_lock:
             reporter.send_report()
             run_with_weight(client, url, 2, format=suffix, part="0/2" if suffix == "npy" else "0/1")
-            reporter._renewed_at = (0.0, 0.0, float("inf"))
         contents.append(s3.cat(output_url))
 
     report_lock, send_report = threading.RLock(), PartReporter.send_report
@@ -190,24 +199,96 @@ def test_run_is_found_while_its_ledger_is_merged(monkeypatch):
     assert ledger.has_run("first")
 
 
-@pytest.mark.parametrize(("retry_time", "is_aborted"), [(-3600.0, False), (float("inf"), True)])
-def test_writers_share_one_deadline_for_the_lease(client, tmp_path, retry_time, is_aborted):
-    plan = create_plan(*INPUTS, f"memory://{tmp_path.name}", {})
-    reporter = PartReporter(client._connection, plan, ledger := Ledger(plan))
-    reporter._renewed_at, ledger.is_aborted = (0.0, 0.0, retry_time), is_aborted
-    with pytest.raises(PrivmmError, match="has not renewed the lease"):
-        reporter._verify_lease()
+@pytest.fixture(scope="module")
+def other_client():
+    with (
+        LocalCluster(workers=3, collusion_threshold=1, shards_per_coordinator=1) as cluster,
+        cluster.connect() as client,
+    ):
+        yield client
 
 
-@pytest.mark.xfail(strict=True, reason="a write needs the lease", raises=ClusterUnavailableError)
+def read_outputs(url):
+    return {item.name: item.read_bytes() for item in parse_location(url).list_children() if "__" in item.name}
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "table",
+        "metadata",
+        "complete_outputs",
+        "deleted_directory",
+        pytest.param(
+            "denied_abort",
+            marks=pytest.mark.xfail(strict=True, reason="the write in flight lands", raises=AssertionError),
+        ),
+    ],
+)
+def test_run_on_another_cluster_stops_the_writes_in_flight(
+    client, other_client, s3, bucket_url, monkeypatch, case
+):
+    url, expected = f"{bucket_url}/scores", {}
+    plan_arguments = {"a": [[1]]}, {"m": [[2]]}, url, {"format": "csv", "fractional_bits": 1}
+
+    def run_on_other_cluster():
+        if case == "deleted_directory":
+            s3.rm(url, recursive=True)
+        run_batch(
+            create_plan(*plan_arguments),
+            lambda _: contextlib.nullcontext(other_client),
+            is_cluster_temporary=True,
+        )
+        expected.update(read_outputs(url))
+
+    if case == "complete_outputs":
+        run_on_other_cluster()
+    if case == "denied_abort":
+        deny_abort(monkeypatch)
+    suffix, bits = ("-metadata.json", 2) if case == "metadata" else (".csv", 1)
+    intercept_once(
+        monkeypatch, s3fs.S3File, "commit", run_on_other_cluster, lambda file: file.path.endswith(suffix)
+    )
+    with pytest.raises(PrivmmError, match="took over"):
+        run_with_weight(client, url, 1, format="csv", fractional_bits=bits)
+    assert expected["a__m.csv"] == b"4\n" and read_outputs(url) == expected
+    assert not s3.glob(f"{url}/*/*.lease")
+
+
+def test_run_on_another_host_stops_a_rename_on_a_shared_disk(client, other_client, monkeypatch):
+    """The lock of a directory on NFS excludes only the processes of one host."""
+    monkeypatch.setattr("privmm.client.batch.ledger.lock_part", lambda *_: contextlib.nullcontext())
+    intercept_once(
+        monkeypatch,
+        Path,
+        "replace",
+        lambda: run_with_weight(other_client, "scores", 2),
+        lambda path: path.parent.name == "scores",
+    )
+    with pytest.raises(PrivmmError, match="took over"):
+        run_with_weight(client, "scores", 1)
+    assert np.load("scores/a__m.npy").tolist() == [[2]]
+
+
+def test_write_that_precedes_the_revocation_is_replaced(client, s3, bucket_url, monkeypatch):
+    run_with_weight(client, url := f"{bucket_url}/scores", 2, format="csv")
+
+    def write_as_other_run():
+        s3.pipe({f"{url}/.privmm-batch-2/other.lease": b"held", f"{url}/a__m.csv": b"1\n"})
+
+    intercept_once(monkeypatch, Client, "get_batch_status", write_as_other_run)
+    assert run_with_weight(client, url, 2, format="csv").computed_count == 1
+    assert s3.cat(f"{url}/a__m.csv") == b"2\n"
+
+
 def test_spool_is_formatted_during_an_outage(client, tmp_path, monkeypatch):
-    """Only the first and the final report reach the cluster."""
-    reporters, hold_lease = [], PartReporter.hold_lease
+    """Only the first and the final report reach the cluster, and an hour passes between them."""
+    get_time = time.time
 
-    def expire_lease():
-        reporters[0]._renewed_at = tuple(time_s - 3600 for time_s in reporters[0]._renewed_at)
+    def advance_clock():
+        thread = threading.current_thread()
+        monkeypatch.setattr(time, "time", lambda: get_time() + 3600 * (threading.current_thread() is thread))
 
     monkeypatch.setattr("privmm.client.batch.reporting.REPORT_PERIOD_S", 3600)
-    monkeypatch.setattr(PartReporter, "hold_lease", lambda self: reporters.append(self) or hold_lease(self))
-    intercept_once(monkeypatch, TextFormatter, "_write_outputs", expire_lease)
+    intercept_once(monkeypatch, TextFormatter, "_write_outputs", advance_clock)
     assert run_with_weight(client, f"memory://{tmp_path.name}", 1, format="csv").computed_count == 1

@@ -6,6 +6,7 @@ import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -218,12 +219,18 @@ def test_directory_on_a_cloned_disk_is_a_batch_of_its_own(run_part, monkeypatch,
     assert run_part(part).id == clone.id
 
 
-@pytest.mark.xfail(strict=True, reason="only a common cluster arbitrates", raises=pytest.fail.Exception)
-def test_second_run_of_a_part_in_an_object_store_is_refused(client, tmp_path):
-    """The first run does not report to this cluster."""
-    arguments = ({"a": [[1, 1]]}, WEIGHTS, f"memory://{tmp_path.name}")
-    with open_ledger(create_plan(*arguments, {})), pytest.raises(InvalidInputError, match="another privmm"):
-        client.run_batch(*arguments)
+@pytest.mark.parametrize(
+    ("other_part", "is_refused"), [("0/3", True), ("1/3", True), ("2/4", True), ("1/4", False)]
+)
+def test_parts_of_two_counts_share_a_directory_only_without_common_outputs(other_part, is_refused):
+    first, second = (
+        create_plan({"a": [[1, 1]]}, WEIGHTS, "scores", {"part": part}) for part in ("0/2", other_part)
+    )
+    expectation = pytest.raises(InvalidInputError, match="another privmm") if is_refused else nullcontext()
+    with open_ledger(first), expectation, open_ledger(second):
+        pass
+    with open_ledger(second):
+        pass
 
 
 def test_moved_output_directory_keeps_its_batch(run_part):

@@ -50,8 +50,6 @@ class Job:
         self._owner = owner  # Keeps the Client from being collected, which would close the connection.
         self._query = {"run_id": info.run_id}
         self._is_deleted = False
-        self._verify_commit: Callable[[], None] = lambda: None
-        """`save` calls it after the last block, and keeps the old file if it raises."""
 
     def __repr__(self) -> str:
         return f"Job(id={self.id!r}, shape={self.shape})"
@@ -139,12 +137,7 @@ class Job:
         # The disk that holds the output has room for its integers.
         location = parse_location(path)
         directory = str(location.path.parent) if isinstance(location, LocalLocation) else None
-
-        def iterate_and_verify() -> Generator[NDArray[Any], None, None]:
-            yield from self._iterate_scores(manifest, converter, directory=directory)
-            self._verify_commit()
-
-        with closing(iterate_and_verify()) as blocks:
+        with closing(self._iterate_scores(manifest, converter, directory=directory)) as blocks:
             write_matrix(
                 path,
                 self.shape,

@@ -1,5 +1,6 @@
 """JSON requests and replies about batches. The clients that run a batch report on it."""
 
+import math
 import re
 from typing import Annotated, Literal
 
@@ -33,6 +34,11 @@ ProductState = Literal["failed", "pending", "succeeded"]
 """In the order of display."""
 PartState = Literal["running", "finished", "interrupted"]
 BatchState = Literal["running", "succeeded", "failed", "incomplete"]
+
+
+def have_common_products(part: tuple[int, int], other_part: tuple[int, int]) -> bool:
+    """A part is an index and a count: it has every weight file whose position is index modulo count."""
+    return (part[0] - other_part[0]) % math.gcd(part[1], other_part[1]) == 0
 
 
 class FailureCause(msgspec.Struct, frozen=True):

@@ -5,8 +5,9 @@ The cluster knows which runs are alive, and the ledger knows which of them start
 
 import time
 
-from privmm.client.batch.ledger import Ledger, TakeoverError
+from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan
+from privmm.client.batch.write_lease import TakeoverError
 from privmm.errors import InvalidInputError
 from privmm.protocol.batch_api import RunConflict
 

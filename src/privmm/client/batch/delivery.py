@@ -125,8 +125,7 @@ class Deliverer:
     def _write_output(self, product: Product, job: Job) -> None:
         plan, as_float = self._plan, product.scoring.as_float
         if plan.output_directory is not None:
-            job._verify_commit = self._ledger.verify_lease
-            job.save(plan.output_directory / product.output_name, as_float=as_float, names=product.names)
+            job.save(self._ledger.get_output_location(product), as_float=as_float, names=product.names)
         elif plan.options.consumer is not None:
             with closing(job.iterate_blocks(as_float=as_float)) as blocks:
                 try:

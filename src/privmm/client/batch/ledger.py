@@ -12,7 +12,7 @@ import secrets
 import socket
 import threading
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from privmm.client.batch.change_stamps import create_stamp, read_stamp
@@ -20,6 +20,7 @@ from privmm.client.batch.digests import hash_files
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger_store import Entries, LedgerStore, lock_part, read_current_stores, read_stores
 from privmm.client.batch.plan import BatchPlan, Product
+from privmm.client.batch.write_lease import TakeoverError, WriteLease, list_unfenced_leases
 from privmm.client.formats.locations import (
     FileStatus,
     LocalLocation,
@@ -27,14 +28,11 @@ from privmm.client.formats.locations import (
     delete_if_abandoned,
     get_temporary_prefix,
 )
+from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.provenance import METADATA_SUFFIX, read_metadata
 from privmm.client.formats.suffixes import TEXT_SUFFIXES
-from privmm.errors import InvalidInputError, PrivmmError
+from privmm.errors import InvalidInputError
 from privmm.protocol.batch_api import MAX_PART_COUNT
-
-
-class TakeoverError(PrivmmError):
-    """A later run has the part's lease. Unlike an InvalidInputError, it ends the whole run."""
 
 
 class OutputRecord(NamedTuple):
@@ -94,6 +92,11 @@ def _find_records(stores: Iterable[Entries], product: Product) -> list[OutputRec
     return [OutputRecord(*entries[key]) for entries in stores if entries.get(key) is not None]
 
 
+def _list_file_names(products: Iterable[Product]) -> set[str]:
+    names = {product.output_name for product in products}
+    return names | {name + METADATA_SUFFIX for name in names if name.endswith(TEXT_SUFFIXES)}
+
+
 def _get_finished_run_key(plan: BatchPlan) -> str:
     return f"finished_run/{plan.shared_id}/{plan.options.format}"
 
@@ -116,10 +119,8 @@ class Ledger:
         self._lock = threading.Lock()
         self.records: dict[Product, OutputRecord] = {}
         """Of the products that are known to be complete."""
-        self.verify_lease: Callable[[], None] = lambda: None
-        """Raises unless this run may still write outputs."""
-        self.is_aborted = False
-        """Set after an error or an interrupt. `verify_lease` then no longer waits."""
+        self.lease: WriteLease | None = None
+        self._has_fenced = False
         self.is_new = "batch_id" not in self._entries
         origin = _describe_origin(self._directory) if store and self._directory else None
         if self.is_new or _is_copy(origin, self._entries.get("origin")):
@@ -148,6 +149,33 @@ class Ledger:
     def record_started_run(self, run_id: str) -> None:
         """Call it before the run's first report, so that the cluster knows no run that the ledger lacks."""
         self._write_entries({f"run/{run_id}": True, "report_key": None})
+        self.create_lease(run_id)
+
+    def create_lease(self, run_id: str) -> None:
+        if self._directory and self._store and not self.lease:
+            self.lease = WriteLease(self._directory, self._store, run_id)
+
+    def has_unfenced_leases(self) -> bool:
+        """A lease that appears after `fence_other_runs` is a later run's, and does not count."""
+        return bool(self._store and not self._has_fenced and list_unfenced_leases(self._store))
+
+    def verify_lease(self) -> None:
+        """Raise TakeoverError unless this run may still write outputs."""
+        if self.lease:
+            self.lease.verify_ownership()
+
+    def fence_other_runs(self, products: Sequence[Product]) -> bool:
+        """Stop their writes. Return whether the earlier results of `is_complete` still hold."""
+        had_other_lease = self.lease and self.lease.revoke_others(_list_file_names(products))
+        self._has_fenced = True
+        if had_other_lease and not all(list(map_in_threads(self.is_complete, list(self.records)))):
+            return False
+        return not self.has_new_records(products)
+
+    def get_output_location(self, product: Product) -> Location:
+        """A write to it needs the lease."""
+        assert self._directory
+        return (self._directory / product.output_name).copy_with_write_check(self.verify_lease)
 
     def has_run(self, run_id: str) -> bool:
         """Return whether the run started in this directory, possibly after this ledger was opened."""
@@ -166,9 +194,11 @@ class Ledger:
         return [record for record in _find_records(stores, product) if record not in known_records]
 
     def _delete_if_overwritten(self, product: Product) -> None:
-        """A write that was in flight during a takeover may have replaced the later run's output."""
-        assert self._directory
+        """If the later run could not abort a write in flight, that write may have replaced its output."""
+        assert self._directory and self.lease
         stores = read_current_stores(self._directory)
+        if any(self.lease.fence_key in entries for entries in stores):
+            return
         # A run writes no new record for an output that it skips as complete.
         records = self._find_new_records(stores, product) or _find_records(stores, product)
         records = [record for record in records if record.portable_key != product.output_keys.portable]
@@ -245,10 +275,12 @@ class Ledger:
                 return False
             stamp, digest = _hash_output(status, records)
             file_key = _compute_file_key(status, digest)
-            self.records.update((product, record) for record in records if record.file_key == file_key)
-            if product in self.records and stamp and all(record.stamp != stamp for record in records):
-                self._add_record(product, self.records[product]._replace(stamp=stamp, digest=digest))
-        return product in self.records
+            if matching := [record for record in records if record.file_key == file_key]:
+                self.records[product] = matching[-1]
+                if stamp and all(record.stamp != stamp for record in records):
+                    self._add_record(product, matching[-1]._replace(stamp=stamp, digest=digest))
+                return True
+        return False
 
     def list_outdated_products(self, products: Iterable[Product]) -> list[Product]:
         """Return those of other parts' `products` whose files here are recorded as from other inputs."""
@@ -332,10 +364,7 @@ class Ledger:
 
 @contextlib.contextmanager
 def open_ledger(plan: BatchPlan) -> Iterator[Ledger]:
-    """On a local disk, lock the part, and remove the partial files that a killed run of it left.
-
-    An object store has no lock. There, only the part's lease on the cluster excludes a second run.
-    """
+    """On a local disk, lock the part, and remove the partial files that a killed run of it left."""
     if (directory := plan.output_directory) is None:
         yield Ledger(plan)
         return
@@ -344,8 +373,7 @@ def open_ledger(plan: BatchPlan) -> Iterator[Ledger]:
     with contextlib.ExitStack() as resources:
         if isinstance(directory, LocalLocation):
             resources.enter_context(lock_part(directory.path, plan.options.part))
-            names = [item.output_name + suffix for item in plan.products for suffix in ("", METADATA_SUFFIX)]
-            prefixes = tuple(map(get_temporary_prefix, names))
+            prefixes = tuple(map(get_temporary_prefix, _list_file_names(plan.products)))
             for partial_path in directory.path.glob(".privmm-*.tmp"):
                 if plan.part_count == 1 or partial_path.name.startswith(prefixes):
                     delete_if_abandoned(partial_path)
@@ -355,4 +383,6 @@ def open_ledger(plan: BatchPlan) -> Iterator[Ledger]:
             yield ledger
         finally:
             ledger.write_records()
+            if ledger.lease:
+                ledger.lease.delete_file()
         store.merge_files()

@@ -20,11 +20,14 @@ from privmm.client.formats import Location
 from privmm.client.formats.parallel import map_in_threads
 from privmm.errors import InvalidInputError
 from privmm.private_files import lock_directory
+from privmm.protocol.batch_api import have_common_products
 
 STORE_NAME = ".privmm-batch-2"
 """The number is the format's version. On a local disk, version 1 is one SQLite file."""
 _STORE_PATTERN = re.compile(r"\.privmm-batch-[12](?P<part_suffix>(\.part-[0-9]+-of-[0-9]+)?)(\.sqlite)?")
+_PART_PATTERN = re.compile(r"\.part-([0-9]+)-of-([0-9]+)")
 _SPOOL_NAME = "spool"
+LEASE_SUFFIX = ".lease"
 
 Entries = dict[str, Any]
 
@@ -33,14 +36,20 @@ def _get_part_suffix(part: tuple[int, int]) -> str:
     return "" if part[1] == 1 else f".part-{part[0]}-of-{part[1]}"
 
 
-def _list_files(directory: Location) -> dict[str, list[Location]]:
+def _parse_part(name: str) -> tuple[int, int]:
+    return (int(match[1]), int(match[2])) if (match := _PART_PATTERN.search(name)) else (0, 1)
+
+
+def _list_files(directory: Location, *, lists_leases: bool = False) -> dict[str, list[Location]]:
     """Return the files of each store in `directory`, oldest first, by the suffix of the store's part."""
     files: dict[str, list[Location]] = {}
     for store in directory.list_children() if directory.is_directory() else []:
         if match := _STORE_PATTERN.fullmatch(store.name):
             children = [store] if store.name.endswith(".sqlite") else store.list_children()
             files.setdefault(match["part_suffix"], []).extend(
-                child for child in children if child.name != _SPOOL_NAME
+                child
+                for child in children
+                if child.name != _SPOOL_NAME and child.name.endswith(LEASE_SUFFIX) == lists_leases
             )
     return files
 
@@ -97,19 +106,28 @@ class LedgerStore:
     """The store of one part. The caller serializes its writes."""
 
     def __init__(self, directory: Location, part: tuple[int, int]) -> None:
-        self._location = directory / f"{STORE_NAME}{_get_part_suffix(part)}"
-        self._location.create_directory()
-        self.spool_directory = self._location / _SPOOL_NAME
+        self.location = directory / f"{STORE_NAME}{_get_part_suffix(part)}"
+        self.location.create_directory()
+        self.spool_directory = self.location / _SPOOL_NAME
         suffix = _get_part_suffix(part)
         self._files, self.entries = _read_store(directory, suffix, _list_files(directory).get(suffix, []))
         numbers = [int(match[0]) for file in self._files if (match := re.match("[0-9]+", file.name))]
         self._numbers = itertools.count(max(numbers, default=-1) + 1)
 
     def write_entries(self, entries: Mapping[str, object]) -> None:
-        location = self._location / f"{next(self._numbers):012}-{secrets.token_hex(4)}.json"
+        location = self.location / f"{next(self._numbers):012}-{secrets.token_hex(4)}.json"
         location.write_bytes(json.dumps(entries).encode())
         self._files.append(location)
         self.entries.update(entries)
+
+    def list_overlapping_leases(self) -> list[Location]:
+        """Return the lease files of all parts that have an output in common with this part."""
+        return [
+            file
+            for suffix, files in _list_files(self.location.parent, lists_leases=True).items()
+            if have_common_products(_parse_part(suffix), _parse_part(self.location.name))
+            for file in files
+        ]
 
     def merge_files(self) -> None:
         """Replace the store's files with one. A credential may be allowed to write and not to delete."""
@@ -122,16 +140,28 @@ class LedgerStore:
 
 @contextlib.contextmanager
 def lock_part(directory: Path, part: tuple[int, int]) -> Iterator[None]:
-    """The parts share the directory's lock, which a batch without parts takes alone."""
+    """The parts share the directory's lock, which a batch without parts takes alone.
+
+    A part takes its own lock alone, and shares those of other part counts with which it has common outputs.
+    """
     with contextlib.ExitStack() as resources:
         if part[1] == 1:
             resources.callback(os.close, lock_directory(directory))
             yield
             return
-        for path, flags, mode in (
+        own_path = directory / f"{STORE_NAME}{_get_part_suffix(part)}.lock"
+        own_locks = [
             (directory, os.O_RDONLY, fcntl.LOCK_SH),
-            (directory / f"{STORE_NAME}{_get_part_suffix(part)}.lock", os.O_RDWR | os.O_CREAT, fcntl.LOCK_EX),
-        ):
+            (own_path, os.O_RDWR | os.O_CREAT, fcntl.LOCK_EX),
+        ]
+        other_locks = [
+            (path, os.O_RDONLY, fcntl.LOCK_SH)
+            for path in directory.glob(f"{STORE_NAME}.part-*.lock")
+            if path != own_path
+            and have_common_products(_parse_part(path.name), part)
+            and os.access(path, os.R_OK)
+        ]
+        for path, flags, mode in own_locks + other_locks:
             descriptor = os.open(path, flags, 0o666)
             resources.callback(os.close, descriptor)
             try:

@@ -8,7 +8,6 @@ import concurrent.futures
 import contextlib
 import secrets
 import threading
-import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -18,11 +17,12 @@ from privmm.client.batch.arbitration import ConcurrentRunError, OutdatedLedgerEr
 from privmm.client.batch.delivery import Delivery
 from privmm.client.batch.identity import create_identity
 from privmm.client.batch.inputs import FileInput, compute_key
-from privmm.client.batch.ledger import Ledger, TakeoverError
+from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan, Product
+from privmm.client.batch.write_lease import TakeoverError
 from privmm.client.connection import CLEANUP_TIMEOUT_S, Connection
 from privmm.client.transport import create_path
-from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.errors import PrivmmError
 from privmm.protocol.batch_api import (
     MAX_CAUSE_LENGTH,
     MAX_FILE_NAME_LENGTH,
@@ -76,8 +76,6 @@ class PartReporter:
         self._batch_id, self._is_joining = ledger.batch_id, plan.part_count > 1
         self._arbiter = RunArbiter(plan, ledger)
         self._takeover_error: TakeoverError | None = None
-        self._renewed_at = (0.0, 0.0, 0.0)
-        """Wall, monotonic and retry time before the last accepted report. Only the first counts sleep."""
         self.abort_run: Callable[[], None] = lambda: None
         """Called on another thread once another run has taken over the part."""
         self._lock = threading.Lock()
@@ -110,32 +108,17 @@ class PartReporter:
             self._progress = msgspec.structs.replace(self._progress, **fields)
 
     def send_report(self) -> BatchStatus:
-        sent_at = time.time(), time.monotonic(), self._connection.transport.clock.get_time()
         while conflict := (reply := self._connection.run(self._send_changes())).conflict:
             self._arbiter.resolve_conflict(conflict)
             if self._arbiter.started_at is None:  # The ledger may have a new ID.
                 self._batch_id = self._ledger.batch_id
                 self.update_progress(ledger_id=self._ledger.id)
-        self._renewed_at = sent_at
         return reply
 
-    def _verify_lease(self) -> None:
-        """An object store has no lock, so a write there needs half of the lease to be left."""
-        directory, transport = self._plan.output_directory, self._connection.transport
-        while not self._takeover_error:
-            wall_time, monotonic_time, retry_time = self._renewed_at
-            age_s = max(time.time() - wall_time, time.monotonic() - monotonic_time)
-            if not (directory and directory.is_remote) or age_s <= PART_LEASE_S / 2:
-                return
-            # All writers wait for the periodic report, with one deadline.
-            deadline = retry_time + PART_LEASE_S / 2 + transport.retry_timeout_s
-            if self._ledger.is_aborted or transport.clock.get_time() > deadline:
-                raise ClusterUnavailableError(
-                    f"the cluster has not renewed the lease of {directory} for {age_s:.0f} s: "
-                    "check that the coordinators run"
-                )
-            time.sleep(REPORT_PERIOD_S / 20)
-        raise TakeoverError(str(self._takeover_error))
+    def _is_ledger_current(self) -> bool:
+        with contextlib.suppress(TakeoverError):  # Another run was admitted while this one started.
+            return not self._arbiter.has_waited and self._ledger.fence_other_runs(self._products)
+        return False
 
     @contextlib.contextmanager
     def hold_lease(self) -> Iterator[None]:
@@ -157,12 +140,11 @@ class PartReporter:
         self._identity = create_identity(self._plan, self._ledger)  # Its input_age_s is relative to now.
         try:
             self._ledger.record_batch_id(self.send_report().id, self._progress.run_id)
-            if self._arbiter.has_waited or self._ledger.has_new_records(self._products):
+            threading.Thread(target=report_periodically, name="privmm-batch-report", daemon=True).start()
+            if not self._is_ledger_current():
                 raise OutdatedLedgerError(
                     f"another privmm process runs this part in {self._plan.output_directory}"
                 )
-            self._ledger.verify_lease = self._verify_lease
-            threading.Thread(target=report_periodically, name="privmm-batch-report", daemon=True).start()
             yield
         except BaseException as error:
             if isinstance(error, ConcurrentRunError) and self._arbiter.started_at is None:
@@ -176,6 +158,9 @@ class PartReporter:
             if conflict and self._arbiter.started_at is not None and isinstance(error, Exception):
                 with contextlib.suppress(OSError):
                     self._arbiter.resolve_conflict(conflict)  # A takeover may be the cause of `error`.
+            if isinstance(error, OSError):  # A later run may have aborted the write, or deleted the spool.
+                with contextlib.suppress(OSError):
+                    self._ledger.verify_lease()
             raise
         finally:
             stop.set()

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -61,6 +62,12 @@ def _run_once(plan: BatchPlan, connect: Connector, is_cluster_temporary: bool) -
         else:
             if not is_cluster_temporary:
                 run.update_cluster_status(connect)
+            if ledger.has_unfenced_leases():  # A suspended run must not replace the complete outputs.
+                ledger.create_lease(secrets.token_hex(8))
+                if not ledger.fence_other_runs(plan.products):
+                    raise OutdatedLedgerError(
+                        f"another privmm process runs this part in {plan.output_directory}"
+                    )
             recover_spooled_products(ledger, [])  # Empties the spool, also without a cluster.
         return run.summarize_outputs()
 

@@ -119,7 +119,6 @@ class BatchRunner:
             self._calls.wait_for_calls()
         except BaseException:
             self._budget.abort(CancelledError())
-            self._ledger.is_aborted = True
             # A request that is cut off could create its jobs after the caller has cleaned up.
             if self._submission_lock.acquire(timeout=CLEANUP_TIMEOUT_S):
                 self._submission_lock.release()

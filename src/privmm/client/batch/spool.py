@@ -134,7 +134,7 @@ class TextFormatter:
             yield
             self._executor.shutdown()
         except BaseException:
-            self._error, self._ledger.is_aborted = CancelledError(), True
+            self._error = CancelledError()
             self._executor.shutdown(cancel_futures=True)
             raise
         self._raise_if_stopped()
@@ -156,11 +156,10 @@ class TextFormatter:
 
     def _write_output(self, spool: Spool, file: BinaryIO, product: Product) -> str | None:
         """Return the cause of a failure that concerns only this product."""
-        assert self._plan.output_directory
         spooled = spool.index.products[_get_key(product)]
         try:
             write_matrix(
-                self._plan.output_directory / product.output_name,
+                self._ledger.get_output_location(product),
                 spooled.shape,
                 self._read_blocks(file, spool.read_lock, spooled),
                 row_ids=spool.index.row_ids,
@@ -188,4 +187,3 @@ class TextFormatter:
                 file.seek(spooled.offset_bytes + 8 * column_count * row)
                 data = file.read(8 * column_count * min(height, row_count - row))
             yield np.frombuffer(data, np.float64 if as_float else np.int64).reshape(-1, column_count)
-        self._ledger.verify_lease()

@@ -3,13 +3,14 @@
 Every method raises OSError on a failure of the file system, and none caches a listing.
 """
 
+import copy
 import fcntl
 import hashlib
 import os
 import posixpath
 import secrets
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Set
 from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
@@ -30,6 +31,13 @@ class Location(ABC):
     """str() gives the path or the URL, without a password or a query."""
 
     is_remote = False
+    verify_write: Callable[[], None] = staticmethod(lambda: None)
+    """Raises to prevent a deletion, or the commit of a write that `abort_writes` can already find."""
+
+    def copy_with_write_check(self, verify_write: Callable[[], None]) -> "Location":
+        location = copy.copy(self)
+        location.verify_write = verify_write
+        return location
 
     @property
     def name(self) -> str:
@@ -83,6 +91,20 @@ class Location(ABC):
     @abstractmethod
     def delete_file(self) -> None:
         """Do nothing if there is no such file."""
+
+    def abort_writes(self, names: Set[str], *, lists_each_name: bool) -> bool:
+        """Make all processes' pending writes of `names` in this directory fail. Return False if denied.
+
+        `lists_each_name` costs S3 a request for each name. Without it, MinIO finds no write.
+        """
+        prefixes = set(map(get_temporary_prefix, names))
+        prefix_length = len(get_temporary_prefix(""))
+        with suppress(PermissionError):
+            for child in self.list_children():
+                if child.name[:prefix_length] in prefixes:
+                    child.copy_with_write_check(self.verify_write).delete_file()
+            return True
+        return False
 
     def read_bytes(self) -> bytes:
         with self.open_input() as file:
@@ -171,6 +193,7 @@ class LocalLocation(Location):
                 yield file
                 file.flush()
                 os.fsync(file.fileno())
+                self.verify_write()
                 temporary_path.replace(self.path)
         finally:
             temporary_path.unlink(missing_ok=True)
@@ -186,6 +209,7 @@ class LocalLocation(Location):
         self.path.mkdir(parents=True, exist_ok=True)
 
     def delete_file(self) -> None:
+        self.verify_write()
         self.path.unlink(missing_ok=True)
 
 

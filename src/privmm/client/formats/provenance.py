@@ -47,7 +47,7 @@ def _get_metadata_location(location: Location) -> Location | None:
     """Return None if the table's name leaves no room for METADATA_SUFFIX."""
     name = f"{location.name}{METADATA_SUFFIX}"
     is_too_long = not location.is_remote and len(os.fsencode(name)) > MAX_FILE_NAME_BYTES
-    return None if is_too_long else location.parent / name
+    return None if is_too_long else (location.parent / name).copy_with_write_check(location.verify_write)
 
 
 def _encode_metadata(location: Location, description: str, notes: dict[str, str], has_header: bool) -> bytes:

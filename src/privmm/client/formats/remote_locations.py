@@ -3,7 +3,7 @@
 import io
 import posixpath
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from contextlib import contextmanager, suppress
 from datetime import datetime
 from pathlib import PurePosixPath
@@ -137,6 +137,8 @@ class RemoteLocation(Location):
             yield file
             with self.make_request():
                 file.close()
+            self.verify_write()
+            with self.make_request():
                 file.commit() if self._is_object_store else self.file_system.mv(temporary_path, self.path)
         except BaseException:
             for clean_up in (
@@ -168,8 +170,45 @@ class RemoteLocation(Location):
 
     def delete_file(self) -> None:
         if self.get_status():
+            self.verify_write()
             with self.make_request():
                 self.file_system.rm_file(self.path)
+
+    def abort_writes(self, names: Set[str], *, lists_each_name: bool) -> bool:
+        """In S3, each write of `open_output` is a multipart upload."""
+        if not self._is_object_store:
+            return super().abort_writes(names, lists_each_name=lists_each_name)
+        if not self._url.startswith("s3:"):
+            return False
+        bucket, _, directory_key = f"{self.path}/".partition("/")
+        keys = {directory_key + name for name in names}
+
+        def abort_uploads(prefix: str) -> None:
+            for key, upload_id in list(self._iterate_uploads(bucket, prefix)):
+                if key in keys:
+                    self.verify_write()
+                    with suppress(FileNotFoundError), self.make_request():  # It has just ended.
+                        self.file_system.call_s3(
+                            "abort_multipart_upload", Bucket=bucket, Key=key, UploadId=upload_id
+                        )
+
+        try:
+            list(map_in_threads(abort_uploads, keys if lists_each_name else [directory_key]))
+        except OSError:  # A store or a credential need not support these requests.
+            return False
+        return True
+
+    def _iterate_uploads(self, bucket: str, prefix: str) -> Iterator[tuple[str, str]]:
+        markers: dict[str, str] = {}
+        while True:
+            with self.make_request():
+                page = self.file_system.call_s3(
+                    "list_multipart_uploads", Bucket=bucket, Prefix=prefix, **markers
+                )
+            yield from ((upload["Key"], upload["UploadId"]) for upload in page.get("Uploads", []))
+            if not page.get("IsTruncated"):
+                return
+            markers = {name: page[f"Next{name}"] for name in ("KeyMarker", "UploadIdMarker")}
 
     @contextmanager
     def make_request(self) -> Iterator[None]:

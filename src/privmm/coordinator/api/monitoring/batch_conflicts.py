@@ -3,7 +3,7 @@
 from privmm.coordinator.api.monitoring.batch_status import describe_part, is_running
 from privmm.metadata.batch_records import BatchPartRecord
 from privmm.metadata.catalog import Catalog
-from privmm.protocol.batch_api import PartIdentity, PartReport, RunConflict
+from privmm.protocol.batch_api import PartIdentity, PartReport, RunConflict, have_common_products
 
 
 def find_conflict(
@@ -25,11 +25,10 @@ def find_conflict(
             other.destination_key == identity.destination_key,
             len(other.input_keys),
         )
-        is_same_part = (part.index, part_count) == (report.part_index, report.part_count)
         candidate = (name.partition("/")[0], part, has_same_destination)
         if (
             has_same_destination
-            and (is_same_part or 1 in (part_count, report.part_count))
+            and have_common_products((part.index, part_count), (report.part_index, report.part_count))
             and (is_running(part) or (previous and part.started_at > previous.started_at))
         ):
             running.append(candidate)

@@ -1,0 +1,67 @@
+"""A run's right to write outputs: a file beside its ledger, which a later run revokes.
+
+A writer creates its temporary file or upload, reads its lease, and commits. A later run revokes the lease,
+aborts the pending writes, and checks the outputs. So each write precedes that check or fails, on any cluster.
+"""
+
+from collections.abc import Set
+from contextlib import suppress
+
+from privmm.client.batch.ledger_store import LEASE_SUFFIX, LedgerStore
+from privmm.client.formats import Location
+from privmm.errors import PrivmmError
+
+_HELD, _REVOKED = b"held", b"revoked"
+
+
+class TakeoverError(PrivmmError):
+    """A later run has the part's lease. Unlike an InvalidInputError, it ends the whole run."""
+
+
+def _get_fence_key(file: Location) -> str:
+    return f"fenced/{file.name}"
+
+
+class WriteLease:
+    def __init__(self, directory: Location, store: LedgerStore, run_id: str) -> None:
+        self._directory, self._store = directory, store
+        self._file = store.location / f"{run_id}{LEASE_SUFFIX}"
+        self._file.write_bytes(_HELD)
+        self.fence_key = _get_fence_key(self._file)
+        """The key of the ledger entry of a run that has aborted this run's pending writes."""
+
+    def verify_ownership(self) -> None:
+        with suppress(FileNotFoundError):
+            if self._file.read_bytes() == _HELD:
+                return
+        raise TakeoverError(
+            f"another privmm process took over this part in {self._directory}, or "
+            f"{self._store.location.name} was deleted. Run the batch again, to check its outputs"
+        )
+
+    def revoke_others(self, output_names: Set[str]) -> bool:
+        """Stop other runs from writing `output_names`. Return whether one of them had a lease."""
+        files = [file for file in list_unfenced_leases(self._store) if file != self._file]
+        self.verify_ownership()
+        revoked = []
+        for file in files:
+            with suppress(PermissionError):  # It may belong to another user.
+                file.write_bytes(_REVOKED)  # A credential may be allowed to write and not to delete.
+                revoked.append(file)
+        directory = self._directory.copy_with_write_check(self.verify_ownership)
+        if directory.abort_writes(output_names, lists_each_name=bool(files)) and revoked:
+            self._store.write_entries(dict.fromkeys(map(_get_fence_key, revoked), True))
+        for file in revoked:
+            if file.parent == self._file.parent:  # Any other lease also covers outputs of other parts.
+                with suppress(PermissionError):
+                    file.delete_file()
+        return bool(files)
+
+    def delete_file(self) -> None:
+        """A lease that remains only costs the next run some requests."""
+        with suppress(OSError):
+            self._file.delete_file()
+
+
+def list_unfenced_leases(store: LedgerStore) -> list[Location]:
+    return [file for file in store.list_overlapping_leases() if _get_fence_key(file) not in store.entries]
