@@ -91,3 +91,36 @@ def test_credential_that_may_not_read_leaves_no_old_scale(bucket_url, monkeypatc
             patch.setattr(RemoteLocation, name, deny_access)
         save_score(url, 0)
     assert read_matrix(url)[0] == [[3]]
+
+
+@pytest.mark.parametrize(
+    ("old_bits", "may_list"),
+    [
+        (None, True),
+        (None, False),
+        (4, True),
+        pytest.param(
+            4, False, marks=pytest.mark.xfail(strict=True, reason="no request shows the metadata file")
+        ),
+    ],
+)
+def test_credential_that_is_denied_all_metadata_leaves_no_old_scale(
+    s3, bucket_url, monkeypatch, old_bits, may_list
+):
+    def deny_metadata(method):
+        def call_method(location, *arguments):
+            if location.name.endswith("-metadata.json"):
+                raise PermissionError(str(location))
+            return method(location, *arguments)
+
+        return call_method
+
+    save_score(url := f"{bucket_url}/c.csv", old_bits)
+    with monkeypatch.context() as patch:
+        for name in ("read_bytes", "get_status", "open_output") if may_list else ("make_request",):
+            patch.setattr(RemoteLocation, name, deny_metadata(getattr(RemoteLocation, name)))
+        with (
+            pytest.raises(InvalidInputError, match="earlier table") if old_bits else contextlib.nullcontext()
+        ):
+            save_score(url, 0)
+    assert int(s3.cat(url)) == 3 << (old_bits or 0)

@@ -65,6 +65,10 @@ class Location(ABC):
     def list_tree(self) -> dict[str, FileStatus | None]:
         """Return everything below this directory by its relative path. A directory has the value None."""
 
+    def is_listed(self) -> bool:
+        """Return whether a listing shows this file, which the caller may have no permission to read."""
+        return self in self.parent.list_children()
+
     def list_files(self) -> list[FileStatus]:
         """Return this file, or every file below this directory, in no particular order."""
         return [status] if (status := self.get_status()) else list(filter(None, self.list_tree().values()))

@@ -109,9 +109,7 @@ def open_text_output(location: Location, provenance: Provenance, has_header: boo
             yield file
             if metadata_location and is_unreadable:  # It may exist, and declare a scale.
                 file.flush()
-                with suppress(PermissionError):
-                    metadata_location.write_bytes(marker)
-                    is_marked = True
+                is_marked = _mark_unreadable_metadata(metadata_location, marker)
         if metadata_location and is_marked:
             metadata_location.write_bytes(metadata)
             _delete_metadata(metadata_location)
@@ -142,6 +140,20 @@ def open_text_output(location: Location, provenance: Provenance, has_header: boo
         raise
     if not provenance.fractional_bits:
         _delete_metadata(metadata_location)  # If it remains, it declares 0 fractional bits.
+
+
+def _mark_unreadable_metadata(metadata_location: Location, marker: bytes) -> bool:
+    """Return False if the write is denied too, and no listing shows the file."""
+    with suppress(PermissionError):
+        metadata_location.write_bytes(marker)
+        return True
+    with suppress(PermissionError, FileNotFoundError):
+        if metadata_location.is_listed():
+            raise InvalidInputError(
+                f"{metadata_location} may declare the scale of an earlier table, and permission to read or "
+                "replace it is denied. Delete it, or choose another output name."
+            )
+    return False
 
 
 def _delete_metadata(metadata_location: Location) -> None:

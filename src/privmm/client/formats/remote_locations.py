@@ -96,6 +96,14 @@ class RemoteLocation(Location):
             paths = self.file_system.ls(self.path, detail=False)
         return [self / name for name in sorted({path[len(self.path) :].strip("/") for path in paths}) if name]
 
+    def is_listed(self) -> bool:
+        if not self._url.startswith("s3:"):
+            return super().is_listed()
+        bucket, _, key = self.path.partition("/")
+        with self.make_request():
+            page = self.file_system.call_s3("list_objects_v2", Bucket=bucket, Prefix=key, MaxKeys=1)
+        return any(item["Key"] == key for item in page.get("Contents", []))
+
     def list_tree(self) -> dict[str, FileStatus | None]:
         with self.make_request():
             infos = self.file_system.find(self.path, detail=True, withdirs=True)
