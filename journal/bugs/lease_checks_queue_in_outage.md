@@ -6,6 +6,6 @@
 
 **Cause.** Each writer sent a report of its own to check the lease, one after another.
 
-**Fix.** All wait for the periodic report, until 7.5 s plus the retry timeout after the last accepted one. An interrupt ends that wait.
+**Fix.** Writers [no longer wait for the cluster](outage_ends_s3_formatting.md).
 
-**Test.** `tests/cli/test_batch_arbitration.py`: `test_writers_share_one_deadline_for_the_lease`.
+**Test.** `tests/cli/test_batch_arbitration.py`: `test_spool_is_formatted_during_an_outage`.

@@ -12,13 +12,11 @@ ledger IDs cannot both pass.
 
 The URL alone does not decide, because two sites may each have a store with that bucket. The client looks for the other run's ID in its own
 directory. If it is there, the client waits until that run has reported twice more, and is refused, or until its lease has expired. A run that lost
-its lease in a suspension is checked again, and stops if a later one took over. [Its writes](superseded_run_overwrites_outputs.md) wait
-for that check. The spool is now cleaned only after the admission.
+its lease in a suspension is checked again, and stops if a later one took over. The spool is now cleaned only after the admission.
 
 **Cost.** A rerun within 15 s of a kill waits for the rest of the lease, unless it holds the same host's file lock.
 
-**Open in part.** Two runs on different clusters, as with `--local`, are both admitted. They share no job, but the second can delete the first's text
-spool. That needs a lease inside the store, which means a write every few seconds all night, each kept by a versioned bucket. It was not built.
+**Two clusters.** Runs on different clusters, as with `--local`, are both admitted. The later one revokes the earlier one's [lease file](superseded_run_overwrites_outputs.md),
+so only one writes, and the earlier one ends with an error. Refusing the later one instead would need a write to the store every few seconds, to tell a live run from a killed one.
 
-**Test.** `tests/cli/test_batch_arbitration.py`. For the open part, `test_second_run_of_a_part_in_an_object_store_is_refused` in
-`tests/cli/test_batch_identity.py` is an expected failure.
+**Test.** `tests/cli/test_batch_arbitration.py`.

@@ -4,10 +4,23 @@
 
 **How it showed.** A run with an S3 output was suspended, and a rerun with new models took over. Once resumed, the first run replaced 596 of 600 outputs with old scores.
 
-**Cause.** A [takeover](object_store_has_no_lock.md) closed the run's client, which did not stop the formatting of its spool.
+**Cause.** A [takeover](object_store_has_no_lock.md) did not stop the run's writes. The first fix checked the age of the cluster's lease before each write, so writes in flight still landed.
 
-**Fix.** An output is committed and recorded only if no takeover is known. In an object store, the last accepted report must also be under 7.5 s old, or the writer waits for the next. So outputs there now wait for the cluster during an outage.
+**Fix.** Each run has a lease file beside its ledger (`write_lease.py`). A writer creates its multipart upload or temporary file, reads the lease, and commits. A later run
+revokes the lease, aborts the pending uploads or deletes the temporary files, and checks the outputs again. This needs no clock and no cluster.
 
-**Open in part.** A write that had passed this check when the process was suspended still lands. The run then deletes that file, if the later run has recorded another, and its error asks for a rerun. So those few outputs are missing and not wrong, unless the later run has yet to write its record, or this one is killed in between. Preventing the write needs a conditional PUT on the old version, which fsspec's common interface lacks. On a shared disk, another host's resumed run can write until its next report, for about 2 s.
+On MinIO, six runs of 150 outputs were suspended during a rerun, five of them on another cluster. Before, 3 to 132 outputs changed when the first run resumed. Now none did.
 
-**Test.** `tests/cli/test_batch_arbitration.py`: `test_superseded_run_leaves_no_old_scores`, whose case for a kept output after a write in flight is an expected failure.
+| Option | Outcome |
+|---|---|
+| `If-Match` and `If-None-Match` | Not built. An output that the rerun skips keeps its ETag, so the late write passes. Ceph and Spaces are also reported to refuse quoted ETags. |
+| Write a temporary object, and copy it | Not built. Every output is stored twice, and a versioned bucket keeps both. |
+| **Abort the multipart uploads** | Every write already is one. MinIO lists them only by exact key, so a takeover lists each key. |
+
+**Cost.** Up to three small reads for each output. After a kill, the rerun makes a listing for each output and metadata file, and checks complete outputs twice.
+
+**Open in part.** A write in flight still lands if the credential may not list and abort multipart uploads, in an object store other than S3, or on MinIO if the directory was deleted before the rerun.
+The superseded run then deletes that file if the ledger records another, and its error asks for a rerun. No request can stop the deletion of a metadata file that is in flight.
+
+**Test.** `tests/cli/test_batch_arbitration.py`: `test_superseded_run_leaves_no_old_scores`, `test_run_on_another_host_stops_a_rename_on_a_shared_disk`, and
+`test_run_on_another_cluster_stops_the_writes_in_flight`, whose `denied_abort` case is an expected failure.

@@ -6,6 +6,6 @@
 
 **Cause.** An ended run was found only by its ledger ID, and each part has its own.
 
-**Fix.** After a lost lease, any later run with the same outputs is a conflict. Runs with two different part counts above 1 still exclude each other nowhere, also not on a disk.
+**Fix.** After a lost lease, any later run with the same outputs is a conflict. See also [parts_of_two_counts_do_not_conflict](parts_of_two_counts_do_not_conflict.md).
 
 **Test.** `tests/cli/test_batch_arbitration.py`: the `npy` case of `test_superseded_run_leaves_no_old_scores`.
