@@ -36,8 +36,15 @@ def test_slowing_exactly_the_large_half_of_a_fleet_costs_at_most_2x():
 
 @pytest.mark.parametrize(
     "case",
-    [Case((200, 100, 40), 30, 1, None, 1e5), Case((100, 6000, 100), 1, 1, None, 2e5)],
-    ids=["backlog of express jobs", "one large share of b"],
+    [
+        Case((200, 100, 40), 30, 1, None, 1e5),
+        Case((100, 6000, 100), 1, 1, None, 2e5),
+        pytest.param(
+            Case((100, 100, 100), 1, 1, None, 2e5),
+            marks=pytest.mark.xfail(strict=True, reason="a race starts too late", raises=AssertionError),
+        ),
+    ],
+    ids=["backlog of express jobs", "one large share of b", "one express job"],
 )
 def test_small_products_cost_at_most_2x_on_slow_links(case):
     healthy_s, hostile_s = (
@@ -48,13 +55,7 @@ def test_small_products_cost_at_most_2x_on_slow_links(case):
 
 @pytest.mark.parametrize(
     "case",
-    [
-        Case((200, 100, 40), 60, 1, None, 1e6),
-        pytest.param(
-            Case((100, 100, 100), 1, 1, None, 2e5),
-            marks=pytest.mark.xfail(strict=True, reason="the bound costs round trips", raises=AssertionError),
-        ),
-    ],
+    [Case((200, 100, 40), 60, 1, None, 1e6), Case((100, 100, 100), 1, 1, None, 2e5)],
     ids=["backlog", "one job"],
 )
 def test_express_queue_bound_does_not_slow_distant_workers(case, monkeypatch):

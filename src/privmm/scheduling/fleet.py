@@ -1,6 +1,7 @@
 """The scheduler's record of workers and shards."""
 
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -127,6 +128,8 @@ class Fleet:
         self.pace = measure_pace([])
         self.shard_bytes_per_second = tuning.SHARD_BYTES_PER_SECOND
         """What a shard's core or its part of a coordinator's link carries, whichever is less."""
+        self.round_trip_s = 0.0
+        """Of the median worker."""
         self.max_malicious_count = 0
         self._workers_by_index: dict[int, FleetWorker] = {}
         self._histories = defaultdict[str, WorkerHistory](WorkerHistory)
@@ -174,6 +177,7 @@ class Fleet:
         for shard in self.live_shards:
             self.usable &= shard.workers
         self.pace = measure_pace([worker.status for worker in self.workers.values()])
+        self.round_trip_s = statistics.median([item.round_trip_s for item in self.workers.values()] or [0.0])
         self.max_malicious_count = math.ceil(tuning.MALICIOUS_FRACTION * len(self.workers))
         self._fitting_workers.clear()
         return [shard for shard in previous if shard not in self.live_shards]

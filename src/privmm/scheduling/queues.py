@@ -204,7 +204,10 @@ class TaskQueues:
         times_s = self._queues[worker].express_times_s
         total_s = sum(times_s.values())
         max_total_s = max(tuning.EXPRESS_QUEUE_S, self._round_trip_s or 0.0)
-        is_full = len(times_s) >= tuning.MIN_QUEUE_LENGTH and total_s > max_total_s
+        queued_s = total_s - next(iter(times_s.values()), 0.0)  # The next task is ordered as the first ends.
+        is_full = (
+            total_s > max_total_s and queued_s > tuning.EXPRESS_ROUND_TRIP_COUNT * self._fleet.round_trip_s
+        )
         self.without_express_room = self.without_express_room.with_membership(worker, is_full)
         return total_s
 

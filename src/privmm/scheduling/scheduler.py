@@ -121,11 +121,17 @@ class Scheduler:
     # Workers.
 
     def add_worker(
-        self, key: str, status: WorkerStatus, sharing_ids: Iterable[str], point: int | None = None
+        self,
+        key: str,
+        status: WorkerStatus,
+        sharing_ids: Iterable[str],
+        point: int | None = None,
+        round_trip_s: float = 0.0,
     ) -> None:
         """Without a `point`, the worker shares its point with no other."""
         self.remove_worker(key)
         worker = self.fleet.add_worker(key, status, point)
+        worker.round_trip_s = round_trip_s
         self._shares.add_worker(worker, sharing_ids)
         self._queues.add_worker(worker)
         self._queues.restore_penalty(worker)

@@ -64,6 +64,8 @@ EXPRESS_SPARE_FRACTION = 0.25
 """Of R: the extra tasks of an express cell, which then waits for no straggler."""
 EXPRESS_QUEUE_S = 0.1
 """The service time of the express tasks that a worker may hold, unless the measured round trip is longer."""
+EXPRESS_ROUND_TRIP_COUNT = 1.5
+"""Its tasks after the first may also last this long: a piece, the shard's report, and the next command."""
 LATE_FACTOR = 1.25
 """A task is late at this multiple of its expected time, and of the time that the cell's quorum took."""
 IDLE_FLEET_FRACTION = 2 / 3

@@ -18,6 +18,8 @@ class FleetWorker:
         self.status, self.history = status, history
         self.point: object = history if point is None else point
         """A cell accepts one piece from each point."""
+        self.round_trip_s = 0.0
+        """Of its connection to the scheduler, as the kernel measured it."""
         self.delivered_at = 0.0
         """When its last piece was verified."""
         self.as_set = WorkerSet(1 << index)

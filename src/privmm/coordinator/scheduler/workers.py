@@ -136,7 +136,8 @@ class WorkerLinks:
             case messages.Register(status, sharing_ids) if not worker:
                 self._send_replica([key])
                 _logger.info("worker_connected", extra={"worker": session.identity.name})
-                scheduler.add_worker(key, status, sharing_ids, session.identity.point)
+                point, round_trip_s = session.identity.point, session.get_min_round_trip_s()
+                scheduler.add_worker(key, status, sharing_ids, point, round_trip_s)
                 self._registrations[key] = time.monotonic(), len(sharing_ids)
                 self._send_to_main(SetsReported(set(map(get_set_id, sharing_ids))))
             case _:

@@ -13,6 +13,7 @@ TIMER_RESOLUTION_S = 1e-6
 
 class Clock:
     def __init__(self, seed: int) -> None:
+        self.round_trip_s = 2 * MESSAGE_LATENCY_S
         self.now = 1.0
         self.random = random.Random(seed)
         self._events: list[tuple[float, int, Callable[..., object], tuple[Any, ...]]] = []

@@ -208,7 +208,7 @@ class SimulatedCluster:
             case messages.PieceHeld(cell_id):
                 self.notify(scheduler.hold_piece, sender, cell_id)
             case messages.Register(status, sharing_ids):
-                self.notify(scheduler.add_worker, sender, status, sharing_ids)
+                self.notify(scheduler.add_worker, sender, status, sharing_ids, None, self.clock.round_trip_s)
             case messages.StatusReport(status):
                 self.notify(scheduler.update_worker, sender, status, is_timed=True)
             case messages.ShareHeld(sharing_id):
