@@ -157,6 +157,16 @@ def test_default_names_are_kept_after_a_column_is_left_out(client, ignored_colum
     assert client.multiply(frame, sparse_model, features_options=options, missing_weights="zero") == 5
 
 
+def test_counter_from_one_does_not_meet_default_names_with_a_gap(client):
+    frame, options = pd.DataFrame([["p1", 1, 10, 100, 1000]]), {"ignore_columns": [2]}
+    weights = pd.Series({1: 5, 2: 7, 3: 2})
+    a, b = client.upload(frame, **options), client.upload(weights)
+    for scoring in ({}, {"missing_weights": "zero"}):
+        with pytest.raises(InvalidInputError, match="may be row numbers"):
+            client.multiply(frame, weights, features_options=options, **scoring)
+    assert client.submit(a, b, match_by_position=True).result().tolist() == [[2705]]
+
+
 def test_filtered_coefficients_that_may_be_positions_are_refused(client):
     weights = pd.Series({1: 5})
     with pytest.raises(InvalidInputError, match="or their positions"):

@@ -5,9 +5,9 @@ import itertools
 import os
 import shutil
 import sys
+import time
 import tracemalloc
 from collections import Counter
-from types import SimpleNamespace
 from unittest.mock import Mock
 
 import fsspec.config
@@ -19,7 +19,7 @@ import pytest
 import xarray as xr
 import zarr
 
-from privmm.client.formats import datasets, open_source, zarr_stores
+from privmm.client.formats import datasets, open_source
 from privmm.client.formats.locations import LocalLocation
 from privmm.errors import InvalidInputError
 from tests.formats.http_server import serve_directory
@@ -402,25 +402,13 @@ def test_netcdf4_file_is_opened_once_for_all_variables(tmp_path, monkeypatch):
     assert open_file.call_count == 1
 
 
-def test_rewrite_right_after_the_first_write_is_refused_over_http(tmp_path):
-    with serve_directory(tmp_path) as url:
+@pytest.mark.parametrize("clock_offset_s", [0, -60, 60])
+def test_rewrite_right_after_the_first_write_is_refused_over_http(tmp_path, clock_offset_s):
+    with serve_directory(tmp_path, clock_offset_s=clock_offset_s) as url:
+        time.sleep(1.02 - time.time() % 1)  # Without the reader's wait, both writes are in one second.
         array = zarr.create_array(tmp_path / "a.zarr", data=VALUES)
         with open_source(f"{url}/a.zarr") as source:
             array[:] = VALUES + 1
-            with pytest.raises(InvalidInputError, match="changed while it was read"):
-                list(source.iterate_blocks(10))
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The wait uses the client's clock.")
-def test_rewrite_is_refused_over_http_if_the_server_clock_is_behind(tmp_path, monkeypatch):
-    delays_s, chunk_path = [], tmp_path / "a.zarr/c/0/0"
-    monkeypatch.setattr(zarr_stores, "time", SimpleNamespace(time=lambda: 1060.0, sleep=delays_s.append))
-    with serve_directory(tmp_path) as url:
-        array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, compressors=None)
-        os.utime(chunk_path, (1000, 1000))
-        with open_source(f"{url}/a.zarr") as source:
-            array[:] = VALUES + 1
-            os.utime(chunk_path, (1000, 1000 + sum(delays_s)))
             with pytest.raises(InvalidInputError, match="changed while it was read"):
                 list(source.iterate_blocks(10))
 

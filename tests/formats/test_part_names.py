@@ -86,6 +86,12 @@ def test_last_number_that_lacks_digits_is_refused(tmp_path, number_format, row_c
         assert read_matrix(path)[0] == values.tolist()
 
 
+def test_sorted_file_without_a_final_line_break_is_read(tmp_path):
+    doses = [0.5] * 300 + [1] * 20 + [1.5] * 300 + [2]
+    (path := tmp_path / "a.csv").write_text("\n".join(["age,dose", *(f"54,{dose}" for dose in doses)]))
+    assert read_matrix(path, fractional_bits=1)[0] == [[108, 2 * dose] for dose in doses]
+
+
 @pytest.mark.parametrize("name", ["a.csv.bgz", "a.csv.gz"])
 def test_bgzf_needs_its_end_of_file_block(tmp_path, name):
     def compress_block(data):

@@ -359,3 +359,9 @@ def test_unlisted_text_column_may_be_empty_in_some_parts(tmp_path, notes):
         (tmp_path / f"part-{index}.csv").write_text(f"patient_id,age,note\np{index},5{index},{note}\n")
     matrix = read_matrix(tmp_path, listed_columns={"age"}, fill_missing=0)[1]
     assert matrix.column_names == (["age"] if any(notes) else ["age", "note"])
+
+
+def test_unlisted_text_columns_may_be_empty_in_different_parts(tmp_path):
+    for index, cells in enumerate(["seen,", ",north", ","]):
+        (tmp_path / f"part-{index}.csv").write_text(f"patient_id,age,note,ward\np{index},5{index},{cells}\n")
+    assert read_matrix(tmp_path, listed_columns={"age"})[0] == [[50], [51], [52]]

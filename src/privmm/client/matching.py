@@ -85,6 +85,12 @@ def _find_position_problem(features: Labels, weights: Labels) -> str | None:
     """Return the evidence that a table has, or may hide, labels that a match by position would ignore."""
     names, row_ids, header = features.column_names, weights.row_ids, weights.column_names or []
     if names is None:
+        if features.default_column_names and row_ids and is_counter(row_ids, [1]):
+            return (
+                f"The weights' row IDs ({format_names(row_ids)}) may be row numbers, or column labels that "
+                f"differ from the features' ({format_names(features.default_column_names)}). "
+                "Use the same labels in both"
+            )
         is_headerless = features.may_hide_ids and not features.has_default_column_names
         has_numeric_ids = row_ids and all(map(_NUMBER_PATTERN.fullmatch, row_ids))
         if is_headerless and has_numeric_ids and not is_counter(row_ids or [], [0]):

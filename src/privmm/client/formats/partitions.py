@@ -54,9 +54,9 @@ class PartitionedTable:
             + [PartitionKey(key) for key in stored_keys if key not in value_keys],
         }
         self._first, has_one_row = self._open_first_part()
-        if self._has_part_with_only_listed_columns():
+        if self._are_unlisted_columns_text():
             self._part_options["omits_empty_columns"] = True
-            if self._has_unlisted_columns(self._first):
+            if self._find_unlisted_columns(self._first):
                 self._first, has_one_row = self._open_first_part()
         if id_column is None:
             unused_keys = [key for key in keys if key not in (*value_keys, *ignore_columns)]
@@ -111,23 +111,21 @@ class PartitionedTable:
                 break
         return table, row_count == 1
 
-    def _has_unlisted_columns(self, table: MatrixReader) -> bool:
-        listed_columns = self._options.get("listed_columns")
-        return listed_columns is not None and any(
-            name not in listed_columns for name in table.column_names or ()
-        )
+    def _find_unlisted_columns(self, table: MatrixReader) -> set[str]:
+        listed_columns = self._options.get("listed_columns") or ()
+        return {name for name in table.column_names or () if name not in listed_columns}
 
-    def _has_part_with_only_listed_columns(self) -> bool:
-        """Such a part shows that the unlisted columns hold text, although another part has them empty."""
+    def _are_unlisted_columns_text(self) -> bool:
+        """Return whether each unlisted column holds text in some part. Other parts may have it empty."""
         if self._options.get("listed_columns") is None:
             return False
-        if not self._has_unlisted_columns(self._first):
-            return True
+        names = self._find_unlisted_columns(self._first)
         for part in self._parts[1:]:
+            if not names:
+                break
             with self._open_part(part) as table:
-                if table.column_names and not self._has_unlisted_columns(table):
-                    return True
-        return False
+                names.intersection_update(table.column_names or names)
+        return not names
 
     def _detect_id_key(self, keys: list[str], has_one_row: bool) -> str | None:
         first = self._first

@@ -1,19 +1,15 @@
 """Requests to a Zarr store about the chunks of an array."""
 
-import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager
-from email.utils import mktime_tz, parsedate_tz
 from typing import Any
 
 import numpy as np
 
+from privmm.client.formats.http_dates import wait_for_next_second
 from privmm.client.formats.locations import LocalLocation
 
 _TRANSIENT_STATUSES = (408, 421, 423, 425, 429)
-_DATE_RESOLUTION_S = 1.05
-"""It includes a margin for the coarse clock of a file system."""
-_MAX_CLOCK_SKEW_S = 5
 
 
 @contextmanager
@@ -54,14 +50,6 @@ def get_grid_shape(shape: tuple[int, ...], chunk_shape: tuple[int, ...]) -> list
     return [-(-length // step) for length, step in zip(shape, chunk_shape, strict=True)]
 
 
-def _wait_for_next_second(http_date: str | None) -> None:
-    """Last-Modified counts whole seconds, so it does not show another write within the same one."""
-    if fields := parsedate_tz(http_date or ""):
-        delay_s = mktime_tz(fields) + _DATE_RESOLUTION_S - time.time()
-        if 0 < delay_s < _MAX_CLOCK_SKEW_S:
-            time.sleep(min(delay_s, _DATE_RESOLUTION_S))
-
-
 def read_chunk_versions(array: Any) -> list[object]:
     """Return the version of each chunk or shard, in row-major order, and None for an absent one.
 
@@ -95,8 +83,9 @@ def read_chunk_versions(array: Any) -> list[object]:
     # fsspec lists an HTTP directory with serial requests for each file.
     if root.startswith(("http://", "https://")):
         responses = request_chunks(array, indexes, request_info)
-        for date in {info.get("Last-Modified") for info in responses if info}:
-            _wait_for_next_second(date)
+        if dates := {info["Last-Modified"] for info in responses if info and "Last-Modified" in info}:
+            metadata_key = array.store_path / ("zarr.json" if array.metadata.zarr_format > 2 else ".zarray")
+            sync(wait_for_next_second(store.fs, f"{root}/{metadata_key.path}", dates))
         return [info and get_version(info) for info in responses]
     infos = {}
     clear_listings(store)

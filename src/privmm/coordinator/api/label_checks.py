@@ -96,6 +96,8 @@ def _may_misalign(features: _Summary, weights: _Summary, match_by_position: bool
         )
         return weights.may_hide_ids and not is_numbered and not match_by_position
     if features.has_default_column_names:
+        if weights.row_counter_start == 1 and features.names_hash not in (hash(()), weights.names_hash):
+            return not match_by_position
         is_same_order = weights.row_counter_start is not None or weights.names_hash == features.names_hash
         return not is_same_order and weights.min_position <= features.max_default_name
     return features.may_hide_ids and weights.has_numeric_or_unsorted_ids and not match_by_position

@@ -125,7 +125,7 @@ def _read_segments(
     description: str, file: TextIO, sample_lines: list[str], layout: TextLayout
 ) -> Iterator[tuple[int, str]]:
     """Yield (first line number, whole records without the final newline), omitting empty rows at the end."""
-    line_number, prefix = layout.first_data_line, "".join(sample_lines)
+    line_number, prefix, previous_text = layout.first_data_line, "".join(sample_lines), ""
     blank_characters = f" \n{layout.delimiter}" if layout.skips_empty_rows else " \n"
     while text := prefix + file.read(_SEGMENT_LENGTH) + _read_line(file):
         prefix, lines, length = "", [text], len(text)
@@ -141,8 +141,9 @@ def _read_segments(
             quote_count += line.count('"')
             length += len(line)
         text = "".join(lines)
-        if last_line := text[text.rfind("\n") + 1 :]:
-            check_last_line(description, last_line, sample_lines, layout.delimiter)
+        if not text.endswith("\n"):
+            check_last_line(description, previous_text + text, sample_lines, layout.delimiter)
+        previous_text = text
         end = text.find("\n", len(text.rstrip(blank_characters)))
         is_kept = bool(line) or layout.keeps_blank_lines
         text = text.removesuffix("\n") if is_kept or end < 0 else text[:end]

@@ -29,18 +29,22 @@ def check_bgzf_end(status: FileStatus, file: BinaryIO) -> None:
     file.seek(0)
 
 
-def check_last_line(description: str, line: str, sample_lines: Sequence[str], delimiter: str) -> None:
-    """`line` ends the file without a line break, and `sample_lines` are the first lines of data."""
+def check_last_line(description: str, text: str, sample_lines: Sequence[str], delimiter: str) -> None:
+    """`text` ends the file without a line break, and `sample_lines` are the first lines of data."""
     formats = [_get_cell_format(other[:-1], delimiter) for other in sample_lines if other.endswith("\n")]
     common_format = formats[0] if len(set(formats)) == 1 else None
-    last_format = _get_cell_format(line, delimiter)
+    *preceding_lines, last_line = text.split("\n")
+
+    def lacks_digits(line: str) -> bool:
+        cell_format = _get_cell_format(line, delimiter)
+        return bool(common_format and cell_format is not None and common_format[:-1].startswith(cell_format))
+
     if SPARK_PART_PATTERN.fullmatch(posixpath.basename(description)):
         evidence = "which Spark writes after every row"
     elif (
-        common_format
-        and (len(formats) >= _MIN_COMPARED_ROW_COUNT or common_format == _SAVETXT_FORMAT)
-        and last_format is not None
-        and common_format[:-1].startswith(last_format)
+        (len(formats) >= _MIN_COMPARED_ROW_COUNT or common_format == _SAVETXT_FORMAT)
+        and lacks_digits(last_line)
+        and not any(map(lacks_digits, preceding_lines))  # The sample of a sorted file is not representative.
     ):
         evidence = "and its last number lacks digits that those above it have"
     else:
