@@ -70,6 +70,12 @@ def test_http_matches_by_position_only_where_the_client_does(
             assert (job.info.b_id == client.get_matrix("b").id) == (expected_status == 200)
 
 
+def test_http_refuses_a_counter_from_one_for_default_names_with_a_gap(harness, client):
+    client.upload(pd.DataFrame([["p1", 54, 0, 2]]), name="a", ignore_columns=[2])
+    client.upload(pd.Series({1: 5, 2: 25}), name="b")
+    assert [submit_job(harness, match_by_position=flag) for flag in (False, True)] == [400, 200]
+
+
 def test_scaled_product_is_not_served_as_npy(harness, client):
     harness.finishes_jobs = True
     inputs, scoring = ([[1.5], [0.1]], [[0.3]]), ScoringOptions(as_float=True)

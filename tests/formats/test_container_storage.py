@@ -413,7 +413,6 @@ def test_rewrite_right_after_the_first_write_is_refused_over_http(tmp_path, cloc
                 list(source.iterate_blocks(10))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The object is read as xarray shows it.")
 @pytest.mark.parametrize("case", ["rewritten", "scipy", "dask_astype"])
 def test_lazy_data_array_that_contradicts_its_file_is_refused(tmp_path, case):
     path, array = tmp_path / "a", xr.DataArray(VALUES, {"f": [31, 12]}, ("p", "f"), "x")

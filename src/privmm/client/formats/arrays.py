@@ -71,8 +71,11 @@ def open_array(array: Any, description: str = "The array") -> MatrixReader:
             array._mmap.madvise(mmap.MADV_DONTNEED)  # Releases the pages of the preceding rows.
         # Any other object may fill the same buffer for its next slice.
         is_view = type(array) in (np.ndarray, np.memmap)
-        rows: NDArray[Any] = np.array(array[start:stop], copy=None if is_view else True, subok=True)
-        return rows
+        rows = array[start:stop]
+        if hasattr(rows, "__dask_graph__"):  # Its conversion by NumPy drops a mask.
+            rows = rows.compute()
+        block: NDArray[Any] = np.array(rows, copy=None if is_view else True, subok=True)
+        return block
 
     return create_slice_reader(description, tuple(array.shape), array.dtype, read_rows, chunk_row_count)
 

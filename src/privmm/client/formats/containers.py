@@ -29,12 +29,12 @@ from privmm.client.formats.vectors import (
     get_shape,
     select_scale,
 )
-from privmm.client.formats.zarr_stores import allow_unlisted, clear_listings
+from privmm.client.formats.zarr_stores import allow_unlisted, check_metadata, clear_listings
 from privmm.errors import InvalidInputError
 
 _DIMENSION_ATTRIBUTES = ("_ARRAY_DIMENSIONS", "DIMENSION_LABELS", "DIMENSION_LIST")
 _SPARSE_COMPONENTS = ("data", "indices", "indptr", "offsets", "coords", "row", "col")
-_NETCDF_PLACEHOLDER = "This is a netCDF dimension but not a netCDF variable"
+NETCDF_PLACEHOLDER = "This is a netCDF dimension but not a netCDF variable"
 
 
 def open_hdf5(
@@ -60,7 +60,7 @@ def _open_hdf5_member(
     vectors = {
         name: flatten_text(file[name])
         for name, member in members.items()
-        if get_shape(member) in shapes or (len(get_shape(member)) == 1 and name in _get_vector_names(options))
+        if get_shape(member) in shapes or (len(get_shape(member)) == 1 and name in get_vector_names(options))
     }
     reader = _open_member(description, path, members | vectors | {path: array}, options)
     for name in ("column_names", "row_ids"):
@@ -88,7 +88,7 @@ def open_zarr(location: Location, options: ReadSettings) -> MatrixReader:
         node = zarr.open(description, mode="r")
     if not isinstance(node, zarr.Group):
         return _open_zarr_array(description, node, options)
-    members = _list_zarr_members(node)
+    members = list_zarr_members(node)
     path = _select_dataset(description, members, options)
     outer_coordinates = _open_outer_coordinates(node.store, path, members)
     return _open_member(description, path, members | outer_coordinates, options, outer_coordinates)
@@ -100,8 +100,8 @@ def _open_outer_coordinates(store: Any, path: str, members: Mapping[str, Any]) -
     store, name = _get_parent_store(store)
     with allow_unlisted():
         while store is not None and not name.endswith(".zarr"):
-            group = _open_zarr_node(store, array.metadata.zarr_format, use_consolidated=False)
-            for dimension, length in zip(_get_dimension_names(array), array.shape, strict=True):
+            group = open_zarr_node(store, array.metadata.zarr_format, use_consolidated=False)
+            for dimension, length in zip(get_dimension_names(array), array.shape, strict=True):
                 vector = None if dimension in members else group.get(dimension)
                 is_unlabeled = not _resolve_vector(path, dimension, length, members)
                 if is_unlabeled and isinstance(vector, zarr.Array) and get_shape(vector) == (length,):
@@ -110,7 +110,7 @@ def _open_outer_coordinates(store: Any, path: str, members: Mapping[str, Any]) -
     return coordinates
 
 
-def _open_zarr_node(store: Any, zarr_format: int, path: str | None = None, **arguments: Any) -> Any:
+def open_zarr_node(store: Any, zarr_format: int, path: str | None = None, **arguments: Any) -> Any:
     """Open the root group or the member at `path`. Unlike a store, a StorePath is not reopened read-only."""
     zarr = import_extra("zarr", "zarr")
     open_node = zarr.open if path else zarr.open_group
@@ -119,9 +119,9 @@ def _open_zarr_node(store: Any, zarr_format: int, path: str | None = None, **arg
     )
 
 
-def _list_zarr_members(root: Any) -> dict[str, Any]:
+def list_zarr_members(root: Any) -> dict[str, Any]:
     """Consolidated metadata is a copy that a later write leaves stale, so each member's own is read."""
-    open_node = partial(_open_zarr_node, root.store, root.metadata.zarr_format)
+    open_node = partial(open_zarr_node, root.store, root.metadata.zarr_format)
     current_root = open_node(use_consolidated=False)
     members = {}
     with allow_unlisted():
@@ -149,15 +149,15 @@ def _open_zarr_array(description: str, array: Any, options: ReadSettings) -> Mat
     clear_listings(array.store)
     with allow_unlisted():
         if path:
-            root = _open_zarr_node(array.store, zarr_format)
+            root = open_zarr_node(array.store, zarr_format)
         else:
             store, name = _get_parent_store(array.store)
             while store is not None and not name.endswith(".zarr"):
-                root, path = _open_zarr_node(store, zarr_format), f"{name}/{path}".rstrip("/")
+                root, path = open_zarr_node(store, zarr_format), f"{name}/{path}".rstrip("/")
                 store, name = _get_parent_store(store)
     members = {}
     with allow_unlisted():
-        members = {} if root is None else _list_zarr_members(root)
+        members = {} if root is None else list_zarr_members(root)
     if path not in members:
         members |= _open_unlisted_coordinates(array, path, (array if root is None else root).store)
     return _open_member(description, path, members | {path: array}, options)
@@ -166,7 +166,7 @@ def _open_zarr_array(description: str, array: Any, options: ReadSettings) -> Mat
 def _open_unlisted_coordinates(array: Any, path: str, store: Any) -> dict[str, Any]:
     """Open the coordinates that the `array` at `path` names, in its own group and in each ancestor."""
     zarr, members = import_extra("zarr", "zarr"), {}
-    names = [*filter(None, _get_dimension_names(array)), *_get_auxiliary_names(array)]
+    names = [*filter(None, get_dimension_names(array)), *_get_auxiliary_names(array)]
     for vector_path in (str(group / name) for group in PurePosixPath(path).parents for name in names):
         with allow_unlisted():
             members[vector_path] = zarr.open_array(
@@ -180,6 +180,7 @@ def open_container_array(array: Any, options: ReadSettings) -> MatrixReader:
     path = (array.name or "").strip("/")
     if not hasattr(array, "file"):
         prepare_zarr_loop()
+        check_metadata(array)
     if options.get("row_ids") is False and options.get("column_names") is False:
         return open_dataset(array, "The array", options)
     if hasattr(array, "file"):
@@ -187,7 +188,7 @@ def open_container_array(array: Any, options: ReadSettings) -> MatrixReader:
     return _open_zarr_array("The array", array, options)
 
 
-def _get_vector_names(options: ReadSettings) -> list[str]:
+def get_vector_names(options: ReadSettings) -> list[str]:
     return [
         value for value in (options.get("row_ids"), options.get("column_names")) if isinstance(value, str)
     ]
@@ -224,7 +225,7 @@ def _open_member(
     add_labels(reader, path, vectors, coordinates, cast(Any, {**options, **paths}))
     auxiliary_coordinates = _get_auxiliary_coordinates(path, members)
     add_auxiliary_labels(reader, auxiliary_coordinates, options)
-    for axis, dimension in enumerate(() if hasattr(array, "dims") else _get_dimension_names(array)):
+    for axis, dimension in enumerate(() if hasattr(array, "dims") else get_dimension_names(array)):
         group = posixpath.dirname(path)
         is_inherited = dimension in outer_names or posixpath.join(group, dimension) not in members
         if coordinates[axis] is not None and is_inherited:
@@ -236,7 +237,7 @@ def _open_member(
                 if name in auxiliary_coordinates[axis]
                 or (
                     (member.dtype.kind in "OSTU" or is_id_name(posixpath.basename(name)))
-                    and _get_dimension_names(member) == [dimension]
+                    and get_dimension_names(member) == [dimension]
                 )
             }
             check_inherited_labels(reader, axis, own_vectors, options)
@@ -256,13 +257,13 @@ def _get_coordinates(path: str, members: Mapping[str, Any], options: ReadSetting
                 {
                     scale.name: flatten_text(scale)
                     for scale in dimension.values()
-                    if _NETCDF_PLACEHOLDER not in str(scale.attrs.get("NAME"))
+                    if NETCDF_PLACEHOLDER not in str(scale.attrs.get("NAME"))
                 },
                 holds_patients=axis == 0 and not options.get("is_weights"),
             )
             for axis, dimension in enumerate(array.dims)
         ]
-    axes = zip(_get_dimension_names(array), array.shape, strict=True)
+    axes = zip(get_dimension_names(array), array.shape, strict=True)
     return [members.get(_resolve_vector(path, name, length, members) or "/") for name, length in axes]
 
 
@@ -275,9 +276,9 @@ def _get_auxiliary_coordinates(path: str, members: Mapping[str, Any]) -> list[di
             for name in _get_auxiliary_names(array)
             if (vector_path := _resolve_vector(path, name, length, members))
             and get_shape(members[vector_path]) == (length,)
-            and (not dimension or _get_dimension_names(members[vector_path])[0] in ("", dimension))
+            and (not dimension or get_dimension_names(members[vector_path])[0] in ("", dimension))
         }
-        for dimension, length in zip(_get_dimension_names(array), array.shape, strict=True)
+        for dimension, length in zip(get_dimension_names(array), array.shape, strict=True)
     ]
 
 
@@ -285,7 +286,7 @@ def _get_auxiliary_names(array: Any) -> list[str]:
     return format_label(array.attrs.get("coordinates", "")).split()
 
 
-def _get_dimension_names(array: Any) -> list[str]:
+def get_dimension_names(array: Any) -> list[str]:
     """An axis without a name has the empty one."""
     if hasattr(array, "dims"):
         return [dimension[0].name if len(dimension) else "" for dimension in array.dims]

@@ -18,7 +18,7 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
     import xarray
 
     from privmm.client.formats.frames import open_frame
-    from privmm.client.formats.lazy_variables import add_read_checks
+    from privmm.client.formats.lazy_variables import add_read_checks, check_cached_metadata
 
     is_array = isinstance(source, xarray.DataArray)
     source = source.copy(deep=False)
@@ -30,7 +30,9 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
         for name, variable in variables.items()
         if is_array or str(name) not in unread_names or is_id_name(str(name))
     }
-    final_checks = add_read_checks(read_variables, options)
+    lazy_variables = add_read_checks(read_variables, options)
+    final_checks = [check for variable in lazy_variables for check in variable.final_checks]
+    stored_coordinates = source.coords
     source = source if options.get("raw_values") else _decode_values(source, is_array)
     # An array that xarray opened lazily may not fit the memory, so it is read by slices of rows.
     is_sliced = (
@@ -65,6 +67,11 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
             setattr(frame, ("index", "columns")[axis], coordinates[choice])
     reader = open_frame(frame, options, source if is_sliced else None)
     reader.vector_names = vector_names
+    names = [labels.name for labels in frame.axes[: len(source.sizes)]]
+    check_cached_metadata(
+        lazy_variables,
+        {axis: stored_coordinates[name] for axis, name in enumerate(names) if name in stored_coordinates},
+    )
 
     def check_unchanged() -> None:
         for check in final_checks:

@@ -2,10 +2,12 @@
 
 import copy
 import importlib.util
+import posixpath
 import warnings
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack, nullcontext
-from functools import lru_cache, partial
+from functools import cached_property, lru_cache, partial
 from types import SimpleNamespace
 from typing import Any
 
@@ -14,80 +16,134 @@ from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from privmm.client.formats.datasets import ArrayDecoder
+from privmm.client.formats.lazy_labels import check_labels, check_packings
+from privmm.client.formats.lazy_positions import (
+    AxisSelection,
+    find_unmasked_layers,
+    is_wrapper,
+    map_layer,
+    rebuild_array,
+    trace_selections,
+)
+from privmm.client.formats.netcdf_variables import NETCDF_LOCK, open_store_group
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.parallel import prepare_zarr_loop
+from privmm.client.formats.zarr_stores import check_metadata
 from privmm.errors import InvalidInputError
 
+_NETCDF_FILL_VALUES = {
+    "i2": 1 - 2**15,
+    "i4": 1 - 2**31,
+    "i8": 2 - 2**63,
+    "u2": 2**16 - 1,
+    "u4": 2**32 - 1,
+    "u8": 2**64 - 2,
+    "f4": 15 * 2.0**119,
+    "f8": 15 * 2.0**119,
+}
 
-def add_read_checks(variables: Mapping[Any, Any], options: ReadSettings) -> list[Callable[[], None]]:
-    """Replace the data of `variables`, shallow copies of the user's, by checked data.
 
-    Return the checks that follow the last read.
-    """
+def add_read_checks(variables: Mapping[Any, Any], options: ReadSettings) -> "list[LazyVariable]":
+    """Replace the data of `variables`, shallow copies of the user's, by checked data."""
     with ExitStack() as resources:
 
         @lru_cache(maxsize=1)
         def open_file(group: Any) -> Any:
             resources.close()  # A dataset may have more files than the process has descriptors.
-            return resources.enter_context(_open_hdf5_file(group))
+            file = resources.enter_context(_open_hdf5_file(group))
+            return None if file is None else file[group.path]
 
-        return [
-            check
-            for name, variable in variables.items()
-            for check in _wrap_variable(variable, name, options, open_file)
-        ]
+        return [LazyVariable(variable, name, options, open_file) for name, variable in variables.items()]
 
 
-def _wrap_variable(
-    variable: Any, name: object, options: ReadSettings, open_file: Callable[[Any], Any]
-) -> list[Callable[[], None]]:
-    final_checks: list[Callable[[], None]] = []
-    # A calculation drops the encoding. It may have replaced the missing values, as `where` does.
-    checks_values = "dtype" in variable.encoding
+def check_cached_metadata(variables: "list[LazyVariable]", coordinates: Mapping[int, Any]) -> None:
+    """Compare the packing of `variables`, and the coordinate that labels each axis, with their stores."""
+    check_packings([packing for variable in variables for packing in variable.packings])
+    for variable in {variable.group_keys: variable for variable in variables}.values():
+        for axis, coordinate in coordinates.items():
+            check_labels(coordinate, [item for item in variable.selections if item.axis == axis])
 
-    def wrap_backend(data: Any) -> Any:
-        """xarray has no public way to a variable's backend. Each of its lazy wrappers holds an `array`."""
-        if isinstance(data, BackendArray):
-            if (array := _open_stored_array(data, open_file)) is None:
+
+class LazyVariable:
+    """Wraps each backend of `variable` in the checks of its stored array."""
+
+    def __init__(
+        self, variable: Any, name: object, options: ReadSettings, open_file: Callable[[Any], Any]
+    ) -> None:
+        self.final_checks: list[Callable[[], None]] = []
+        """Those that follow the last read."""
+        self.packings: list[tuple[Any, Mapping[str, Any]]] = []
+        """Each packed backend, with the keywords of xarray's function that unpacks it."""
+        self._data, self._backends = variable._data, dict[int, Any]()
+        description = f"The xarray variable {name!r}"
+
+        def wrap_backend(data: Any, checks_values: bool) -> Any:
+            if isinstance(data, BackendArray):
+                if (array := _open_stored_array(data, open_file)) is None:
+                    return data
+                decoder = ArrayDecoder(array, description, {**options, "is_read_by_xarray": True})
+                self.final_checks.append(partial(decoder.check_unchanged, array))
+                self._backends[id(data)] = data
+                checked_backends.append(_CheckedBackend(data, decoder, checks_values))
+                return checked_backends[-1]
+            if not is_wrapper(data):
                 return data
-            decoder = ArrayDecoder(
-                array, f"The xarray variable {name!r}", {**options, "is_read_by_xarray": True}
-            )
-            final_checks.append(partial(decoder.check_unchanged, array))
-            return _CheckedBackend(data, decoder, checks_values)
-        if not type(data).__module__.startswith("xarray.") or not hasattr(data, "array"):
-            return data
-        if (inner := wrap_backend(data.array)) is not data.array:
-            data = copy.copy(data)
-            data.array = inner
-        return _replace_transposition(data)
+            backend_count = len(checked_backends)
+            if (inner := wrap_backend(data.array, checks_values)) is not data.array:
+                if "scale_factor" in (keywords := getattr(getattr(data, "func", None), "keywords", {})):
+                    self.packings += [(item.backend, keywords) for item in checked_backends[backend_count:]]
+                data = copy.copy(data)
+                data.array = inner
+            return _replace_transposition(data)
 
-    data = variable._data
-    if not hasattr(data, "__dask_graph__"):
-        variable._data = wrap_backend(data)
-        return final_checks
-    graph: dict[Any, Any] = {}
-    for layer in data.__dask_graph__().layers.values():
-        if hasattr(layer, "indices"):  # With inline_array, the data is an argument of a Blockwise layer.
-            layer = copy.copy(layer)
-            layer.indices = tuple((wrap_backend(argument), axes) for argument, axes in layer.indices)
-            vars(layer).pop("_cached_dict", None)
-        graph |= {key: wrap_backend(task) for key, task in layer.items()}
-    rebuild, arguments = data.__dask_postpersist__()
-    variable._data = rebuild(graph, *arguments)
-    return final_checks
+        checked_backends: list[_CheckedBackend] = []
+        if not hasattr(self._data, "__dask_graph__"):
+            variable._data = wrap_backend(self._data, checks_values=True)
+            return
+        tasks: dict[Any, Any] = {}
+        unmasked_names = find_unmasked_layers(self._data)
+        for layer_name, layer in self._data.__dask_graph__().layers.items():
+            # A calculation drops the encoding. It may have replaced the missing values, as `where` does.
+            checks_values = "dtype" in variable.encoding or layer_name in unmasked_names
+            tasks |= map_layer(layer, partial(wrap_backend, checks_values=checks_values))
+        variable._data = rebuild_array(self._data, tasks)
+        positions: dict[int, dict[int, Any]] = defaultdict(dict)
+        for item in self.selections:
+            axes = positions[id(item.backend)]
+            axes[item.stored_axis] = np.union1d(axes.get(item.stored_axis, item.positions), item.positions)
+        for backend in checked_backends:
+            backend.selected_positions = positions[id(backend.backend)]
+
+    @cached_property
+    def selections(self) -> list[AxisSelection]:
+        return list(trace_selections(self._data, list(self._backends.values())))
+
+    @property
+    def group_keys(self) -> frozenset[object]:
+        return frozenset(
+            id(backend.datastore)
+            if hasattr(backend, "datastore")
+            else (id(backend.get_array().store), posixpath.dirname(backend.get_array().path))
+            for backend in self._backends.values()
+        )
 
 
 def _open_stored_array(backend: Any, open_file: Callable[[Any], Any]) -> Any:
-    """Return the h5py dataset or the Zarr array behind `backend`, or None for any other format."""
-    array: Any = backend.get_array() if hasattr(backend, "get_array") else None
-    library_name = type(array).__module__.partition(".")[0]
-    if library_name == "netCDF4":
-        return _get_netcdf4_storage(array, open_file(array.group()))
-    if library_name == "zarr":
+    """Return the stored array behind `backend`, or None for an unknown engine."""
+    engine = type(backend).__module__.removeprefix("xarray.backends.")
+    if engine == "zarr":
         prepare_zarr_loop()
-        return array
-    return array._h5ds if library_name == "h5netcdf" else None
+        check_metadata(backend.get_array())
+        return backend.get_array()
+    if engine not in ("netCDF4_", "h5netcdf_", "scipy_"):
+        return None
+    with open_store_group(backend.datastore) as group:
+        variable = group.variables[backend.variable_name]
+        if engine == "netCDF4_":
+            return _get_netcdf4_storage(variable, open_file(group))
+        if engine == "scipy_":
+            return _describe_variable(dict(variable._attributes), backend.dtype)
+        return variable._h5ds
 
 
 def _open_hdf5_file(group: Any) -> Any:
@@ -112,20 +168,24 @@ def _open_hdf5_file(group: Any) -> Any:
         return h5py.File(path, "r", locking=False)
 
 
-def _get_netcdf4_storage(variable: Any, file: Any) -> Any:
-    """Return the dataset of `variable` in `file`, or else an object with its attributes and fill value."""
-    if file is not None:
-        members = file[variable.group().path]
-        return members.get(f"_nc4_non_coord_{variable.name}", members.get(variable.name))
+def _get_netcdf4_storage(variable: Any, members: Any) -> Any:
+    """Return the dataset of `variable` in the h5py group `members`, or else its description."""
+    if members is not None:
+        hidden_name = f"_nc4_non_coord_{variable.name}"
+        return members.get(hidden_name if hidden_name in members else variable.name)
     if not isinstance(variable.dtype, np.dtype):
         return None
-    attributes = {name: variable.getncattr(name) for name in variable.ncattrs()}
-    default_fill_value = importlib.import_module("netCDF4").default_fillvals.get(variable.dtype.str[1:])
+    return _describe_variable({name: variable.getncattr(name) for name in variable.ncattrs()}, variable.dtype)
+
+
+def _describe_variable(attributes: dict[str, Any], dtype: np.dtype[Any]) -> Any:
+    """Return an object with the attributes and the fill value that an h5py dataset would have."""
+    default_fill_value = _NETCDF_FILL_VALUES.get(dtype.str[1:], 0)
     # Bytes and packed numbers use their whole range.
-    has_default_fill = variable.dtype.itemsize > 1 and "scale_factor" not in attributes
+    has_default_fill = dtype.itemsize > 1 and "scale_factor" not in attributes
     return SimpleNamespace(
         attrs=attributes,
-        dtype=variable.dtype,
+        dtype=dtype,
         fillvalue=attributes.get("_FillValue", default_fill_value if has_default_fill else 0),
         size=0,
     )
@@ -164,16 +224,29 @@ def _convert_to_slice(indexes: Any) -> Any:
 
 class _CheckedBackend(BackendArray):
     def __init__(self, backend: Any, decoder: ArrayDecoder, checks_values: bool) -> None:
-        self._backend, self._decoder, self._checks_values = backend, decoder, checks_values
+        self.backend, self._decoder, self._checks_values = backend, decoder, checks_values
         self.shape, self.dtype = backend.shape, backend.dtype
+        self.selected_positions: dict[int, Any] = {}
+        """By axis. Dask reads whole chunks, which may have other cells too."""
+
+    def _has_unmarked_cells(self, key: Any, stored: Any) -> bool:
+        if not self._decoder.has_unmarked_missing_values(stored):
+            return False
+        is_selected = np.ones(stored.shape, bool)
+        for axis, positions in self.selected_positions.items():
+            mask = np.broadcast_to(np.isin(np.indices(self.shape, sparse=True)[axis], positions), self.shape)
+            adapter = indexing.NumpyIndexingAdapter(mask)  # type: ignore[no-untyped-call]
+            is_selected &= indexing.apply_indexer(adapter, key)
+        return self._decoder.has_unmarked_missing_values(stored[is_selected])
 
     def __getitem__(self, key: Any) -> Any:
         self._decoder.check_selection(key.tuple)
-        stored = self._backend[key]
-        if self._checks_values and self._decoder.has_unmarked_missing_values(np.asarray(stored)):
+        with NETCDF_LOCK if hasattr(self.backend, "datastore") else nullcontext():  # It may have lock=False.
+            stored = self.backend[key]
+        if self._checks_values and self._has_unmarked_cells(key, np.asarray(stored)):
             raise InvalidInputError(
                 f"{self._decoder.description} has missing values that xarray reads as numbers: they are "
                 "outside valid_range, or equal an HDF5 fill value that is not its _FillValue. Pass the "
-                "path of its file with fill_missing, or replace them with NaN."
+                "path of its file with fill_missing, or replace them with NaN. If they are valid, use load()."
             )
         return stored

@@ -1,17 +1,40 @@
 """Readers of the open variables of h5netcdf and netCDF4."""
 
+import posixpath
+import sys
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.client.formats.arrays import open_array
-from privmm.client.formats.containers import open_container_array
+from privmm.client.formats.arrays import create_slice_reader
+from privmm.client.formats.columns import is_id_name, is_person_id_name
+from privmm.client.formats.containers import get_vector_names, open_container_array
 from privmm.client.formats.hdf5_index import join_characters
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.vectors import add_auxiliary_labels, add_labels
 from privmm.errors import InvalidInputError
+
+NETCDF_LOCK = threading.Lock()
+"""netCDF4 releases the GIL, but its C library is not thread-safe, even for different files."""
+
+
+@contextmanager
+def _lock_netcdf4() -> Iterator[None]:
+    """xarray has a lock of its own, under which it reads coordinates and closes files."""
+    with NETCDF_LOCK, getattr(sys.modules.get("xarray.backends.locks"), "NETCDFC_LOCK", nullcontext()):
+        yield
+
+
+@contextmanager
+def open_store_group(store: Any) -> Iterator[Any]:
+    """Yield the group of an xarray `store` of any netCDF engine, for exclusive use."""
+    with NETCDF_LOCK, store.lock, store._manager.acquire_context(needs_lock=False) as root:
+        yield store._acquire(needs_lock=False) if hasattr(store, "_acquire") else root
 
 
 def open_h5netcdf_variable(variable: Any, options: ReadSettings) -> MatrixReader:
@@ -24,22 +47,53 @@ def open_h5netcdf_variable(variable: Any, options: ReadSettings) -> MatrixReader
 
 def open_netcdf4_variable(variable: Any, options: ReadSettings) -> MatrixReader:
     """netCDF4 unpacks and masks the values itself, and its file need not be HDF5."""
-    reader = open_array(variable, "The variable")
-    names = [*variable.dimensions, *getattr(variable, "coordinates", "").split()]
-    axes = {name: _read_coordinates(variable.group(), name, names) for name in variable.dimensions}
-    vectors = {name: vector for axis in axes.values() for name, vector in axis.items()}
-    coordinates = [axes[name].pop(name, vectors.get(name)) for name in variable.dimensions]
-    add_labels(reader, variable.name, vectors, coordinates, options)
-    add_auxiliary_labels(reader, [axes[name] for name in variable.dimensions], options)
+    is_raw = bool(options.get("raw_values"))
+
+    def read_rows(start: int, stop: int) -> NDArray[Any]:
+        with _lock_netcdf4():
+            return _read_cells(variable, slice(start, stop), is_raw)
+
+    with _lock_netcdf4():
+        is_packed = not is_raw and not {"scale_factor", "add_offset"}.isdisjoint(variable.ncattrs())
+        dtype = np.dtype(float if is_packed else variable.dtype)
+        reader = create_slice_reader("The variable", variable.shape, dtype, read_rows)
+        path, dimensions = variable.name, variable.dimensions
+        names = [*dimensions, *map(posixpath.basename, getattr(variable, "coordinates", "").split())]
+        names += get_vector_names(options)
+        axes = [_read_vectors(variable.group(), name, names, is_raw) for name in dimensions]
+    vectors = {name: vector for axis in axes for name, vector in axis.items() if name in names}
+    coordinates = [axis.pop(name, None) for axis, name in zip(axes, dimensions, strict=True)]
+    add_labels(reader, path, vectors, coordinates, options)
+    for axis in axes:  # Of the text that `names` does not list, that with an ID's name takes precedence.
+        other_names = axis.keys() - names
+        id_names = set(filter(is_person_id_name, other_names)) or set(filter(is_id_name, other_names))
+        for name in other_names - (id_names or other_names):
+            del axis[name]
+    add_auxiliary_labels(reader, axes, options)
     return reader
 
 
-def _read_coordinates(group: Any, dimension: str, names: list[str]) -> dict[str, NDArray[Any]]:
-    """Return the vectors along `dimension` among `names`, from `group` or else from its ancestors."""
-    vectors = {} if group.parent is None else _read_coordinates(group.parent, dimension, names)
-    for name in names:
-        if name in group.variables and group.variables[name].dimensions[:1] == (dimension,):
-            values = group.variables[name][:]
+def _read_cells(variable: Any, key: slice, is_raw: bool) -> NDArray[Any]:
+    """The user may have turned off the masking or the unpacking of `variable`."""
+    is_masked, is_scaled = variable.mask, variable.scale
+    variable.set_auto_maskandscale(not is_raw)
+    try:
+        cells: NDArray[Any] = variable[key]
+        return cells
+    finally:
+        variable.set_auto_mask(is_masked)
+        variable.set_auto_scale(is_scaled)
+
+
+def _read_vectors(group: Any, dimension: str, names: list[str], is_raw: bool) -> dict[str, NDArray[Any]]:
+    """Return the vectors along `dimension` of text or among `names`, up to the group that defines it."""
+    is_outermost = group.parent is None or dimension in group.dimensions
+    vectors = {} if is_outermost else _read_vectors(group.parent, dimension, names, is_raw)
+    for name, variable in group.variables.items():
+        is_text = variable.dtype is str and variable.ndim == 1
+        is_text |= variable.dtype == "S1" and variable.ndim == 2 and variable.dimensions[1] not in names
+        if variable.dimensions[:1] == (dimension,) and (name in names or is_text):
+            values = _read_cells(variable, slice(None), is_raw)
             if values.ndim == 2 and values.dtype == "S1":
                 values = join_characters(np.ma.filled(values, b""))
             if values.ndim == 1:

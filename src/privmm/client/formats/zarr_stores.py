@@ -1,5 +1,6 @@
 """Requests to a Zarr store about the chunks of an array."""
 
+import json
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -8,8 +9,10 @@ import numpy as np
 
 from privmm.client.formats.http_dates import wait_for_next_second
 from privmm.client.formats.locations import LocalLocation
+from privmm.errors import InvalidInputError
 
 _TRANSIENT_STATUSES = (408, 421, 423, 425, 429)
+_DECODING_ATTRIBUTES = ("scale_factor", "add_offset", "_FillValue", "missing_value", "_ARRAY_DIMENSIONS")
 
 
 @contextmanager
@@ -28,6 +31,28 @@ def clear_listings(store: Any) -> None:
     """The file system of a store that the user opened may cache a listing, which hides later files."""
     if hasattr(store, "fs"):
         store.fs.invalidate_cache()
+
+
+def check_metadata(array: Any) -> None:
+    """Refuse an open `array` whose cached metadata would misread its store. Appended cells do not."""
+    import zarr
+
+    def describe_encoding(node: Any) -> str:
+        attributes = [node.attrs.get(name) for name in _DECODING_ATTRIBUTES]
+        return json.dumps(
+            node.metadata.to_dict() | {"shape": None, "attributes": attributes}, sort_keys=True, default=str
+        )
+
+    with allow_unlisted():
+        current = zarr.open_array(array.store_path, mode="r", zarr_format=array.metadata.zarr_format)
+        if (
+            describe_encoding(current) != describe_encoding(array)
+            or np.less(current.shape, array.shape).any()
+        ):
+            raise InvalidInputError(
+                f"The Zarr array {array.name!r} was rewritten with another shape or encoding since it was "
+                "opened or its metadata was consolidated. Open it again, without consolidated metadata."
+            )
 
 
 def _get_chunk_keys(array: Any, indexes: Iterable[Iterable[int]]) -> list[Any]:

@@ -1,0 +1,171 @@
+"""The check that a store still has the labels and the packing that xarray loaded when it opened it."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from importlib import import_module
+from importlib.util import find_spec
+from itertools import groupby, product
+from pathlib import Path, PurePosixPath
+from typing import Any
+
+import numpy as np
+import pandas
+from xarray import open_dataset
+from xarray.conventions import encode_cf_variable
+
+from privmm.client.formats.containers import (
+    NETCDF_PLACEHOLDER,
+    get_dimension_names,
+    list_zarr_members,
+    open_zarr_node,
+)
+from privmm.client.formats.hdf5_index import join_characters
+from privmm.client.formats.lazy_positions import AxisSelection
+from privmm.client.formats.netcdf_variables import open_store_group
+from privmm.client.formats.vectors import find_counter_start, get_shape
+from privmm.client.formats.zarr_stores import allow_unlisted
+from privmm.errors import InvalidInputError
+
+
+def check_packings(packings: Sequence[tuple[Any, Mapping[str, Any]]]) -> None:
+    """Each item has a backend and the packing that xarray applies to it. `check_metadata` covers Zarr."""
+    for store, items in groupby(packings, lambda packing: getattr(packing[0], "datastore", None)):
+        if store is None:
+            continue
+        with _open_variables(store) as (variables, *_):
+            for (backend, applied), name in product(items, ("scale_factor", "add_offset")):
+                variable = variables.get(backend.variable_name)
+                stored = (
+                    variable.attrs.get(name) if hasattr(variable, "attrs") else getattr(variable, name, None)
+                )
+                if applied.get(name) is not None and stored is not None and np.any(applied[name] != stored):
+                    raise InvalidInputError(
+                        f"The xarray variable {backend.variable_name!r} was opened with the {name} "
+                        f"{applied[name]}, but its file now has {stored}. Open it again."
+                    )
+
+
+def check_labels(coordinate: Any, selections: Sequence[AxisSelection]) -> None:
+    """`selections` are those of the axis that `coordinate` labels."""
+    encoding = coordinate.encoding
+    stores = [getattr(selection.backend, "datastore", None) for selection in selections]
+    # Labels that the user calculated have no encoding.
+    if "dtype" not in encoding or len(encoding.get("original_shape", [0])) > 1 + (
+        "char_dim_name" in encoding
+    ):
+        return
+    if "source" in encoding and encoding["source"] not in [
+        getattr(store, "_filename", None) for store in stores
+    ]:
+        return
+    for selection in selections:
+        dimensions = _get_dimensions(selection.backend)
+        dimension = dimensions[selection.stored_axis]
+        if list(encoding.get("preferred_chunks", [dimension]))[:1] != [dimension]:
+            continue
+        if dimension not in coordinate.dims and (
+            coordinate.dims[0] in dimensions or not np.ptp(selection.positions)
+        ):
+            continue  # It is another axis of the stored array.
+        names = [str(coordinate.name), *([dimension] if coordinate.name in coordinate.dims else [])]
+        stored = next(_read_vectors(selection, names), None)
+        labels = coordinate.variable.to_base_variable()[selection.indexes]
+        if stored is None or _has_labels(stored, selection, labels):
+            continue
+        # The user may have replaced a counter, or labelled the axis with another variable of the store.
+        if find_counter_start(stored) is not None and set(stored.tolist()).isdisjoint(labels.values.tolist()):
+            continue
+        if not any(_has_labels(vector, selection, labels) for vector in _read_vectors(selection)):
+            raise InvalidInputError(
+                f"The xarray coordinate {coordinate.name!r} differs from the one in its store, which may "
+                "have been rewritten since it was opened. Open it again. If you moved its labels on "
+                "purpose, call drop_encoding()."
+            )
+
+
+def _has_labels(vector: Any, selection: AxisSelection, labels: Any) -> bool:
+    def create_index(values: Any) -> Any:
+        items = (
+            item.decode(errors="replace") if isinstance(item, bytes) else item for item in values.tolist()
+        )
+        return pandas.Index(list(items), object)
+
+    if selection.positions.max() >= len(vector):
+        return False
+    stored = create_index(vector[selection.positions])
+    return bool(
+        stored.equals(create_index(labels.values))
+        or stored.equals(create_index(encode_cf_variable(labels).values))
+    )
+
+
+def _get_dimensions(backend: Any) -> list[str]:
+    if not hasattr(backend, "datastore"):
+        return get_dimension_names(backend.get_array())
+    with open_store_group(backend.datastore) as group:
+        return list(group.variables[backend.variable_name].dimensions)
+
+
+def _read_vectors(selection: AxisSelection, names: Sequence[str] = ()) -> Iterator[Any]:
+    """Yield the vectors with one of `names`, by default all, from the array's group and its ancestors."""
+    if hasattr(backend := selection.backend, "datastore"):
+        return iter(_read_netcdf_vectors(backend, list(dict.fromkeys(names))))
+    return _read_zarr_vectors(backend.get_array(), list(dict.fromkeys(names)))
+
+
+def _read_netcdf_vectors(backend: Any, names: list[str]) -> list[Any]:
+    vectors = []
+    with _open_variables(backend.datastore) as mappings:
+        for variable in (variables.get(name) for variables in mappings for name in names or variables):
+            if len(shape := get_shape(variable)) == 1:
+                if NETCDF_PLACEHOLDER not in str(getattr(variable, "attrs", {}).get("NAME")):
+                    vectors.append(np.array(variable[:]))
+            elif len(shape) == 2 and np.asarray(variable[:1]).dtype.kind in "SU":
+                values = np.ma.filled(variable[:], b"")
+                vectors.append(join_characters(values.copy()) if values.ndim == 2 else values)
+    return vectors
+
+
+@contextmanager
+def _open_variables(store: Any) -> Iterator[list[Any]]:
+    """Yield the variables of the group of `store` and of each ancestor, by name.
+
+    The caches of an open file hide that it was overwritten in place, so it is opened again. HDF5 shares them
+    among all handles of a path, but not with a file object.
+    """
+    with open_store_group(store) as group, ExitStack() as resources:
+        groups = [group]
+        while (parent := getattr(groups[-1], "parent", None)) is not None and hasattr(parent, "variables"):
+            groups.append(parent)
+        path, stream, signature = next(iter(getattr(store._manager, "_args", ())), None), None, b""
+        if isinstance(path, str) and store._manager._mode == "r" and _has_descriptor(path):
+            stream = resources.enter_context(Path(path).open("rb"))
+            signature = stream.peek()[:4]
+        if signature == b"\x89HDF" and find_spec("h5py"):
+            file = resources.enter_context(import_module("h5py").File(stream, "r"))
+            yield [file[item.path if hasattr(item, "filepath") else item.name] for item in groups]
+        elif signature in (b"CDF\x01", b"CDF\x02") and find_spec("scipy"):
+            yield [
+                resources.enter_context(open_dataset(str(path), engine="scipy", decode_cf=False)).variables
+            ]
+        else:
+            yield [item.variables for item in groups]
+
+
+def _has_descriptor(path: str) -> bool:
+    """Return whether this process has the file at `path` open, and not merely one that it replaced."""
+    for link in Path("/proc/self/fd").glob("*"):
+        with suppress(OSError):
+            if link.samefile(path):
+                return True
+    return False
+
+
+def _read_zarr_vectors(array: Any, names: list[str]) -> Iterator[Any]:
+    zarr_format, members = array.metadata.zarr_format, []
+    for path in (str(group / name) for group in PurePosixPath(array.path).parents for name in names):
+        with allow_unlisted():
+            members.append(open_zarr_node(array.store, zarr_format, path))
+    if not names:
+        members = list(list_zarr_members(open_zarr_node(array.store, zarr_format)).values())
+    return (member[:] for member in members if len(get_shape(member)) == 1)

@@ -1,0 +1,196 @@
+"""A lazy xarray object is refused if it contradicts its store, and is read after any valid operation."""
+
+import shutil
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+import zarr
+
+from privmm.errors import InvalidInputError
+from tests.formats.reading import read_matrix
+
+ARRAY = xr.DataArray(
+    np.arange(10.0, 28).reshape(6, 3),
+    {"p": [9, 7, 8, 3, 5, 4], "f": ["sbp", "age", "ldl"], "mrn": ("p", [61, 62, 63, 64, 65, 66])},
+    ("p", "f"),
+    "x",
+)
+SELECTIONS = {
+    "whole": lambda array: array,
+    "rows": lambda array: array[[4, 1]],
+    "one_row": lambda array: array[1:2],
+    "column": lambda array: array[:, 1],
+    "sorted": lambda array: array.sortby(["p", "f"]),
+    "transposed": lambda array: array[1:].T,
+    "renamed": lambda array: array.rename(p="patient", f="feature"),
+    "swapped": lambda array: array.swap_dims(p="mrn"),
+    "relabelled": lambda array: array.assign_coords(p=array.mrn),
+}
+CALCULATIONS = {
+    "astype": lambda array: array[::-1].astype("int8"),
+    "fillna": lambda array: array.fillna(0),
+    "arithmetic": lambda array: 2 * (array - array.min("p")),
+    "concat": lambda array: xr.concat([array[4:], array[:3]], "p").chunk(p=2).astype(int),
+}
+
+
+class Store:
+    def __init__(self, path, engine):
+        self.path, self.engine, self._close_callbacks = path, engine, []
+
+    def save_array(self, array, **options):
+        for close_file in self._close_callbacks:
+            close_file()  # The next read reopens the file.
+        if self.engine == "zarr":
+            array.to_zarr(self.path, mode="w", zarr_format=2, **options)
+        else:
+            array.to_netcdf(self.path, engine=self.engine, **options)
+
+    def open_array(self, **options):
+        with xr.open_dataarray(self.path, engine=self.engine, **options) as array:
+            array.mrn.load()
+            self._close_callbacks.append(array._close)
+            return array
+
+
+@pytest.fixture(params=["zarr", "h5netcdf", "netcdf4", "scipy"])
+def store(request, tmp_path):
+    return Store(tmp_path / "a", request.param)
+
+
+def read_table(source):
+    rows, matrix = read_matrix(source)
+    return rows, matrix.row_ids, matrix.column_names
+
+
+@pytest.mark.parametrize("chunks", [None, {"p": 4}], ids=["lazy", "dask"])
+def test_labels_are_compared_with_the_store(store, chunks):
+    store.save_array(ARRAY.chunk(p=4))
+    array, operations = store.open_array(chunks=chunks), SELECTIONS | (CALCULATIONS if chunks else {})
+    for name, operation in operations.items():
+        assert read_table(operation(array)) == read_table(operation(ARRAY)), name
+    for rewritten in (ARRAY[::-1], ARRAY[:, ::-1]):
+        store.save_array(rewritten.chunk(p=4))
+        for name, operation in operations.items():
+            if name != "column" or rewritten.p[0] != ARRAY.p[0]:
+                with pytest.raises(InvalidInputError, match="Open it again"):
+                    read_matrix(operation(array))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="They equal labels that the user assigned."
+)
+def test_calculated_labels_of_a_rewritten_store_are_refused(tmp_path):
+    (store := Store(tmp_path / "a", "zarr")).save_array(ARRAY)
+    array = store.open_array().set_index(p="mrn")
+    store.save_array(ARRAY[::-1])
+    with pytest.raises(InvalidInputError):
+        read_matrix(array)
+
+
+def test_assigned_labels_are_read(store, tmp_path):
+    store.save_array(ARRAY.assign_coords(f=[0, 1, 2]))
+    (other_store := Store(tmp_path / "b", store.engine)).save_array(ARRAY)
+    array = store.open_array()
+    for labels in ({"p": array.p + 1}, {"p": array.p.values[::-1]}, {"f": other_store.open_array().f}):
+        source = array.assign_coords(labels)
+        assert read_table(source) == read_table(source.compute())
+    array = store.open_array(chunks={})
+    for source in (array.reindex(p=[7, 99], fill_value=0), array.roll(p=1).drop_encoding()):
+        assert read_table(source.drop_vars("mrn")) == read_table(source.drop_vars("mrn").compute())
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [
+        pd.date_range("2026-01-01", periods=6),
+        np.array([*"abcde", "ff"], "S"),
+        list("åbcdef"),
+        np.arange(6, dtype="f4") / 10,
+    ],
+    ids=["dates", "bytes", "unicode", "floats"],
+)
+def test_encoded_labels_are_compared(store, labels):
+    store.save_array(expected := ARRAY.assign_coords(p=labels))
+    array = store.open_array()
+    assert read_table(array) == read_table(expected)
+    store.save_array(expected[::-1])
+    with pytest.raises(InvalidInputError, match="Open it again"):
+        read_matrix(array)
+
+
+def test_each_file_of_a_concatenation_is_compared(store, tmp_path):
+    store.save_array(ARRAY[:3])
+    (other_store := Store(tmp_path / "b", store.engine)).save_array(ARRAY[3:])
+    array = xr.concat([item.open_array(chunks={}) for item in (store, other_store)], "p")
+    assert read_table(array) == read_table(ARRAY)
+    other_store.save_array(ARRAY[3:, ::-1])
+    with pytest.raises(InvalidInputError, match="Open it again"):
+        read_matrix(array)
+
+
+def test_changed_packing_is_refused(store):
+    def save_packed(scale):
+        store.save_array(ARRAY, encoding={"x": {"dtype": "int16", "scale_factor": scale, "_FillValue": -1}})
+
+    save_packed(0.5)
+    array = store.open_array()
+    assert read_table(array) == read_table(ARRAY)
+    save_packed(0.25)
+    with pytest.raises(InvalidInputError, match="Open it again"):
+        read_matrix(array)
+
+
+@pytest.mark.parametrize("key", [np.s_[::-1], np.s_[:, ::-1]], ids=["rows", "columns"])
+@pytest.mark.parametrize("engine", ["h5netcdf", "netcdf4", "scipy"])
+def test_open_file_that_is_overwritten_in_place_is_refused(tmp_path, engine, key):
+    ARRAY.to_netcdf(tmp_path / "a", engine=engine)
+    ARRAY[key].to_netcdf(tmp_path / "b", engine=engine)
+    with xr.open_dataarray(tmp_path / "a", engine=engine) as array:
+        shutil.copyfile(tmp_path / "b", tmp_path / "a")
+        with pytest.raises(InvalidInputError, match="Open it again"):
+            read_matrix(array)
+
+
+@pytest.mark.parametrize("engine", ["h5netcdf", "netcdf4", "scipy"])
+def test_packing_that_is_overwritten_in_place_is_refused(tmp_path, engine):
+    for name, scale in {"a": 0.5, "b": 0.25}.items():
+        encoding = {"x": {"dtype": "int16", "scale_factor": scale, "_FillValue": -1}}
+        ARRAY.to_netcdf(tmp_path / name, engine=engine, encoding=encoding)
+    with xr.open_dataarray(tmp_path / "a", engine=engine) as array:
+        shutil.copyfile(tmp_path / "b", tmp_path / "a")
+        with pytest.raises(InvalidInputError, match="Open it again"):
+            read_matrix(array)
+
+
+@pytest.mark.parametrize("engine", ["h5netcdf", "netcdf4", "scipy"])
+def test_open_file_is_read_after_its_path_was_replaced(tmp_path, engine):
+    ARRAY.to_netcdf(tmp_path / "a", engine=engine)
+    ARRAY[::-1].to_netcdf(tmp_path / "b", engine=engine)
+    with xr.open_dataarray(tmp_path / "a", engine=engine) as array:
+        (tmp_path / "b").replace(tmp_path / "a")
+        assert read_table(array) == read_table(ARRAY)
+
+
+def test_open_zarr_array_is_read_after_an_append_but_not_after_a_change_of_dtype(tmp_path):
+    (store := Store(tmp_path / "a.zarr", "zarr")).save_array(ARRAY[:4])
+    sources = store.open_array(), zarr.open_array(store.path, path="x")
+    ARRAY[4:].to_zarr(store.path, append_dim="p")
+    assert read_table(sources[0]) == read_table(ARRAY[:4])
+    store.save_array(ARRAY[:4].astype("int64"))
+    for source in sources:
+        with pytest.raises(InvalidInputError, match="Open it again"):
+            read_matrix(source, fractional_bits=0)
+
+
+def test_valid_range_applies_to_the_cells_that_reach_a_dask_result(store):
+    store.save_array(ARRAY.assign_attrs(valid_min=11))
+    array = store.open_array(chunks={})
+    for calculate in CALCULATIONS.values():
+        with pytest.raises(InvalidInputError, match="valid_range"):
+            read_matrix(calculate(array))
+    repaired = array.where(array != 10, 0), array.where(array > 10).fillna(10), array * (array > 10)
+    for source in (*repaired, array.clip(11), array[[4, 1, 2]], array.astype(int)[:, 1:]):
+        assert read_table(source) == read_table(source.compute())
