@@ -8,8 +8,8 @@ old and half new.
 **Fix.** The versions of a Zarr array's chunks, and of HDF5 sources and external files, are compared after the last read. That covers open arrays and
 lazy xarray objects too. It costs a listing, or over HTTP a HEAD request for each chunk. A server that sends neither an ETag nor a date shows no
 change. A date has a resolution of 1 s, and the tester's script later failed once in three runs. The read now starts only after the second of the
-newest chunk has passed. That uses the client's clock, so a server whose clock is behind keeps the gap.
+newest chunk has passed. The server's `Date` header gives that time, for one more HEAD request. A file above 16 MiB, which is read in ranges, had no
+such wait, and now has it too.
 
-**Open.** `test_rewrite_is_refused_over_http_if_the_server_clock_is_behind` is an expected failure. Untried: the reply's `Date` header, which fsspec does not return.
-
-**Test.** tests/formats/test_container_storage.py::test_storage_that_changes_during_the_read_is_refused.
+**Test.** tests/formats/test_container_storage.py: `test_storage_that_changes_during_the_read_is_refused`,
+`test_rewrite_right_after_the_first_write_is_refused_over_http` and `test_file_behind_http_has_another_version_after_an_immediate_rewrite`.

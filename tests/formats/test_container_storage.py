@@ -19,7 +19,7 @@ import pytest
 import xarray as xr
 import zarr
 
-from privmm.client.formats import datasets, open_source
+from privmm.client.formats import datasets, open_source, parse_location, remote_locations
 from privmm.client.formats.locations import LocalLocation
 from privmm.errors import InvalidInputError
 from tests.formats.http_server import serve_directory
@@ -456,3 +456,22 @@ def test_minimum_of_packed_netcdf3_is_a_value(tmp_path):
     stored.to_netcdf(tmp_path / "a.nc", engine="scipy")
     with xr.open_dataarray(tmp_path / "a.nc", engine="netcdf4") as array:
         assert read_matrix(array)[0] == [[-65534, 10]]
+
+
+def test_file_behind_http_has_another_version_after_an_immediate_rewrite(tmp_path, monkeypatch):
+    monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 8)
+    with serve_directory(tmp_path) as url:
+        location = parse_location(f"{url}/a.npy")
+        time.sleep(1.02 - time.time() % 1)
+        np.save(tmp_path / "a.npy", VALUES)
+        with location.open_input(status := location.get_status(), reads_ahead=False):
+            np.save(tmp_path / "a.npy", VALUES + 1)
+        assert location.get_status() != status
+
+
+def test_each_variable_of_a_lazy_dataset_is_read_once(tmp_path):
+    xr.Dataset({"a": ("p", VALUES[:, 0])}).to_zarr(tmp_path / "a.zarr", zarr_format=2)
+    requests = []
+    with serve_directory(tmp_path, lambda request: requests.append((request.command, request.path))) as url:
+        read_matrix(xr.open_dataset(f"{url}/a.zarr", engine="zarr", cache=False))
+    assert requests.count(("GET", "/a.zarr/a/0")) == 1

@@ -42,7 +42,7 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
         placeholder = np.broadcast_to(np.zeros((), source.dtype), source.shape)
         frame = pandas.DataFrame(placeholder, *map(source.get_index, source.dims), copy=False)
     else:
-        frame = pandas.DataFrame(source.to_pandas())
+        frame = pandas.DataFrame(source.compute().to_pandas())  # It would read a lazy variable 4 times.
     vector_names = set[str]()
     for axis, dimension in enumerate(source.dims if is_array else ()):
         coordinates = {

@@ -12,6 +12,7 @@ from typing import Any, BinaryIO, cast
 import fsspec
 import fsspec.asyn
 
+from privmm.client.formats.http_dates import wait_for_next_second
 from privmm.client.formats.locations import FileStatus, Location, create_temporary_name
 from privmm.client.formats.parallel import map_in_threads, replace_default_executor
 from privmm.errors import InvalidInputError
@@ -125,6 +126,9 @@ class RemoteLocation(Location):
                     f"received {len(data)} of {status.size_bytes} bytes"
                 )
             return io.BytesIO(data)
+        if self._url.startswith("http"):  # Only the final check of the version shows a write between ranges.
+            with self.make_request():
+                fsspec.asyn.sync(self.file_system.loop, wait_for_next_second, self.file_system, self.path)
         cache = {"cache_type": "background", "cache_options": {"maxblocks": 4}} if reads_ahead else {}
         return cast(BinaryIO, _InputFile(self, status.size_bytes, **cache))
 
