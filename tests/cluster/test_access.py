@@ -40,6 +40,7 @@ DATA_REQUESTS = [
     ("POST", "/repairs"),
     ("GET", f"/held/{MATRIX_ID}.00"),
     ("POST", "/link-probe"),
+    ("GET", "/internal/filler"),
     ("POST", "/internal/expected-values"),
     ("POST", "/internal/projections"),
 ]

@@ -25,6 +25,7 @@ class Fleet:
         self.links = ShardLinks(EPOCH, self.scheduler, Mock(table=self.table), Mock())
         for name in "abc":
             connection = Mock(missed_heartbeat_count=0, failed_probe_count=0, worker_silence_s=0.0)
+            connection.get_min_round_trip_s.return_value = 0.0
             connection.identity.name = name
             self.links.receive_event(connection, messages.ShardHello(f"{name}/0", EPOCH, 1 << 30))
             for key in map(str, range(worker_count)):

@@ -86,6 +86,7 @@ class Cluster:
 
     def connect_shard(self, name, keys):
         connection = Mock(missed_heartbeat_count=0, failed_probe_count=0, worker_silence_s=0.0)
+        connection.get_min_round_trip_s.return_value = 0.0
         connection.identity.name = name
         self.links.receive_event(connection, messages.ShardHello(f"{name}/0", 1, 1 << 30))
         for key in keys:

@@ -17,6 +17,7 @@ from yarl import URL
 from privmm.coding.parameters import Code
 from privmm.coding.sharing import Source
 from privmm.coding.verification import CheckSecret, Projector
+from privmm.coordinator.shard import verifiers
 from privmm.coordinator.shard.segments import Segment, SegmentStore
 from privmm.coordinator.shard.verifiers import EXPECTED_VALUES_ROUTE, PROJECTION_ROUTE, VerifierBuilder
 from privmm.protocol.specs import SegmentSpec
@@ -113,6 +114,16 @@ async def test_a_busy_owner_that_answers_probes_is_not_replaced(shards):
     shards["y"].segments.is_running.set()
     check_verifier(await verifier)
     assert {spec.shard for spec in shards["x"].segments.projected_specs} == {"x"}
+
+
+async def test_an_owner_on_a_slow_link_is_replaced_although_it_answers_probes(shards, monkeypatch):
+    monkeypatch.setattr(verifiers, "REQUEST_IDLE_TIMEOUT_S", 3600.0)
+    builder, shards["x"].silence.timeout_s = shards["x"].builder, 0.5
+    builder.shard_urls["slow/0"], builder.slow_peers = builder.shard_urls["y"], {"slow"}
+    STRIPE.build_verifier()  # Loads the kernels, which blocks the event loop.
+    shards["y"].segments.is_running.clear()
+    async with asyncio.timeout(60):
+        check_verifier(await builder.build_verifier(place_segments(A, ["slow/0"]), place_segments(B, "x")))
 
 
 async def test_a_silent_owner_is_replaced(shards):

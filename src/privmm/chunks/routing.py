@@ -97,6 +97,8 @@ class ChunkRouter:
         self._local = local
         self.silence_timeout_s = math.inf
         self.peers: dict[str, Peer] = {}
+        self.slow_peers: Collection[str] = ()
+        """Those whose own link is the limit. They are the last choice, and their requests are hedged."""
         self.blocked_requests: set[object] = set()
         """Those that have no candidate left, and cannot succeed without an overdue attempt."""
         self.set_coordinators([])
@@ -112,7 +114,12 @@ class ChunkRouter:
         now = time.monotonic()
         return sorted(
             self.peers.values(),
-            key=lambda peer: (peer.suspected_until > now, peer.record.name not in preferred, peer.chosen_at),
+            key=lambda peer: (
+                peer.record.name in self.slow_peers,
+                peer.suspected_until > now,
+                peer.record.name not in preferred,
+                peer.chosen_at,
+            ),
         )
 
     async def run_hedged(
@@ -156,6 +163,7 @@ class ChunkRouter:
                     try:
                         if not task.done():
                             self._check_progress(attempt)
+                            attempt.is_hedged |= name in self.slow_peers and bool(queue)
                             if attempt.answering_shard_index is not None and attempt.is_silent:
                                 task.cancel()
                                 del running[task]

@@ -144,6 +144,23 @@ class ShardHeartbeat(Message, frozen=True):
     """Of the workers' packets, or None while no cell is open. It grows while their uplinks lose packets."""
 
 
+class Download(msgspec.Struct, frozen=True):
+    """Of filler, between two coordinators."""
+
+    source: str
+    destination: str
+    bytes_per_second: float
+    is_complete: bool
+
+
+class PeerRates(Message, frozen=True):
+    """The answer to MeasurePeerRates. The two rates are those of the whole host during the downloads."""
+
+    downloads: list[Download]
+    sent_bytes_per_second: float
+    received_bytes_per_second: float
+
+
 class LinkChanged(Message, frozen=True):
     worker_key: str
     is_connected: bool
@@ -276,6 +293,13 @@ class SchedulerHeartbeat(Message, frozen=True):
     """Whether the receiving shard has any part in them."""
     missing_keys: Sequence[str] = ()
     """The workers that may be unable to reach the scheduler."""
+    slow_coordinators: Sequence[str] = ()
+    """Those whose links are so slow that no request should wait for them."""
+
+
+class MeasurePeerRates(Message, frozen=True):
+    peers: list[str]
+    timeout_s: float
 
 
 MainMessage = (
@@ -308,6 +332,7 @@ ChildMessage = (
 ShardEvent = (
     ShardHello
     | ShardHeartbeat
+    | PeerRates
     | LinkChanged
     | ProjectionsKept
     | CellOpened
@@ -317,7 +342,7 @@ ShardEvent = (
     | BlockFinished
     | TransferAborted
 )
-SchedulerMessage = ShardCommand | SchedulerHeartbeat | Probe
+SchedulerMessage = ShardCommand | SchedulerHeartbeat | MeasurePeerRates | Probe
 
 
 class TrustedConnection(Connection[Any]):

@@ -1,13 +1,14 @@
-"""The scheduler's connections to shards, and the detection of those that are frozen or cut off."""
+"""The scheduler's connections to shards, and the detection of those that are frozen, cut off or slow."""
 
 import logging
 import math
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 
 from privmm.coordinator import messages
 from privmm.coordinator.scheduler.reachability import CONNECTION_INTERVAL_COUNT, ReachabilityMonitor
+from privmm.coordinator.scheduler.slow_links import SlowLinkMonitor
 from privmm.coordinator.scheduler.workers import WorkerLinks
 from privmm.coordinator.silence import MIN_MISSED_HEARTBEAT_COUNT, SUSPICION_S, SilenceLimit
 from privmm.protocol.commands import Message
@@ -54,6 +55,7 @@ class ShardLinks:
         """The coordinators that hold a lease."""
         self.expected_shards: set[str] = set()
         self.reachability = ReachabilityMonitor(scheduler.fleet, workers.table, self.silence)
+        self._slow_links = SlowLinkMonitor(self.silence)
         self.faults: dict[str, str] = {}
         """By shard: why it cannot work."""
         self._heartbeats: dict[str, messages.ShardHeartbeat] = {}
@@ -87,6 +89,8 @@ class ShardLinks:
                 connection.worker_silence_s, self._heartbeats[connection.name] = worker_silence_s, event
                 if not self._scheduler.set_shard_backlog(connection.name, queued_bytes):
                     return
+            case messages.PeerRates():
+                return self._slow_links.record_rates(connection, event)
             case messages.LinkChanged(key, is_connected):
                 self._scheduler.set_link(connection.name, key, is_connected)
         self._on_event(event)
@@ -105,6 +109,7 @@ class ShardLinks:
         elif not self._scheduler.window.jobs:
             self.reachability.task_bytes = 0
         faults |= self.reachability.find_partial_shards(heartbeats)
+        faults = self._find_slow_shards(faults, open_bytes > 0) | faults
         has_working_shard = bool(self.connections.keys() - faults.keys())
         for name in self.connections:
             shard = fleet.shards[name]
@@ -119,10 +124,12 @@ class ShardLinks:
                 continue
             self._scheduler.set_shard_responsive(name, is_responsive)
             self._on_event(None)
-        missing_keys = list(self.reachability.missing_keys)
+        missing_keys, slow_names = list(self.reachability.missing_keys), list(self._slow_links.slow_names)
         for name, connection in self.connections.items():
             is_live = fleet.shards[name] in fleet.live_shards
-            connection.send_message(messages.SchedulerHeartbeat(open_bytes, is_live, missing_keys))
+            connection.send_message(
+                messages.SchedulerHeartbeat(open_bytes, is_live, missing_keys, slow_names)
+            )
         absent_names = self.expected_shards - self.connections.keys()
         self._absent_counts = Counter({name: self._absent_counts[name] + 1 for name in absent_names})
         self.faults = faults | {
@@ -193,6 +200,20 @@ class ShardLinks:
             elif peers := heartbeat.unreachable_peers:
                 causes[name] = f"it does not reach the data ports of {' and '.join(peers)}"
         return causes
+
+    def _find_slow_shards(self, faults: dict[str, str], has_work: bool) -> dict[str, str]:
+        """Return the cause for each shard behind a slow link, unless all others have `faults`."""
+        shards = defaultdict[str, list[ShardConnection]](list)
+        for name, connection in self.connections.items():
+            if name not in faults:
+                shards[connection.identity.name].append(connection)
+        self._slow_links.check_links(shards, has_work)
+        slow_names = self._slow_links.slow_names
+        return {
+            name: "its coordinator's link has under a tenth of the others' rate"
+            for name, connection in self.connections.items()
+            if connection.identity.name in slow_names and shards.keys() - slow_names
+        }
 
     def is_isolated(self, coordinator: str) -> bool:
         """Return whether the workers answer another coordinator's shard, but have long not answered here."""

@@ -23,6 +23,7 @@ from privmm.coordinator.shard.link_probe import LINK_PROBE_ROUTE, LinkProber
 from privmm.coordinator.shard.memory import HeapTrimmer
 from privmm.coordinator.shard.operands import OperandStore
 from privmm.coordinator.shard.peer_monitor import PeerMonitor
+from privmm.coordinator.shard.peer_rates import FILLER_ROUTE, PeerRateMeter, send_filler
 from privmm.coordinator.shard.scheduler_link import SchedulerLink
 from privmm.coordinator.shard.segments import SegmentStore
 from privmm.coordinator.shard.verifiers import EXPECTED_VALUES_ROUTE, PROJECTION_ROUTE, VerifierBuilder
@@ -81,6 +82,7 @@ class Shard:
         self._has_view, self._is_report_due = asyncio.Event(), asyncio.Event()
         self._view_expires_at = 0.0
         self._peer_monitor = PeerMonitor(self._chunks, self._link.silence)
+        self._peer_rates = PeerRateMeter(self._chunks, send_event)
         self._scheduler_heartbeat = messages.SchedulerHeartbeat(0)
 
     async def run(self, main_socket: socket.socket) -> None:
@@ -94,6 +96,7 @@ class Shard:
         application.router.add_get(
             HELD_CHUNK_ROUTE, self._blocks.send_held_chunk, name="held", allow_head=False
         )
+        application.router.add_get(FILLER_ROUTE, send_filler, allow_head=False)
         prober = LinkProber(self._sessions, self._totals)
         application.middlewares.append(self._require_current_view)
         application.middlewares.append(prober.count_request_bytes)
@@ -130,7 +133,7 @@ class Shard:
     def end_epoch(self) -> None:
         self._blocks.close_blocks()
         self._distributor.cancel_transfers()
-        self._scheduler_heartbeat = messages.SchedulerHeartbeat(0)
+        self._apply_heartbeat(messages.SchedulerHeartbeat(0))
 
     def receive_command(self, command: messages.SchedulerMessage) -> None:
         match command:
@@ -146,10 +149,17 @@ class Shard:
                 self._distributor.cancel_segment(command)
             case worker_messages.Probe():
                 self._sessions.probe_workers(None)
+            case messages.MeasurePeerRates():
+                self._peer_rates.start_measurement(command)
             case messages.SchedulerHeartbeat():
-                self._scheduler_heartbeat = command
+                self._apply_heartbeat(command)
                 if not command.is_live:  # Its segments have moved to other shards.
                     self._distributor.cancel_transfers()
+
+    def _apply_heartbeat(self, heartbeat: messages.SchedulerHeartbeat) -> None:
+        self._scheduler_heartbeat = heartbeat
+        slow_peers = set(heartbeat.slow_coordinators) - {self._config.name}
+        self._chunks.router.slow_peers = self._verifiers.slow_peers = slow_peers
 
     # Events from sessions.
 

@@ -62,6 +62,7 @@ class VerifierBuilder:
             int((1 - OWN_PROJECTION_FRACTION) * PROJECTION_MEMORY_FRACTION * memory_bytes)
         )
         self.shard_urls: dict[str, URL] = {}
+        self.slow_peers: Collection[str] = ()
 
     def forget_sets(self, set_ids: Collection[str]) -> None:
         self._gathered_projections.discard_sets(set(set_ids))
@@ -147,7 +148,7 @@ class VerifierBuilder:
         if owner == self._shard_name or owner not in self.shard_urls:
             return None
         url, timeout = self.shard_urls[owner], asyncio.timeout(_PEER_TIMEOUT_FACTOR * self._silence.timeout_s)
-        prober = asyncio.create_task(self._extend_timeout(timeout, url))
+        prober = asyncio.create_task(self._extend_timeout(timeout, url, owner.rpartition("/")[0]))
         try:
             async with (
                 timeout,
@@ -161,11 +162,11 @@ class VerifierBuilder:
         finally:
             prober.cancel()
 
-    async def _extend_timeout(self, timeout: asyncio.Timeout, url: URL) -> None:
+    async def _extend_timeout(self, timeout: asyncio.Timeout, url: URL, coordinator: str) -> None:
         """An owner that answers probes is only busy, and a recomputation would add to the load."""
         loop = asyncio.get_running_loop()
         deadline = loop.time() + REQUEST_IDLE_TIMEOUT_S
-        while loop.time() < deadline:
+        while loop.time() < deadline and coordinator not in self.slow_peers:
             timeout_s = _PEER_TIMEOUT_FACTOR * self._silence.timeout_s
             await asyncio.sleep(timeout_s / _PROBES_PER_TIMEOUT)
             with contextlib.suppress(aiohttp.ClientError, OSError):

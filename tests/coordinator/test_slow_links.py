@@ -1,0 +1,112 @@
+"""A coordinator whose link passes heartbeats, and little else."""
+
+import asyncio
+import contextlib
+from unittest.mock import Mock
+
+import pytest
+
+from privmm.chunks.routing import ChunkRouter
+from privmm.coordinator import messages
+from privmm.coordinator.scheduler.slow_links import MEASUREMENT_INTERVAL_COUNT, RECOVERY_INTERVAL_COUNT
+from privmm.coordinator.shard.peer_rates import PeerRateMeter, send_filler
+from tests.coordinator.test_partial_partitions import RECORDS, Cluster, clock
+
+__all__ = ["clock"]
+
+FAST_RATE, SLOW_RATE, MIN_COMPLETE_RATE = 1e8, 1e5, 2e6
+DETECTION_INTERVAL_COUNT = 10
+
+
+def run_intervals(cluster, count, slow_paths=(), host_rate=0.0, other_rate=FAST_RATE):
+    """Answer each measurement, and return the live coordinators after each interval.
+
+    A path is the names of its source and its destination.
+    """
+    verdicts = []
+    for _ in range(count):
+        for name, connection in cluster.links.connections.items():
+            for (command,), _ in connection.send_message.call_args_list:
+                if isinstance(command, messages.MeasurePeerRates):
+                    rates = {p: SLOW_RATE if p + name[0] in slow_paths else other_rate for p in command.peers}
+                    downloads = [
+                        messages.Download(peer, name[0], rate, rate > MIN_COMPLETE_RATE)
+                        for peer, rate in rates.items()
+                    ]
+                    cluster.links.receive_event(
+                        connection, messages.PeerRates(downloads, host_rate, host_rate)
+                    )
+            connection.send_message.reset_mock()
+        verdicts.append(cluster.run_intervals(1))
+    return verdicts
+
+
+@pytest.mark.parametrize(
+    ("slow_paths", "expected"),
+    [("ba bc", "ac"), ("ab cb", "ac"), ("ab ac", "bc"), ("ba bc ca cb", "a")],
+    ids=["egress", "ingress", "leader", "two followers"],
+)
+def test_coordinator_on_a_slow_link_gets_no_work_until_it_is_repaired(clock, slow_paths, expected):
+    cluster = Cluster(clock, 12, 9)
+    assert run_intervals(cluster, DETECTION_INTERVAL_COUNT, slow_paths.split())[-1] == expected
+    assert {block.shard.coordinator for block in cluster.scheduler.window.blocks.values()} <= set(expected)
+    assert all("link" in cluster.links.faults[f"{name}/0"] for name in set("abc") - set(expected))
+    busy_rate = 1.1 * MIN_COMPLETE_RATE
+    assert set(run_intervals(cluster, 100, slow_paths.split(), busy_rate, busy_rate)) == {expected}
+    cluster.scheduler.remove_job("job")
+    assert run_intervals(cluster, RECOVERY_INTERVAL_COUNT + 2)[-1] == "abc"
+
+
+@pytest.mark.parametrize(
+    ("slow_paths", "host_rate"),
+    [("ab ac ba bc ca cb", 0.0), ("ba bc ab cb", FAST_RATE / 2), ("ab ba", 0.0)],
+    ids=["all links are slow", "the link is saturated", "one path is slow"],
+)
+def test_slow_downloads_with_another_cause_remove_no_shard(clock, slow_paths, host_rate):
+    verdicts = run_intervals(
+        Cluster(clock, 12, 9), 5 * MEASUREMENT_INTERVAL_COUNT, slow_paths.split(), host_rate
+    )
+    assert set(verdicts) == {"abc"}
+
+
+def test_slow_coordinator_gets_the_work_when_the_others_have_faults(clock):
+    cluster = Cluster(clock, 12, 9)
+    assert run_intervals(cluster, DETECTION_INTERVAL_COUNT, ["ba", "bc"])[-1] == "ac"
+    cluster.links.registered_names = {"b"}
+    assert run_intervals(cluster, DETECTION_INTERVAL_COUNT, ["ba", "bc"])[-1] == "b"
+
+
+async def test_download_of_filler_ends_at_its_timeout():
+    filler = (await send_filler(Mock())).body
+
+    @contextlib.asynccontextmanager
+    async def open_response(url):
+        async def iterate_data():
+            yield filler[:1000]
+            if url.host == "b":
+                await asyncio.Event().wait()
+            yield filler[1000:]
+
+        yield Mock(content=Mock(iter_any=iterate_data))
+
+    chunks, reports = Mock(router=ChunkRouter(), session=Mock(get=open_response)), asyncio.Queue()
+    chunks.router.set_coordinators(list(RECORDS.values()))
+    meter = PeerRateMeter(chunks, reports.put_nowait)
+    meter.start_measurement(messages.MeasurePeerRates(["b", "c"], 0.1))
+    slow, fast = (await reports.get()).downloads
+    assert (slow.source, slow.is_complete, fast.is_complete) == ("b", False, True)
+    assert 0 < slow.bytes_per_second <= 11_000
+
+
+async def test_chunk_request_that_makes_progress_leaves_a_slow_peer():
+    async def read_chunk(attempt):
+        while attempt.peer.record.name == "b":
+            router.slow_peers = {"b"}
+            attempt.record_progress()
+            await asyncio.sleep(0.01)
+
+    router = ChunkRouter()
+    router.set_coordinators([RECORDS["b"], RECORDS["c"]])
+    async with asyncio.timeout(30):
+        assert list(await router.run_hedged("read", router.order_peers("b"), read_chunk)) == ["c"]
+    assert [peer.record.name for peer in router.order_peers("b")] == ["c", "b"]
