@@ -6,8 +6,8 @@
 
 **Cause.** Only jobs that were with the scheduler counted.
 
-**Fix.** A job keeps its reservation between plans, and a new leader restores it if a block is stored. So that a stuck job blocks no other, it ends at a retry
-without progress, and when the job waits for larger workers or for result space. Ending it at a preemption too gave it to later private jobs,
+**Fix.** A job keeps its reservation between plans, and a new leader restores it if a block is stored. It ends when the job waits for result space, and
+[a stuck job lends it](reserved_space_blocks_public_job.md). Ending it at a preemption gave it to later private jobs,
 as a tester of the fixes, a model, showed (`preemption_gives_away_disk_space`). A failover before the first block still loses it.
 
-**Test.** The two `*_keeps_its_disk_space_*` in `tests/coordinator/test_admission.py`.
+**Test.** `test_partly_stored_product_keeps_its_disk_space_after_a_restart` in `tests/coordinator/test_admission.py`.

@@ -14,6 +14,7 @@ from privmm.coordinator import entropy_device, messages
 from privmm.coordinator.control import dispatcher, job_records, preemption, streams
 from privmm.coordinator.control.disk_space import compute_capacity
 from privmm.coordinator.control.link_rates import LinkRateKeeper
+from privmm.coordinator.stored_masks import count_mask_bytes
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord
 from privmm.metadata.records import Chunk, JobRecord, SharingSetRecord
 from privmm.protocol.counters import Counters
@@ -142,6 +143,22 @@ async def test_job_whose_masks_do_not_fit_writes_none_and_blocks_no_other(leader
     await leader.wait_for_start(job.run_id)
 
 
+async def test_masks_of_a_stalled_plan_are_deleted_if_those_of_the_next_need_their_space(leader):
+    await set_policy(leader, entropy_device="/dev/urandom")
+    other_run = (await leader.start_job(await leader.create_inputs(TINY_SHAPE))).run
+    spec = await leader.start_job(await leader.create_inputs((100, 20_000, 100)))
+
+    def count_stored_bytes():
+        return sum(count_mask_bytes(s.partition) for s in leader.catalog.get_all(SharingSetRecord).values())
+
+    disk_bytes = int(1.5 * count_stored_bytes())
+    leader.chunks.store.measure_writable_bytes.side_effect = lambda: disk_bytes - count_stored_bytes()
+    leader.dispatcher._starter.space._measured_at -= 60
+    leader.set_fleet(range(11, 16))
+    assert (await leader.stall_job(spec, 5)).run.a_set_id != spec.run.a_set_id
+    assert leader.catalog.get(SharingSetRecord, other_run.a_set_id)
+
+
 async def test_fifo_serves_many_jobs_from_one_writer_and_a_grid_shares_its_masks(leader, tmp_path):
     os.mkfifo(path := tmp_path / "entropy")
     await set_policy(leader, entropy_device=str(path))
@@ -255,26 +272,6 @@ async def test_job_on_slow_workers_is_preempted_ever_later_and_only_for_a_blocke
         await leader.wait_for_start(run.run_id, index)
 
 
-async def test_stopped_job_keeps_its_disk_space_until_a_retry_fails_without_progress(leader):
-    set_free_bytes(leader, 1.7 * PRODUCT_BYTES)
-    spec = await leader.start_job(await leader.create_inputs(SHAPE))
-    leader.set_fleet(range(1, 3))
-    await fail_plan(leader, spec)
-    a, b = await leader.create_inputs(SHAPE)
-    await leader.write_records([replace(b, public=True)])
-    leader.dispatcher._starter.space._measured_at -= 60
-    [job] = await leader.submit_jobs((a, b))
-    await leader.wait_until(
-        lambda: leader.list_specs(job.run_id) or job.run_id in leader.dispatcher.get_telemetry().delay_causes
-    )
-    assert not leader.list_specs(job.run_id)
-    leader.set_fleet(range(1, 6))
-    spec = await leader.wait_for_start(spec.run.run_id, 1)
-    leader.set_fleet(range(1, 3))
-    await fail_plan(leader, spec)
-    await leader.wait_for_start(job.run_id)
-
-
 async def test_jobs_that_keep_failing_take_neither_the_lane_nor_the_priority_of_a_later_job(leader):
     jobs = await leader.submit_jobs(await leader.create_inputs(TINY_SHAPE), MAX_RUNNING_JOB_COUNT + 1)
     for index in range(2):
@@ -324,21 +321,6 @@ async def test_partly_stored_product_keeps_its_disk_space_after_a_restart(tmp_pa
         await leader.wait_until(lambda: leader.commands)
         assert not leader.list_specs(smaller_job.run_id)
         await leader.wait_for_start(spec.run.run_id)
-
-
-@pytest.mark.xfail(strict=True, reason="a job that lacks workers keeps its disk space", raises=AssertionError)
-async def test_disk_reservation_of_a_job_that_lacks_workers_blocks_no_job_with_a_public_input(leader):
-    set_free_bytes(leader, 1.5 * PRODUCT_BYTES)
-    spec = await leader.start_job(await leader.create_inputs(SHAPE))
-    leader.set_fleet(range(1, 3))
-    a, b = await leader.create_inputs(SHAPE)
-    await leader.write_records([replace(b, public=True)])
-    [public_job] = await leader.submit_jobs((a, b))
-    space = leader.dispatcher._starter.space
-    await leader.wait_until(lambda: space._waiting_sizes or leader.list_specs(public_job.run_id))
-    leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, spec.run, 2))
-    await space.resume_fitting_jobs()
-    assert not space._waiting_sizes
 
 
 async def test_restart_keeps_the_order_of_a_request(tmp_path):

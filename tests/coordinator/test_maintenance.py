@@ -20,11 +20,14 @@ from privmm.metadata.records import (
     Counters,
     JobRecord,
     MatrixRecord,
+    Plan,
     ResultRecord,
     RetirementRecord,
+    SharingSetRecord,
     UploadRecord,
 )
 from tests.chunks.chunk_cluster import ChunkCluster, wait_until_async
+from tests.scheduling.harness import build_spec
 
 ROW_COUNT = 12
 
@@ -70,7 +73,7 @@ async def create_matrix(cluster, matrix_id="m", writers=None):
     return chunks
 
 
-async def write_job(cluster, run_id, state):
+async def write_job(cluster, run_id, state, plan=None):
     job = JobRecord(
         id=f"job-{run_id}",
         run_id=run_id,
@@ -81,6 +84,7 @@ async def write_job(cluster, run_id, state):
         submitted_at=0,
         deadline_at=0,
         state=state,
+        plan=plan,
     )
     await cluster.write_record(JobRecord, job.id, job)
 
@@ -287,6 +291,25 @@ async def test_results_and_orphans_follow_their_jobs(cluster):
         lambda: list_owners(cluster) == kept_runs | {"running-masks", "run-with-hyphens-masks"}
     )
     assert {result.run_id for result in cluster.catalog.get_all(ResultRecord).values()} == kept_runs
+
+
+async def test_masks_of_a_running_job_are_deleted_with_their_sharing_set(cluster):
+    async def write_masks():
+        return tuple(await write_chunks(cluster, cluster.catalog.get(JobRecord, "job-run").mask_owner_id))
+
+    await write_job(cluster, "run", "queued")
+    layout, fields = (
+        build_spec("run", 1).layout,
+        {"expires_at": 0, "keys": b"", "holder_ids": b"", "holder_limit": 0},
+    )
+    record = SharingSetRecord(
+        id="set", matrix_id="a", partition=layout.a, chunks=await write_masks(), **fields
+    )
+    await cluster.write_record(SharingSetRecord, "set", record)
+    await write_job(cluster, "run", "running", Plan("plan", layout, "set", "set", ""))
+    await write_masks()
+    await cluster.write_record(SharingSetRecord, "set", None)
+    await wait_until_async(lambda: list_owners(cluster) == {"run-plan"})
 
 
 async def test_stale_mirror_deletes_nothing_that_is_protected(tmp_path):

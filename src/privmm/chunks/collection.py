@@ -1,9 +1,9 @@
 """Deletes the chunk files and records that nothing can use any more.
 
 Invariant: a record gains a chunk only in a transaction that requires the chunk's owner to be protected,
-by an UploadRecord or by a non-terminal job. Protection starts before the owner's first file is written,
-and never resumes. So a file that existed before a synchronization, and that is neither referenced nor
-protected after it, can never be referenced.
+by an UploadRecord or by a non-terminal job, as its `run_id` or `mask_owner_id`. Protection starts before the
+owner's first file is written, and never resumes. So a file that existed before a synchronization, and that is
+neither referenced nor protected after it, can never be referenced.
 
 A restore is the exception: it writes old chunk IDs again, under a hold. So a deletion needs a synchronization
 that shows no hold, and removes only the version of the file that existed before that synchronization.
@@ -11,7 +11,6 @@ that shows no hold, and removes only the version of the file that existed before
 Holder lists play no part: every copy of a referenced chunk is kept, so collection cannot race with repair.
 """
 
-import itertools
 import time
 from collections import deque
 from collections.abc import Collection, Container
@@ -39,7 +38,8 @@ class Collector:
         self._run_ids_by_job: dict[str, str] = {}
         """Only for jobs whose results are kept: those that are queued, running or succeeded."""
         self._retained_run_ids: set[str] = set()
-        self._active_run_ids: set[str] = set()
+        self._mask_owner_ids: dict[str, str] = {}
+        """By run ID, for the non-terminal jobs."""
         self._discarded_run_ids: set[str] = set()
         self._released_chunk_ids: set[str] = set()
         self._second_deletions = deque[tuple[float, set[str]]]()
@@ -117,7 +117,8 @@ class Collector:
             chunk_id not in self._index.references
             and chunk_id not in self._preserved_ids
             and self._catalog.get(UploadRecord, owner_id) is None
-            and self._active_run_ids.isdisjoint(itertools.accumulate(owner_id.split("-"), "{}-{}".format))
+            and owner_id not in self._mask_owner_ids
+            and owner_id != self._mask_owner_ids.get(owner_id.rpartition("-")[0])
         )
 
     def _observe_chunk(self, chunk_id: str) -> None:
@@ -138,11 +139,11 @@ class Collector:
         if previous_run_id is not None:
             if job is None or not is_retained or job.run_id != previous_run_id:
                 self._discarded_run_ids.add(previous_run_id)
-                self._is_sweep_requested |= previous_run_id in self._active_run_ids
+                self._is_sweep_requested |= previous_run_id in self._mask_owner_ids
             self._retained_run_ids.discard(previous_run_id)
-            self._active_run_ids.discard(previous_run_id)
+            self._mask_owner_ids.pop(previous_run_id, None)
         if job is not None and is_retained:
             self._run_ids_by_job[name] = job.run_id
             self._retained_run_ids.add(job.run_id)
             if not job.is_terminal:
-                self._active_run_ids.add(job.run_id)
+                self._mask_owner_ids[job.run_id] = job.mask_owner_id

@@ -195,6 +195,11 @@ class JobRecord(Record, frozen=True, kw_only=True):
     """The RequestRecord of a submission of several transactions, which deletes its jobs if it is refused."""
 
     @property
+    def mask_owner_id(self) -> str:
+        """Owns the stored masks of the job's next plan, until that plan is committed."""
+        return f"{self.run_id}-{self.plan.id if self.plan else 'masks'}"
+
+    @property
     def is_checked(self) -> bool:
         """Before version 0.2.0, which added `max_magnitude`, the default tolerance let wrong scores pass."""
         return self.max_magnitude is not None or self.error_bound == 0

@@ -1,4 +1,9 @@
-"""Admits a job only if the coordinators' disks hold what it stores, and what the started jobs have yet to."""
+"""Admits jobs to the coordinators' disks.
+
+Invariant: the disks hold all that the advancing jobs have yet to store. A job's reservation lasts until the
+job ends, but others may use it while the job is blocked. If the reservations exceed the disks, because those
+shrink or a blocked job advances again, the oldest jobs that fit continue, and the others are suspended.
+"""
 
 import asyncio
 import math
@@ -6,27 +11,26 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 
-from privmm.chunks.format import get_item_size
 from privmm.coordinator.context import Context
+from privmm.coordinator.control import blocked_jobs
+from privmm.coordinator.control.job_planner import JobPlanner
 from privmm.coordinator.control.job_records import get_product_size
-from privmm.coordinator.control.job_table import ActiveJob, JobTable
+from privmm.coordinator.control.job_table import ActiveJob, JobTable, count_unstored_bytes
 from privmm.coordinator.reports import NodeReport, gather_reports
 
-_MEASUREMENT_INTERVAL_S = 1.0
-_MAX_MEASUREMENT_AGE_S = 10.0
-_SMALL_FRACTION = 1 / 16
-"""A job that needs less of the available space is admitted by a measurement of that age."""
+MEASUREMENT_INTERVAL_S = 1.0
+_MAX_AGE_FACTOR = 10
+_SMALL_DIVISOR = 16
+"""A size within this fraction of the free space needs no margin, and no measurement younger than
+_MAX_AGE_FACTOR intervals."""
 _PAYLOAD_FRACTION = 0.99
 """The rest is for the headers and last blocks of the files."""
 _MAX_UNMEASURED_BYTES = 1 << 20
 """A job that stores no more is compared with the leader's disk alone, so it waits for no silent peer."""
-_UNMEASURED_DIVISOR = 16
 _MARGIN_FRACTION, _MAX_MARGIN_BYTES = 0.05, 64 << 20
 """Of the reserved space. Later jobs also leave this, for the growth of the metadata on the same disk."""
-
-
-def count_unstored_bytes(job: ActiveJob) -> int:
-    return get_product_size(job.record) - job.entry_count * get_item_size(job.record.magnitude_bits)
+_OVERCOMMIT_FACTOR = 1.05
+"""The capacity is an estimate, so a job is suspended only once the reservations exceed it by this factor."""
 
 
 def compute_capacity(reports: Sequence[NodeReport], copy_count: int) -> int:
@@ -46,94 +50,172 @@ def compute_capacity(reports: Sequence[NodeReport], copy_count: int) -> int:
 class DiskSpace:
     """All sizes are those of one copy."""
 
-    def __init__(self, context: Context, table: JobTable) -> None:
+    def __init__(self, context: Context, table: JobTable, planner: JobPlanner) -> None:
         self._context, self._table = context, table
-        self._available_bytes, self._measured_at = 0, -math.inf
+        self.blocked = blocked_jobs.BlockedJobs(planner)
+        self._capacity_bytes, self._measured_at = 0, -math.inf
+        self._max_reserved_bytes = math.inf
+        """Infinite unless every coordinator has answered the last measurement."""
         self._reserved_bytes = 0
         """At the last measurement, and for the admissions since."""
         self._waiting_sizes: dict[ActiveJob, int] = {}
+        self._next_job: ActiveJob | None = None
+        """The promoted job that gets the space of the started ones as they are deleted."""
+        self._next_job_expires_at = 0.0
         self.mask_bytes = 0
         """Of the masks that are being stored."""
-        self.has_waiting_jobs = asyncio.Event()
 
-    async def reserve_space(self, job: ActiveJob, size_bytes: int, subject: str) -> bool:
-        """Return whether `size_bytes` fit. If not, the job leaves its lane until they do.
+    async def reserve_space(
+        self, job: ActiveJob, size_bytes: int, subject: str, cached_bytes: int = 0
+    ) -> bool:
+        """Return whether `size_bytes` fit, which include any reservation of `job`.
 
-        This ends an earlier reservation that is smaller. The caller sets `has_disk_reservation`.
+        If not, the job leaves its lane until they fit with `cached_bytes`, which the caller can free.
+        The caller sets `has_disk_reservation`.
         """
-        if job.has_disk_reservation and size_bytes <= count_unstored_bytes(job):
-            return True
+        extra_bytes = size_bytes - (count_unstored_bytes(job) if job.has_disk_reservation else 0)
+        if job.has_disk_reservation:
+            if extra_bytes > 0 or size_bytes > self._max_reserved_bytes:
+                self.blocked.suspended_jobs.add(job)
+            if job not in self.blocked.suspended_jobs:
+                return True
         if self._measured_at == -math.inf and not self._reserved_bytes:  # Those of an earlier leader.
             self._reserved_bytes = sum(self._list_unstored_sizes().values())
-        if job.has_disk_reservation:
-            job.has_disk_reservation = False
-            self._available_bytes += count_unstored_bytes(job)
         local_bytes = self._context.chunks.store.measure_writable_bytes() - self._reserved_bytes
-        if size_bytes <= min(_MAX_UNMEASURED_BYTES, max(0, local_bytes) // _UNMEASURED_DIVISOR):
-            self._reserved_bytes += size_bytes
-            self._available_bytes -= size_bytes
-            return True
-        is_small = size_bytes < _SMALL_FRACTION * self._available_bytes
-        await self._update_measurement(_MAX_MEASUREMENT_AGE_S if is_small else _MEASUREMENT_INTERVAL_S)
-        if size_bytes <= self._available_bytes:
-            self._reserved_bytes += size_bytes
-            self._available_bytes -= size_bytes
-            return True
-        if job.record.run_id in self._table.jobs:
-            copy_count = self._context.chunks.copy_count
-            job.delay_cause = (
-                f"{subject} {copy_count * size_bytes} bytes of the coordinators' disks, and the started jobs "
-                f"leave {copy_count * max(0, self._available_bytes)}: delete matrices or jobs, "
-                "or use a batch, which stores no product"
-            )
-            self._table.queue.suspend_job(job.record.run_id)
-            self._table.may_start.set()
-            self._waiting_sizes[job] = size_bytes
-            self.has_waiting_jobs.set()
-        return False
+        if size_bytes > min(_MAX_UNMEASURED_BYTES, max(0, local_bytes) // _SMALL_DIVISOR):
+            await self._update_measurement(size_bytes)
+            if job.record.run_id not in self._table.jobs:
+                return False
+            if job.has_disk_reservation or size_bytes <= self.count_available_bytes(job, size_bytes):
+                self.blocked.update_jobs()  # An outage may have just ended.
+            if size_bytes > (available_bytes := self.count_available_bytes(job, size_bytes)):
+                copy_count = self._context.chunks.copy_count
+                job.delay_cause = (
+                    f"{subject} {copy_count * size_bytes} bytes of the coordinators' disks, and the started "
+                    f"jobs leave {copy_count * max(0, available_bytes)}: delete matrices or jobs, "
+                    "or use a batch, which stores no product"
+                )
+                self._table.queue.suspend_job(job.record.run_id)
+                self._table.may_start.set()
+                self._waiting_sizes[job] = size_bytes - cached_bytes
+                return False
+        self._reserved_bytes += max(0, extra_bytes)
+        self.blocked.suspended_jobs.discard(job)
+        self._waiting_sizes.pop(job, None)
+        self._next_job = None if job is self._next_job else self._next_job
+        return True
+
+    def count_available_bytes(self, job: ActiveJob, size_bytes: int) -> int:
+        """Return the space that other jobs leave for a request of `size_bytes`, at the last measurement."""
+        reserved_bytes = max(0, self._reserved_bytes - self.blocked.count_usable_bytes(job))
+        if job.has_disk_reservation:
+            return self._capacity_bytes - reserved_bytes
+        margin_bytes = min(
+            int(_MARGIN_FRACTION * reserved_bytes), _MAX_MARGIN_BYTES, _SMALL_DIVISOR * size_bytes
+        )
+        next_job = self._next_job
+        if next_job and size_bytes > _MAX_UNMEASURED_BYTES and not job.is_promoted:
+            reserved_bytes += count_unstored_bytes(next_job)
+        return self._capacity_bytes - reserved_bytes - margin_bytes
 
     def resume_jobs(self) -> None:
         """Let every waiting job ask again, because what it needs may have changed."""
         while self._waiting_sizes:
             self._table.requeue_job(self._waiting_sizes.popitem()[0])
 
-    async def resume_fitting_jobs(self) -> float | None:
-        """Requeue the first jobs that fit. Return the delay until the next call."""
-        if self._waiting_sizes:
-            await asyncio.sleep(_MEASUREMENT_INTERVAL_S)
-            await self._update_measurement(_MEASUREMENT_INTERVAL_S)
-        table, available_bytes = self._table, self._available_bytes
+    async def review_jobs(self) -> float:
+        """Suspend the jobs that no longer fit, and requeue those that do. Call it in a loop."""
+        sizes = self._list_unstored_sizes()
+        if is_measured := bool(self._waiting_sizes) or sum(sizes.values()) > _MAX_UNMEASURED_BYTES:
+            await self._update_measurement(sum(sizes.values()) + sum(self._waiting_sizes.values()))
+        self.blocked.update_jobs(sizes)
+        self._resume_fitting_jobs()
+        self._update_next_job(sum(get_product_size(job.record) - size for job, size in sizes.items()))
+        capacity_bytes, max_reserved_bytes = self._capacity_bytes, self._max_reserved_bytes
+        # Meanwhile, the scheduler reports the pieces of each block that the measurement has seen.
+        await asyncio.sleep(MEASUREMENT_INTERVAL_S)
+        jobs = [job for job in sizes if job.has_disk_reservation and job not in self.blocked]
+        if is_measured and sum(map(_count_unwritten_bytes, jobs)) > max_reserved_bytes:
+            self._suspend_excess_jobs(jobs, capacity_bytes)
+        return 0.0
+
+    def _suspend_excess_jobs(self, jobs: Sequence[ActiveJob], free_bytes: float) -> None:
+        for job in jobs:
+            if _count_unwritten_bytes(job) <= max(free_bytes, _MAX_UNMEASURED_BYTES):
+                free_bytes -= _count_unwritten_bytes(job)
+            else:
+                self.blocked.suspended_jobs.add(job)
+                if job.run:
+                    self._table.requeue_job(job)
+
+    def _resume_fitting_jobs(self) -> None:
+        table, resumed_bytes = self._table, 0
         self._waiting_sizes = {
             job: size for job, size in self._waiting_sizes.items() if table.jobs.get(job.record.run_id) is job
         }
-        # A consumer that has returned needs no space.
-        jobs = [
-            job
+        spare_sizes = {
+            job: spare_bytes
             for job, size in self._waiting_sizes.items()
-            if size <= available_bytes or job.record.consumer_id
-        ]
-        for job in sorted(jobs, key=lambda job: table.queue.get_position(job.record.run_id)):
-            if self._waiting_sizes[job] <= available_bytes:
-                available_bytes -= self._waiting_sizes[job]
+            # A consumer that has returned needs no space.
+            if (spare_bytes := self.count_available_bytes(job, size) - size) >= 0 or job.record.consumer_id
+        }
+        for job in sorted(
+            spare_sizes,
+            key=lambda job: (not job.has_disk_reservation, table.queue.get_position(job.record.run_id)),
+        ):
+            if resumed_bytes <= spare_sizes[job]:
+                resumed_bytes += self._waiting_sizes[job]
             elif not job.record.consumer_id:
                 continue
             del self._waiting_sizes[job]
             table.requeue_job(job)
-        return 0.0 if self._waiting_sizes else None
 
-    async def _update_measurement(self, max_age_s: float) -> None:
-        if time.monotonic() < self._measured_at + max_age_s:
+    def _update_next_job(self, stored_bytes: int) -> None:
+        """`stored_bytes` are those of the started jobs. Once they end, their users may never delete them."""
+        jobs = [
+            job
+            for job, size in self._waiting_sizes.items()
+            if job.is_promoted
+            and not self.blocked.lacks_workers(job)
+            and not job.has_disk_reservation
+            and size <= self._capacity_bytes + stored_bytes
+        ]
+        if jobs:
+            self._next_job = min(jobs, key=lambda job: self._table.queue.get_position(job.record.run_id))
+            self._next_job_expires_at = time.monotonic() + blocked_jobs.GRACE_PERIOD_S
+        elif self._next_job and (
+            time.monotonic() > self._next_job_expires_at
+            or self._next_job.record.run_id not in self._table.jobs
+        ):
+            self._next_job = None
+
+    async def _update_measurement(self, size_bytes: int) -> None:
+        is_small = _SMALL_DIVISOR * size_bytes < self._capacity_bytes - self._reserved_bytes
+        if time.monotonic() < self._measured_at + MEASUREMENT_INTERVAL_S * (
+            _MAX_AGE_FACTOR if is_small else 1
+        ):
             return
         # A block that is stored during the measurement may count twice, and never not at all.
         sizes = self._list_unstored_sizes()
-        capacity_bytes = compute_capacity(
-            await gather_reports(self._context), self._context.chunks.copy_count
-        )
+        reports = await gather_reports(self._context)
+        self._capacity_bytes = compute_capacity(reports, self._context.chunks.copy_count)
+        is_complete = all(report.coordinator.is_reachable for report in reports)
+        self._max_reserved_bytes = _OVERCOMMIT_FACTOR * self._capacity_bytes if is_complete else math.inf
         self._reserved_bytes = self.mask_bytes + sum((self._list_unstored_sizes() | sizes).values())
-        margin_bytes = min(int(_MARGIN_FRACTION * self._reserved_bytes), _MAX_MARGIN_BYTES)
-        self._available_bytes = capacity_bytes - self._reserved_bytes - margin_bytes
         self._measured_at = time.monotonic()
 
-    def _list_unstored_sizes(self) -> dict[str, int]:
-        jobs = self._table.jobs
-        return {key: count_unstored_bytes(job) for key, job in jobs.items() if job.has_disk_reservation}
+    def _list_unstored_sizes(self) -> dict[ActiveJob, int]:
+        """Oldest job first."""
+        return {
+            job: count_unstored_bytes(job) for job in self._table.jobs.values() if job.has_disk_reservation
+        }
+
+
+def _count_unwritten_bytes(job: ActiveJob) -> float:
+    """A block takes its space before its commit, but not before its pieces have arrived."""
+    unstored_bytes = count_unstored_bytes(job)
+    return (
+        min(unstored_bytes, max(0, job.missing_piece_count) * job.bytes_per_piece)
+        if job.run
+        else unstored_bytes
+    )

@@ -9,7 +9,7 @@ import itertools
 import logging
 import sys
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 
 from privmm.coordinator import messages
 from privmm.coordinator.context import Context
@@ -62,7 +62,9 @@ class Dispatcher:
         self._planner = JobPlanner(context, self._sharings)
         self.streams = Streams(self._table, self._planner)
         self._link_rates = LinkRateKeeper(context, self._table)
-        self._starter = JobStarter(context, self._table, self._planner, self.streams, self._link_rates)
+        self._starter = JobStarter(
+            context, self._table, self._planner, self.streams, self._link_rates, self._delete_sets
+        )
         self._committer = Committer(context, self._table)
         self._run_ids: dict[str, str] = {}
         """By job ID."""
@@ -97,7 +99,7 @@ class Dispatcher:
             await run_until_stopped(
                 asyncio.Event(),
                 repeat_step(self._table.may_start, self._starter.start_jobs),
-                repeat_step(self._starter.space.has_waiting_jobs, self._starter.space.resume_fitting_jobs),
+                repeat_step(asyncio.Event(), self._starter.space.review_jobs),
                 repeat_step(self._committer.has_blocks, self._committer.commit_blocks),
                 repeat_step(self._link_rates.is_probe_due, self._link_rates.run_due_probe),
                 repeat_step(asyncio.Event(), self._committer.commit_checkpoints),
@@ -155,6 +157,10 @@ class Dispatcher:
         if record_type in (JobRecord, SharingSetRecord, MatrixRecord, PolicyRecord):
             self._has_timers.set()
 
+    def _delete_sets(self, set_ids: Collection[str]) -> None:
+        self._sharings.obsolete_ids |= self._catalog.get_all(SharingSetRecord).keys() & set_ids
+        self._has_timers.set()
+
     def _shorten_slow_stripes(self, job: ActiveJob) -> None:
         """If a job's open cells outlast its sharings, the next plan needs shorter stripes."""
         if job.record.plan and job.opened_at is not None:
@@ -168,6 +174,7 @@ class Dispatcher:
                 (self.streams if report.run.consumer_id else self._committer).add_block(report)
                 if job := self._find_started_job(report.run):
                     job.opened_at, job.is_failing = None, False
+                    self._starter.space.blocked.record_block(job)
             case messages.PlanOpened(_, run):
                 if job := self._find_started_job(run):
                     job.opened_at = time.monotonic()
@@ -176,6 +183,7 @@ class Dispatcher:
             case messages.TrafficReport(_, traffic):
                 for run_id in traffic.keys() & self._table.jobs.keys():
                     self._table.jobs[run_id].uncommitted.add(traffic[run_id])
+                    self._table.jobs[run_id].missing_piece_count -= traffic[run_id].accepted_piece_count
                     if traffic[run_id].accepted_piece_count:
                         self._preemptor.record_progress(self._table.jobs[run_id])
             case messages.PlanStalled(_, run, responsive_count):
@@ -190,6 +198,7 @@ class Dispatcher:
                         job.max_fleet_size = max(job.max_fleet_size, previous_size)
                 self._table.resume_jobs_for_fleet(self._planner.usable_count)
                 if is_growing := self._planner.responsive_count > previous_count:
+                    self._starter.space.blocked.stalled_jobs.clear()
                     self._preemptor.end_preemption()
                 self._replan_for_larger_fleet(is_growing)
 
@@ -233,7 +242,6 @@ class Dispatcher:
             if job.run and record.state == "queued":  # A shard has reported a failure.
                 progress = job.entry_count, self.streams.get_delivered_rows(job)
                 job.is_failing = progress == job.progress_at_retry
-                job.has_disk_reservation &= not job.is_failing
                 self._table.queue.mark_retried(run_id)
                 delay_s = 2 * job.retry_delay_s if job.is_failing else RETRY_DELAY_S
                 job.retry_delay_s, job.progress_at_retry = min(delay_s, _MAX_RETRY_DELAY_S), progress
@@ -270,6 +278,7 @@ class Dispatcher:
             job.worker_limit = responsive_count
             self._table.requeue_job(job)
         else:
+            self._starter.space.blocked.stalled_jobs.add(job)
             self._preemptor.handle_stall(min(worker_count, min_count - 1))
 
     async def _run_timers(self) -> float:
@@ -309,6 +318,7 @@ class Dispatcher:
 
     def _promote_job(self, job: ActiveJob) -> None:
         due_at = job.record.submitted_at + _DUE_FRACTION * (job.record.deadline_at - job.record.submitted_at)
+        job.is_promoted = True
         self._table.queue.promote_job(job.record.run_id, due_at)
         self._table.may_start.set()
         if job.run and job.record.plan:

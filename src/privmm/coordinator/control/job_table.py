@@ -6,7 +6,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from privmm.coordinator.control.job_records import count_entries
+from privmm.chunks.format import get_item_size
+from privmm.coordinator.control.job_records import count_entries, get_product_size
 from privmm.coordinator.messages import StopJob
 from privmm.metadata.records import JobRecord, ResultRecord
 from privmm.protocol.commands import Message
@@ -27,6 +28,11 @@ class ActiveJob:
     """Whether a stored block has been reported. Its commit may still be in flight."""
     has_disk_reservation: bool = False
     """Whether other jobs must leave space for the rest of its product, also between two of its plans."""
+    missing_piece_count: int = 0
+    bytes_per_piece: float = 0.0
+    """Of the stored product, for the blocks that the scheduler has been given."""
+    is_promoted: bool = False
+    """Whether half of its time to the deadline has passed."""
     uncommitted: Counters = field(default_factory=Counters)
     delay_cause: str | None = None
     max_fleet_size: int = 0
@@ -57,6 +63,10 @@ class ActiveJob:
     @property
     def has_progress(self) -> bool:
         return bool(self.entry_count or self.uncommitted.accepted_piece_count)
+
+
+def count_unstored_bytes(job: ActiveJob) -> int:
+    return get_product_size(job.record) - job.entry_count * get_item_size(job.record.magnitude_bits)
 
 
 class JobTable:
@@ -91,6 +101,7 @@ class JobTable:
 
     def remove_job(self, job: ActiveJob) -> None:
         self._stop_job(job)
+        job.has_disk_reservation = False
         del self.jobs[job.record.run_id]
         self.consumer_job_counts[job.record.consumer_id] -= 1
         if not self.consumer_job_counts[job.record.consumer_id]:

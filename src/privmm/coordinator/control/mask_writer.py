@@ -2,15 +2,15 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from privmm.coordinator.context import Context
-from privmm.coordinator.control.disk_space import DiskSpace, count_unstored_bytes
-from privmm.coordinator.control.job_table import ActiveJob, JobTable
+from privmm.coordinator.control.disk_space import DiskSpace
+from privmm.coordinator.control.job_table import ActiveJob, JobTable, count_unstored_bytes
 from privmm.coordinator.stored_masks import count_mask_bytes, store_masks
 from privmm.metadata.access_records import POLICY_KEY
 from privmm.metadata.records import Plan, SharingSetRecord
@@ -23,14 +23,22 @@ PlanWithSets = tuple[Plan, list[SharingSetRecord]]
 @dataclass
 class _Write:
     job: ActiveJob
+    owner_id: str
     task: asyncio.Task[PlanWithSets]
 
 
 class MaskWriter:
     """Other jobs that need masks are planned after the write, so that they can use its sharings."""
 
-    def __init__(self, context: Context, table: JobTable, space: DiskSpace) -> None:
+    def __init__(
+        self,
+        context: Context,
+        table: JobTable,
+        space: DiskSpace,
+        delete_sets: Callable[[Collection[str]], None],
+    ) -> None:
         self._context, self._table, self._space = context, table, space
+        self._delete_sets = delete_sets
         self._write: _Write | None = None
 
     async def request_masks(
@@ -41,15 +49,25 @@ class MaskWriter:
             size_bytes = sum(count_mask_bytes(item.partition) for item in sets)
             product_bytes = 0 if job.record.consumer_id else count_unstored_bytes(job)
             revision = self._context.catalog.get_revision(*POLICY_KEY)
+            total_bytes, unused_sizes = size_bytes + product_bytes, self._list_unused_masks(job, plan)
+            unused_bytes = sum(unused_sizes.values())
             if not await self._space.reserve_space(
-                job, size_bytes + product_bytes, "its masks and product need"
+                job, total_bytes, "its masks and product need", unused_bytes
             ):
+                is_active = job.record.run_id in self._table.jobs
+                if is_active and total_bytes <= unused_bytes + self._space.count_available_bytes(
+                    job, total_bytes
+                ):
+                    self._delete_sets(unused_sizes)
                 return
             is_current = revision == self._context.catalog.get_revision(*POLICY_KEY)
             if not (is_current and job.record.run_id in self._table.jobs):
                 return self._table.requeue_job(job)
             self._space.mask_bytes, job.has_disk_reservation = size_bytes, product_bytes > 0
-            self._write = _Write(job, asyncio.create_task(self._store_masks(job, device, plan, sets)))
+            owner_id = job.record.mask_owner_id
+            self._write = _Write(
+                job, owner_id, asyncio.create_task(self._store_masks(owner_id, device, plan, sets))
+            )
             self._write.task.add_done_callback(self._wake_starter)
         job.delay_cause = f"masks are being read from entropy_device {device} and stored"
         if job is not self._write.job:
@@ -60,15 +78,15 @@ class MaskWriter:
         return [self._write.job.record.run_id] if self._write and self._write.task.done() else []
 
     def take_result(self, job: ActiveJob) -> asyncio.Task[PlanWithSets] | None:
-        """Return the job's write if that has ended.
+        """Return the job's write if that has ended, and its chunks are still protected from collection.
 
         It is returned only once: storing a deleted sharing set again would forget its holders.
         """
         if not (self._write and self._write.job is job and self._write.task.done()):
             return None
-        task = self._write.task
+        write = self._write
         self._end_write()
-        return task
+        return write.task if write.owner_id == job.record.mask_owner_id else None
 
     def cancel_write(self, job: ActiveJob | None = None) -> None:
         """Drop the write, or only that of `job`, and let the jobs that wait for it ask again."""
@@ -76,6 +94,20 @@ class MaskWriter:
             write.task.cancel()
             self._table.requeue_job(write.job)
             self._end_write()
+
+    def _list_unused_masks(self, job: ActiveJob, plan: Plan) -> dict[str, int]:
+        """Return the bytes of stored masks by set ID, without those of `plan` and of the usable plans."""
+        plans = [
+            j.record.plan
+            for j in self._table.jobs.values()
+            if j.record.plan and j is not job and not j.worker_limit
+        ]
+        used_ids = {key for item in (plan, *plans) for key in (item.a_sharing_set_id, item.b_sharing_set_id)}
+        return {
+            key: count_mask_bytes(item.partition)
+            for key, item in self._context.catalog.get_all(SharingSetRecord).items()
+            if item.chunks and key not in used_ids
+        }
 
     def _end_write(self) -> None:
         self._write, self._space.mask_bytes = None, 0
@@ -87,11 +119,10 @@ class MaskWriter:
         self._table.may_start.set()
 
     async def _store_masks(
-        self, job: ActiveJob, device: Path, plan: Plan, sets: Sequence[SharingSetRecord]
+        self, owner_id: str, device: Path, plan: Plan, sets: Sequence[SharingSetRecord]
     ) -> PlanWithSets:
         stored_sets = []
         for item in sets:
-            owner_id = f"{job.record.run_id}-{item.id[:16]}"
             chunks = await store_masks(device, self._context.chunks, owner_id, item.partition)
             stored_sets.append(replace(item, chunks=chunks))
         # No worker can have a share yet, and the write may have taken longer than the lifetime.

@@ -3,15 +3,16 @@
 import itertools
 import logging
 import secrets
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from privmm.coordinator.context import Context
 from privmm.coordinator.control import job_records
-from privmm.coordinator.control.disk_space import DiskSpace, count_unstored_bytes
+from privmm.coordinator.control.disk_space import DiskSpace
 from privmm.coordinator.control.job_planner import SETTLE_TIMEOUT_S, JobPlanner, PlanDeferredError
-from privmm.coordinator.control.job_table import ActiveJob, JobTable
+from privmm.coordinator.control.job_table import ActiveJob, JobTable, count_unstored_bytes
 from privmm.coordinator.control.link_rates import LinkRateKeeper
 from privmm.coordinator.control.mask_writer import MaskWriter
 from privmm.coordinator.control.streams import Streams
@@ -37,11 +38,12 @@ class JobStarter:
         planner: JobPlanner,
         streams: Streams,
         link_rates: LinkRateKeeper,
+        delete_sets: Callable[[Collection[str]], None],
     ) -> None:
         self._context, self._catalog, self._table = context, context.catalog, table
         self._planner, self._streams, self._link_rates = planner, streams, link_rates
-        self.space = DiskSpace(context, table)
-        self.masks = MaskWriter(context, table, self.space)
+        self.space = DiskSpace(context, table, planner)
+        self.masks = MaskWriter(context, table, self.space, delete_sets)
 
     async def start_jobs(self) -> None:
         """Start the jobs that one transaction holds."""
@@ -121,7 +123,6 @@ class JobStarter:
             except PlanDeferredError as error:
                 delay_s = min(max(job.deferred_s, _MIN_DEFERRAL_S), _MAX_DEFERRAL_S)
                 job.deferred_s += delay_s
-                job.has_disk_reservation &= may_wait  # Larger workers may never come.
                 self._table.delay_job(job, str(error), delay_s)
                 if error.min_memory_bytes:
                     self._table.send_to_scheduler(MemoryShortage(error.min_memory_bytes))
@@ -179,6 +180,10 @@ class JobStarter:
             record.result_bits is not None,
             consumer_id,
         )
+        job.missing_piece_count = (
+            len(indexes) * plan.layout.a.part_count * plan.layout.code.recovery_threshold
+        )
+        job.bytes_per_piece = count_unstored_bytes(job) / max(1, job.missing_piece_count)
         job.delay_cause, self._table.started[record.run_id] = None, job
         position = self._table.queue.get_position(record.run_id)
         group = position.get_group(plan.interleave_count)
