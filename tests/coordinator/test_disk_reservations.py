@@ -77,7 +77,8 @@ async def test_blocked_job_lends_its_space_only_after_the_grace_period_or_to_a_p
     leader, monkeypatch, cause, is_promoted
 ):
     set_free_bytes(leader, 1.5 * PRODUCT_BYTES)
-    assert await wait_for_decision(leader, holder := await submit_job(leader))
+    holder = await submit_job(leader)
+    assert await wait_for_decision(leader, holder)
     await block_job(leader, holder, cause)
     job = await submit_job(leader, is_public=True)
     assert not await wait_for_decision(leader, job)
@@ -99,7 +100,8 @@ async def test_blocked_job_lends_its_space_only_after_the_grace_period_or_to_a_p
 async def test_long_outage_gives_no_space_to_a_later_job_that_lacks_workers_too(leader, monkeypatch, cause):
     monkeypatch.setattr(blocked_jobs, "GRACE_PERIOD_S", 0.0)
     set_free_bytes(leader, 1.5 * PRODUCT_BYTES)
-    assert await wait_for_decision(leader, holder := await submit_job(leader))
+    holder = await submit_job(leader)
+    assert await wait_for_decision(leader, holder)
     await block_job(leader, holder, cause)
     await run_reviews(leader)
     job = await submit_job(leader, (SHAPE[0], 10, SHAPE[2]))
@@ -141,11 +143,14 @@ async def test_margin_of_a_large_job_blocks_no_tiny_job(leader, monkeypatch):
 async def test_promoted_job_gets_freed_space_before_later_jobs_unless_none_is_freed(leader):
     small_shape = SHAPE[0] // 3, *SHAPE[1:]
     set_free_bytes(leader, 1.2 * PRODUCT_BYTES)
-    assert await wait_for_decision(leader, first := await submit_job(leader, small_shape))
-    assert not await wait_for_decision(leader, large := await submit_job(leader))
+    first = await submit_job(leader, small_shape)
+    assert await wait_for_decision(leader, first)
+    large = await submit_job(leader)
+    assert not await wait_for_decision(leader, large)
     leader.dispatcher._promote_job(large)
     await run_reviews(leader)
-    assert not await wait_for_decision(leader, later := await submit_job(leader, small_shape))
+    later = await submit_job(leader, small_shape)
+    assert not await wait_for_decision(leader, later)
     set_free_bytes(leader, 0.8 * PRODUCT_BYTES)  # The first product stays.
     await run_reviews(leader)
     await leader.catalog.transact({}, {(JobRecord, first.record.id): None})

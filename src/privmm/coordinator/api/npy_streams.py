@@ -181,6 +181,7 @@ async def _store_upload(call: Call, name: str, query: NpyUploadQuery) -> Matrix:
                 statistics=combine_statistics(receipts),
                 receipts=tuple(receipts),
             )
+            await call.check_revocation()
             return await matrices.commit_upload(call, matrix_id, request)
         except (PrivmmError, ConnectionError, web.HTTPError):
             with suppress(ClusterUnavailableError):

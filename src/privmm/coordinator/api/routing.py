@@ -20,7 +20,7 @@ from privmm.coordinator.context import Context
 from privmm.coordinator.control.revocations import AccessStateWriter
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.backup_records import is_restoring
-from privmm.metadata.records import RequestRecord
+from privmm.metadata.records import RequestRecord, RevocationRecord
 from privmm.metadata.transactions import (
     ANSWERED_MESSAGE,
     Attempt,
@@ -37,6 +37,8 @@ JSON = "application/json"
 MAX_STREAM_COUNT = 4
 _SLICE_LENGTH = 1000
 """The records that a listing converts between turns of the event loop, which also renews the lease."""
+_READ_PATHS = ("/v1/wait", "/v1/copies", "/v1/consumers/{consumer_id}")
+"""The POST routes that change no data."""
 
 HandlerT = TypeVar("HandlerT", bound=Callable[..., Awaitable[Any]])
 ItemT = TypeVar("ItemT")
@@ -90,6 +92,12 @@ class Call:
         if request_id is None:
             return None
         return Attempt(f"{check_name(REQUEST_ID_HEADER, request_id)}-0")
+
+    async def check_revocation(self) -> None:
+        """Refuse a revoked caller. A write can reach the store before a revocation reaches the mirror."""
+        await self.api.catalog.synchronize()
+        if self.api.catalog.get(RevocationRecord, self.request[IDENTITY_KEY].serial):
+            raise web.HTTPForbidden  # The AccessGuard replaces the reply with its own.
 
     async def commit(self, build: Callable[[Transaction], ResultT]) -> ResultT:
         return await run_transaction(self.api.catalog, build, self.get_attempt())
@@ -179,6 +187,8 @@ class Route:
         except (msgspec.DecodeError, UnicodeError, RecursionError, web.RequestPayloadError) as error:
             raise InvalidInputError(f"invalid request: {str(error)[:300]}") from error
         call = Call(api, request)
+        if self.method != "GET" and self.path not in _READ_PATHS:
+            await call.check_revocation()
         try:
             reply = await self.handler(call, **arguments)
         except InvalidInputError as error:
