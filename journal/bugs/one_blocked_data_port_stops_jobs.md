@@ -12,8 +12,10 @@ not name the port.
 **Regression.** A tester of the fixes, a model, showed that uploads on a full uplink were then restarted, and sent 3.5x their bytes (`slow_uplink_restarts_uploads`).
 A request now moves only if its shard has answered no probe, and it has made no progress while another answered four. The script takes 40 s, from 112 s.
 
-**Open.** With 6 shards and a queue of 30 kB, seven runs took 52 to 83 s (mean 65 s), and seven of 0.3.0 beside them 50 to 74 s (mean 60 s). In four instrumented runs,
-4 of 123 attempts were moved from a healthy shard that had answered no probe. Each had written only two slices of 256 kB, which the socket buffers even if the
-port has just been blocked. Telling the two apart needs the connection's TCP acknowledgements, which was not tried. The test has a strict xfail for it.
+With 6 shards and a queue of 30 kB, 4 of 123 attempts were still moved from a healthy shard whose probes were lost. The socket's buffer hid their progress. An upload now
+stays while TCP acknowledges its body: for 1 s after the last acknowledgement, or 8 s if packets are outstanding. In six uploads at 10 Mbit/s, 0 of 72 attempts moved, against 2 of 72
+before. That sample is small. With a blocked port, the first upload took 2.6 s, against 2.7 s.
+
+**Cost.** An upload whose port is blocked in the middle of its body moves after 8 s, not 2 s.
 
 **Test.** `tests/chunks/test_silent_shard.py`.

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import secrets
+import socket
+import struct
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from http import HTTPStatus
@@ -14,7 +16,7 @@ from OpenSSL import SSL
 from yarl import URL
 
 from privmm.chunks.format import CorruptChunkError, Frame, allocate_frame
-from privmm.chunks.routing import HEDGE_DELAY_S, Attempt, ChunkNotFoundError
+from privmm.chunks.routing import BUSY_HEDGE_DELAY_S, HEDGE_DELAY_S, Attempt, ChunkNotFoundError
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.protocol.tls_sockets import open_tls_connection
 
@@ -27,6 +29,8 @@ ATTEMPT_HEADER = "Privmm-Attempt"
 PROGRESS_HEADER = "Privmm-Progress"
 """In a probe's response, if the shard has that request. It changes while frames of its kind move."""
 _NO_TIMEOUT = aiohttp.ClientTimeout(total=None)
+_TCP_INFO_FIELDS = struct.Struct("=24xI28xI60xQ")
+"""tcpi_unacked, tcpi_last_ack_recv (ms) and tcpi_bytes_acked of `struct tcp_info`."""
 
 
 class TlsConnector(aiohttp.TCPConnector):
@@ -75,9 +79,26 @@ class FramePayload(aiohttp.Payload):
         super().__init__(frame)
         self._size = frame.size
         self._on_progress = on_progress
+        self._writer: AbstractStreamWriter | None = None
+        self._initial_acknowledged_bytes = 0
 
     async def write(self, writer: AbstractStreamWriter) -> None:
+        self._writer = writer
+        self._initial_acknowledged_bytes = self._read_tcp_info()[2]
         await send_frame(writer.write, self._value, self._on_progress)
+
+    def is_in_transit(self) -> bool:
+        """Return whether the peer still acknowledges this frame. A lost packet can delay that for seconds."""
+        packet_count, age_ms, acknowledged_bytes = self._read_tcp_info()
+        timeout_s = BUSY_HEDGE_DELAY_S if packet_count else HEDGE_DELAY_S
+        return acknowledged_bytes > self._initial_acknowledged_bytes and age_ms / 1e3 < timeout_s
+
+    def _read_tcp_info(self) -> tuple[int, ...]:
+        """Every field is 0 without an open connection."""
+        transport, info, size = getattr(self._writer, "transport", None), b"", _TCP_INFO_FIELDS.size
+        if transport and not transport.is_closing() and (connected := transport.get_extra_info("socket")):
+            info = connected.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, size)
+        return _TCP_INFO_FIELDS.unpack(info.ljust(size, b"\0"))
 
     def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
         raise TypeError("a frame is not text")
@@ -102,7 +123,7 @@ async def send_request(
     probe = asyncio.create_task(
         _probe_shard(session, attempt, url.with_path("/ping").with_query(attempt=attempt_id), needs_peers)
     )
-    search = asyncio.create_task(_find_answering_shard(session, attempt, url))
+    search = asyncio.create_task(_find_answering_shard(session, attempt, url, body))
     try:
         async with session.request(
             method, url, params=query, data=body, headers={ATTEMPT_HEADER: attempt_id}, timeout=_NO_TIMEOUT
@@ -114,7 +135,9 @@ async def send_request(
         search.cancel()
 
 
-async def _find_answering_shard(session: aiohttp.ClientSession, attempt: Attempt, own_url: URL) -> None:
+async def _find_answering_shard(
+    session: aiohttp.ClientSession, attempt: Attempt, own_url: URL, body: FramePayload | None
+) -> None:
     """Once the attempt's shard is silent, probe the peer's others. A firewall may block only one port."""
 
     async def probe_shard(index: int) -> None:
@@ -126,6 +149,8 @@ async def _find_answering_shard(session: aiohttp.ClientSession, attempt: Attempt
                         return
                     async with session.get(url, timeout=_NO_TIMEOUT):
                         pass
+                while body and body.is_in_transit():
+                    await asyncio.sleep(PROBE_INTERVAL_S)
                 if not attempt.probed_at and attempt.progressed_at == progressed_at:
                     attempt.answering_shard_index = index
 
