@@ -6,3 +6,14 @@
 
 **Not reproduced.** After the fix of [interrupt_is_lost](interrupt_is_lost.md), 116 such batches got SIGTERM near their end, with one of three coordinators paused. All ended within 1.5 s.
 No link was cut in those runs. A lost signal alone does not explain why the batch did not finish, so the cause is unknown.
+
+**Found by reading.** The handler takes no lock. Three things can delay the exit:
+
+- A thread pool, such as that of `finish_outputs`, joined its threads without a timeout, and so missed a signal that went to another thread.
+- The cleanup waits for writes in flight, and so for all retries of a stalled output store.
+- Python can raise the interrupt just after `Condition.__enter__` has taken a future's lock, which then stays locked. This was not observed.
+
+**Fix.** The join wakes every 0.5 s. `privmm batch` exits 30 s after a signal at the latest, which covers the other two. A rerun recovers as after a kill.
+`run_batch` in a user's own process has no such limit.
+
+**Test.** `test_signal_to_another_thread_ends_the_wait_for_a_pool` in `tests/client/test_interrupts.py`, and `test_sigterm_ends_a_batch_whose_write_is_stalled` in `tests/cli/test_batch_arbitration.py`.

@@ -4,6 +4,7 @@ import contextlib
 import io
 import signal
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
@@ -292,3 +293,32 @@ def test_spool_is_formatted_during_an_outage(client, tmp_path, monkeypatch):
     monkeypatch.setattr("privmm.client.batch.reporting.REPORT_PERIOD_S", 3600)
     intercept_once(monkeypatch, TextFormatter, "_write_outputs", advance_clock)
     assert run_with_weight(client, f"memory://{tmp_path.name}", 1, format="csv").computed_count == 1
+
+
+def test_sigterm_ends_a_batch_whose_write_is_stalled(client):
+    code = """
+import os, signal, threading
+from privmm.cli import main
+from privmm.client.batch import spool
+
+def stall_write(*arguments, **options):
+    os.kill(os.getpid(), signal.SIGTERM)
+    threading.Event().wait()
+
+spool.write_matrix, main._BATCH_CLEANUP_TIMEOUT_S = stall_write, 1
+main.main()
+"""
+    Path("inputs").mkdir()
+    np.save("inputs/a.npy", [[2]])
+    command = [
+        sys.executable,
+        "-c",
+        code,
+        "batch",
+        "--features=inputs",
+        "--weights=inputs",
+        "--output=scores",
+    ]
+    assert subprocess.run([*command, "--format=csv"], timeout=TIMEOUT_S, check=False).returncode == 130
+    client.run_batch("inputs", "inputs", "scores", format="csv")
+    assert Path("scores/a__a.csv").read_text() == "4\n"

@@ -2,9 +2,11 @@
 
 import signal
 import threading
+import time
 
 import pytest
 
+from privmm.client.threads import ThreadPool
 from tests.waiting import wait_until
 
 TIMEOUT_S = 60
@@ -45,3 +47,20 @@ def test_signal_to_another_thread_ends_the_wait_for_a_job(harness, client, is_ba
         thread.join()
         signal.signal(signal.SIGUSR2, previous_handler)
     assert timeouts == []
+
+
+def test_signal_to_another_thread_ends_the_wait_for_a_pool():
+    is_handled, pool = threading.Event(), ThreadPool(1)
+
+    def send_signal():
+        time.sleep(0.2)  # Meanwhile, the main thread starts its wait.
+        signal.pthread_kill(threading.get_ident(), signal.SIGUSR2)
+        return is_handled.wait(TIMEOUT_S)
+
+    previous_handler = signal.signal(signal.SIGUSR2, lambda *_: is_handled.set())
+    try:
+        future = pool.submit(send_signal)
+        pool.shutdown()
+    finally:
+        signal.signal(signal.SIGUSR2, previous_handler)
+    assert future.result()

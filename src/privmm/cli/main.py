@@ -2,6 +2,8 @@
 
 import os
 import signal
+import sys
+import threading
 from typing import Any
 
 import click
@@ -11,6 +13,7 @@ from privmm.cli.output import escape_text
 from privmm.errors import PrivmmError
 
 _INTERRUPTED_EXIT_CODE = 130
+_BATCH_CLEANUP_TIMEOUT_S = 30.0
 
 
 class _ErrorReportingGroup(click.Group):
@@ -51,7 +54,18 @@ def root_group() -> None:
     """
 
 
+def _interrupt_batch(*_: object) -> None:
+    """The cleanup may wait for a stalled output store. A rerun recovers from an exit at any point."""
+    timer = threading.Timer(_BATCH_CLEANUP_TIMEOUT_S, os._exit, [_INTERRUPTED_EXIT_CODE])
+    timer.daemon = True
+    timer.start()
+    raise KeyboardInterrupt
+
+
 def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # The kernels use no BLAS, whose idle threads spin.
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Clean up as after Ctrl-C.
+    for number in (signal.SIGINT, signal.SIGTERM) if sys.argv[1:2] == ["batch"] else ():
+        if signal.getsignal(number) is signal.default_int_handler:
+            signal.signal(number, _interrupt_batch)
     root_group(prog_name="privmm")

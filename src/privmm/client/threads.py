@@ -57,7 +57,8 @@ class ThreadPool(Executor):
         for future in cancelled:
             future.cancel()
         for thread in threads if wait else ():
-            thread.join()
+            while thread.is_alive():
+                thread.join(_get_wait_timeout_s())
 
     def _run_calls(self) -> None:
         while call := self._wait_for_call():
@@ -77,11 +78,14 @@ class ThreadPool(Executor):
 
 def wait_for_futures(futures: Collection[Future[Any]]) -> set[Future[Any]]:
     """Return the finished `futures` once all are finished or one has failed. Ctrl-C always interrupts it."""
-    timeout_s = SIGNAL_CHECK_PERIOD_S if threading.current_thread() is threading.main_thread() else None
     while True:
-        finished, unfinished = wait(futures, timeout_s, FIRST_EXCEPTION)
+        finished, unfinished = wait(futures, _get_wait_timeout_s(), FIRST_EXCEPTION)
         if not unfinished or any(future.cancelled() or future.exception() for future in finished):
             return finished
+
+
+def _get_wait_timeout_s() -> float | None:
+    return SIGNAL_CHECK_PERIOD_S if threading.current_thread() is threading.main_thread() else None
 
 
 def _run_call(future: Future[Any], function: Callable[[], Any]) -> None:
