@@ -8,6 +8,11 @@
 
 **Fix.** The ledger keeps the last finished run of each set of options, with a key of its output records. A part that finds other records reports that run as lost.
 
-**Open in part.** A deleted directory leaves no ledger. Two machines with one host name and output path send the same reports, and their batch would never be complete if that absence counted. Telling them apart needs an identity of the mount, which was not tried. Another part's truncated output also still counts, until that part runs.
+A deleted directory leaves no ledger, and two machines with one host name and output path look the same. So a report also has a key of the boot ID and of the
+mounts above the directory, and lists the parts that have a ledger there. An ended part with the same key and no ledger counts as not started.
 
-**Test.** `tests/cli/test_batch_identity.py`: `test_part_whose_outputs_were_replaced_counts_as_not_started`, and `test_part_whose_directory_was_deleted_counts_as_not_started`, an expected failure.
+**No fix is left** if the machine restarted in between, or if the parts ran on two machines: their reports then equal those of parts with their own directories, which must form one batch.
+A report describes a run, so an output that is damaged later also still counts, until its part runs again.
+
+**Test.** `tests/cli/test_batch_identity.py`: `test_part_whose_outputs_were_replaced_counts_as_not_started`, `test_part_whose_directory_was_deleted_counts_as_not_started`, whose
+case with a restart is an expected failure, and `test_machines_with_one_host_name_and_output_path_form_one_batch`.

@@ -11,7 +11,7 @@
 
 **Open: no rule on the reports can fix it.** A hash of the values in place of the bytes would repair only the first of those tests. The second gives two parts
 one name, other values and their own output directories, and needs them to be one batch, so that the last part deletes the shared cohorts. The released
-documents promise that. This bug's test has the same steps and needs two batches. Hosts and paths do not help, because the parts of one batch
-differ in both. Only the user knows the difference, and `--name` is how they state it.
+documents promise that. This bug's test has the same steps and needs two batches. Hosts, mounts and paths do not help, because the parts of one batch
+differ in all of them. Only the user knows the difference, and `--name` is how they state it.
 
 **Test.** `tests/cli/test_batch_identity.py`: `test_parts_of_two_sites_with_one_name_form_no_batch`, an expected failure.

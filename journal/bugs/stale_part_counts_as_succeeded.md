@@ -8,6 +8,12 @@
 
 **Tried.** A part was made to report another's run as lost if it found one of that run's outputs stale. Both cases then passed. But two machines whose copies of a cohort differ in their bytes find each other's outputs stale too, so their batch was no longer complete. The change was undone.
 
-**Open.** A run could record the files that it counted, which would cover the run without parts. That was not tried.
+**Fix.** Two rules, of which neither applies to such copies:
 
-**Test.** `tests/cli/test_batch_identity.py`: `test_part_with_outputs_of_a_reverted_cohort_counts_as_not_started`, an expected failure, and `test_copies_that_differ_in_their_bytes_may_share_an_output_directory`.
+- A part reports another's run as lost if that part recorded an output of the current inputs, and the file is now recorded as from others.
+- When an outdated part runs again, it outdates a part that has other inputs and started before the inputs last changed. That is already the rule for joining a batch.
+
+**Open in part.** The second rule needs the input's change time, so it misses a revert behind a URL, or by renaming a directory. The reports and ledgers then equal those of two machines
+of which one has exported its copy again, and those must form one batch.
+
+**Test.** `tests/cli/test_batch_identity.py`: `test_part_with_outputs_of_a_reverted_cohort_counts_as_not_started`, whose case with a renamed directory is an expected failure, and `test_copies_that_differ_in_their_bytes_may_share_an_output_directory`.

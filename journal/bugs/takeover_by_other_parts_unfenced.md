@@ -6,6 +6,6 @@
 
 **Cause.** An ended run was found only by its ledger ID, and each part has its own.
 
-**Fix.** After a lost lease, any later run with the same outputs is a conflict. See also [parts_of_two_counts_do_not_conflict](parts_of_two_counts_do_not_conflict.md).
+**Fix.** After a lost lease, any later run with the same outputs is a conflict. See also [takeover_between_part_counts_unfenced](takeover_between_part_counts_unfenced.md).
 
 **Test.** `tests/cli/test_batch_arbitration.py`: the `npy` case of `test_superseded_run_leaves_no_old_scores`.

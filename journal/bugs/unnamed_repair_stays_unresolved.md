@@ -7,7 +7,7 @@
 **Cause.** The repair and a batch of another cohort both have the same input names and other values.
 
 **Fix.** Such a batch is now known by a hash of its inputs, or by the ID of a `Matrix`. So a rerun resolves it after a repair of the
-consumer, the tolerance or the cluster. That costs one more pass over the features. A function or a generating source is not read for it, and stays unrecognized.
+consumer, the tolerance or the cluster. That costs one more pass over the features. A function or a [lazy source](unnamed_batch_hashes_lazy_sources.md) is not read for it, and stays unrecognized.
 
 **Open in part: a repair of the inputs' own values.** No rule on the arguments can fix it. `test_unnamed_batch_in_memory_leaves_the_failure_of_another_in_view`
 passes `[[nan, 1]]` and then `[[1, 1]]` as two cohorts, and the expected failure passes the same values as a repair. Only the identity of the array object differs, and

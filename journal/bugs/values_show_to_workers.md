@@ -48,7 +48,7 @@ have to run and wrap, and that ends like a product beyond `result_bits`, whose f
 | A job outside a batch is refused at submission | `submit` promises that refusal. Running the job first would hide nothing, because the caller's next step shows it. |
 | A rerun | Repeating only the changed products is its purpose, and hiding that costs the whole batch again. |
 | Parts have different copies of a cohort | Different values cannot have the same shares. Refusing the batch would show as much. |
-| The time to read, to check and format, to recompute, and to write a pack | These four rows have one cause: that work overlaps the jobs. Doing all of it before the first job or after the last closes them. But every cohort must then fit the cluster, and every product the client's disk, and no output appears before the end. That is a new design of the batch. Open. |
+| The time to read, to check and format, to recompute, and to write a pack | These four rows have one cause: that work overlaps the jobs. Doing all of it before the first job or after the last closes them. But every cohort must then fit the cluster, and every product the client's disk, and no output appears before the end. Batches that work today would then fail. With bounded space, the next job must at some point wait for the client. Padding that wait needs an upper bound on the time to read any file, which does not exist. Open. |
 | A consumer's speed | It is the user's code. Only holding the whole batch before the first call would hide it. |
 
 `tests/client/test_batch_value_channels.py` has an expected failure for each open row.

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import zarr
 
 from privmm import Client, ClusterUnavailableError, InvalidInputError, Job, JobFailedError
 from privmm.client.batch.ledger import open_ledger
@@ -87,14 +88,36 @@ def test_part_whose_outputs_were_replaced_counts_as_not_started(run_part):
     assert [get_outcome(run_part(part)) for part in ("1/2", "0/2")] == [("incomplete", 1), ("succeeded", 2)]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="two machines with one host name and output path send the same reports"
-)
-def test_part_whose_directory_was_deleted_counts_as_not_started(run_part):
+def change_boot_id(monkeypatch):
+    read_bytes = Path.read_bytes
+    monkeypatch.setattr(
+        Path, "read_bytes", lambda path: b"other" if path.name == "boot_id" else read_bytes(path)
+    )
+
+
+def test_machines_with_one_host_name_and_output_path_form_one_batch(run_part, monkeypatch):
     save_cohort(1)
     run_part("0/2")
     shutil.rmtree("scores")
+    change_boot_id(monkeypatch)
+    assert get_outcome(run_part("1/2")) == ("succeeded", 2)
+
+
+@pytest.mark.parametrize(
+    "has_restarted",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="two machines send the same reports")),
+    ],
+)
+def test_part_whose_directory_was_deleted_counts_as_not_started(run_part, monkeypatch, has_restarted):
+    save_cohort(1)
+    run_part("0/2")
+    shutil.rmtree("scores")
+    if has_restarted:
+        change_boot_id(monkeypatch)
     assert get_outcome(run_part("1/2")) == ("incomplete", 1)
+    assert get_outcome(run_part("0/2")) == ("succeeded", 2)
 
 
 def test_loss_of_one_parts_output_leaves_the_other_parts_report(run_part):
@@ -302,6 +325,20 @@ def test_repair_of_the_consumer_resolves_an_unnamed_batch_in_memory(client, name
     assert consume_batch(client, {name: cohort}, {"m": WEIGHTS["m"]}) == -1
 
 
+def test_unnamed_batch_reads_a_lazy_source_as_often_as_a_named_one(client, name, monkeypatch):
+    cohort, read_counts, read_values = zarr.array(np.ones((2, 2), np.int16)), [], zarr.Array.__getitem__
+
+    def count_read(array, key):
+        read_counts[-1] += 1
+        return read_values(array, key)
+
+    monkeypatch.setattr(zarr.Array, "__getitem__", count_read)
+    for options in ({"name": name}, {}):
+        read_counts.append(0)
+        consume_batch(client, {name: cohort}, **options)
+    assert read_counts[0] == read_counts[1] > 0
+
+
 @pytest.mark.xfail(strict=True, reason="nothing tells this repair from a batch of another model")
 def test_repair_of_the_weights_resolves_an_unnamed_batch_in_memory(client, name):
     consume_batch(client, {name: [[1, 1]]}, {"m": np.full((2, 1), np.nan)})
@@ -457,16 +494,28 @@ def test_save_survives_a_cleanup_before_its_lock(monkeypatch):
     assert Path("other.npy").read_bytes() == b"scores"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/stale_part_counts_as_succeeded.md")
-@pytest.mark.parametrize("replacing_part", ["0/2", "0/1"])
-def test_part_with_outputs_of_a_reverted_cohort_counts_as_not_started(run_part, replacing_part):
+@pytest.mark.parametrize(
+    ("replacing_part", "is_renamed"),
+    [
+        ("0/2", False),
+        ("0/1", False),
+        ("0/1", True),
+        pytest.param(
+            "0/2", True, marks=pytest.mark.xfail(strict=True, reason="the cohort keeps its change time")
+        ),
+    ],
+)
+def test_part_with_outputs_of_a_reverted_cohort_counts_as_not_started(run_part, replacing_part, is_renamed):
     save_cohort(1)
     for part in ("0/2", "1/2"):
         run_part(part)
+    os.rename("cohorts", "original")
     save_cohort(2)
     run_part(replacing_part)
-    save_cohort(1)
+    shutil.rmtree("cohorts")
+    (os.rename if is_renamed else shutil.copytree)("original", "cohorts")
     assert get_outcome(run_part("1/2")) == ("incomplete", 1)
+    assert get_outcome(run_part("0/2")) == ("succeeded", 2)
 
 
 def test_copies_that_differ_in_their_bytes_may_share_an_output_directory(run_part):

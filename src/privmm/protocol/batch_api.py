@@ -108,6 +108,10 @@ class PartIdentity(msgspec.Struct, frozen=True, kw_only=True):
     """The finished runs of other parts whose outputs have since left this run's output directory."""
     is_run_recorded: bool = False
     """Whether the output directory holds the run's ID. Only such runs are checked for conflicts."""
+    mount_key: Key | None = None
+    """Of this boot and the mounts above the output directory. Two machines may have one `destination_key`."""
+    ledger_part_indexes: Annotated[list[int], msgspec.Meta(max_length=MAX_PART_COUNT)] = []
+    """The parts that have a ledger in the output directory."""
 
 
 class PartReport(Request, frozen=True, kw_only=True):

@@ -258,9 +258,18 @@ class Ledger:
             if run := entries.get(_get_finished_run_key(plan)):
                 run_id, index, records_key = run
                 products = [item for item in plan.other_products if indexes[item.weights] == index]
-                if records_key != _compute_records_key(entries, products):
+                if records_key != _compute_records_key(entries, products) or any(
+                    self._is_replaced(entries, item) for item in products
+                ):
                     run_ids.append(run_id)
         return run_ids[-MAX_PART_COUNT:]
+
+    def _is_replaced(self, entries: Entries, product: Product) -> bool:
+        """Return whether `entries` record an output of the current inputs that another run has replaced."""
+        keys = [record.portable_key for record in _find_records([entries], product)]
+        return product.output_keys.portable in keys and self._is_outdated(
+            product, _find_records(self._all_entries, product)
+        )
 
     def is_complete(self, product: Product) -> bool:
         """Return whether the output is the unchanged product of the current inputs and options.

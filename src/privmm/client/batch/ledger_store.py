@@ -54,6 +54,14 @@ def _list_files(directory: Location, *, lists_leases: bool = False) -> dict[str,
     return files
 
 
+def list_part_indexes(directory: Location, part_count: int) -> list[int]:
+    """Return the indexes of those of `part_count` parts that have a store in `directory`."""
+    names = {child.name for child in directory.list_children()}
+    return [
+        index for index in range(part_count) if STORE_NAME + _get_part_suffix((index, part_count)) in names
+    ]
+
+
 def _read_file(location: Location) -> Entries:
     try:
         if location.name.endswith(".sqlite"):

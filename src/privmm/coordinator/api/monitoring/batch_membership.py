@@ -61,12 +61,13 @@ def is_made_outdated(other: BatchPartRecord, previous: BatchPartRecord | None, r
     """
     if (identity := report.identity) is None:
         return False
-    if other.progress.run_id in identity.lost_run_ids:
+    if other.progress.run_id in identity.lost_run_ids or _has_lost_ledger(other, identity):
         return True
     key = identity.input_keys[other.index]
     has_other_inputs = _get_input_key(other, other.index) != key
     has_seen_change = previous is None or _get_input_key(previous, other.index) != key
     if previous is None or previous.is_outdated:  # The other part may have started tonight.
+        has_seen_change |= other.started_at < time.time() - identity.input_age_s  # Also if it was reverted.
         return has_other_inputs and has_seen_change and not _may_have_equivalent_copy(other, identity)
     has_new_ledger = previous.progress.ledger_id != report.progress.ledger_id
     if has_new_ledger and not (is_repair(previous, report) or other.is_repair or is_running(other)):
@@ -89,6 +90,18 @@ def _get_input_key(part: BatchPartRecord, index: int) -> str | None:
 
 def _has_same_destination(part: BatchPartRecord, identity: PartIdentity) -> bool:
     return part.identity is not None and part.identity.destination_key == identity.destination_key
+
+
+def _has_lost_ledger(part: BatchPartRecord, identity: PartIdentity) -> bool:
+    """A running part may have created its ledger after the reporting run listed the directory."""
+    return (
+        part.identity is not None
+        and identity.mount_key is not None
+        and part.identity.mount_key == identity.mount_key
+        and _has_same_destination(part, identity)
+        and part.index not in identity.ledger_part_indexes
+        and not is_running(part)
+    )
 
 
 def _may_have_equivalent_copy(part: BatchPartRecord, identity: PartIdentity) -> bool:

@@ -1,8 +1,8 @@
-# parts_of_two_counts_do_not_conflict
+# takeover_between_part_counts_unfenced
 
-**Found by** a tester, a model, as a lead.
+**Found by** a tester, a model, as a lead, and reproduced by the tester of clients, also a model.
 
-**How it showed.** Parts 0/2 and 0/3 ran at once in one output directory, and could replace each other's outputs.
+**How it showed.** Parts 0/2 and 0/3 could run at once in one output directory. A suspended part 0/2 resumed after a rerun in three parts, replaced 96 of 200 outputs with old scores, and exited 0.
 
 **Cause.** The file lock and the cluster excluded only the same part, or a run without parts.
 
