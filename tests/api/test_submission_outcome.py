@@ -9,6 +9,7 @@ import pandas as pd
 import pytest
 
 from privmm.coordinator.api import submission
+from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import RenewalRecord
 from privmm.metadata.records import JobRecord, WorkerRecord
 from privmm.protocol.api import REQUEST_ID_HEADER
@@ -129,3 +130,42 @@ def test_labels_of_a_grid_are_read_once_for_each_matrix(harness, client, monkeyp
     monkeypatch.setattr(chunks, "read_bytes", AsyncMock(wraps=chunks.read_bytes))
     assert submit_jobs(harness, [{"a": a.id, "b": b.id} for a in cohorts for b in models])[0] == 200
     assert chunks.read_bytes.call_count == len(models)
+
+
+@pytest.mark.parametrize(("order", "expected_status"), [([2, 0, 1], 400), ([0, 1, 2], 200)])
+def test_matrix_that_is_replaced_during_the_checks_is_checked_too(
+    harness, client, monkeypatch, order, expected_status
+):
+    weights, check_labels = pd.DataFrame({"risk": [1, 2, 3]}), submission.check_one_sided_labels
+    client.upload(pd.DataFrame([[1, 10, 100]]), name="a"), client.upload(weights, name="b")
+
+    async def check_and_overwrite(*arguments):
+        await check_labels(*arguments)
+        monkeypatch.setattr(submission, "check_one_sided_labels", check_labels)
+        await asyncio.to_thread(client.upload, weights.loc[order], name="b", overwrite=True)
+
+    monkeypatch.setattr(submission, "check_one_sided_labels", check_and_overwrite)
+    assert submit_jobs(harness, JOBS[:1])[0] == expected_status
+    expected_ids = [client.get_matrix("b").id] if expected_status == 200 else []
+    assert [job.b_id for job in harness.get_records(JobRecord).values()] == expected_ids
+
+
+def test_lagging_coordinator_does_not_acknowledge_the_job_of_an_overwritten_matrix(replicated_harness):
+    lagging, current, _ = replicated_harness.nodes
+    client = replicated_harness.connect([current])
+    for name in "abc":
+        client.upload([[2]], name=name)
+    assert submit_jobs(replicated_harness, JOBS[:1], {})[0] == 200
+    lagging.store.watch_delay_s = 0.5
+    client.upload([[7]], name="a", overwrite=True)
+    assert submit_jobs(replicated_harness, [JOBS[0], {"a": "b", "b": "c"}], {})[0] == 409
+
+
+def test_existing_job_is_returned_under_the_default_tolerance_only_if_it_passes_that(client):
+    a = client.upload([[100], [300]])
+    coarse, fine = (client.upload([[0.37]], fractional_bits=bits) for bits in (2, 24))
+    client.submit(a, coarse, job_id="coarse", tolerance=float("inf"))
+    with pytest.raises(InvalidInputError, match="tolerance"):
+        client.submit(a, coarse, job_id="coarse")
+    job = client.submit(a, fine, job_id="fine", tolerance=float("inf"))
+    assert client.submit(a, fine, job_id="fine").info.run_id == job.info.run_id

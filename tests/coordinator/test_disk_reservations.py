@@ -122,6 +122,17 @@ async def test_disk_that_shrinks_keeps_the_oldest_jobs_that_fit(leader, fraction
     await leader.wait_until(lambda: all(job.run for job in jobs))
 
 
+async def test_jobs_with_an_unreadable_input_do_not_take_the_space_in_turn(leader, monkeypatch):
+    set_free_bytes(leader, 1.5 * PRODUCT_BYTES)
+    first, second = await leader.submit_jobs(await leader.create_inputs(SHAPE), 2)
+    intact = await submit_job(leader)
+    assert not await wait_for_decision(leader, intact)
+    await block_job(leader, leader.dispatcher._table.jobs[first.run_id], "failing")
+    monkeypatch.setattr(blocked_jobs, "GRACE_PERIOD_S", 0.0)
+    await leader.wait_until(lambda: intact.run or leader.list_specs(second.run_id))
+    assert intact.run
+
+
 async def test_blocks_that_await_their_commit_do_not_suspend_their_job(leader):
     set_free_bytes(leader, 1.03 * PRODUCT_BYTES)
     spec = await leader.start_job(await leader.create_inputs(SHAPE))

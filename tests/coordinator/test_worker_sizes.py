@@ -89,3 +89,18 @@ async def test_jobs_keep_using_unresponsive_workers_if_the_others_include_a_tiny
     leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, spec.run, 3))
     assert messages.StopJob(spec.run.run_id) not in leader.commands
     await leader.start_job(await leader.create_inputs(SHAPE))
+
+
+async def test_jobs_that_need_the_memory_of_a_silent_worker_block_no_other(leader, monkeypatch):
+    monkeypatch.setattr("privmm.coordinator.control.job_planner.SETTLE_TIMEOUT_S", 0.0)
+    monkeypatch.setattr("privmm.coordinator.control.preemption._MAX_PREEMPTION_S", 0.01)
+    leader.set_fleet(range(1, 7), {1: TINY_BYTES})
+    jobs = await leader.submit_jobs(await leader.create_inputs(SHAPE), 2)
+    specs = [await leader.wait_for_start(job.run_id) for job in jobs]
+    leader.set_fleet(range(1, 7), {1: TINY_BYTES}, unresponsive_points=range(4, 7))
+    later_spec = await leader.start_job(await leader.create_inputs((1, 1, 1)))
+    leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, specs[0].run, 3))
+    assert all(messages.StopJob(job.run_id) in leader.commands for job in jobs)
+    for spec in specs:
+        next_spec = await leader.wait_for_start(spec.run.run_id, 1)
+        assert next_spec.run == spec.run and next_spec.group > later_spec.group

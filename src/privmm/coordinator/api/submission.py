@@ -6,14 +6,14 @@ import secrets
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator, Sequence
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import partial
 
 import msgspec
 
 from privmm.chunks.concurrency import FrameLimiter
 from privmm.coordinator.api.label_checks import check_one_sided_labels
-from privmm.coordinator.api.matrices import require_matrix
+from privmm.coordinator.api.matrices import find_matrix, require_matrix
 from privmm.coordinator.api.queue_limits import check_job_limits, reserve_jobs
 from privmm.coordinator.api.rounded_products import LongScanError, ScanBudget
 from privmm.coordinator.api.rounding import (
@@ -27,7 +27,7 @@ from privmm.coordinator.api.routing import Call, RouteTable, project_record
 from privmm.coordinator.api.submission_outcome import adopt_job, check_unanswered, record_outcome
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.attempts import create_request_id
-from privmm.metadata.records import JobRecord, MatrixNameRecord, MatrixRecord, Scaling
+from privmm.metadata.records import JobRecord, MatrixNameRecord, MatrixRecord, RequestRecord, Scaling
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import (
     ANSWERED_MESSAGE,
@@ -49,6 +49,8 @@ from privmm.protocol.api import (
 CONCURRENT_TRANSACTION_COUNT = 8
 _MAX_SUBMISSION_TIME_S = 3600.0
 """How long the outcome of a request without a request ID is kept."""
+_MAX_CHECK_COUNT = 8
+"""How often a request is checked while concurrent uploads replace its inputs."""
 
 NamedSpecification = tuple[str, JobSpecification]
 
@@ -56,6 +58,10 @@ _LONG_SCAN_TIME_S = 5.0
 """A check whose scans are estimated to take longer starts again, in a slot of `scan_limiter`."""
 
 routes = RouteTable()
+
+
+class _InputReplacedError(ClusterUnavailableError):
+    """A job would be stored with other matrices than those that were checked."""
 
 
 def get_magnitude_bits(a: MatrixRecord, b: MatrixRecord) -> int:
@@ -119,6 +125,8 @@ class _Submission:
         self._b_use_counts = Counter(job.b for job in body.jobs)
         self._verdicts: dict[tuple[str, str], Verdict] | None = None
         """By matrix IDs. None until `check_jobs` has read the rounded inputs."""
+        self._checked_inputs: dict[str, tuple[str, str]] = {}
+        """By job ID: the IDs of the matrices that `check_jobs` has accepted."""
         self._known_verdicts: dict[tuple[str, str], Verdict] = {}
 
     def build_jobs(self, batch: Sequence[NamedSpecification], transaction: Transaction) -> list[JobRecord]:
@@ -127,7 +135,8 @@ class _Submission:
     async def check_jobs(self, specifications: Sequence[NamedSpecification]) -> None:
         check_job_limits(self._call.api, [job_id for job_id, _ in specifications])
         transaction, self._matrix_ids = Transaction(self._call.api.catalog), {}
-        self.build_jobs(specifications, transaction)
+        self._verdicts = None
+        all_jobs = self.build_jobs(specifications, transaction)
         jobs = [job for job in transaction.writes.values() if isinstance(job, JobRecord)]
         pairs = [self._get_pair(transaction, job) for job in jobs]
         chunks, specifications_by_id = self._call.api.context.chunks, dict(specifications)
@@ -138,6 +147,8 @@ class _Submission:
                 for job, pair in zip(jobs, pairs, strict=True)
             ],
         )
+        self._checked_inputs = {job.id: (job.a_id, job.b_id) for job in jobs}
+        pairs += self._list_resubmitted_pairs(transaction, all_jobs)
         # Matrices are immutable, so the check that confirms a refusal does not read them again.
         known = self._known_verdicts
         known |= await self._compute_verdicts([(a, b) for a, b in pairs if (a.id, b.id) not in known])
@@ -146,6 +157,20 @@ class _Submission:
             if verdict.refusal and self._body.batch_id is None:
                 raise InvalidInputError(verdict.refusal.describe())
         self._verdicts = verdicts
+
+    def _list_resubmitted_pairs(
+        self, transaction: Transaction, jobs: Sequence[JobRecord]
+    ) -> list[MatrixPair]:
+        """Return the inputs of existing jobs that may have passed another tolerance than the default."""
+        attempt = self._call.get_attempt()
+        is_retry = attempt and transaction.catalog.get(RequestRecord, attempt.request_id)
+        if is_retry or self._body.tolerance is not None or self._body.batch_id is not None:
+            return []
+        return [
+            self._get_pair(transaction, job)
+            for job in jobs
+            if job.error_bound and find_matrix(transaction, job.a_id) and find_matrix(transaction, job.b_id)
+        ]
 
     async def _compute_verdicts(self, pairs: Sequence[MatrixPair]) -> dict[tuple[str, str], Verdict]:
         api, max_time_s = self._call.api, self._body.max_scan_time_s
@@ -195,11 +220,11 @@ class _Submission:
             b = msgspec.structs.replace(b, underflow=source.underflow)
         return a, b
 
-    def _get_verdict(self, a: MatrixRecord, b: MatrixRecord) -> Verdict:
-        if self._verdicts is None or not (a.scaling or a.max_rounding_error or b.max_rounding_error):
+    def _get_verdict(self, job_id: str, a: MatrixRecord, b: MatrixRecord) -> Verdict:
+        if self._verdicts is None:
             return Verdict()
-        if (a.id, b.id) not in self._verdicts:
-            raise ClusterUnavailableError("an input was replaced during the submission: submit again")
+        if self._checked_inputs.get(job_id) != (a.id, b.id):
+            raise _InputReplacedError("an input was replaced during the submission: submit again")
         return self._verdicts[a.id, b.id]
 
     def _build_job(self, transaction: Transaction, job_id: str, specification: JobSpecification) -> JobRecord:
@@ -242,7 +267,7 @@ class _Submission:
             consumer_id=consumer.id if consumer else None,
             result_limit_bytes=consumer.result_limit_bytes if consumer else None,
             fractional_bits=a.fractional_bits + b.fractional_bits,
-            **self._get_verdict(a, b)._asdict(),
+            **self._get_verdict(job_id, a, b)._asdict(),
             max_magnitude=float(min(compute_max_magnitude(a, b), INT64_MAX)),
             submitted_at=self.submitted_at,
             deadline_at=self.submitted_at + self._body.deadline_s,
@@ -290,6 +315,16 @@ async def _check_submission(
         await submission.check_jobs(specifications)
 
 
+async def _store_only_batch(
+    call: Call, submission: _Submission, batch: Sequence[NamedSpecification]
+) -> list[JobRecord]:
+    for _ in range(_MAX_CHECK_COUNT - 1):
+        with suppress(_InputReplacedError):
+            return await call.commit(partial(submission.build_jobs, batch))
+        await _check_submission(call, submission, batch)
+    return await call.commit(partial(submission.build_jobs, batch))
+
+
 async def _store_batches(
     call: Call, submission: _Submission, batches: Sequence[list[NamedSpecification]], attempt: Attempt
 ) -> list[JobRecord]:
@@ -329,9 +364,7 @@ async def submit_jobs(call: Call, body: SubmitRequest) -> list[JobInfo]:
         await _check_submission(call, submission, specifications)
         async with reserve_jobs(call.api, job_ids, submission.submitted_at, submission.request_id):
             if not submission.request_id:
-                return project_record(
-                    await call.commit(partial(submission.build_jobs, batches[0])), list[JobInfo]
-                )
+                return project_record(await _store_only_batch(call, submission, batches[0]), list[JobInfo])
             jobs = await _store_batches(call, submission, batches, attempt)
     except InvalidInputError as error:
         if submission.request_id and not await record_outcome(

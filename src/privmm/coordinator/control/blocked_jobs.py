@@ -1,6 +1,7 @@
 """Finds the jobs that hold disk reservations and cannot advance, whose space other jobs may use."""
 
 import time
+from collections import Counter
 from collections.abc import Iterable
 
 from privmm.coordinator.control.job_planner import JobPlanner
@@ -18,6 +19,8 @@ class BlockedJobs:
         self.suspended_jobs: set[ActiveJob] = set()
         """Those that wait for disk space despite their reservation."""
         self._blocked_at: dict[ActiveJob, float] = {}
+        self._failure_counts = Counter[str]()
+        """By matrix ID."""
         self._worker_count = self._blocked_bytes = self._expired_bytes = self._yielded_bytes = 0
 
     def __contains__(self, job: ActiveJob) -> bool:
@@ -49,6 +52,12 @@ class BlockedJobs:
         }
         self._blocked_bytes = sum(map(count_unstored_bytes, self._blocked_at))
         expired_jobs = {job for job, since in self._blocked_at.items() if now >= since + GRACE_PERIOD_S}
+        if any(job.is_failing for job in expired_jobs):
+            # Otherwise each further job with an unreadable input would keep the space for a grace period.
+            expired_jobs.update(job for job in self._blocked_at if job.is_failing and not job.entry_count)
+        self._failure_counts = Counter(
+            key for job in expired_jobs if job.is_failing for key in (job.record.a_id, job.record.b_id)
+        )
         self._expired_bytes = sum(map(count_unstored_bytes, expired_jobs))
         self._yielded_bytes = sum(map(count_unstored_bytes, expired_jobs | self.suspended_jobs))
 
@@ -58,6 +67,10 @@ class BlockedJobs:
             return max(self._yielded_bytes, self._blocked_bytes * job.is_promoted)
         size_bytes = self._blocked_bytes if job.is_promoted else self._expired_bytes
         return 0 if size_bytes and self.lacks_workers(job) else size_bytes
+
+    def count_input_failures(self, job: ActiveJob) -> int:
+        """Return how often the jobs that have long been failing use an input of `job`."""
+        return self._failure_counts[job.record.a_id] + self._failure_counts[job.record.b_id]
 
     def _has_fault(self, job: ActiveJob) -> bool:
         return job.is_failing or job.deferred_s > 0 or job in self.suspended_jobs

@@ -161,7 +161,11 @@ class DiskSpace:
         }
         for job in sorted(
             spare_sizes,
-            key=lambda job: (not job.has_disk_reservation, table.queue.get_position(job.record.run_id)),
+            key=lambda job: (
+                not job.has_disk_reservation,
+                self.blocked.count_input_failures(job),
+                table.queue.get_position(job.record.run_id),
+            ),
         ):
             if resumed_bytes <= spare_sizes[job]:
                 resumed_bytes += self._waiting_sizes[job]

@@ -278,6 +278,8 @@ class Dispatcher:
             job.worker_limit = responsive_count
             self._table.requeue_job(job)
         else:
+            if worker_count >= min_count:
+                self._preemptor.handle_memory_stall(job)
             self._starter.space.blocked.stalled_jobs.add(job)
             self._preemptor.handle_stall(min(worker_count, min_count - 1))
 

@@ -1,6 +1,7 @@
 """The leader's soft state of unfinished jobs: which are queued, deferred, or with the scheduler."""
 
 import asyncio
+import math
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Callable
@@ -48,10 +49,12 @@ class ActiveJob:
     deferred_s: float = 0.0
     """How long it has waited for workers with more memory, since its last plan."""
     retry_delay_s: float = 0.0
+    preempted_at: float = -math.inf
+    """When it last gave up its cells because only silent workers have the memory for them."""
     progress_at_retry: tuple[int, int] | None = None
     """The stored entries and the delivered rows when a shard last gave up its plan."""
     is_failing: bool = False
-    """Whether shards have given up two of its plans since its last progress. It may never finish."""
+    """Whether it was preempted, or shards gave up two plans, since its last block. It may never finish."""
 
     def add_result(self, result: ResultRecord) -> None:
         if (

@@ -1,4 +1,4 @@
-"""Takes the jobs that lack workers from the scheduler, while they block jobs with a public input."""
+"""Takes the jobs that lack workers from the scheduler, while they block jobs that can run."""
 
 import asyncio
 import itertools
@@ -17,6 +17,8 @@ _MAX_PREEMPTION_S = 10.0
 _TIMEOUT_LIFETIME_S = 600.0
 """The timeout starts again after this long without a stall or a preemption."""
 _MAX_EXAMINED_JOB_COUNT = 512
+_MEMORY_PREEMPTION_INTERVAL_S = 40.0
+"""Between two preemptions of a job that needs the memory of silent workers. They may only be slow."""
 
 
 class Preemptor:
@@ -59,6 +61,21 @@ class Preemptor:
         for job in list(table.started.values()):
             if planner.get_min_worker_count(job.record) > min(planner.usable_count, table.max_worker_count):
                 table.requeue_job(job)  # The starter holds it.
+
+    def handle_memory_stall(self, stalled: ActiveJob) -> None:
+        """`stalled` fits only with silent workers. It keeps its plan, so that they can answer again."""
+        table, plan, now = self._table, stalled.record.plan, time.monotonic()
+        if not plan or now < stalled.preempted_at + _MEMORY_PREEMPTION_INTERVAL_S:
+            return
+        jobs = {
+            job for job in table.started.values() if job.record.plan and job.record.plan.layout == plan.layout
+        }
+        if any(not job.is_failing and job not in jobs for job in table.jobs.values()):
+            for job in jobs:
+                job.is_failing, job.preempted_at = True, now
+                table.queue.mark_retried(job.record.run_id)
+                cause = "too few of the workers with enough memory for the job answer: add large workers"
+                table.delay_job(job, cause, _MAX_PREEMPTION_S)
 
     def end_preemption(self) -> None:
         """Only a further attempt shows whether silent workers answer again."""

@@ -1,0 +1,15 @@
+# resubmission_skips_default_tolerance
+
+**Found by** the core tester, a model.
+
+**How it showed.** A job that was submitted with `tolerance=inf` was returned to a later call with the same ID and the default tolerance, which its scores missed.
+
+**Cause.** Only a numeric tolerance was compared with an existing job.
+
+**Fix.** The inputs of an existing job with a rounding error are checked like those of a new one. A retry of the same request and a batch skip that.
+
+**Limit.** If an input was deleted, nothing can be checked, and the job is returned as `get_job` returns it.
+
+**Cost.** Such a resubmission repeats the check's reads.
+
+**Test.** `test_existing_job_is_returned_under_the_default_tolerance_*` in `tests/api/test_submission_outcome.py`.
