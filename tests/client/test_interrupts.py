@@ -4,8 +4,10 @@ import signal
 import threading
 import time
 
+import numpy as np
 import pytest
 
+from privmm import Client
 from privmm.client.threads import ThreadPool
 from tests.waiting import wait_until
 
@@ -64,3 +66,29 @@ def test_signal_to_another_thread_ends_the_wait_for_a_pool():
     finally:
         signal.signal(signal.SIGUSR2, previous_handler)
     assert future.result()
+
+
+def test_interrupt_ends_the_scan_for_whole_numbers(client, monkeypatch):
+    is_closed, close_client, last_rows = threading.Event(), Client.close, []
+
+    class Cohort:
+        shape, dtype = (100_000, 1000), np.dtype(np.float64)
+
+        def __getitem__(self, rows):
+            if rows.start > 10_000 and not is_closed.is_set():
+                signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR2)
+                assert is_closed.wait(TIMEOUT_S)
+            last_rows.append(rows.stop)
+            return np.ones((rows.stop - rows.start, self.shape[1]))
+
+    def raise_interrupt(*arguments):
+        raise SignalReceived
+
+    monkeypatch.setattr(Client, "close", lambda self: is_closed.set() or close_client(self))
+    previous_handler = signal.signal(signal.SIGUSR2, raise_interrupt)
+    try:
+        with pytest.raises(SignalReceived):
+            client.run_batch({"a": Cohort()}, {"m": np.ones((1000, 1))}, consumer=print, as_float=True)
+    finally:
+        signal.signal(signal.SIGUSR2, previous_handler)
+    assert max(last_rows) < Cohort.shape[0] / 2

@@ -1,5 +1,9 @@
 """Sources that reuse a buffer, can be read only once, or change between two reads."""
 
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -56,6 +60,25 @@ def test_blocks_stay_valid_if_the_source_reuses_its_buffer(monkeypatch):
 def test_one_pass_stream_gives_every_row(client, options):
     scores = client.multiply(OnePassStream(COHORT), OnePassStream(MODEL), as_float=True, **options)
     np.testing.assert_allclose(scores, COHORT @ MODEL, rtol=1e-6)
+
+
+def test_concurrent_passes_do_not_overwrite_the_buffer_of_a_source():
+    values, barrier = np.arange(120, dtype=np.int8).reshape(40, 3), threading.Barrier(2)
+
+    class OverlappingArray(BufferedArray):
+        def __getitem__(self, rows):
+            block = super().__getitem__(rows)
+            with contextlib.suppress(threading.BrokenBarrierError):
+                barrier.wait(1)
+                block[:] = 0  # The other thread's slice has begun.
+            return block
+
+    def read_pass(array):
+        with open_source(array) as source:
+            return read_values(source).tolist()
+
+    with ThreadPoolExecutor(2) as executor:
+        assert list(executor.map(read_pass, [OverlappingArray(values)] * 2)) == [values.tolist()] * 2
 
 
 def test_batch_refuses_a_one_pass_stream(client):

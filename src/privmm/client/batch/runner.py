@@ -119,6 +119,8 @@ class BatchRunner:
             self._calls.wait_for_calls()
         except BaseException:
             self._budget.abort(CancelledError())
+            for item in (*self._plan.features, *self._plan.weights):
+                item.is_cancelled = True
             # A request that is cut off could create its jobs after the caller has cleaned up.
             if self._submission_lock.acquire(timeout=CLEANUP_TIMEOUT_S):
                 self._submission_lock.release()

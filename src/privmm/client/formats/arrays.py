@@ -4,6 +4,8 @@ import math
 import mmap
 import shutil
 import tempfile
+import threading
+import weakref
 from collections.abc import Callable, Generator
 from contextlib import ExitStack
 from io import BufferedIOBase
@@ -19,6 +21,9 @@ from privmm.errors import InvalidInputError
 from privmm.npy_header import read_npy_header
 
 _MAX_CHUNK_ROW_BYTES = 8 * READ_SIZE_BYTES
+_slice_locks: weakref.WeakValueDictionary[int, threading.Lock] = weakref.WeakValueDictionary()
+"""By the `id` of each open array. Several threads may have opened one."""
+_registry_lock = threading.Lock()
 
 
 def create_slice_reader(
@@ -65,16 +70,19 @@ def open_array(array: Any, description: str = "The array") -> MatrixReader:
     chunk_shape = getattr(array, "chunks", None)
     chunk_row_count = chunk_shape[0] if chunk_shape and isinstance(chunk_shape[0], int) else None
     is_read_only_map = isinstance(array, np.memmap) and array.mode == "r"
+    with _registry_lock:
+        slice_lock = _slice_locks.setdefault(id(array), threading.Lock())
 
     def read_rows(start: int, stop: int) -> NDArray[Any]:
         if is_read_only_map:
             array._mmap.madvise(mmap.MADV_DONTNEED)  # Releases the pages of the preceding rows.
         # Any other object may fill the same buffer for its next slice.
         is_view = type(array) in (np.ndarray, np.memmap)
-        rows = array[start:stop]
-        if hasattr(rows, "__dask_graph__"):  # Its conversion by NumPy drops a mask.
-            rows = rows.compute()
-        block: NDArray[Any] = np.array(rows, copy=None if is_view else True, subok=True)
+        with slice_lock:
+            rows = array[start:stop]
+            if hasattr(rows, "__dask_graph__"):  # Its conversion by NumPy drops a mask.
+                rows = rows.compute()
+            block: NDArray[Any] = np.array(rows, copy=None if is_view else True, subok=True)
         return block
 
     return create_slice_reader(description, tuple(array.shape), array.dtype, read_rows, chunk_row_count)

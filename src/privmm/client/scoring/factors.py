@@ -19,7 +19,7 @@ from privmm.client.formats.values import MAX_VALUE_BITS, FloatConverter
 from privmm.client.labels import Labels
 from privmm.client.pairing import read_manifest
 from privmm.client.upload import MAX_BLOCK_BYTES, UploadSource
-from privmm.errors import InvalidInputError
+from privmm.errors import InvalidInputError, PrivmmError
 
 
 class Factor:
@@ -38,6 +38,8 @@ class Factor:
         self.listed_columns: Container[str] | None = None
         self.read_error: str | None = None
         """Once set, every read fails with it."""
+        self.is_cancelled = False
+        """Ends each pass at its next block. Unlike `read_error`, it does not mark the input invalid."""
         self._first_observations: dict[str, object] = {}
 
     @property
@@ -108,6 +110,8 @@ class Factor:
         """The values of integer features are used from one pass only, so they are not hashed."""
         digest, row_count = xxhash.xxh3_128(), 0
         for block in blocks:
+            if self.is_cancelled:
+                raise PrivmmError(f"the read of the {self.side} was cancelled")
             row_count += len(block)
             if self.side == "weights" or source.dtype.kind == "f":
                 digest.update(np.ascontiguousarray(block).data)
