@@ -4,6 +4,6 @@
 
 **Cause.** Each permutation of a counter was taken for a rank.
 
-**Fix.** Under a name of codes it is refused as ambiguous.
+**Fix.** Under a name of codes it is a candidate, and is refused if the counter fits too. See counter_override_differs_by_side.
 
-**Test.** tests/formats/test_coordinates.py::test_codes_that_overlap_the_counter_are_refused.
+**Test.** tests/client/test_coordinate_matching.py::test_codes_that_overlap_the_counter_are_refused.

@@ -4,7 +4,6 @@
 
 **Cause.** Only integers from 0 counted as positions.
 
-**Fix.** All these counters do. One from 1 gives way only to a label's name. Cost: weights indexed by that counter now need `column_names`
-set to the dimension.
+**Fix.** All these counters do. One from 1 gives way only to a label's name.
 
 **Test.** tests/formats/test_coordinates.py::test_no_counter_hides_the_names_of_features.

@@ -5,6 +5,6 @@ by one. A regression of counter_override_differs_by_side.
 
 **Cause.** Each auxiliary counter was dropped.
 
-**Fix.** Only an equal one is. Another overlaps the dimension's, so it is refused until the option names one, even beside a plain array.
+**Fix.** Both are candidates, and a model that fits both in two orders is refused. See counter_override_differs_by_side.
 
-**Test.** tests/formats/test_coordinates.py::test_codes_that_overlap_the_counter_are_refused.
+**Test.** tests/client/test_coordinate_matching.py::test_codes_that_overlap_the_counter_are_refused.

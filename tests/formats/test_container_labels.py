@@ -136,11 +136,10 @@ def test_coordinates_of_any_name_are_labels(array):
     assert read_labels(array) == (["7", "8", "9"], NAMES)
 
 
-def test_two_coordinates_need_an_option():
+def test_option_chooses_among_two_coordinates():
     array = create_data_array(unit=("columns", ["y", "mmHg"]))
-    with pytest.raises(InvalidInputError, match=r"'label', 'unit'.*column_names"):
-        read_labels(array)
-    assert read_labels(array, column_names="label")[1] == NAMES
+    assert read_labels(array)[1] == NAMES
+    assert read_labels(array, column_names="unit")[1] == ["y", "mmHg"]
 
 
 def test_undecoded_data_array_is_unpacked():
@@ -360,9 +359,8 @@ def test_coordinate_of_integer_codes_names_the_features(tmp_path, name, is_weigh
     array = xr.DataArray(VALUES, {"concept": ("f", [31, 12]), "age": ("p", [7, 9, 8])}, ("p", "f"), "x")
     assert read_names(array) == ["31", "12"]
     array, option_name = array.assign_coords(item=("f", [2, 1])), "row_ids" if is_weights else "column_names"
-    with pytest.raises(InvalidInputError, match=f"Set {option_name}"):
-        read_names(array)
-    assert read_names(array, **{option_name: "concept"}) == ["31", "12"]
+    assert read_names(array) == read_names(array, **{option_name: "concept"}) == ["31", "12"]
+    assert read_names(array, **{option_name: "item"}) == ["2", "1"]
 
 
 @pytest.mark.parametrize("zarr_format", [2, 3])

@@ -202,21 +202,6 @@ def test_link_to_a_zarr_subgroup_inherits_coordinates(tmp_path):
         read_labels(tmp_path / "c.zarr")
 
 
-@pytest.mark.parametrize(("counter", "items"), [([0, 1], [2, 1]), ([0, 1], [1, 2]), ([1, 2], [2, 5])])
-def test_codes_that_overlap_the_counter_are_refused(save_array, counter, items):
-    source = save_array(VALUES, feature=counter, item=("feature", items))
-    with pytest.raises(InvalidInputError, match="Set column_names"):
-        read_labels(source)
-    assert read_labels(source, column_names="item")[1] == list(map(str, items))
-    assert read_labels(source, column_names="feature")[1] == list(map(str, counter))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a counter in order gives way to names.")
-def test_reordered_array_has_the_same_labels():
-    array = xr.DataArray(VALUES, {"f": [1, 2], "feature_name": ("f", NAMES)}, ("p", "f"))
-    assert read_labels(array[:, ::-1])[1] == read_labels(array)[1][::-1]
-
-
 def test_second_scale_with_an_id_name_does_not_replace_the_first(tmp_path):
     with h5py.File(tmp_path / "a.h5", "w") as file:
         file.update({"x": VALUES, "barcode": IDS, "visit_id": [5, 6, 7]})
@@ -240,3 +225,19 @@ def test_own_integer_ids_that_contradict_an_ancestor_are_refused(tmp_path):
     controls.to_zarr(path, group="controls", consolidated=False)
     with pytest.raises(InvalidInputError, match="ancestor group"):
         read_labels(path)
+
+
+@pytest.mark.parametrize("vector", [{"visit_id": ("p", [4, 5, 6])}, {"panel_id": ("f", [1, 1])}], ids="".join)
+def test_id_variable_does_not_contradict_the_coordinates_of_a_data_tree(tmp_path, vector):
+    groups = {"/": xr.Dataset(coords={"p": [9, 7, 8], "f": [31, 12]})}
+    groups["labs"] = xr.Dataset({"x": (("p", "f"), VALUES), **vector})
+    xr.DataTree.from_dict(groups).to_zarr(tmp_path / "a.zarr", consolidated=False)
+    assert read_labels(tmp_path / "a.zarr") == (["9", "7", "8"], ["31", "12"])
+
+
+def test_repeated_names_of_groups_are_no_row_ids(tmp_path):
+    for name in ("cohort_name", "study_site_name"):
+        np.savez(tmp_path / "a.npz", x=VALUES, **{name: list("aab")})
+        assert read_labels(tmp_path / "a.npz")[0] is None
+    np.savez(tmp_path / "a.npz", x=VALUES, patient_id=IDS, drug_name=list("aab"))
+    assert read_labels(tmp_path / "a.npz")[0] == IDS

@@ -87,3 +87,12 @@ def test_packing_and_fill_value_apply_whatever_the_mode_of_the_variable(file):
 def test_dask_array_keeps_its_mask():
     with pytest.raises(InvalidInputError, match="missing value"):
         read_matrix(dask.array.from_array(np.ma.masked_equal(VALUES, VALUES[0, 0]), 2, asarray=False))
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="An unwritten cell has the same bytes.")
+def test_packed_minimum_that_equals_the_default_fill_value_is_read(tmp_path):
+    with netCDF4.Dataset(tmp_path / "a.h5", "w") as file:
+        create_dimensions(file)
+        variable = create_matrix(file)
+        variable[0, 0], variable.scale_factor = -32767, 2.0
+    assert read_matrix(tmp_path / "a.h5")[0][0][0] == -65534

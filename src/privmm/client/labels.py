@@ -7,7 +7,7 @@ from typing import Literal
 import msgspec
 
 from privmm.chunks.manifests import Matrix
-from privmm.client.formats.names import DefaultNames, is_counter
+from privmm.client.formats.names import Coordinate, DefaultNames, is_counter
 from privmm.client.transport import Transport
 from privmm.metadata.records import Chunk, LabelDigest
 
@@ -25,6 +25,9 @@ class Labels(msgspec.Struct, frozen=True, kw_only=True):
     """Whether the columns are 0, 1, ... of a pandas frame. column_names is then None."""
     default_column_names: list[str] | None = None
     """Those names, if a column was left out so that they are no longer the positions."""
+    row_coordinates: tuple[Coordinate, ...] | None = None
+    column_coordinates: tuple[Coordinate, ...] | None = None
+    """All that may identify the features of an array. With None, only row_ids or column_names do."""
     residuals: bytes | None = None
     """See Scales."""
 
@@ -41,6 +44,13 @@ def compute_digest(labels: Sequence[str] | None) -> LabelDigest | None:
         return None
     sha256 = hashlib.sha256(msgspec.msgpack.encode(labels)).hexdigest()
     return LabelDigest(sha256, is_counter(labels), len(set(labels)) < len(labels))
+
+
+def compute_row_digest(labels: Labels) -> LabelDigest | None:
+    """Rows with only coordinates have a digest too, so that weights with them never count as a bare array."""
+    if labels.row_ids is None and labels.row_coordinates:
+        return compute_digest(labels.row_coordinates[0].labels)
+    return compute_digest(labels.row_ids)
 
 
 def describe_lost_ids(features: Matrix, output_suffix: str | None, may_skip_columns: bool) -> str | None:

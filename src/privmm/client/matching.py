@@ -64,7 +64,7 @@ def get_row_order(
         )
     if problem and not match_by_position:
         raise InvalidInputError(f"{problem}, or set match_by_position=True if both have the same order.")
-    return _order_by_name(names, row_ids) if names and row_ids and is_by_name else None
+    return order_by_name(names, row_ids) if names and row_ids and is_by_name else None
 
 
 def _may_have_row_numbers(weights: Labels, column_count: int) -> bool:
@@ -123,7 +123,7 @@ def _find_position_problem(features: Labels, weights: Labels) -> str | None:
     )
 
 
-def _order_by_name(names: Sequence[str], row_ids: Sequence[str]) -> list[int]:
+def order_by_name(names: Sequence[str], row_ids: Sequence[str]) -> list[int]:
     check_unique_names(names, "feature name")
     check_unique_names(row_ids, "weight row ID")
     index_by_id, name_set = {row_id: index for index, row_id in enumerate(row_ids)}, set(names)

@@ -19,7 +19,7 @@ from privmm.chunks.manifests import (
 from privmm.chunks.transfer import ChunkReceipt
 from privmm.client.connection import Connection
 from privmm.client.formats import MatrixSource
-from privmm.client.labels import Labels, compute_digest, write_labels
+from privmm.client.labels import Labels, compute_digest, compute_row_digest, write_labels
 from privmm.client.progress import ProgressCallback
 from privmm.client.residuals import MAX_RESIDUAL_COUNT, compute_residuals
 from privmm.client.transport import create_path
@@ -86,7 +86,7 @@ class Upload:
             statistics=combine_statistics(self._receipts),
             receipts=tuple(self._receipts),
             label_chunks=label_chunks,
-            row_labels=compute_digest(labels.row_ids),
+            row_labels=compute_row_digest(labels),
             column_labels=compute_digest(labels.column_names),
             **fields,
         )
@@ -134,6 +134,8 @@ class UploadSource:
             row_ids=source.row_ids,
             row_id_name=source.row_id_name,
             column_names=source.column_names,
+            row_coordinates=source.row_coordinates,
+            column_coordinates=source.column_coordinates,
             may_hide_ids=source.may_hide_ids,
             has_id_like_column=source.has_id_like_column,
         )

@@ -3,11 +3,16 @@
 import functools
 from collections.abc import Sequence
 
+import msgspec
+
 from privmm.client.batch.plan import BatchPlan
 from privmm.client.connection import Connection
+from privmm.client.coordinate_matching import resolve_row_ids
 from privmm.client.formats.names import DefaultNames, is_counter
+from privmm.client.labels import Labels
 from privmm.client.matching import get_feature_names, is_matched_by_name
 from privmm.client.scoring.factors import Factor
+from privmm.client.scoring.models import remove_intercept
 from privmm.errors import InvalidInputError
 
 
@@ -17,6 +22,7 @@ class OrderChecker:
     def __init__(self, connection: Connection, plan: BatchPlan) -> None:
         self._connection, self._plan = connection, plan
         self._read_errors: dict[Factor, str] = {}
+        self._labels: dict[Factor, tuple[Labels, int]] = {}
         self._get_names = functools.cache(self._read_names)
         self._get_conflict = functools.cache(self._find_conflict)
 
@@ -25,6 +31,10 @@ class OrderChecker:
         for factor in (features, weights):
             if factor in self._read_errors:  # The other pairs were checked without its order.
                 raise InvalidInputError(f"{factor.side} {factor.name!r}: {self._read_errors[factor]}")
+        (feature_labels, column_count), (labels, _) = self._labels[features], self._labels[weights]
+        if self._plan.scoring.intercept in (labels.row_ids or ()):
+            labels = remove_intercept(labels, self._plan.scoring.intercept)
+        row_ids = resolve_row_ids(feature_labels, labels, column_count).row_ids
         lists_only_intercept = row_ids == [] and names and self._plan.scoring.missing_weights
         if lists_only_intercept or is_matched_by_name(names, row_ids):
             return
@@ -79,6 +89,9 @@ class OrderChecker:
         except InvalidInputError as error:
             self._read_errors[factor] = str(error)
             return None
+        if factor.side == "features":
+            labels = msgspec.structs.replace(labels, row_ids=None, row_coordinates=None)
+        self._labels[factor] = msgspec.structs.replace(labels, residuals=None), column_count
         if factor.side == "features":
             return get_feature_names(labels, column_count)
         return labels.row_ids and [name for name in labels.row_ids if name != self._plan.scoring.intercept]

@@ -13,9 +13,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.formats.arrays import NpyStream, create_slice_reader
-from privmm.client.formats.columns import is_id_name
+from privmm.client.formats.columns import is_id_name, is_person_id_name
 from privmm.client.formats.datasets import open_dataset
 from privmm.client.formats.extras import import_extra
+from privmm.client.formats.feature_coordinates import is_label_name
 from privmm.client.formats.hdf5_index import Hdf5Index, build_index, flatten_text, get_index
 from privmm.client.formats.locations import Location
 from privmm.client.formats.names import format_label, format_names
@@ -23,9 +24,11 @@ from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.parallel import prepare_zarr_loop
 from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.vectors import (
+    Axis,
     add_auxiliary_labels,
     add_labels,
     check_inherited_labels,
+    find_other_vectors,
     get_shape,
     select_scale,
 )
@@ -62,7 +65,12 @@ def _open_hdf5_member(
         for name, member in members.items()
         if get_shape(member) in shapes or (len(get_shape(member)) == 1 and name in get_vector_names(options))
     }
-    reader = _open_member(description, path, members | vectors | {path: array}, options)
+    members = {
+        name: member
+        for name, member in (members | vectors).items()
+        if name not in vectors or NETCDF_PLACEHOLDER not in str(getattr(member, "attrs", {}).get("NAME"))
+    }
+    reader = _open_member(description, path, members | {path: array}, options)
     for name in ("column_names", "row_ids"):
         if broken_links and getattr(reader, name) is None and options.get(name) is None:
             raise InvalidInputError(
@@ -224,11 +232,26 @@ def _open_member(
     coordinates = _get_coordinates(path, members, options)
     add_labels(reader, path, vectors, coordinates, cast(Any, {**options, **paths}))
     auxiliary_coordinates = _get_auxiliary_coordinates(path, members)
-    add_auxiliary_labels(reader, auxiliary_coordinates, options)
+    axes = [
+        Axis(
+            getattr(coordinates[axis], "name", None) or name,
+            coordinates[axis],
+            auxiliary_coordinates[axis],
+            _get_other_vectors(path, members, axis, options),
+        )
+        for axis, name in enumerate(get_dimension_names(array))
+    ]
+    add_auxiliary_labels(reader, axes, options)
     for axis, dimension in enumerate(() if hasattr(array, "dims") else get_dimension_names(array)):
         group = posixpath.dirname(path)
         is_inherited = dimension in outer_names or posixpath.join(group, dimension) not in members
         if coordinates[axis] is not None and is_inherited:
+            # An ancestor without a matrix has its coordinates only for its groups.
+            is_shared = dimension not in outer_names and not any(
+                len(get_shape(member)) > 1 and PurePosixPath(name).parent in PurePosixPath(group).parents
+                for name, member in members.items()
+            )
+            is_row_id_name = is_person_id_name if is_shared else is_id_name
             own_vectors = {
                 name: member
                 for name, member in members.items()
@@ -236,7 +259,7 @@ def _open_member(
                 if posixpath.dirname(name) == group and get_shape(member) == (array.shape[axis],)
                 if name in auxiliary_coordinates[axis]
                 or (
-                    (member.dtype.kind in "OSTU" or is_id_name(posixpath.basename(name)))
+                    (member.dtype.kind in "OSTU" or is_row_id_name(posixpath.basename(name)))
                     and get_dimension_names(member) == [dimension]
                 )
             }
@@ -280,6 +303,22 @@ def _get_auxiliary_coordinates(path: str, members: Mapping[str, Any]) -> list[di
         }
         for dimension, length in zip(get_dimension_names(array), array.shape, strict=True)
     ]
+
+
+def _get_other_vectors(
+    path: str, members: Mapping[str, Any], axis: int, options: ReadSettings
+) -> dict[str, Any]:
+    """Return the vectors along `axis`: those of its dimension in the array's group, and those of none."""
+    array = members[path]
+    dimension = get_dimension_names(array)[axis]
+    owned_vectors = find_other_vectors(path, array.shape, members, axis, options)
+    return {
+        name: member
+        for name, member in members.items()
+        if get_shape(member) == (array.shape[axis],)
+        if (own_dimension := get_dimension_names(member)[0]) in ("", dimension)
+        if name in owned_vectors or (own_dimension and posixpath.dirname(name) == posixpath.dirname(path))
+    }
 
 
 def _get_auxiliary_names(array: Any) -> list[str]:
@@ -326,11 +365,14 @@ def open_npz(description: str, file: BinaryIO, options: ReadSettings, resources:
         for name, member in members.items()
         if len(member.shape) == 1
         if member.dtype.kind in "SU"
-        or (is_id_name(name) and name not in _SPARSE_COMPONENTS)
+        or ((is_id_name(name) or is_label_name(name)) and name not in _SPARSE_COMPONENTS)
         or any(name == value for value in options.values() if isinstance(value, str))
     }
     matrices = {name: member for name, member in members.items() if len(member.shape) == 2}
     add_labels(reader, path, vectors | matrices, [None, None], options)
+    shape = (reader.row_count or 0, reader.column_count)
+    others = (find_other_vectors(path, shape, vectors | matrices, axis, options) for axis in (0, 1))
+    add_auxiliary_labels(reader, [Axis("", None, {}, vectors) for vectors in others], options)
     return reader
 
 

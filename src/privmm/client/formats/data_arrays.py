@@ -1,13 +1,21 @@
 """Reader of xarray objects."""
 
+from itertools import compress
 from typing import Any
 
 import numpy as np
 
 from privmm.client.formats.columns import find_unused_names, is_id_name
+from privmm.client.formats.feature_coordinates import (
+    find_counter_start,
+    may_hold_features,
+    resolve_used_columns,
+    select_feature_labels,
+)
+from privmm.client.formats.names import Coordinate, format_label
 from privmm.client.formats.options import ReadSettings, convert_to_list
 from privmm.client.formats.source import MatrixReader
-from privmm.client.formats.vectors import find_coordinate, find_counter_start, find_position_override
+from privmm.client.formats.vectors import find_coordinate
 
 _ENCODING_ATTRIBUTES = {"scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned"}
 
@@ -44,6 +52,7 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
     else:
         frame = pandas.DataFrame(source.compute().to_pandas())  # It would read a lazy variable 4 times.
     vector_names = set[str]()
+    feature_coordinates: list[tuple[Coordinate, ...] | None] = [None, None]
     for axis, dimension in enumerate(source.dims if is_array else ()):
         coordinates = {
             str(name): pandas.Index(coordinate.values, name=name)
@@ -52,20 +61,29 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
         }
         vector_names.update(coordinates)
         option_name = ("row_ids", "column_names")[axis]
-        choice, labels = options.get(option_name), frame.axes[axis]
         holds_features = axis == (0 if options.get("is_weights") else 1)
-        # The coordinate 0, 1, ... identifies patients, but would match features by position.
-        is_labeled = dimension in source.coords and axis == 0 and not holds_features
-        counter_start = None if choice is not None or is_labeled else find_counter_start(labels)
-        if counter_start is not None and (holds_features or not counter_start):
-            others = {name: index.tolist() for name, index in coordinates.items() if name != dimension}
-            if dimension in source.coords and holds_features:
-                choice = find_position_override("The DataArray", others, option_name, counter_start)
-            else:
-                choice = find_coordinate("The DataArray", others, option_name, holds_features)
+        if (choice := options.get(option_name)) is None:
+            own_name = str(dimension) if dimension in source.coords else None
+            if may_hold_features(axis, [dimension, *coordinates], options):
+                vectors = {name: index.tolist() for name, index in coordinates.items()}
+                choice, feature_coordinates[axis] = select_feature_labels(vectors, own_name)
+            if not holds_features:
+                choice = None
+                if not own_name or (axis and find_counter_start(frame.columns) == 0):
+                    others = {name: index.tolist() for name, index in coordinates.items() if name != own_name}
+                    choice = find_coordinate("The DataArray", others, option_name)
         if isinstance(choice, str) and choice in coordinates:
             setattr(frame, ("index", "columns")[axis], coordinates[choice])
-    reader = open_frame(frame, options, source if is_sliced else None)
+    column_names = list(map(format_label, frame.columns))
+    frame_options = resolve_used_columns(options, column_names, feature_coordinates[1])
+    reader = open_frame(frame, frame_options, source if is_sliced else None)
+    reader.row_coordinates, read_names = feature_coordinates[0], set(reader.column_names or ())
+    if options.get("id_column") is not None or reader.row_id_name != str(frame.index.name):
+        reader.row_coordinates = None
+    reader.column_coordinates = feature_coordinates[1] and tuple(
+        item._replace(labels=tuple(compress(item.labels, (name in read_names for name in column_names))))
+        for item in feature_coordinates[1]
+    )
     reader.vector_names = vector_names
     names = [labels.name for labels in frame.axes[: len(source.sizes)]]
     check_cached_metadata(

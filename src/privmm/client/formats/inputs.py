@@ -17,6 +17,7 @@ from privmm.client.formats.columns import find_unused_names
 from privmm.client.formats.containers import open_container_array, open_hdf5, open_npz, open_sparse, open_zarr
 from privmm.client.formats.data_arrays import open_xarray
 from privmm.client.formats.extras import import_extra
+from privmm.client.formats.feature_coordinates import resolve_used_columns
 from privmm.client.formats.locations import FileStatus, Location, parse_location
 from privmm.client.formats.missing import parse_fill_value
 from privmm.client.formats.names import DefaultNames, check_label_count
@@ -77,6 +78,7 @@ def open_source(
         _apply_label_options(reader, options)
         reader.fill_value = fill_value
         if reader.column_names and not isinstance(reader.column_names, DefaultNames):
+            options = resolve_used_columns(options, reader.column_names, reader.column_coordinates)
             reader.unused_names = find_unused_names(reader.column_names, options)
         for number in fill_value.values() if isinstance(fill_value, dict) else [fill_value or 0]:
             reader.dtype_bits = max(reader.dtype_bits, math.ceil(abs(number)).bit_length() + 1)

@@ -19,10 +19,11 @@ from privmm.client.formats.containers import (
     list_zarr_members,
     open_zarr_node,
 )
+from privmm.client.formats.feature_coordinates import find_counter_start
 from privmm.client.formats.hdf5_index import join_characters
 from privmm.client.formats.lazy_positions import AxisSelection
 from privmm.client.formats.netcdf_variables import open_store_group
-from privmm.client.formats.vectors import find_counter_start, get_shape
+from privmm.client.formats.vectors import get_shape
 from privmm.client.formats.zarr_stores import allow_unlisted
 from privmm.errors import InvalidInputError
 

@@ -3,6 +3,7 @@
 import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
 
 from privmm.client.formats.options import ReadSettings
 from privmm.errors import InvalidInputError
@@ -23,6 +24,28 @@ CODE_NAME_PATTERN = re.compile(
 
 class DefaultNames(list[str]):
     """The column names 0, 1, ... of a pandas frame. They take part in alignment, but no output has them."""
+
+
+class Coordinate(NamedTuple):
+    """A vector of distinct labels along the features' axis of an array."""
+
+    name: str
+    labels: tuple[str, ...]
+    is_declared: bool = True
+    """Whether it is the dimension's own, or has a name of IDs or codes. Any other may be a statistic."""
+
+
+def may_be_positions(labels: Iterable[str], count: int) -> bool:
+    """Return whether `labels` may number `count` features, from 0 or from 1."""
+    return all(label.isdecimal() and float(label) <= count for label in labels)
+
+
+def has_ids(coordinates: Iterable[Coordinate], count: int) -> bool:
+    """Return whether a coordinate holds labels that are neither positions nor possibly a statistic."""
+    return any(
+        not may_be_positions(labels, count) and (is_declared or not all(map(str.isdecimal, labels)))
+        for _, labels, is_declared in coordinates
+    )
 
 
 def format_label(label: object) -> str:

@@ -11,12 +11,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.formats.arrays import create_slice_reader
-from privmm.client.formats.columns import is_id_name, is_person_id_name
+from privmm.client.formats.columns import is_person_id_name
 from privmm.client.formats.containers import get_vector_names, open_container_array
+from privmm.client.formats.feature_coordinates import is_label_name
 from privmm.client.formats.hdf5_index import join_characters
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
-from privmm.client.formats.vectors import add_auxiliary_labels, add_labels
+from privmm.client.formats.vectors import Axis, add_auxiliary_labels, add_labels
 from privmm.errors import InvalidInputError
 
 NETCDF_LOCK = threading.Lock()
@@ -64,12 +65,17 @@ def open_netcdf4_variable(variable: Any, options: ReadSettings) -> MatrixReader:
     vectors = {name: vector for axis in axes for name, vector in axis.items() if name in names}
     coordinates = [axis.pop(name, None) for axis, name in zip(axes, dimensions, strict=True)]
     add_labels(reader, path, vectors, coordinates, options)
-    for axis in axes:  # Of the text that `names` does not list, that with an ID's name takes precedence.
-        other_names = axis.keys() - names
-        id_names = set(filter(is_person_id_name, other_names)) or set(filter(is_id_name, other_names))
-        for name in other_names - (id_names or other_names):
-            del axis[name]
-    add_auxiliary_labels(reader, axes, options)
+    listed_axes = [
+        Axis(
+            dimension,
+            coordinate,
+            {name: vector for name, vector in axis.items() if name in names}
+            or dict([item for item in axis.items() if is_person_id_name(item[0])][:1]),
+            axis,
+        )
+        for dimension, coordinate, axis in zip(dimensions, coordinates, axes, strict=True)
+    ]
+    add_auxiliary_labels(reader, listed_axes, options)
     return reader
 
 
@@ -92,7 +98,9 @@ def _read_vectors(group: Any, dimension: str, names: list[str], is_raw: bool) ->
     for name, variable in group.variables.items():
         is_text = variable.dtype is str and variable.ndim == 1
         is_text |= variable.dtype == "S1" and variable.ndim == 2 and variable.dimensions[1] not in names
-        if variable.dimensions[:1] == (dimension,) and (name in names or is_text):
+        if variable.dimensions[:1] == (dimension,) and (
+            name in names or is_text or (variable.ndim == 1 and is_label_name(name))
+        ):
             values = _read_cells(variable, slice(None), is_raw)
             if values.ndim == 2 and values.dtype == "S1":
                 values = join_characters(np.ma.filled(values, b""))

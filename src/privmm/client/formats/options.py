@@ -72,7 +72,7 @@ class ReadSettings(ReadOptions, total=False):
     is_weights: bool
     is_only_part: bool
     is_read_by_xarray: bool
-    used_columns: Container[str] | None
+    used_columns: Container[object] | None
     listed_columns: Container[str] | None
     omits_empty_columns: bool
 

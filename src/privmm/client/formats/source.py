@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.formats.missing import FillValue, Substitutes
-from privmm.client.formats.names import CODE_NAME_PATTERN, is_counter
+from privmm.client.formats.names import CODE_NAME_PATTERN, Coordinate, is_counter
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError, PrivmmError
@@ -51,6 +51,8 @@ class MatrixReader:
     unused_names: Collection[str] = ()
     vector_names: Collection[str] = ()
     """The vectors of a container, which column_names and row_ids may name."""
+    row_coordinates: tuple[Coordinate, ...] | None = None
+    column_coordinates: tuple[Coordinate, ...] | None = None
     number_marks: set[str] = field(default_factory=set)
     """After the pass over text: "," if it has decimal commas, and "." if its dots may group thousands."""
 
@@ -104,6 +106,8 @@ class MatrixSource:
         self.column_names = reader.column_names
         self.row_id_name = reader.row_id_name
         self.row_ids = reader.row_ids
+        self.row_coordinates = reader.row_coordinates
+        self.column_coordinates = reader.column_coordinates
         self.may_hide_ids = reader.may_hide_ids
         self.has_id_like_column = False
         """Whether a named column of values may hold row IDs that the default rules missed."""

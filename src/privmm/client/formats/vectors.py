@@ -5,12 +5,22 @@ import re
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import PurePosixPath
-from typing import Any
+from typing import Any, NamedTuple
 
 from privmm.client.formats.columns import is_id_name, is_person_id_name
 from privmm.client.formats.datasets import read_vector
+from privmm.client.formats.feature_coordinates import (
+    are_distinct,
+    are_distinct_text,
+    create_coordinate,
+    is_label_name,
+    may_hold_features,
+    select_feature_labels,
+)
 from privmm.client.formats.names import (
-    CODE_NAME_PATTERN,
+    FEATURE_ID_NAME_PATTERN,
+    Coordinate,
+    DefaultNames,
     check_label_count,
     check_text_ids,
     format_column_names,
@@ -23,51 +33,38 @@ from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
 from privmm.errors import InvalidInputError
 
-_RANK_NAME_PATTERN = re.compile(r"(.*[\W_])?rank(ing)?s?([\W_].*)?", re.IGNORECASE)
-_UNIT_NAME_PATTERN = re.compile(r"(.*[\W_])?(units?|uom)([\W_].*)?", re.IGNORECASE)
-_SITE_NAME_PATTERN = re.compile(r"(site|hospital|clinic|cent(er|re)).?name")
+_SITE_NAME_PATTERN = re.compile(
+    r".*(site|hospital|clinic|cent(er|re)|facility|ward|cohort|study|group).?name"
+)
+
+
+class Axis(NamedTuple):
+    """A dimension of a stored matrix, with its own coordinate or None, and its other vectors by path."""
+
+    name: str
+    coordinate: Any
+    auxiliary: Mapping[str, Any]
+    """Those that the attribute `coordinates` lists."""
+    others: Mapping[str, Any]
 
 
 def get_shape(member: Any) -> tuple[int, ...]:
     return tuple(getattr(member, "shape", None) or ())
 
 
-def _are_distinct(labels: list[Any]) -> bool:
-    return len({label for label in labels if label is not None and label == label}) == len(labels)
-
-
 def _are_positions(labels: list[Any]) -> bool:
     return labels == list(range(len(labels)))
 
 
-def find_counter_start(labels: Iterable[object]) -> int | None:
-    """Return 0 or 1 if `labels` count from it, as integers or as floats."""
-    texts = [str(label).removesuffix(".0") for label in labels]
-    return next((start for start in (0, 1) if is_counter(texts, [start])), None)
-
-
 def _are_codes(path: str, labels: list[Any]) -> bool:
-    """Return whether `labels` are distinct integers other than ranks and the positions 0, 1, ...
-
-    Floats may be statistics of the features, so they need a name of codes.
-    """
-    if _RANK_NAME_PATTERN.fullmatch(name := posixpath.basename(path)):
-        return False
-    types = (int, float) if CODE_NAME_PATTERN.fullmatch(name) else (int,)
-    is_whole = all(type(label) in types and label % 1 == 0 for label in labels)
-    return is_whole and len(labels) > 1 and _are_distinct(labels) and not _are_positions(labels)
+    is_whole = all(type(label) in (int, float) and label % 1 == 0 for label in labels)
+    return is_whole and not _are_positions(labels) and create_coordinate(path, labels) is not None
 
 
-def _are_distinct_text(labels: list[Any]) -> bool:
-    return all(isinstance(label, str | bytes) for label in labels) and len(set(labels)) == len(labels) > 0
-
-
-def find_coordinate(
-    description: str, coordinates: Mapping[str, list[Any]], option_name: str, holds_features: bool
-) -> str | None:
-    """Return the one coordinate of distinct text or of IDs, or else, with `holds_features`, of codes."""
-    paths = _find_label_coordinates(coordinates, holds_features)
-    if not holds_features and not any(_are_distinct_text(coordinates[path]) for path in paths):
+def find_coordinate(description: str, coordinates: Mapping[str, list[Any]], option_name: str) -> str | None:
+    """Return the one coordinate of distinct text or of IDs, for an axis of patients or of models."""
+    paths = _find_label_coordinates(coordinates, holds_features=False)
+    if not any(are_distinct_text(coordinates[path]) for path in paths):
         paths = [path for path in paths if is_person_id_name(posixpath.basename(path))] or paths
     if len(paths) > 1:
         raise InvalidInputError(
@@ -77,50 +74,13 @@ def find_coordinate(
     return paths[0] if paths else None
 
 
-def find_position_override(
-    description: str, coordinates: Mapping[str, list[Any]], option_name: str, counter_start: int
-) -> str | None:
-    """Return the coordinate that replaces a dimension coordinate that counts the features.
-
-    Labels that overlap the counter are refused, because they could meet the other side's counter. Any other
-    choice agrees with the other side, leaves the match by position, or is refused at alignment.
-    """
-    paths = _find_label_coordinates(
-        {
-            path: labels
-            for path, labels in sorted(coordinates.items())
-            if _are_distinct(labels) and not _UNIT_NAME_PATTERN.fullmatch(posixpath.basename(path))
-            if _has_label_name(path)
-            or not any(set(labels) == set(range(start, start + len(labels))) for start in (0, 1))
-            if find_counter_start(labels) != counter_start
-        },
-        holds_features=True,
-    )
-    if counter_start:  # 1, 2, ... may also be codes, so only the name of a label overrides them.
-        paths = list(filter(_has_label_name, paths))
-    if not paths:
-        return None
-    path = max(paths, key=lambda path: is_id_name(posixpath.basename(path)))
-    if not set(coordinates[path]).isdisjoint(range(counter_start, counter_start + len(coordinates[path]))):
-        raise InvalidInputError(
-            f"{description} numbers its features differently in {path!r} and in their dimension coordinate. "
-            f"Set {option_name} to the name of the one that the other side uses."
-        )
-    return path
-
-
-def _has_label_name(path: str) -> bool:
-    return is_id_name(name := posixpath.basename(path)) or bool(CODE_NAME_PATTERN.fullmatch(name))
-
-
 def _find_label_coordinates(coordinates: Mapping[str, list[Any]], holds_features: bool) -> list[str]:
     paths = [
         path
         for path, labels in coordinates.items()
-        if _are_distinct_text(labels)
+        if are_distinct_text(labels)
         or (
-            is_id_name(name := posixpath.basename(path))
-            and (is_person_id_name(name) or holds_features or _are_distinct(labels))
+            is_id_name(name := posixpath.basename(path)) and (is_person_id_name(name) or are_distinct(labels))
         )
     ]
     if not paths and holds_features:
@@ -137,8 +97,8 @@ def select_scale(scales: Mapping[str, Any], holds_patients: bool) -> Any:
         has_id_name = is_id_name(name) and (name.lower().endswith("id") or not _are_positions(labels))
         return (
             is_person_id_name(name),
-            (holds_patients and has_id_name and _are_distinct(labels))
-            or _are_distinct_text(labels)
+            (holds_patients and has_id_name and are_distinct(labels))
+            or are_distinct_text(labels)
             or _are_codes(path, labels),
         )
 
@@ -199,38 +159,85 @@ def add_labels(
             setattr(reader, option_name, labels)
 
 
-def add_auxiliary_labels(
-    reader: MatrixReader, coordinates_by_axis: Sequence[Mapping[str, Any]], options: ReadSettings
-) -> None:
-    """Label patients and features that have no labels yet. For features, a counter is none."""
+def add_auxiliary_labels(reader: MatrixReader, axes: Sequence[Axis], options: ReadSettings) -> None:
+    """Label patients that have no labels yet, and record all coordinates of the features."""
     option_names = ("row_ids",) if options.get("is_weights") else ("row_ids", "column_names")
-    for axis, option_name in enumerate(option_names):
-        labels, holds_features = getattr(reader, option_name), option_name == option_names[-1]
-        counter_start = find_counter_start(labels) if labels and holds_features else None
-        if (labels is not None and counter_start is None) or options.get(option_name) is not None:
+    for index, option_name in enumerate(option_names):
+        if options.get(option_name) is not None:
             continue
-        coordinates = {
-            path: read_vector(vector, reader.description, options)
-            for path, vector in coordinates_by_axis[axis].items()
-            if is_id_name(name := posixpath.basename(path))
-            or (holds_features and (vector.dtype.kind != "f" or CODE_NAME_PATTERN.fullmatch(name)))
-        }
-        if counter_start is None:
-            path = find_coordinate(reader.description, coordinates, option_name, holds_features)
-        else:
-            path = find_position_override(reader.description, coordinates, option_name, counter_start)
-        if not path:
-            continue
-        if path in coordinates_by_axis[1 - axis]:
+        axis, path, vectors = axes[index], None, dict[str, list[Any]]()
+        is_numbered = axis.coordinate is None or axis.coordinate.dtype.kind in "iuf"
+        if is_numbered and may_hold_features(index, [axis.name, *axis.auxiliary, *axis.others], options):
+            path, vectors = _add_feature_coordinates(reader, index, axis, options)
+        if option_name != option_names[-1]:
+            vectors = {
+                path: read_vector(vector, reader.description, options)
+                for path, vector in axis.auxiliary.items()
+                if reader.row_ids is None and is_id_name(posixpath.basename(path))
+            }
+            path = find_coordinate(reader.description, vectors, option_name)
+        if path in axes[1 - index].auxiliary:
             raise InvalidInputError(
                 f"{reader.description} is square, so {path!r} may label either axis. "
                 f"Set {option_name} to the name of its labels, or to False."
             )
-        setattr(
-            reader,
-            option_name,
-            format_axis_labels(reader.description, option_name, coordinates[path], options),
+        if path:
+            labels = format_axis_labels(reader.description, option_name, vectors[path], options)
+            setattr(reader, option_name, labels)
+
+
+def _add_feature_coordinates(
+    reader: MatrixReader, index: int, axis: Axis, options: ReadSettings
+) -> tuple[str | None, dict[str, list[Any]]]:
+    """Return the path of the vector that is to name the features, if any, and the values of each vector."""
+    vectors = {
+        path: read_vector(vector, reader.description, options)
+        for path, vector in {**axis.others, **axis.auxiliary}.items()
+        if not _is_same_vector(vector, axis.coordinate)
+        if is_label_name(path) or vector.dtype.kind in ("iuOSTU" if path in axis.auxiliary else "OSTU")
+    }
+    own_path = None if axis.coordinate is None else f"//{posixpath.basename(axis.name)}"
+    if own_path:
+        vectors[own_path] = read_vector(axis.coordinate, reader.description, options)
+    path, coordinates = select_feature_labels(vectors, own_path)
+    if not own_path and (labels := (reader.row_ids, reader.column_names)[index]):  # They are text.
+        others = [item for item in coordinates or () if list(item.labels) != labels]
+        path, coordinates = (
+            None,
+            (Coordinate("", tuple(labels)), *others) if others and are_distinct(labels) else None,
         )
+    elif (
+        not own_path
+        and path not in axis.auxiliary
+        and all(is_counter(item.labels) for item in coordinates or ())
+    ):
+        path = None
+        if index and coordinates:
+            reader.column_names = DefaultNames(coordinates[0].labels)
+    setattr(reader, ("row_coordinates", "column_coordinates")[index], coordinates or None)
+    return path, vectors
+
+
+def find_other_vectors(
+    path: str, shape: tuple[int, ...], members: Mapping[str, Any], axis: int, options: ReadSettings
+) -> dict[str, Any]:
+    """Return the vectors that only their length and their group assign to `axis` of the matrix at `path`."""
+    names = [name for name, member in members.items() if get_shape(member) == (shape[axis],)]
+    if shape[0] == shape[1]:  # Only its name then shows that a vector is the features'.
+        is_feature_axis = axis == (0 if options.get("is_weights") else 1)
+        pattern = FEATURE_ID_NAME_PATTERN
+        names = [
+            name
+            for name in names
+            if is_feature_axis and pattern.fullmatch(posixpath.basename(name).removesuffix("s"))
+        ]
+    matrix_names = [
+        name
+        for name, member in members.items()
+        if len(size := get_shape(member)) == 2 and shape[axis] in size
+    ]
+    owners = _find_owners(names, [path, *matrix_names])
+    return {name: members[name] for name in names if path in owners[name]}
 
 
 def check_inherited_labels(
@@ -271,6 +278,12 @@ def _find_candidates(
     names = [name for name in text_names if path in owners[name]]
     if len(names) > 1 and not holds_patients:
         names = [name for name in names if not _holds_categories(name, vectors[name])] or names
+    if len(names) > 1 and holds_patients:  # Beside a person's ID, a name that repeats is a category.
+        person_names = [name for name in names if is_person_id_name(posixpath.basename(name))]
+        if person_names:
+            names = [
+                name for name in names if name in person_names or are_distinct(vectors[name][:].tolist())
+            ]
     if not names:
         return text_names, bool(text_names)  # Another group's labels may be shared, or not.
     first_labels = list(vectors[names[0]][:]) if len(names) > 1 else None
@@ -279,7 +292,7 @@ def _find_candidates(
     if axis == 1:
         return names, False
     numeric_names = [name for name in id_names if name not in text_names]
-    if numeric_names and not is_id_name(posixpath.basename(names[0])):
+    if holds_patients and numeric_names and not is_id_name(posixpath.basename(names[0])):
         return names + numeric_names, True
     # Cohorts of one shape share their column names, but not their patients.
     return names, any(other != path and shapes[other] == shape for other in owners[names[0]])

@@ -1,17 +1,28 @@
 """The alignment of a model's weights with features, with an intercept and weights that are not listed."""
 
+from itertools import compress
 from typing import Any
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.client.coordinate_matching import resolve_row_ids
 from privmm.client.formats.names import check_unique_names
 from privmm.client.labels import Labels
 from privmm.client.matching import check_partial_model, get_feature_names, get_row_order, is_matched_by_name
 from privmm.client.scoring.options import ScoringOptions
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import check_inner_dimension
+
+
+def remove_intercept(labels: Labels, intercept: str | None) -> Labels:
+    is_feature = [row_id != intercept for row_id in labels.row_ids or ()]
+    coordinates = labels.row_coordinates and tuple(
+        item._replace(labels=tuple(compress(item.labels, is_feature))) for item in labels.row_coordinates
+    )
+    row_ids = list(compress(labels.row_ids or (), is_feature))
+    return msgspec.structs.replace(labels, row_ids=row_ids, row_coordinates=coordinates)
 
 
 def split_intercept(
@@ -24,9 +35,7 @@ def split_intercept(
         )
     check_unique_names(ids, "weight row ID")
     is_intercept = np.array([row_id == scoring.intercept for row_id in ids], bool)
-    labels = msgspec.structs.replace(
-        labels, row_ids=[row_id for row_id in ids if row_id != scoring.intercept]
-    )
+    labels = remove_intercept(labels, scoring.intercept)
     return labels, values[~is_intercept], values[is_intercept].sum(axis=0, dtype=values.dtype)
 
 
@@ -37,6 +46,7 @@ def align_weights(
     intercepts = None
     if scoring.intercept is not None:
         labels, values, intercepts = split_intercept(labels, values, scoring)
+    labels = resolve_row_ids(features, labels, column_count)
     names, ids = get_feature_names(features, column_count), labels.row_ids
     # A model that lists only its intercept shares no name with the features.
     if scoring.missing_weights and names and ids is not None and (not ids or is_matched_by_name(names, ids)):

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from privmm.client.connection import Connection
 from privmm.client.formats import MatrixSource
+from privmm.client.formats.names import Coordinate
 from privmm.client.job import Job
 from privmm.client.labels import Labels
 from privmm.client.scoring.conversion import ScoreSettings
@@ -57,12 +58,14 @@ class Layout(NamedTuple):
     has_default_column_names: bool
     may_hide_header: bool
     default_column_names: tuple[str, ...] = ()
+    column_coordinates: tuple[Coordinate, ...] | None = None
 
     def create_labels(self) -> Labels:
         return Labels(
             column_names=None if self.column_names is None else list(self.column_names),
             has_default_column_names=self.has_default_column_names,
             default_column_names=list(self.default_column_names) or None,
+            column_coordinates=self.column_coordinates,
             may_hide_ids=self.may_hide_header,
         )
 
@@ -204,6 +207,7 @@ class Preparer:
             labels.has_default_column_names,
             labels.may_hide_ids and names is None,
             tuple(labels.default_column_names or ()),
+            labels.column_coordinates,
         )
         return self._layouts.setdefault(layout, layout)
 
