@@ -28,6 +28,7 @@ is still read.
 | A series from `part.1` with Dask's index column | Used. Without that column, it has the names of a script that counts from 1. |
 | Gaps in Spark's task numbers | No evidence: `range(0, 6, 1, 3)` filtered to its outer rows wrote the tasks 0 and 2 only. |
 | Two write UUIDs | No evidence: `mode("append")` writes them. |
+| A lost last part of Dask | No evidence: three parts without the last had the bytes of a whole table of two. |
 | A stale last part of Dask | No evidence: three parts overwritten by two had the bytes of a whole table of three. File times do not survive a copy. |
 
 Still open: a lost last part, a first part without that evidence, and a Spark part without checksum files, as on S3.
