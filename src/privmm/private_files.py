@@ -26,10 +26,7 @@ def write_private_file(path: Path, content: bytes | memoryview, *, synchronize: 
     descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
         with open(descriptor, "wb") as file:
-            if os.geteuid() == 0:
-                with contextlib.suppress(OSError):  # NFS and user namespaces can refuse it.
-                    status = path.parent.stat()
-                    os.fchown(descriptor, status.st_uid, status.st_gid)
+            _inherit_owner(descriptor, path.parent)
             file.write(content)
             file.flush()
             if synchronize:
@@ -40,6 +37,13 @@ def write_private_file(path: Path, content: bytes | memoryview, *, synchronize: 
         raise
     if synchronize:
         synchronize_directory(path.parent)
+
+
+def _inherit_owner(descriptor: int, directory: Path) -> None:
+    if os.geteuid() == 0:
+        with contextlib.suppress(OSError):  # NFS and user namespaces can refuse it.
+            status = directory.stat()
+            os.fchown(descriptor, status.st_uid, status.st_gid)
 
 
 def synchronize_directory(directory: Path) -> None:
@@ -61,7 +65,12 @@ def lock_directory(directory: Path, timeout_s: float = _LOCK_TIMEOUT_S) -> int:
 
 def lock_file(path: Path) -> int:
     """Like `lock_directory`, with a lock file. Over NFS, only that excludes other machines."""
-    return _lock_descriptor(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), path.parent, _LOCK_TIMEOUT_S)
+    try:  # O_EXCL follows no symbolic link, so root changes the owner of a new file only.
+        descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+        _inherit_owner(descriptor, path.parent)
+    except FileExistsError:
+        descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+    return _lock_descriptor(descriptor, path.parent, _LOCK_TIMEOUT_S)
 
 
 def _lock_descriptor(descriptor: int, directory: Path, timeout_s: float) -> int:

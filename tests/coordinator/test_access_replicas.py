@@ -34,7 +34,7 @@ async def open_coordinator(tmp_path):
             await catalog.start()
             stack.push_async_callback(catalog.close)
             await admit_coordinator(config, catalog)
-            return catalog, AccessReplicator(config, catalog)
+            return catalog, AccessReplicator(config, catalog, lambda: True)
 
         yield open_next_coordinator
 

@@ -10,6 +10,7 @@ import privmm
 from privmm.config import EtcdConfig
 from privmm.coordinator.control.revocations import select_replayable_revocations
 from privmm.deploy.fleet import send_revocations
+from privmm.metadata.access_state import load_revocations
 from privmm.metadata.records import MatrixRecord, RetirementRecord, RevocationRecord
 from privmm.protocol.identity import load_identity
 from privmm.protocol.operations_api import ReplicationInfo, Revocation
@@ -63,6 +64,21 @@ def test_local_cluster_reopens_after_a_revocation_and_a_refused_second_one(run_c
         assert [matrix.name for matrix in cluster.connect().list_matrices()] == ["kept"]
 
 
+def test_cold_start_does_not_wait_for_a_coordinator_that_was_revoked_by_serial():
+    with start_cluster(0, 1, coordinators=3) as cluster:
+        client, (revoked, *others) = cluster.connect(), cluster.coordinators
+        wait_until(lambda: client.get_cluster_status().replication.is_healthy)
+        client.revoke_certificate(load_identity(revoked.config.credential_directory).serial)
+        assert revoked.wait_for_exit(60) == 1
+        directories = [node.config.credential_directory for node in others]
+        wait_until(lambda: all(len(load_revocations(directory)) == 2 for directory in directories))
+        for node in others:
+            node.kill()
+        for node in others:
+            node.start()
+        assert client.list_matrices() == []
+
+
 def test_api_refuses_to_revoke_every_holder_of_a_chunk(tmp_path):
     with Harness(tmp_path / "harness", 4) as harness:
         client = harness.connect(harness.nodes[:1])
@@ -106,6 +122,21 @@ def test_registry_repeats_no_revocation_of_an_undrained_coordinator(status_field
     assert {item.name for item in sent} == set("de") - set(expected_omitted)
 
 
+@pytest.mark.parametrize(
+    ("dead_names", "under_replicated_count", "expected_omitted"),
+    [("", 0, ""), ("", 1, "e"), ("e", 3, ""), ("e", 4, "e")],
+)
+def test_registry_repeats_a_single_revocation_unless_another_holder_lacks_copies(
+    dead_names, under_replicated_count, expected_omitted
+):
+    deployment, client = Mock(settings=SimpleNamespace(etcd_members=[])), Mock()
+    deployment.list_revocations.return_value = [Revocation("e", "coordinator", "e")]
+    client.get_cluster_status.return_value = create_status(
+        dead_names=dead_names, under_replicated_count=under_replicated_count
+    )
+    assert send_revocations(deployment, client) == list(expected_omitted)
+
+
 def select_revoked_names(directory, holder_pairs, hosts_etcd=False):
     """Return which of d, e and f are revoked again, if chunks have these holders and d is retiring."""
     with Harness(directory / "harness", 2) as harness:
@@ -147,3 +178,26 @@ def test_file_repeats_no_revocations_that_may_end_the_quorum_of_unlisted_hosts(t
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="their revocation would lose the chunk")
 def test_sole_holders_of_a_chunk_stay_revoked_after_a_rollback(tmp_path):
     assert select_revoked_names(tmp_path, ["de"]) == "def"
+
+
+def test_cluster_of_two_takes_no_repeated_revocation(tmp_path):
+    with Harness(tmp_path / "harness", 2) as harness:
+        config = harness.nodes[0].config
+        revocations = [Revocation("a1", "coordinator", config.name)]
+
+        async def select_revocations():
+            return select_replayable_revocations(config, harness.catalog, revocations)
+
+        assert harness.run(select_revocations()) == []
+        deployment = Mock(settings=SimpleNamespace(etcd_members=[]), list_revocations=lambda: revocations)
+        assert send_revocations(deployment, harness.connect()) == [config.name]
+
+
+def test_restore_refuses_a_backup_that_revokes_a_running_coordinator(tmp_path):
+    with Harness(tmp_path / "image", 2) as image, Harness(tmp_path / "later", 2) as later:
+        config = image.nodes[1].config
+        later.connect().revoke_certificate(load_identity(config.credential_directory).serial)
+        later.connect().create_backup(tmp_path / "backup")
+        with pytest.raises(privmm.InvalidInputError, match=f"the backup revokes {config.name},"):
+            image.connect().restore_backup(tmp_path / "backup")
+        assert not image.get_records(RevocationRecord)

@@ -203,29 +203,45 @@ def test_enrollment_that_cannot_write_its_key_leaves_the_name_free(deployment, r
     assert [item.name for item in deployment.authority.list_certificates()].count("alice") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=privmm.InvalidInputError, reason="releasing a name needs a write")
-def test_enrollment_that_cannot_write_the_registry_leaves_the_name_free(deployment, run_cli, monkeypatch):
+@pytest.mark.parametrize(
+    "target", ["deployment.Deployment.write_config", "credentials.authority.write_private_file"]
+)
+def test_enrollment_that_cannot_write_the_registry_leaves_the_name_free(
+    deployment, run_cli, monkeypatch, target
+):
     def fail_registry(*_, **__):
         patch.setattr(sqlite3, "connect", Mock(side_effect=sqlite3.OperationalError("disk is full")))
         raise OSError("No space left on device")
 
     with monkeypatch.context() as patch:
-        patch.setattr(Deployment, "write_config", fail_registry)
+        patch.setattr(f"privmm.deploy.{target}", fail_registry)
         run_cli("client", "enroll", "alice", "-d", "cluster", exit_code=1)
     assert deployment.register_identities("client", ["alice"]) == ["alice"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed addition releases only the address")
-def test_failed_addition_of_a_coordinator_leaves_its_name_free(run_cli):
-    test_failed_addition_of_a_coordinator_leaves_its_address_free(run_cli)
-    assert "coordinator-3" in Deployment.load(Path("cluster")).settings.coordinators
+@pytest.mark.parametrize("command", ["enroll", "token"])
+def test_concurrent_commands_do_not_share_a_name(deployment, run_cli, monkeypatch, command):
+    def register_and_lose_race(_, role, names):
+        registered = deployment.authority.register_identities(role, names)
+        deployment.create_tokens(deployment.authority.register_identities(role, names), 3600)
+        return registered
+
+    monkeypatch.setattr(Deployment, "register_identities", register_and_lose_race)
+    assert "already enrolled" in run_cli("worker", command, "night", "-d", "cluster", exit_code=1).stderr
+    assert [item.name for item in deployment.authority.list_certificates()].count("night") == 1
 
 
-def test_failed_addition_of_a_coordinator_leaves_its_address_free(run_cli):
+@pytest.mark.parametrize("options", [(), ("--name", "coordinator-3")])
+def test_failed_addition_of_a_coordinator_leaves_its_address_and_name_free(run_cli, options):
     run_cli("cluster", "init", "-d", "cluster", "--workers", 0, "--coordinators", 3)
     settings = Deployment.load(Path("cluster")).settings
-    Path("cluster/coordinators/coordinator-3/credential/key.pem").mkdir(parents=True)
-    arguments = "coordinator", "add", "127.0.0.1:1100", "--hosts-etcd", "-d", "cluster"
+    key_path = Path("cluster/coordinators/coordinator-3/credential/key.pem")
+    key_path.mkdir(parents=True)
+    arguments = "coordinator", "add", "127.0.0.1:1100", "--hosts-etcd", "-d", "cluster", *options
     assert "key.pem" in run_cli(*arguments, exit_code=1).stderr
     assert Deployment.load(Path("cluster")).settings == settings
+    key_path.rmdir()
     run_cli(*arguments)
+    assert "coordinator-3" in Deployment.load(Path("cluster")).settings.coordinators
+    arguments = "coordinator", "add", "127.0.0.1:1200", "--name", "coordinator-3", "-d", "cluster"
+    assert "already enrolled" in run_cli(*arguments, exit_code=1).stderr

@@ -1,5 +1,7 @@
 """What workers and the registry return to restored images of all coordinators."""
 
+import shutil
+
 import pytest
 
 from privmm.deploy.local.nodes import Node
@@ -143,3 +145,61 @@ def test_coordinator_with_chunks_of_another_store_is_not_retired(external_etcd, 
     (holder.config.data_directory / "chunks/state/preserved.txt").unlink()
     wait_until(lambda: holder.name not in list_holder_names())
     run_cli(*arguments)
+
+
+def list_chunk_files(nodes):
+    return {path.name for node in nodes for path in (node.config.data_directory / "chunks").glob("*.*")}
+
+
+def upload_to_holders(client, holders, other_nodes):
+    """Return a matrix with the value 7 that only `holders` store."""
+
+    def upload_matrix():
+        matrix = client.upload([[7]])
+        names = list_chunk_files(holders) - list_chunk_files(other_nodes)
+        return matrix if any(name.startswith(matrix.id) for name in names) else None
+
+    return wait_until(upload_matrix)
+
+
+def test_returned_revocation_waits_for_the_repair_of_an_empty_disk(run_cli):
+    with start_cluster(3, 1, coordinators=4, shards_per_coordinator=1) as cluster:
+        client, nodes = cluster.connect(), cluster.coordinators
+        matrix = upload_to_holders(client, nodes[2:], nodes[:2])
+        save_images(cluster)
+        run_cli("coordinator", "retire", nodes[3].name, "-d", cluster.data_directory)
+        restore_images(cluster, "revocation_count", 2)
+        shutil.rmtree(nodes[2].config.data_directory)
+        for node in nodes[:3]:
+            Node.start(node)
+        wait_until(lambda: client.get_cluster_status().can_run_jobs)
+        check_product(client)
+        assert not [event for event in client.list_audit_events() if event.action == "revoke"]
+        Node.start(nodes[3])
+        wait_until(lambda: [event for event in client.list_audit_events() if event.action == "revoke"])
+        assert nodes[3].wait_for_exit(60) == 1
+        check_result(client.submit(matrix, matrix), [[49]])
+
+
+@pytest.mark.parametrize("external_cluster", [4], indirect=True)
+def test_restored_external_etcd_readmits_no_revoked_holder(external_etcd, external_cluster, run_cli):
+    cluster, nodes = external_cluster, external_cluster.coordinators
+    client = cluster.connect()
+    matrix = upload_to_holders(client, nodes[2:], nodes[:2])
+    external_etcd.save_snapshot()
+
+    def is_repaired(node):
+        replication = client.get_cluster_status().replication
+        return replication.is_healthy and node.name not in replication.chunks_by_holder
+
+    for node in nodes[2:]:
+        wait_until(lambda: client.get_cluster_status().replication.is_healthy)
+        run_cli("credential", "revoke", "coordinator", node.name, "-d", cluster.data_directory)
+        node.wait_for_exit(60)
+        wait_until(lambda node=node: is_repaired(node))
+    stop_nodes(nodes)
+    external_etcd.restore_disk()
+    start_nodes(cluster, nodes[:2])
+    revoked_names = {event.subject for event in client.list_audit_events() if event.action == "revoke"}
+    assert revoked_names == {node.name for node in nodes[2:]}
+    check_result(client.submit(matrix, matrix), [[49]])

@@ -185,6 +185,22 @@ async def test_sqlite_allocates_its_write_ahead_log_before_the_disk_is_full(tmp_
     await store.close()
 
 
+async def test_sqlite_keeps_part_of_its_log_for_deletions(tmp_path):
+    store, limits = SqliteStore(tmp_path / "store"), resource.getrlimit(resource.RLIMIT_FSIZE)
+    await store.transact({}, [Write("large", bytes(sqlite_store.LOG_RESERVE_BYTES))])
+    resource.setrlimit(resource.RLIMIT_FSIZE, ((tmp_path / "store").stat().st_size, limits[1]))
+    try:
+        with pytest.raises(ClusterUnavailableError, match="disk"):
+            for index in range(10_000):
+                await store.transact({}, [Write(f"key-{index}", bytes(300)), Write(f"request-{index}", b"1")])
+        for index in range(50):
+            assert await store.transact({}, [Write(f"key-{index}", None), Write(f"audit-{index}", b"1")])
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert await store.transact({}, [Write("later", b"1")])
+    await store.close()
+
+
 async def test_sqlite_keeps_records_and_revisions_but_no_lease_across_a_restart(tmp_path):
     path = tmp_path / "metadata.sqlite"
     store = SqliteStore(path)

@@ -13,7 +13,7 @@ import pytest
 
 from privmm.deploy.coordinator import open_store
 from privmm.deploy.etcd import process
-from privmm.deploy.etcd.directory import UNREADABLE_POSITION, MemberDirectory
+from privmm.deploy.etcd.directory import REMOVED_POSITION, UNREADABLE_POSITION, MemberDirectory
 from privmm.deploy.etcd.member import HostedMember
 from privmm.deploy.etcd.recovery import Seed
 from privmm.deploy.etcd.verification import verify_database
@@ -185,6 +185,30 @@ async def test_joining_member_refuses_a_copy_that_lacks_a_record(tmp_path, monke
             await join_quorum(cluster, node, voter)
 
 
+async def test_leader_with_a_hidden_deletion_does_not_block_the_next_join(cluster):
+    leader, _, node = await cluster.sort_by_leadership()
+
+    async def post_requests(path, body, count=1):
+        for _ in range(count):
+            await cluster.gateway.post(leader.client_url, path, body, Reply, 60)
+
+    await node.kill()
+    await post_requests("kv/put", {"key": b"data/deleted", "value": b"x"})
+    await post_requests("kv/deleterange", {"key": b"data/deleted"})
+    # After a snapshot at 10,000 log entries, a learner gets the leader's database in place of the log.
+    await asyncio.gather(*(post_requests("kv/deleterange", {"key": b"x"}, 320) for _ in range(32)))
+    leader, *_ = await cluster.sort_by_leadership()
+    await post_requests("maintenance/hash", {})  # It commits the database.
+    [path] = list_directories(leader, "data-*/member/snap/db")
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        # The suffix `t` of a row's name marks a deletion.
+        for match in re.finditer(b"t\n\x0cdata/deleted", mapping[:]):
+            mapping[match.start()] ^= 1
+    with pytest.raises(EtcdError, match=node.client_url):  # The learner exits when it reads that key.
+        await join_quorum(cluster, node, leader)
+    assert await join_quorum(cluster, node, leader)
+
+
 async def test_log_of_another_cluster_survives_a_join(cluster, tmp_path):
     node = cluster.nodes[0]
     await asyncio.gather(*(member.kill() for member in cluster.nodes))
@@ -237,6 +261,8 @@ async def test_removed_member_does_not_rejoin_while_another_is_down(tmp_path):
         await crashed.kill()
         assert await join_quorum(cluster, retired, peer) is None
         assert await is_removed()
+        # An empty position would let a member with a lost disk and an old list create a new cluster.
+        assert MemberDirectory(retired.config, cluster.members).find_best_log() == (REMOVED_POSITION, None)
 
 
 async def test_member_clears_the_alarm_of_its_quota(tmp_path, monkeypatch):

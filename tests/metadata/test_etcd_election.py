@@ -4,11 +4,12 @@ import asyncio
 import threading
 from collections import Counter
 
+import msgspec
 import pytest
 
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.deploy.etcd import recovery
-from privmm.deploy.etcd.directory import UNREADABLE_POSITION, MemberDirectory
+from privmm.deploy.etcd.directory import REMOVED_POSITION, UNREADABLE_POSITION, MemberDirectory
 from privmm.deploy.etcd.log import LogPosition
 from privmm.deploy.etcd.recovery import StartElection, force_recovery
 from privmm.metadata.access_state import COORDINATOR_FILE_NAME, AccessState, save_access_state
@@ -242,3 +243,22 @@ async def test_configured_coordinator_that_never_joined_is_not_awaited(tmp_path)
             "node-1",
             "node-2",
         }
+
+
+async def test_empty_disk_does_not_seed_beside_a_removed_member(elections):
+    elections.start_election(0, REMOVED_POSITION, listed_indexes=range(4))
+    elections.start_election(1, EMPTY, listed_indexes=(0, 1))
+    await elections.check_seeds([])
+    for index, position in ((2, NEW), (3, OLD)):
+        elections.start_election(index, position, listed_indexes=range(4))
+    await elections.check_seeds([2])
+
+
+async def test_foreign_disk_with_an_old_list_yields_to_the_configured_majority(elections):
+    nodes = elections.cluster.nodes
+    path = nodes[2].config.data_directory / "etcd/members.json"
+    path.parent.mkdir(parents=True)
+    path.write_bytes(msgspec.json.encode({"client_urls": {node.name: node.client_url for node in nodes[:3]}}))
+    for index, position, cluster_id in ((1, NEW, 2), (2, NEW, 1), (3, OLD, 2)):
+        elections.start_election(index, position, cluster_id, listed_indexes=(1, 2, 3))
+    await elections.check_seeds([1])

@@ -15,6 +15,7 @@ from privmm.deploy.etcd.reconfiguration import Reconfigurator
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.metadata.etcd.gateway import EtcdError, Member, Reply
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord, RevocationRecord
+from privmm.private_files import lock_file
 from tests.metadata.etcd_cluster import EtcdCluster, Node, save_revoked_names
 from tests.metadata.test_etcd_damage import cluster, list_directories
 from tests.waiting import wait_until_async
@@ -89,6 +90,15 @@ def test_recovery_request_of_root_belongs_to_the_owner_of_the_directory(director
     assert owner_ids == [(directory.path.stat().st_uid, directory.path.stat().st_gid)]
 
 
+def test_root_gives_only_a_new_lock_file_to_the_owner_of_the_directory(tmp_path, monkeypatch):
+    owner_ids = []
+    monkeypatch.setattr(os, "geteuid", lambda: 0)
+    monkeypatch.setattr(os, "fchown", lambda _, user_id, group_id: owner_ids.append((user_id, group_id)))
+    for _ in range(2):
+        os.close(lock_file(tmp_path / "revocation.lock"))
+    assert owner_ids == [(tmp_path.stat().st_uid, tmp_path.stat().st_gid)]
+
+
 def test_unreadable_recovery_request_is_ignored(directory, monkeypatch):
     def deny_read(path):
         raise PermissionError(path)
@@ -113,11 +123,21 @@ async def test_fourth_host_waits_for_its_admission_while_others_rejoin(tmp_path,
         await wait
 
 
-def test_recovery_request_frees_the_reserve(directory):
+@pytest.mark.parametrize("max_reserve_bytes", [3 << 20, 0])
+def test_recovery_request_frees_only_the_space_that_it_needs(directory, monkeypatch, max_reserve_bytes):
+    def get_reserve_bytes():
+        return sum(path.stat().st_size for path in directory.path.glob("reserve"))
+
+    def write_to_full_disk(path, content):
+        if get_reserve_bytes() > max_reserve_bytes:
+            raise OSError("No space left on device")
+        path.write_bytes(content)
+
+    monkeypatch.setattr("privmm.deploy.etcd.directory.write_private_file", write_to_full_disk)
     directory.path.mkdir()
-    (directory.path / "reserve").touch()
+    (directory.path / "reserve").write_bytes(bytes(4 << 20))
     directory.request_forced_recovery(set())
-    assert [path.name for path in directory.path.iterdir()] == ["force-recovery"]
+    assert directory.read_recovery_request() and get_reserve_bytes() == max_reserve_bytes
 
 
 async def test_cold_start_just_after_a_removal_does_not_wait_for_that_member(tmp_path):

@@ -44,7 +44,7 @@ def create_enroll_command(role: Literal["worker", "client"]) -> click.Command:
         names = deployment.register_identities(role, [name] * count)
         try:
             paths = deployment.enroll_nodes(
-                role, {item: output and output / item for item in names}, **options
+                role, {item: output and output / item for item in names}, requires_free_names=True, **options
             )
         except BaseException:
             deployment.authority.release_names(role, names)

@@ -33,9 +33,9 @@ from privmm.chunks.index import CHUNK_FIELDS, replace_holders
 from privmm.chunks.routing import Attempt
 from privmm.client.transport import Transport, create_path
 from privmm.errors import InvalidInputError, PrivmmError
-from privmm.metadata.access_records import ReinstatementRecord
+from privmm.metadata.access_records import ReinstatementRecord, RevokedIdentityRecord
 from privmm.metadata.backup_records import decode_entry, get_backup_types
-from privmm.metadata.records import Chunk, JobRecord, MatrixRecord, Record
+from privmm.metadata.records import Chunk, JobRecord, MatrixRecord, Record, RevocationRecord
 from privmm.private_files import create_private_directory, lock_file, write_private_file
 from privmm.protocol.operations_api import (
     HOLD_LIFETIME_S,
@@ -158,8 +158,8 @@ async def _write_backup(transport: Transport, directory: Path) -> BackupSummary:
 async def restore_backup(transport: Transport, directory: Path) -> BackupSummary:
     """The chunks go first, so a damaged backup leaves the cluster as it was."""
     contents = await asyncio.to_thread(_load_contents, directory)
-    path = create_path("restores", contents.backup.id)
-    await transport.request("PUT", path, None, RestoreRequest())
+    path, revoked_serials = create_path("restores", contents.backup.id), _find_revoked_serials(contents)
+    await transport.request("PUT", path, None, RestoreRequest(None, revoked_serials))
     holders: dict[str, tuple[str, ...]] = {}
 
     async def restore_chunk(chunk: Chunk) -> None:
@@ -172,7 +172,7 @@ async def restore_backup(transport: Transport, directory: Path) -> BackupSummary
 
     async def fill_cluster(hold_id: str) -> None:
         await map_concurrently(restore_chunk, list(contents.chunks.values()), _CONCURRENT_CHUNK_COUNT)
-        await transport.request("PUT", path, None, RestoreRequest(hold_id))
+        await transport.request("PUT", path, None, RestoreRequest(hold_id, revoked_serials))
         # An ended exclusion that the cluster holds would keep out the backup's later one of that worker.
         pairs = sorted(
             zip(contents.backup.entries, contents.records, strict=True),
@@ -184,6 +184,13 @@ async def restore_backup(transport: Transport, directory: Path) -> BackupSummary
 
     await _run_with_hold(transport, fill_cluster)
     return contents.summarize()
+
+
+def _find_revoked_serials(contents: _Contents) -> frozenset[str]:
+    """Omit those that are known to be workers'."""
+    serials = (entry.name for entry in contents.backup.entries if entry.prefix == RevocationRecord.PREFIX)
+    named = (record.revocation for record in contents.records if isinstance(record, RevokedIdentityRecord))
+    return frozenset(serials) - {item.serial for item in named if item.role == "worker"}
 
 
 async def _run_with_hold(transport: Transport, step: Callable[[str], Coroutine[Any, Any, None]]) -> None:

@@ -10,6 +10,7 @@ A node's directory refers to nothing outside it, so it can be copied to any mach
 
 import contextlib
 import os
+import re
 import shutil
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
@@ -61,6 +62,8 @@ CREDENTIAL_DIRECTORY = Path("credential")
 ETCD_CREDENTIAL_DIRECTORY = Path("etcd-credential")
 DEFAULT_CLIENT_NAME = "operator"
 _SETTINGS_LOCK_TIMEOUT_S = 120.0
+_INCOMPLETE_SUFFIX = ".incomplete"
+"""authority/<name>.incomplete exists until that coordinator is added. Another addition may take the name."""
 
 
 class ClusterSettings(msgspec.Struct, kw_only=True, frozen=True, forbid_unknown_fields=True):
@@ -226,7 +229,12 @@ class Deployment:
             raise InvalidInputError("this cluster uses an external etcd, so no coordinator can host a member")
         with self.lock_settings() as settings:
             check_settings(settings)
-            [name] = self.authority.register_identities("coordinator", [name])
+            name = (
+                self._find_failed_addition(name)
+                or self.authority.register_identities("coordinator", [name])[0]
+            )
+            marker_path = self.authority.directory / f"{name}{_INCOMPLETE_SUFFIX}"
+            write_private_file(marker_path, b"")
             extended_settings = msgspec.structs.replace(
                 settings,
                 coordinators=settings.coordinators | {name: endpoint},
@@ -234,7 +242,16 @@ class Deployment:
             )
             directory = Deployment(self.directory, extended_settings)._enroll_coordinator(name)
             self.save_settings(extended_settings)  # Last, so that a failed enrollment leaves `endpoint` free.
+            marker_path.unlink()
             return directory
+
+    def _find_failed_addition(self, name: str | None) -> str | None:
+        """Return `name`, or for None a generated name, if its addition has failed."""
+        paths = self.authority.directory.glob(f"*{_INCOMPLETE_SUFFIX}")
+        revoked_names = {item.name for item in self.list_revocations() if item.role == "coordinator"}
+        names = {path.stem for path in paths} - revoked_names - self.settings.coordinators.keys()
+        pattern = re.compile(re.escape(name) if name else r"coordinator-\d+")
+        return min(filter(pattern.fullmatch, names), default=None)
 
     def remove_coordinator(self, name: str) -> None:
         """Leave a retired coordinator out of later configuration files, and delete this copy of its keys."""
@@ -255,6 +272,8 @@ class Deployment:
         directories: Mapping[str, Path | None],
         lifetime_days: float | None = None,
         client_role: ClientRole = "analyst",
+        *,
+        requires_free_names: bool = False,
     ) -> dict[str, Path]:
         """Write a credential and a configuration for each name. None selects the default directory."""
         paths = {
@@ -269,7 +288,9 @@ class Deployment:
         credentials = {name: path / CREDENTIAL_DIRECTORY for name, path in paths.items()}
         if role == "worker" and lifetime_days is None:
             lifetime_days = self.settings.worker_certificate_lifetime_days
-        self.authority.issue_batch(credentials, role, lifetime_days, client_role)
+        self.authority.issue_batch(
+            credentials, role, lifetime_days, client_role, requires_free_names=requires_free_names
+        )
         return paths
 
     def register_identities(

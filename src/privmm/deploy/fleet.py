@@ -51,7 +51,7 @@ def send_revocations(
     revocations, serials = deployment.list_revocations(), set(requested_serials)
     revoked_names = {item.name for item in revocations if item.role in COORDINATOR_ROLES}
     omitted_names: list[str] = []
-    if len(revoked_names) > 1:
+    if revoked_names:
         omitted_names = _find_required_names(
             client.get_cluster_status(), revoked_names, deployment.settings.etcd_members
         )
@@ -71,6 +71,16 @@ def _find_required_names(
     holder_names = {name for name, count in status.replication.chunks_by_holder.items() if count}
     is_reachable = {info.name: info.is_reachable for info in status.coordinators}
     names = sorted(revoked_names & holder_names.union(is_reachable))
+    if len(revoked_names) == 1:
+        [name], replication = revoked_names, status.replication
+        if is_reachable.get(name):  # `host_names` lacks a retired host.
+            return names if find_revocation_conflict(status, name, (), {*host_names, name}) else []
+        # Each chunk of an absent holder counts once, so a larger count shows that another lacks copies.
+        return (
+            names
+            if 0 < replication.chunks_by_holder.get(name, 0) < replication.under_replicated_count
+            else []
+        )
     return [
         name
         for name in names

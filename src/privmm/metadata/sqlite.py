@@ -18,8 +18,10 @@ from privmm.metadata.store import Checkpoint, Entry, Write
 FORMAT_VERSION = 1
 HISTORY_TRANSACTION_COUNT = 1024
 EXPIRY_INTERVAL_S = 0.25
-LOG_RESERVE_BYTES = 4 << 20
-"""Allocated to the write-ahead log in advance, so that a full disk still records deletions."""
+LOG_RESERVE_BYTES = 8 << 20
+"""Allocated to the write-ahead log in advance. On a full disk, its second half records only deletions."""
+_WRITE_OVERHEAD_BYTES = 8 << 10
+"""An estimate: a write puts a page of the table and one of its index in the log."""
 
 _SCHEMA = f"""
 BEGIN EXCLUSIVE;
@@ -50,6 +52,8 @@ class SqliteStore:
             "SELECT id FROM writers WHERE last_revision IS NULL"
         ).fetchone()
         self._history: deque[list[Entry]] = deque(maxlen=HISTORY_TRANSACTION_COUNT)
+        self._log_bytes = 0
+        """An estimate of what the log holds and the database file lacks."""
         self._changed = asyncio.Event()
         self._lease_ids = itertools.count(1)
         self._leases: dict[int, tuple[int, float]] = {}  # lease ID -> (ttl_s, monotonic expiry time)
@@ -148,6 +152,12 @@ class SqliteStore:
         """Run on the database thread. As in etcd, only a change advances the revision."""
         revision = self._read_revision() + 1
         entries = []
+        if (
+            self._log_bytes > LOG_RESERVE_BYTES // 2
+            and writes
+            and all(write.value is not None and not write.lease_id for write in writes)
+        ):
+            self._checkpoint_log()
         with self._connection as connection:
             for key, value, lease_id in writes:
                 if value is None:
@@ -161,9 +171,17 @@ class SqliteStore:
             if not entries:
                 return revision - 1
             connection.execute("UPDATE counter SET revision = ?", (revision,))
+        self._log_bytes += sum(len(entry.value or b"") + _WRITE_OVERHEAD_BYTES for entry in entries)
+        with contextlib.suppress(sqlite3.Error):  # The automatic checkpoint reports no failure.
+            self._checkpoint_log()
         # Published from this thread, so that watchers see the commit even if its caller was cancelled.
         self._loop.call_soon_threadsafe(self._publish_entries, entries)
         return revision
+
+    def _checkpoint_log(self) -> None:
+        """Raise sqlite3.Error if the database file cannot take the log's pages."""
+        self._connection.execute("PRAGMA wal_checkpoint").fetchall()
+        self._log_bytes = 0
 
     def _publish_entries(self, entries: list[Entry]) -> None:
         self._history.append(entries)

@@ -62,6 +62,8 @@ class BackupEntry(msgspec.Struct, frozen=True, array_like=True):
 class RestoreRequest(Request, frozen=True):
     hold_id: str | None = None
     """The hold under which the chunks were stored. None only checks that a restore could begin."""
+    revoked_serials: frozenset[str] = frozenset()
+    """Those of the backup that may be coordinators'."""
 
 
 class RestoreEntries(Request, frozen=True):

@@ -10,6 +10,7 @@ from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
 from privmm.coordinator.control.exclusions import append_audit_record
 from privmm.coordinator.control.policy import combine_policies, store_policy_record
 from privmm.coordinator.control.revocations import store_exclusions
+from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import (
     POLICY_NAME,
@@ -25,7 +26,7 @@ from privmm.metadata.backup_records import (
     get_backup_types,
     is_restoring,
 )
-from privmm.metadata.records import ExclusionRecord, JobRecord, WorkerRecord
+from privmm.metadata.records import ExclusionRecord, JobRecord, RevocationRecord, WorkerRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.operations_api import HOLD_LIFETIME_S, BackupEntry, RestoreEntries, RestoreRequest
 from privmm.protocol.revocation_checks import COORDINATOR_ROLES
@@ -93,6 +94,15 @@ async def begin_restore(call: Call, backup_id: str, body: RestoreRequest) -> Non
     """Suspend an empty cluster for a restore, or continue the restore of the same backup."""
     catalog = call.api.catalog
     await catalog.synchronize()
+    if not is_restoring(catalog) and (
+        serials := body.revoked_serials.difference(catalog.get_all(RevocationRecord))
+    ):
+        reports = await gather_reports(call.api.context)
+        if names := sorted(report.coordinator.name for report in reports if report.serial in serials):
+            raise ConflictError(
+                f"the backup revokes {', '.join(names)}, which would exit with restored chunks: "
+                "first run `privmm coordinator retire NAME` for each, or restore into a new cluster"
+            )
 
     def is_empty() -> bool:
         return not list_visible_matrices(catalog) and not catalog.get_all(JobRecord)

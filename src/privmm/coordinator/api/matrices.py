@@ -58,8 +58,7 @@ def require_matrix(transaction: Transaction, name_or_id: str) -> MatrixRecord:
 def mark_deleted(transaction: Transaction, record: MatrixRecord) -> None:
     """Release the name and refuse new jobs. Housekeeping removes the data once no job needs it."""
     transaction.put(record.id, msgspec.structs.replace(record, is_deleted=True))
-    if record.name != record.id:
-        transaction.delete(MatrixNameRecord, record.name)
+    transaction.delete(MatrixNameRecord, record.name)  # Also if absent: a full store takes only deletions.
 
 
 def list_visible_matrices(catalog: Catalog) -> list[MatrixRecord]:

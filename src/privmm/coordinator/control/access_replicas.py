@@ -6,6 +6,7 @@ a replica holds no reinstatement, and never weakens the policy.
 """
 
 import asyncio
+import contextlib
 import logging
 import secrets
 import time
@@ -23,11 +24,13 @@ from privmm.coordinator.control.exclusions import add_exclusion
 from privmm.coordinator.control.policy import combine_policies, merge_policy_records, store_policy_record
 from privmm.coordinator.control.revocations import (
     SAVED_TYPES,
+    find_unconfirmed_holders,
     get_access_state,
     select_replayable_revocations,
     store_exclusions,
     store_revocations,
 )
+from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import POLICY_NAME, PolicyRecord
 from privmm.metadata.access_state import AccessState
 from privmm.metadata.catalog import Catalog
@@ -35,6 +38,8 @@ from privmm.metadata.records import Record, RevocationRecord
 from privmm.metadata.transactions import Transaction, run_transaction
 from privmm.protocol.identity import ISSUER_KEY_FILE_NAME
 from privmm.protocol.messages import MAX_ACCESS_REPLICA_BYTES, AccessReplica
+from privmm.protocol.operations_api import Revocation
+from privmm.protocol.revocation_checks import COORDINATOR_ROLES
 from privmm.runtime import wait_for_event
 
 _NONCE_BYTES = 12
@@ -48,14 +53,17 @@ _logger = logging.getLogger(__name__)
 
 
 class AccessReplicator:
-    def __init__(self, config: CoordinatorConfig, catalog: Catalog) -> None:
+    def __init__(self, config: CoordinatorConfig, catalog: Catalog, is_leader: Callable[[], bool]) -> None:
         """The key comes from the worker issuer's, which all coordinators share and any image holds."""
         self._config, self._catalog, self._name = config, catalog, config.name
         key_path = config.credential_directory / ISSUER_KEY_FILE_NAME
         # A credential of version 0.1.0 may lack the issuer. Its replicas then end with this process.
         secret = key_path.read_bytes() if key_path.exists() else secrets.token_bytes(32)
         self._cipher = AESGCM(HKDF(SHA256(), 32, None, b"privmm access replica 1").derive(secret))
+        self._is_leader = is_leader
         self._accepted_nonces: set[bytes] = set()
+        self._deferred_revocations: set[Revocation] = set()
+        """Of coordinators that may hold a chunk's last copy. Replicas carry them to the next leader."""
         self._changed = asyncio.Event()
         catalog.subscribe(self._observe_change)
 
@@ -70,6 +78,7 @@ class AccessReplicator:
     def create_replica(self) -> AccessReplica:
         """Omit the oldest entries until the state fits, and workers' revocations before other ones."""
         catalog, state = self._catalog, replace(get_access_state(self._catalog), reinstatements=[], joins={})
+        state.revocations.extend(self._deferred_revocations.difference(state.revocations))
         state.revocations.sort(
             key=lambda item: (item.role != "worker", catalog.get_revision(RevocationRecord, item.serial))
         )
@@ -107,9 +116,24 @@ class AccessReplicator:
 
     async def merge_state(self, state: AccessState) -> None:
         revocations = select_replayable_revocations(self._config, self._catalog, state.revocations)
+        if holder_names := find_unconfirmed_holders(self._catalog, revocations, self._is_leader()):
+            _logger.warning("coordinator_revocation_deferred", extra={"holders": sorted(holder_names)})
+            self._deferred_revocations |= {item for item in revocations if item.role in COORDINATOR_ROLES}
+            revocations = [item for item in revocations if item not in self._deferred_revocations]
         await store_revocations(self._catalog, revocations, self._name)
         await store_exclusions(self._catalog, state.exclusions, (), self._name)
         await run_transaction(self._catalog, lambda transaction: self._tighten_policy(state, transaction))
+
+    async def store_deferred_revocations(self) -> None:
+        """Store them once the other holders have their copies. Run until cancelled."""
+        while True:
+            await asyncio.sleep(_MIN_INTERVAL_S)
+            deferred = list(self._deferred_revocations)
+            if deferred and not find_unconfirmed_holders(self._catalog, deferred, self._is_leader()):
+                with contextlib.suppress(ClusterUnavailableError):
+                    revocations = select_replayable_revocations(self._config, self._catalog, deferred)
+                    await store_revocations(self._catalog, revocations, self._name)
+                    self._deferred_revocations.difference_update(deferred)
 
     def _tighten_policy(self, state: AccessState, transaction: Transaction) -> None:
         if (stored := transaction.get(PolicyRecord, POLICY_NAME)) and state.policy_record:

@@ -41,6 +41,7 @@ from privmm.metadata.etcd.access import save_revocation_list
 from privmm.metadata.records import (
     CoordinatorRecord,
     ExclusionRecord,
+    InventoryRecord,
     Record,
     RetirementRecord,
     RevocationRecord,
@@ -104,7 +105,7 @@ def select_replayable_revocations(
 ) -> list[Revocation]:
     """Return those of a file's or a replica's `revocations` that this store can take without losing data.
 
-    A store that went back may rely on coordinators that were replaced later. It can always lose one.
+    A store that went back may rely on coordinators that were replaced later.
     """
     index, member_names = get_chunk_index(catalog), list_coordinator_names(catalog)
     names = {item.name for item in revocations + list_revocations(catalog) if item.role in COORDINATOR_ROLES}
@@ -118,8 +119,10 @@ def select_replayable_revocations(
     chunks = (index.get_chunk(key) for name in names for key in index.chunk_ids_by_holder.get(name, ()))
     # `etcd.members` may lack added hosts, and etcd's own list rejoining ones, so any of `names` may vote.
     host_names = member_names.intersection(listed_names) | names if listed_names else set()
-    is_required = len(names) > 1 and (
-        any(chunk and names.issuperset(chunk.holders) for chunk in chunks)
+    if len(names) == 1:
+        host_names = set(listed_names)
+    is_required = (
+        (len(names) > 1 and any(chunk and names.issuperset(chunk.holders) for chunk in chunks))
         or len(member_names - names) < 2
         or (bool(host_names) and 2 * len(host_names - names) <= len(host_names))
     )
@@ -136,13 +139,38 @@ def select_replayable_revocations(
     return [item for item in revocations if item not in omitted]
 
 
+def find_unconfirmed_holders(
+    catalog: Catalog, revocations: Iterable[Revocation], is_leader: bool
+) -> set[str]:
+    """Return the other holders of the revoked coordinators' chunks, unless their disks hold all copies.
+
+    Registrations from before a rollback confirm nothing. They have ended once this process's own leads.
+    """
+    index = get_chunk_index(catalog)
+    names = {item.name for item in revocations if item.role in COORDINATOR_ROLES}
+    chunks = (index.get_chunk(key) for name in names for key in index.chunk_ids_by_holder.get(name, ()))
+    confirmed_names = {
+        name
+        for name, inventory in catalog.get_all(InventoryRecord).items()
+        if is_leader
+        and inventory.registration_revision == catalog.get_revision(CoordinatorRecord, name)
+        and not inventory.missing_chunk_count
+    }
+    return {holder for chunk in chunks if chunk for holder in chunk.holders} - names - confirmed_names
+
+
 async def restore_access_state(config: CoordinatorConfig, catalog: Catalog) -> None:
     """Store what this coordinator's files hold and the metadata store lacks."""
+    state = load_access_state(config.credential_directory / COORDINATOR_FILE_NAME)
+    if config.etcd and config.etcd.external_urls:
+        # No quorum depends on a coordinator, and those that saw a revocation have copied its chunks.
+        await store_revocations(
+            catalog, [item for item in state.revocations if item.role in COORDINATOR_ROLES], config.name
+        )
     revocations = select_replayable_revocations(
         config, catalog, load_revocations(config.credential_directory)
     )
     await store_revocations(catalog, revocations, config.name)
-    state = load_access_state(config.credential_directory / COORDINATOR_FILE_NAME)
     await store_exclusions(catalog, state.exclusions, state.reinstatements, config.name)
     await _add_in_batches(catalog, _add_join, list(state.joins.items()))
 

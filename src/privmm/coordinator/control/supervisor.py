@@ -66,7 +66,9 @@ class Supervisor:
         self._shards = [Child(config, "shard", index) for index in range(config.shard_count)]
         self._reports: dict[Child, messages.ShardReport] = {}
         self._deleted_set_ids: list[str] = []
-        self._access_replicator = AccessReplicator(config, context.catalog)
+        self._access_replicator = AccessReplicator(
+            config, context.catalog, lambda: context.membership.is_leader
+        )
         self._delayed_reports = deque[AccessState | messages.ReplicaMerged | messages.SchedulerReport]()
         """Empty unless a worker's replica is being merged."""
         self._tasks: set[asyncio.Task[None]] = set()
@@ -92,6 +94,7 @@ class Supervisor:
             self._lead(),
             self._confirm_view(),
             self._monitor_mask_writes(),
+            self._access_replicator.store_deferred_revocations(),
             *(child.run() for child in (self._scheduler, *self._shards)),
         )
 

@@ -5,6 +5,7 @@ identities. A coordinator's credential also holds the worker issuer, which certi
 whose identity the CA has created.
 """
 
+import os
 import re
 import time
 from collections.abc import Collection, Mapping, Sequence
@@ -106,7 +107,7 @@ class CertificateAuthority:
     def register_identities(self, role: str, names: Sequence[str | None], prefix: str = "") -> list[str]:
         """Record identities, generating a name for each None, and return their names.
 
-        A name must be new, or that of a worker whose credential may have expired. That one keeps its point.
+        Only a certificate uses up a name, so its transaction checks the name again, unless a lock is held.
         """
         registered: list[str] = []
         with lock_registry(self._registry_path) as registry:
@@ -115,13 +116,8 @@ class CertificateAuthority:
                     registry.generate_name(role, prefix or role) if requested_name is None else requested_name
                 )
                 validate_name(name)
-                certificates = registry.list_identity_certificates(role, name)
-                if any(item.is_revoked for item in certificates):
-                    raise InvalidInputError(
-                        f"{role} {name!r} is already enrolled and revoked; choose another name"
-                    )
-                can_rejoin = role == "worker" and certificates and all(map(_may_have_expired, certificates))
-                if registry.get_point(role, name) is not None and (name in registered or not can_rejoin):
+                _check_name_is_free(registry, role, name)
+                if name in registered:
                     raise InvalidInputError(f"{role} {name!r} is already enrolled; choose another name")
                 registry.register_identity(role, name, 0)
                 registered.append(name)
@@ -140,22 +136,33 @@ class CertificateAuthority:
         role: str,
         lifetime_days: float | None = None,
         client_role: ClientRole = "operator",
+        *,
+        requires_free_names: bool = False,
     ) -> list[IssuedCertificate]:
-        """Write a credential for each name. Only the registry is fsynced: a lost credential loses no data."""
-        with lock_registry(self._registry_path) as registry:
-            created = [
-                self._create_credential(registry, role, name, (), 0, lifetime_days, client_role)
-                for name in output_directories
-            ]
-        for index, directory in enumerate(output_directories.values()):
-            try:
-                _write_credential(directory, created[index][1], synchronize=False)
-            except OSError:  # The certificate is the last file, so these exist nowhere else.
-                with lock_registry(self._registry_path) as registry:
-                    for issued, _ in created[index:]:
-                        registry.delete_certificate(issued.serial)
-                raise
-        return [issued for issued, _ in created]
+        """Write a credential for each name. Only the registry is fsynced: a lost credential loses no data.
+
+        The files precede the commit, so a full disk uses up no name. A certificate gets its name after it.
+        """
+        issued, staged_paths = [], list[Path]()
+        try:
+            with lock_registry(self._registry_path) as registry:
+                for name, directory in output_directories.items():
+                    if requires_free_names:
+                        _check_name_is_free(registry, role, name)
+                    record, files = self._create_credential(
+                        registry, role, name, (), 0, lifetime_days, client_role
+                    )
+                    issued.append(record)
+                    staged_paths.append(directory / f".{CERTIFICATE_FILE_NAME}.{record.serial}")
+                    files[staged_paths[-1].name] = files.pop(CERTIFICATE_FILE_NAME)
+                    _write_credential(directory, files, synchronize=False)
+        except BaseException:
+            for path in filter(os.path.exists, staged_paths):
+                path.unlink()
+            raise
+        for path in staged_paths:
+            path.replace(path.with_name(CERTIFICATE_FILE_NAME))
+        return issued
 
     def issue_join_certificates(
         self, names: Sequence[str], lifetime_s: float
@@ -164,6 +171,7 @@ class CertificateAuthority:
         credentials = []
         with lock_registry(self._registry_path) as registry:
             for name in names:
+                _check_name_is_free(registry, "worker", name)
                 key, point = generate_key(), registry.register_identity("worker", name, 0)
                 certificate = self._signer.sign_certificate(
                     create_subject("token", name, point), key.public_key(), time.time() + lifetime_s
@@ -304,6 +312,15 @@ class CertificateAuthority:
         else:
             registry.extend_certificate(serial, expires_at)
         return issued, certificate.public_bytes(PEM)
+
+
+def _check_name_is_free(registry: Registry, role: str, name: str) -> None:
+    """`name` must have no certificate, or be that of a worker whose credential may have expired."""
+    certificates = registry.list_identity_certificates(role, name)
+    if any(item.is_revoked for item in certificates):
+        raise InvalidInputError(f"{role} {name!r} is already enrolled and revoked; choose another name")
+    if certificates and not (role == "worker" and all(map(_may_have_expired, certificates))):
+        raise InvalidInputError(f"{role} {name!r} is already enrolled; choose another name")
 
 
 def _may_have_expired(item: IssuedCertificate) -> bool:

@@ -110,9 +110,6 @@ class Registry:
             (*identity, item.expires_at, item.client_role, item.token_expires_at, time.time()),
         )
 
-    def delete_certificate(self, serial: str) -> None:
-        self._connection.execute("DELETE FROM certificates WHERE serial = ?", (serial,))
-
     def extend_certificate(self, serial: str, expires_at: float) -> None:
         self._connection.execute(
             "UPDATE certificates SET expires_at = max(expires_at, ?) WHERE serial = ?", (expires_at, serial)

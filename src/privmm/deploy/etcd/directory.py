@@ -6,6 +6,7 @@ data-<random>/corrupt present once a record of that member's database has failed
 foreign-<random>/     a former data directory of another etcd cluster, which only an operator deletes
 members.json          every member that a recovery must wait for
 last-removed          the name of the last retired member that this one has set out to remove
+removed/              present once a retirement has removed this member and deleted its log
 reserve               disk space that is released when a member starts, so that a full disk cannot stop it
 force-recovery        an operator's request to recover without the unreachable members
 """
@@ -32,10 +33,13 @@ from privmm.private_files import synchronize_directory, write_private_file
 REQUIRED_FREE_BYTES = 144 << 20
 """etcd preallocates two log files of 64 MB. A joining member also needs two copies of the database."""
 RESERVE_MARGIN_BYTES = 16 << 20
+REQUEST_SPACE_BYTES = 1 << 20
 HEADROOM_BYTES = 128 << 20
 """The reserve never takes the space that the running member needs for its next log file."""
 FORCE_REQUEST_LIFETIME_S = 600.0
-UNREADABLE_POSITION = LogPosition(0, 1)
+REMOVED_POSITION = LogPosition(0, 1)
+"""Like an empty disk, it holds no acknowledged write. Unlike one, it shows that a cluster exists."""
+UNREADABLE_POSITION = LogPosition(0, 2)
 """Above an empty disk, so that a damaged cluster is never mistaken for a new one, and below any log."""
 
 logger = logging.getLogger(__name__)
@@ -77,6 +81,7 @@ class MemberDirectory:
         self._member_list_path = self.path / "members.json"
         self._force_request_path = self.path / "force-recovery"
         self._reserve_path = self.path / "reserve"
+        self._removed_path = self.path / "removed"
         self._name = config.name
         configured_urls = {name: get_client_url(endpoint) for name, endpoint in members.items()}
         try:
@@ -127,7 +132,8 @@ class MemberDirectory:
 
     def find_best_log(self) -> tuple[LogPosition, Path | None]:
         """Return the most advanced log of a voter. A learner's log took part in no acknowledgement."""
-        best: tuple[LogPosition, Path | None] = (LogPosition(), None)
+        initial_position = REMOVED_POSITION if self._removed_path.exists() else LogPosition()
+        best: tuple[LogPosition, Path | None] = (initial_position, None)
         for path in self.path.glob("data-*"):
             was_promoted = (path / "voter").exists()
             position = UNREADABLE_POSITION if was_promoted else LogPosition()
@@ -187,6 +193,11 @@ class MemberDirectory:
             return (self.path / "last-removed").read_text(errors="replace")
         return ""
 
+    def mark_removed(self) -> None:
+        self._removed_path.mkdir(parents=True, exist_ok=True)  # A new file would fail a concurrent erasure.
+        synchronize_directory(self.path)
+        self.delete_data_directories(None)
+
     def has_voted(self) -> bool:
         return any(self.path.glob("data-*/voter"))
 
@@ -195,6 +206,7 @@ class MemberDirectory:
         for path in data_directory.glob("member/*/"):
             synchronize_directory(path)
         _write_durably(data_directory / "voter", b"")
+        shutil.rmtree(self._removed_path, ignore_errors=True)
 
     def delete_data_directories(self, kept_path: Path | None) -> None:
         """`kept_path` supersedes only the logs of its own cluster."""
@@ -210,8 +222,12 @@ class MemberDirectory:
 
     def request_forced_recovery(self, reachable_names: Set[str]) -> None:
         request = RecoveryRequest(time.time(), self._name, frozenset(reachable_names))
-        self.release_reserve()
-        _write_durably(self._force_request_path, msgspec.json.encode(request))
+        try:  # The start may be minutes away, and other files would take the reserve's space by then.
+            os.truncate(self._reserve_path, max(0, self._reserve_path.stat().st_size - REQUEST_SPACE_BYTES))
+            _write_durably(self._force_request_path, msgspec.json.encode(request))
+        except OSError:  # The reserve is absent, or its file system frees only whole extents.
+            self.release_reserve()
+            _write_durably(self._force_request_path, msgspec.json.encode(request))
 
     def read_recovery_request(self) -> RecoveryRequest | None:
         """A request expires, so that one in a restored backup has no effect."""

@@ -283,7 +283,7 @@ class HostedMember:
                 if await remote.can_remove_retired(members, retired_names):
                     await remote.record_removal(self._config.name)
                 if self._config.name in await remote.read_removed_names():
-                    await asyncio.to_thread(self.directory.delete_data_directories, None)
+                    await asyncio.to_thread(self.directory.mark_removed)
                     return None
             if len(members) == 1:  # Clients come with the second voter, and the seed may have crashed.
                 await remote.delete_sharings()
@@ -299,7 +299,13 @@ class HostedMember:
                 run_etcd(self._program, self._config, self._etcd, path, options)
             )
             member_id = await self._wait_until_serving(process, quorum.url)
-            await verify_copy(self._gateway, self.client_url, quorum.url)
+            try:
+                await verify_copy(self._gateway, self.client_url, quorum.url)
+            except (CorruptRecordError, EtcdError):
+                # The copy is the leader's, which never reads a damaged deletion. The next must be another's.
+                with contextlib.suppress(EtcdError):
+                    await remote.replace_leader()
+                raise
             await asyncio.to_thread(self.directory.record_members, members, retired_names)
             # From here the log may hold acknowledged writes, even if the promotion's reply is lost.
             learner_stack.pop_all()

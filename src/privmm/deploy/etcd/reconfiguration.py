@@ -169,6 +169,13 @@ class Reconfigurator:
                 self._url, "maintenance/transfer-leadership", request, Reply, TRANSFER_TIMEOUT_S
             )
 
+    async def replace_leader(self) -> None:
+        """Have the leader pass its leadership to another voter, if one answers."""
+        status = await self._gateway.post(self._url, "maintenance/status", {}, StatusReply)
+        for member in await self._gateway.list_members(self._url):
+            if member.id == status.leader:
+                await Reconfigurator(self._gateway, member.client_urls[0]).transfer_leadership(set())
+
     async def _try_lock(self, holder: bytes, lease_id: int) -> bool:
         lock = await self._gateway.post(self._url, "kv/range", {"key": LOCK_KEY}, RangeReply)
         if any(item.value != holder for item in lock.kvs):
