@@ -73,8 +73,9 @@ def _find_required_names(
     names = sorted(revoked_names & holder_names.union(is_reachable))
     if len(revoked_names) == 1:
         [name], replication = revoked_names, status.replication
-        if is_reachable.get(name):  # `host_names` lacks a retired host.
-            return names if find_revocation_conflict(status, name, (), {*host_names, name}) else []
+        if is_reachable.get(name):
+            host_names = {*host_names, name} if host_names else ()  # The settings lack a retired host.
+            return names if find_revocation_conflict(status, name, (), host_names) else []
         # Each chunk of an absent holder counts once, so a larger count shows that another lacks copies.
         return (
             names
