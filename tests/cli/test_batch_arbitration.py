@@ -15,7 +15,7 @@ import pytest
 import s3fs
 
 from privmm import Client, InvalidInputError, LocalCluster, PrivmmError
-from privmm.client.batch.ledger import Ledger
+from privmm.client.batch.ledger import Ledger, open_ledger
 from privmm.client.batch.ledger_store import LedgerStore
 from privmm.client.batch.plan import BatchPlan, create_plan
 from privmm.client.batch.reporting import PartReporter
@@ -322,3 +322,14 @@ main.main()
     assert subprocess.run([*command, "--format=csv"], timeout=TIMEOUT_S, check=False).returncode == 130
     client.run_batch("inputs", "inputs", "scores", format="csv")
     assert Path("scores/a__a.csv").read_text() == "4\n"
+
+
+def test_writer_that_outlives_its_run_keeps_its_output(client):
+    run_with_weight(client, "scores", 1)
+    plan = create_plan({"a": [[1]]}, {"m": [[2]]}, "scores", {})
+    with open_ledger(plan) as ledger:
+        ledger.record_started_run("interrupted")
+        np.save("scores/a__m.npy", [[2]])
+    with pytest.raises(PrivmmError):
+        ledger.record_output(plan.products[0], 0.0, 0)
+    assert np.load("scores/a__m.npy").tolist() == [[2]]

@@ -1,5 +1,6 @@
 """A signal ends a blocking call even if it does not interrupt the main thread's system call."""
 
+import contextlib
 import signal
 import threading
 import time
@@ -92,3 +93,27 @@ def test_interrupt_ends_the_scan_for_whole_numbers(client, monkeypatch):
     finally:
         signal.signal(signal.SIGUSR2, previous_handler)
     assert max(last_rows) < Cohort.shape[0] / 2
+
+
+def test_shutdown_after_an_interrupted_shutdown_waits_for_the_threads():
+    is_handled, pool = threading.Event(), ThreadPool(1)
+
+    def raise_interrupt(*arguments):
+        is_handled.set()
+        raise SignalReceived
+
+    def send_signal():
+        time.sleep(0.2)  # Meanwhile, the main thread starts its wait.
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR2)
+        assert is_handled.wait(TIMEOUT_S)
+        time.sleep(0.5)
+
+    previous_handler, futures = signal.signal(signal.SIGUSR2, raise_interrupt), []
+    try:
+        with contextlib.suppress(SignalReceived):
+            futures.append(pool.submit(send_signal))
+            pool.shutdown()
+    finally:
+        signal.signal(signal.SIGUSR2, previous_handler)
+    pool.shutdown()
+    assert is_handled.is_set() and all(future.done() for future in futures)

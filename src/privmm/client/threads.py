@@ -57,8 +57,11 @@ class ThreadPool(Executor):
         for future in cancelled:
             future.cancel()
         for thread in threads if wait else ():
-            while thread.is_alive():
-                thread.join(_get_wait_timeout_s())
+            # In Python 3.11, an interrupted `join` marks a running thread as ended.
+            with self._condition:
+                while thread in self._threads and thread.is_alive():
+                    self._condition.wait(SIGNAL_CHECK_PERIOD_S)
+            thread.join()
 
     def _run_calls(self) -> None:
         while call := self._wait_for_call():
@@ -73,19 +76,18 @@ class ThreadPool(Executor):
             if self._calls:
                 return self._calls.popleft()
             self._threads.remove(threading.current_thread())
+            if self._is_shut_down:
+                self._condition.notify_all()
             return None
 
 
 def wait_for_futures(futures: Collection[Future[Any]]) -> set[Future[Any]]:
     """Return the finished `futures` once all are finished or one has failed. Ctrl-C always interrupts it."""
+    timeout_s = SIGNAL_CHECK_PERIOD_S if threading.current_thread() is threading.main_thread() else None
     while True:
-        finished, unfinished = wait(futures, _get_wait_timeout_s(), FIRST_EXCEPTION)
+        finished, unfinished = wait(futures, timeout_s, FIRST_EXCEPTION)
         if not unfinished or any(future.cancelled() or future.exception() for future in finished):
             return finished
-
-
-def _get_wait_timeout_s() -> float | None:
-    return SIGNAL_CHECK_PERIOD_S if threading.current_thread() is threading.main_thread() else None
 
 
 def _run_call(future: Future[Any], function: Callable[[], Any]) -> None:

@@ -27,6 +27,7 @@ class WriteLease:
         self._directory, self._store = directory, store
         self._file = store.location / f"{run_id}{LEASE_SUFFIX}"
         self._file.write_bytes(_HELD)
+        self._is_released = False
         self.fence_key = _get_fence_key(self._file)
         """The key of the ledger entry of a run that has aborted this run's pending writes."""
 
@@ -34,6 +35,8 @@ class WriteLease:
         with suppress(FileNotFoundError):
             if self._file.read_bytes() == _HELD:
                 return
+        if self._is_released:  # After a second interrupt, a writer can outlive its run.
+            raise PrivmmError(f"the run has released its lease in {self._directory}")
         raise TakeoverError(
             f"another privmm process took over this part in {self._directory}, or "
             f"{self._store.location.name} was deleted. Run the batch again, to check its outputs"
@@ -59,6 +62,7 @@ class WriteLease:
 
     def delete_file(self) -> None:
         """A lease that remains only costs the next run some requests."""
+        self._is_released = True
         with suppress(OSError):
             self._file.delete_file()
 
