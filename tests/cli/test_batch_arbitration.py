@@ -333,3 +333,18 @@ def test_writer_that_outlives_its_run_keeps_its_output(client):
     with pytest.raises(PrivmmError):
         ledger.record_output(plan.products[0], 0.0, 0)
     assert np.load("scores/a__m.npy").tolist() == [[2]]
+
+
+def test_rerun_with_complete_outputs_is_refused_beside_a_running_part(client, bucket_url, may_submit):
+    may_submit.set()
+    client.run_batch(*INPUTS, url := f"{bucket_url}/scores")
+    may_submit.clear()
+    with ThreadPoolExecutor(1) as executor:
+        running = executor.submit(client.run_batch, *INPUTS, url, part="0/2", format="csv", name=bucket_url)
+        try:
+            wait_until(lambda: any(batch.name == bucket_url for batch in client.list_batches()))
+            with pytest.raises(InvalidInputError, match="another privmm process runs this part"):
+                client.run_batch(*INPUTS, url)
+        finally:
+            may_submit.set()
+    assert running.result().computed_count == 1

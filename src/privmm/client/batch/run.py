@@ -95,7 +95,8 @@ class _Run:
         """Replace the report and delete leftovers, as after a restore. The outputs need no cluster."""
         try:
             with connect(False) as client:
-                if not self._is_report_current(client):
+                # Only a report shows whether the holder of another lease still runs.
+                if self._ledger.has_unfenced_leases() or not self._is_report_current(client):
                     self.compute_missing(client)
         except ConcurrentRunError:
             raise
