@@ -229,3 +229,12 @@ def test_vector_that_is_no_coordinate_identifies_the_features(
             path = convert_array(array.reset_coords().assign_coords(feature=IDENTITY), kind)
         sources.append(path)
     assert multiply(*sources, call) == (VALUES @ WEIGHTS).tolist()
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("codes", [CODES, [3, 1, 4, 2]], ids=["large", "small"])
+def test_rank_does_not_compete_with_concept(multiply, convert_array, kind, codes):
+    features = create_features(concept=codes, rank=[2, 4, 1, 3])
+    weights = add_coordinates(create_weights(concept=codes)[ORDER], {"rank": [2, 4, 1, 3]})
+    scores = multiply(convert_array(features, kind), convert_array(weights, kind))
+    assert scores == (VALUES @ WEIGHTS).tolist()

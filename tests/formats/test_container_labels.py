@@ -211,7 +211,11 @@ def test_omitted_chunk_of_a_sparse_zarr_array_is_zeros(tmp_path):
     assert read_matrix(tmp_path / "a.zarr")[0] == expected
 
 
-@pytest.mark.xfail(strict=True, reason="A lost chunk among zeros cannot be told from one that Zarr omitted.")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="A lost chunk among zeros cannot be told from one that Zarr omitted.",
+)
 def test_lost_chunk_of_a_sparse_zarr_array_is_refused(tmp_path):
     save_indicators(tmp_path / "a.zarr")
     (tmp_path / "a.zarr/c/1/0").unlink()

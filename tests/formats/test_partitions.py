@@ -330,7 +330,11 @@ def test_file_beside_numbered_parts_without_ids_is_refused(write_dataset):
     assert read_matrix(path, allow_duplicate_ids=True)[0] == ROWS
 
 
-@pytest.mark.xfail(strict=True, reason="A part left by an earlier write cannot be told from an appended one.")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="A part left by an earlier write cannot be told from an appended one.",
+)
 def test_stale_last_part_without_ids_is_refused(tmp_path):
     for part_count in (3, 2):
         for index in range(part_count):

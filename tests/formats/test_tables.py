@@ -152,7 +152,11 @@ def test_empty_text_is_a_missing_row_id(store_frame):
         read_matrix(store_frame(FRAME.assign(id=["x", "", "z"])))
 
 
-@pytest.mark.xfail(strict=True, reason="Arrow keeps pandas' range of IDs unchanged when it sorts the rows.")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Arrow keeps pandas' range of IDs unchanged when it sorts the rows.",
+)
 def test_sorted_arrow_table_keeps_its_row_ids():
     table = pa.Table.from_pandas(pd.DataFrame({"age": [61, 54]}, pd.RangeIndex(7, 9, name="patient_id")))
     assert read_matrix(table.sort_by("age"))[1].row_ids == ["8", "7"]

@@ -190,7 +190,11 @@ def test_ambiguous_first_line_needs_header(read_text, content, options):
     assert len(read_text(content, fractional_bits=2, header=False, **options)[0]) == content.count("\n")
 
 
-@pytest.mark.xfail(strict=True, reason="The header 7,3 has the bytes of a first row of small integers.")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="The header 7,3 has the bytes of a first row of small integers.",
+)
 def test_header_of_small_numbers_is_not_a_row(read_text):
     with pytest.raises(InvalidInputError, match="header="):
         read_text("7,3\n1,0\n2,5\n4,1\n")
@@ -294,7 +298,9 @@ def test_fraction_beyond_float64_is_not_a_whole_number(read_text):
     assert read_text("a\n1.000000000000000000e+00\n")[0] == [[1]]
 
 
-@pytest.mark.xfail(strict=True, reason="An ordinary writer gives these bytes another meaning.")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="An ordinary writer gives these bytes another meaning."
+)
 @pytest.mark.parametrize(
     "content",
     [
