@@ -1,4 +1,4 @@
-"""Under a large load, a leader that loses only etcd resigns, and one on a congested network does not."""
+"""Under a large load, a coordinator that loses only etcd resigns, and one on a congested network does not."""
 
 import asyncio
 import time
@@ -60,6 +60,20 @@ def test_loaded_leader_without_etcd_is_replaced_before_its_lease_expires(tmp_pat
         check_result(submit_inputs(client, *inputs), expected)
 
 
+def test_loaded_follower_without_etcd_loses_its_work_before_its_lease_expires(tmp_path, monkeypatch):
+    patch_nodes(monkeypatch, tmp_path, CUT_ETCD)
+    with start_cluster(3, 1, coordinators=3) as cluster:
+        client = cluster.connect()
+        cluster.workers[0].kill()
+        submit_inputs(client, np.ones((1 << 14, 1), np.int8), np.ones((1, 1 << 14), np.int8))
+        name = next(item.name for item in client.get_cluster_status().coordinators if not item.is_leader)
+        follower = next(node for node in cluster.coordinators if node.name == name)
+        (tmp_path / f"cut-{follower.pid}").touch()
+        wait_until(lambda: any(list_events(node, "coordinator_left") for node in cluster.coordinators))
+        assert list_events(follower, "coordinator_resigned")
+        (tmp_path / f"cut-{follower.pid}").unlink()
+
+
 @pytest.mark.parametrize(
     ("store_silence_s", "peer_replies", "expected_count"),
     [
@@ -78,7 +92,7 @@ async def test_leader_resigns_only_after_consecutive_replies_of_a_peer(
     context.catalog.get_all.return_value = {"peer": Mock(is_retiring=False)}
     fetch_reply = AsyncMock(side_effect=lambda *_: next(replies, None))
     monkeypatch.setattr(resignation, "fetch_reply", fetch_reply)
-    monkeypatch.setattr(resignation, "find_leader", lambda _: (None, 7))
+    context.catalog.get_revision.return_value = 7
     monkeypatch.setattr(resignation, "HEARTBEAT_INTERVAL_S", 0.001)
     task = asyncio.create_task(resignation.resign_without_store(context))
     await wait_until_async(lambda: context.catalog.wait_until.await_count > len(peer_replies))

@@ -285,6 +285,32 @@ async def test_jobs_that_keep_failing_take_neither_the_lane_nor_the_priority_of_
     ]
 
 
+async def test_failing_jobs_regain_their_priority_one_after_another(tmp_path, monkeypatch):
+    monkeypatch.setattr(dispatcher, "RETRY_DELAY_S", 0.01)
+    monkeypatch.setattr(dispatcher, "RESTORATION_INTERVAL_S", 0.05)
+    async with start_leader(tmp_path) as leader:
+        leader.set_fleet(range(1, 6))
+        jobs = await leader.submit_jobs(await leader.create_inputs(SHAPE), 2)
+        for job in jobs:
+            for index in range(2):
+                await fail_plan(leader, await leader.wait_for_start(job.run_id, index))
+        for job in jobs:
+            spec = leader.list_specs(job.run_id)[0]
+            expected = messages.PromoteJob(job.run_id, spec.size_class, spec.group)
+            await leader.wait_until(lambda expected=expected: expected in leader.commands)
+
+
+async def test_failing_jobs_do_not_fill_the_lane_of_a_job_that_failed_once(leader, monkeypatch):
+    monkeypatch.setattr(dispatcher, "RETRY_DELAY_S", 0.01)
+    jobs = await leader.submit_jobs(await leader.create_inputs(TINY_SHAPE), MAX_RUNNING_JOB_COUNT + 1)
+    for index in range(2):
+        for job in jobs[:-1]:
+            await fail_plan(leader, await leader.wait_for_start(job.run_id, index))
+    await leader.wait_for_start(jobs[-2].run_id, 2)
+    await fail_plan(leader, await leader.wait_for_start(jobs[-1].run_id))
+    await leader.wait_for_start(jobs[-1].run_id, 1)
+
+
 async def test_small_product_does_not_take_the_space_of_a_started_job(leader):
     set_free_bytes(leader, 1.03 * PRODUCT_BYTES)
     await leader.start_job(await leader.create_inputs(SHAPE))

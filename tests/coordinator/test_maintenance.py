@@ -312,6 +312,22 @@ async def test_masks_of_a_running_job_are_deleted_with_their_sharing_set(cluster
     await wait_until_async(lambda: list_owners(cluster) == {"run-plan"})
 
 
+@pytest.mark.xfail(
+    strict=True, reason="journal/bugs/orphaned_blocks_take_reserved_space.md", raises=AssertionError
+)
+async def test_uncommitted_block_of_a_stopped_plan_is_deleted_before_its_job_ends(cluster):
+    layout = build_spec("run", 1).layout
+    await write_job(cluster, "run", "running", Plan("first", layout, "set", "set", ""))
+    await write_chunks(cluster, "run")
+    await write_job(cluster, "run", "running", Plan("second", layout, "set", "set", ""))
+    for node in cluster.nodes:
+        await node.context.catalog.synchronize()
+        collector = Collector(node.context)
+        for _ in range(2):  # The first call finds the orphans.
+            await collector.delete_files()
+    assert not list_owners(cluster)
+
+
 async def test_stale_mirror_deletes_nothing_that_is_protected(tmp_path):
     async with ChunkCluster(tmp_path, 2) as cluster:
         node, is_watch_resumed = cluster.nodes[0], asyncio.Event()

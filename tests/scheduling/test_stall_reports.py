@@ -132,3 +132,16 @@ def test_idle_holders_race_a_task_that_awaits_its_share_with_over_a_tenth_of_the
     harness.deliver_pieces(assignees[:3])
     harness.advance(2.0)
     assert set(harness.list_assignees()) & set(others[:5])
+
+
+def test_express_job_behind_others_that_finish_is_not_reported_as_stalled():
+    harness = Harness(R, held=list_sharing_ids("j"))
+    harness.add_job("j", reused="ab", size_class=0)
+    for index in range(1, 11):
+        harness.add_job(f"other{index}", size_class=0)
+        harness.deliver_pieces(harness.keys, index)
+        harness.scheduler.remove_job(f"other{index}")
+        harness.advance(1.0)
+    assert not harness.stalls
+    harness.advance(10.0)
+    assert harness.stalls

@@ -81,7 +81,7 @@ class _Lane(NamedTuple):
     size_class: int
     owner: Hashable
     is_reserved: bool = False
-    is_retried: bool = False
+    retry_level: int = 0
 
 
 @dataclass
@@ -92,7 +92,7 @@ class _Entry:
     request: Hashable
     is_running: bool = False
     is_reserved: bool = False
-    is_retried: bool = False
+    retry_level: int = 0
     is_waiting: bool = False
     """Whether it is in its lane's heap."""
 
@@ -168,9 +168,9 @@ class JobQueue:
         """
         self._entries[run_id].is_reserved = True
 
-    def mark_retried(self, run_id: str) -> None:
-        """Note that the job has failed. Retries have their own lane, since they could keep any lane full."""
-        self._entries[run_id].is_retried = True
+    def mark_retried(self, run_id: str, is_repeated: bool) -> None:
+        """First and repeated retries each have their own lane, since they could keep any lane full."""
+        self._entries[run_id].retry_level = 1 + is_repeated
 
     def create_last_group(self) -> tuple[int, ...]:
         """Return a group that follows that of every job in the queue."""
@@ -182,7 +182,7 @@ class JobQueue:
         self._count_running(entry, is_running)
         entry.is_waiting = not is_running
         if entry.is_waiting:
-            entry.lane = entry.lane._replace(is_reserved=entry.is_reserved, is_retried=entry.is_retried)
+            entry.lane = entry.lane._replace(is_reserved=entry.is_reserved, retry_level=entry.retry_level)
             heap = self._heaps[entry.lane]
             heapq.heappush(heap, (entry.position, run_id))
             if len(heap) > 2 * len(self._entries) + MAX_RUNNING_JOB_COUNT:  # A full lane pops no stale item.

@@ -161,6 +161,9 @@ class PlanReviewer:
 
     def _is_fleet_silent(self, cell: Cell, silent_since: float) -> bool:
         """Whether no job that needs as many workers as `cell` gets any piece."""
+        if cell.job.is_express and not cell.latencies_s and not self._find_refused_workers(cell.job):
+            # Its tasks may be queued behind those of any job, and no new plan could have other workers.
+            return all(shard.progressed_at < silent_since for shard in self._fleet.live_shards)
         return all(
             job.progressed_at < silent_since
             for job in self._window.jobs.values()

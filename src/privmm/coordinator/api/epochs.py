@@ -22,6 +22,6 @@ async def get_epoch(call: Call) -> int:
 
 @routes.add("DELETE", EPOCH_PATH, role="coordinator")
 async def end_epoch(call: Call, query: EpochQuery) -> int:
-    """End this epoch unless it has ended, and return the current one."""
+    """End the registration with this revision unless it has ended, and return the current epoch."""
     await call.api.context.membership.end_epoch(query.epoch)
     return find_leader(call.api.catalog)[1]

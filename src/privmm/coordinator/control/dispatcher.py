@@ -42,6 +42,8 @@ from privmm.runtime import run_until_stopped, wait_for_event
 RETRY_DELAY_S = 1.0
 _MAX_RETRY_DELAY_S = 15.0
 """The delay of a job that a shard gave up doubles up to this value, until the job makes progress."""
+RESTORATION_INTERVAL_S = 30.0
+"""One failing job runs at its own priority this often, and another as soon as one finishes a block."""
 _WRITE_RETRY_DELAY_S = 0.1
 _REPLAN_GROWTH_FACTOR = 1.5
 """A job that has yet to make progress is planned again if the fleet has grown by this factor."""
@@ -70,7 +72,7 @@ class Dispatcher:
         """By job ID."""
         self._timers: list[tuple[float, bool, str]] = []
         """A heap of each job's deadline (True), and of the half-way point to it (False)."""
-        self._has_timers = asyncio.Event()
+        self._has_timers, self._has_job_recovered = asyncio.Event(), asyncio.Event()
         self._workers: dict[str, WorkerReport] = {}
         self._stalls: dict[str, float] = {}
         """By run ID: when fewer workers last answered than any plan needs."""
@@ -103,6 +105,7 @@ class Dispatcher:
                 repeat_step(self._committer.has_blocks, self._committer.commit_blocks),
                 repeat_step(self._link_rates.is_probe_due, self._link_rates.run_due_probe),
                 repeat_step(asyncio.Event(), self._committer.commit_checkpoints),
+                repeat_step(self._has_job_recovered, self._restore_failing_job),
                 repeat_step(self._has_timers, self._run_timers),
             )
         finally:
@@ -173,6 +176,9 @@ class Dispatcher:
             case messages.BlockReport():
                 (self.streams if report.run.consumer_id else self._committer).add_block(report)
                 if job := self._find_started_job(report.run):
+                    if job.is_failing:
+                        self._table.send_position(job)
+                        self._has_job_recovered.set()
                     job.opened_at, job.is_failing = None, False
                     self._starter.space.blocked.record_block(job)
             case messages.PlanOpened(_, run):
@@ -242,7 +248,7 @@ class Dispatcher:
             if job.run and record.state == "queued":  # A shard has reported a failure.
                 progress = job.entry_count, self.streams.get_delivered_rows(job)
                 job.is_failing = progress == job.progress_at_retry
-                self._table.queue.mark_retried(run_id)
+                self._table.queue.mark_retried(run_id, job.is_failing)
                 delay_s = 2 * job.retry_delay_s if job.is_failing else RETRY_DELAY_S
                 job.retry_delay_s, job.progress_at_retry = min(delay_s, _MAX_RETRY_DELAY_S), progress
                 self._table.delay_job(job, record.retry_cause, job.retry_delay_s)
@@ -323,15 +329,16 @@ class Dispatcher:
         job.is_promoted = True
         self._table.queue.promote_job(job.record.run_id, due_at)
         self._table.may_start.set()
-        if job.run and job.record.plan:
-            position = self._table.queue.get_position(job.record.run_id)
-            self._table.send_to_scheduler(
-                messages.PromoteJob(
-                    job.record.run_id,
-                    position.size_class,
-                    position.get_group(job.record.plan.interleave_count),
-                )
-            )
+        self._table.send_position(job)
+
+    async def _restore_failing_job(self) -> float:
+        """Failing jobs run last, so behind a backlog none would find that its fault has ended."""
+        table = self._table
+        if jobs := [job for job in table.started.values() if job.is_failing]:
+            job = min(jobs, key=lambda job: (job.restored_at, table.queue.get_position(job.record.run_id)))
+            job.restored_at = time.monotonic()
+            table.send_position(job)
+        return RESTORATION_INTERVAL_S
 
     def _describe_fleet(self, job: ActiveJob) -> str:
         excluded_count, policy = len(self._catalog.get_all(ExclusionRecord)), get_policy(self._catalog)

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 from privmm.chunks.format import get_item_size
 from privmm.coordinator.control.job_records import count_entries, get_product_size
-from privmm.coordinator.messages import StopJob
+from privmm.coordinator.messages import PromoteJob, StopJob
 from privmm.metadata.records import JobRecord, ResultRecord
 from privmm.protocol.commands import Message
 from privmm.protocol.counters import Counters
@@ -49,6 +49,8 @@ class ActiveJob:
     deferred_s: float = 0.0
     """How long it has waited for workers with more memory, since its last plan."""
     retry_delay_s: float = 0.0
+    restored_at: float = -math.inf
+    """When it last got its own priority back, although it was failing."""
     preempted_at: float = -math.inf
     """When it last gave up its cells because only silent workers have the memory for them."""
     progress_at_retry: tuple[int, int] | None = None
@@ -113,6 +115,13 @@ class JobTable:
             self._held_jobs[job.hold_key].discard(job)
         self.queue.remove_job(job.record.run_id)
         self.may_start.set()
+
+    def send_position(self, job: ActiveJob) -> None:
+        """Give a started job the priority of its position in the queue."""
+        if job.run and job.record.plan:
+            position = self.queue.get_position(job.record.run_id)
+            group = position.get_group(job.record.plan.interleave_count)
+            self.send_to_scheduler(PromoteJob(job.record.run_id, position.size_class, group))
 
     def requeue_job(self, job: ActiveJob) -> None:
         """Take the job from the scheduler, and let it start again."""

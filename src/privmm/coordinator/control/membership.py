@@ -71,14 +71,15 @@ class Membership:
         return self._revision == find_leader(self._catalog)[1] and self.leases.select_lease().is_valid
 
     async def end_epoch(self, epoch: int) -> None:
-        """Make the next oldest registration lead. The present leader registers again, as the youngest."""
-        leader, revision = find_leader(self._catalog)
-        if leader and revision == epoch == self._revision:
+        """End the registration of revision `epoch`. Its coordinator registers again, as the youngest."""
+        keys: list[RecordKey] = [
+            (CoordinatorRecord, name) for name in self._catalog.get_all(CoordinatorRecord)
+        ]
+        key = next((key for key in keys if self._catalog.get_revision(*key) == epoch), None)
+        if key and epoch == self._revision:
             await self._register_record()
-        elif leader and revision == epoch:
-            await self._catalog.transact(
-                {(CoordinatorRecord, leader.name): epoch}, {(CoordinatorRecord, leader.name): None}
-            )
+        elif key:
+            await self._catalog.transact({key: epoch}, {key: None})
 
     async def run(self, is_idle: Callable[[], bool] = lambda: False) -> None:
         """Stay registered until cancelled, and then revoke the registration."""

@@ -73,7 +73,7 @@ class Preemptor:
         if any(not job.is_failing and job not in jobs for job in table.jobs.values()):
             for job in jobs:
                 job.is_failing, job.preempted_at = True, now
-                table.queue.mark_retried(job.record.run_id)
+                table.queue.mark_retried(job.record.run_id, is_repeated=True)
                 cause = "too few of the workers with enough memory for the job answer: add large workers"
                 table.delay_job(job, cause, _MAX_PREEMPTION_S)
 

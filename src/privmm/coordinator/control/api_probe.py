@@ -1,0 +1,67 @@
+"""Finds a leader that renews its lease, but answers no linearizable read on its API port.
+
+That port may be blocked, or its link may drop the large packets that its mirror needs.
+"""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+
+from yarl import URL
+
+from privmm.coordinator.context import Context
+from privmm.coordinator.control.membership import find_leader
+from privmm.coordinator.control.resignation import EPOCH_PATH
+from privmm.coordinator.reports import fetch_reply
+from privmm.errors import ClusterUnavailableError
+from privmm.metadata.records import CoordinatorRecord
+
+PROBE_INTERVAL_S = 2.0
+_MIN_FAILURE_COUNT = 2
+"""Of consecutive probes, each with the timeout of the lease, which is longer under a large load."""
+_MIN_COORDINATOR_COUNT = 3
+"""Two coordinators that do not reach each other's API ports would depose each other in turn."""
+
+
+class ApiProbe:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.silent_epoch = 0
+        """The epoch whose leader has failed the last probes, or 0."""
+
+    async def run(self, handle_silence: Callable[[int], Awaitable[None]]) -> None:
+        catalog, failure_count = self._context.catalog, 0
+        while True:
+            leader, epoch = find_leader(catalog)
+            voter_count = sum(not item.is_retiring for item in catalog.get_all(CoordinatorRecord).values())
+            has_failed = (
+                leader is not None
+                and leader.name != self._context.config.name
+                and voter_count >= _MIN_COORDINATOR_COUNT
+                and await self._is_leader_silent(leader)
+                and find_leader(catalog)[1] == epoch
+            )
+            failure_count = failure_count + 1 if has_failed else 0
+            self.silent_epoch = epoch if failure_count >= _MIN_FAILURE_COUNT else 0
+            if self.silent_epoch:
+                await handle_silence(epoch)
+            elif not has_failed:
+                await asyncio.sleep(PROBE_INTERVAL_S)
+
+    async def _is_leader_silent(self, leader: CoordinatorRecord) -> bool:
+        """A failure counts only if this coordinator's own reads are fast, which shows a working quorum."""
+        timeout_s = self._context.membership.leases.select_lease().ttl_s
+        deadline = time.monotonic() + timeout_s
+        if not await self._is_store_responsive(timeout_s / 4):
+            return False
+        if await fetch_reply(self._context, leader, URL(EPOCH_PATH), int, timeout_s) is not None:
+            return False
+        await asyncio.sleep(deadline - time.monotonic())
+        return await self._is_store_responsive(timeout_s / 4)
+
+    async def _is_store_responsive(self, timeout_s: float) -> bool:
+        try:
+            await asyncio.wait_for(self._context.catalog.synchronize(), timeout_s)
+        except (ClusterUnavailableError, TimeoutError):
+            return False
+        return True
