@@ -15,7 +15,7 @@ Comparing the traffic to the workers was rejected: two such rules removed health
 At 1 Mbit/s, the first job of 1.3 s took 8 s, or 28 s just after a measurement, and the next took 1.5 s. With the leader of both the scheduler and etcd slow, the first two took 21 to 53 s.
 
 **Open.** These still wait for the slow link: a client's own transfers to that coordinator, a link that is slow only toward the workers, a link above about
-30 Mbit/s, and a cluster of two.
+30 Mbit/s, a cluster of two, and [jobs that need its disk](slow_link_verdict_fills_two_disks.md).
 
 **Cost.** Two messages and a route between coordinators. 2 MiB for each ordered pair of coordinators every 30 s while jobs run.
 

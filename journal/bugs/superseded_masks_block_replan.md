@@ -10,4 +10,4 @@
 
 **Cost.** A later job on one of those matrices needs new masks and shares.
 
-**Test.** `test_masks_of_a_stalled_plan_are_deleted_*` in `tests/coordinator/test_admission.py`.
+**Test.** `test_unused_masks_are_deleted_*` in `tests/coordinator/test_admission.py`.

@@ -143,7 +143,8 @@ async def test_job_whose_masks_do_not_fit_writes_none_and_blocks_no_other(leader
     await leader.wait_for_start(job.run_id)
 
 
-async def test_masks_of_a_stalled_plan_are_deleted_if_those_of_the_next_need_their_space(leader):
+@pytest.mark.parametrize("has_stalled", [True, False])
+async def test_unused_masks_are_deleted_if_those_of_the_next_plan_need_their_space(leader, has_stalled):
     await set_policy(leader, entropy_device="/dev/urandom")
     other_run = (await leader.start_job(await leader.create_inputs(TINY_SHAPE))).run
     spec = await leader.start_job(await leader.create_inputs((100, 20_000, 100)))
@@ -154,8 +155,14 @@ async def test_masks_of_a_stalled_plan_are_deleted_if_those_of_the_next_need_the
     disk_bytes = int(1.5 * count_stored_bytes())
     leader.chunks.store.measure_writable_bytes.side_effect = lambda: disk_bytes - count_stored_bytes()
     leader.dispatcher._starter.space._measured_at -= 60
-    leader.set_fleet(range(11, 16))
-    assert (await leader.stall_job(spec, 5)).run.a_set_id != spec.run.a_set_id
+    if has_stalled:
+        leader.set_fleet(range(11, 16))
+        assert (await leader.stall_job(spec, 5)).run.a_set_id != spec.run.a_set_id
+    else:
+        [job] = await leader.submit_jobs(await leader.create_inputs((100, 20_000, 100)))
+        await wait_for_cause(leader, job, "its masks and product need")
+        await leader.write_records([replace(leader.get_job(spec.run.job_id), state="succeeded")])
+        await leader.wait_for_start(job.run_id)
     assert leader.catalog.get(SharingSetRecord, other_run.a_set_id)
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -140,6 +141,18 @@ async def test_blocks_that_await_their_commit_do_not_suspend_their_job(leader):
     set_free_bytes(leader, 0.03 * PRODUCT_BYTES)
     await run_reviews(leader)
     assert messages.StopJob(spec.run.run_id) not in leader.commands
+
+
+async def test_scheduler_learns_which_disks_the_started_jobs_need(leader, monkeypatch):
+    reports = [Mock(chunk_device_id=index, chunk_free_bytes=int(0.8 * PRODUCT_BYTES)) for index in range(3)]
+    for name, report in zip("abc", reports, strict=True):
+        report.coordinator.name, report.coordinator.is_retiring = name, False
+    monkeypatch.setattr(disk_space, "gather_reports", AsyncMock(return_value=reports))
+    leader.chunks.copy_count = 2
+    job = await submit_job(leader)
+    await leader.wait_until(lambda: messages.RequiredDisks(list("abc")) in leader.commands)
+    await leader.catalog.transact({}, {(JobRecord, job.record.id): None})
+    await leader.wait_until(lambda: messages.RequiredDisks([]) in leader.commands)
 
 
 async def test_margin_of_a_large_job_blocks_no_tiny_job(leader, monkeypatch):

@@ -76,6 +76,14 @@ def test_slow_coordinator_gets_the_work_when_the_others_have_faults(clock):
     assert run_intervals(cluster, DETECTION_INTERVAL_COUNT, ["ba", "bc"])[-1] == "b"
 
 
+def test_slow_coordinator_keeps_its_work_while_the_started_jobs_need_its_disk(clock):
+    cluster = Cluster(clock, 12, 9)
+    cluster.links.required_names = {"b"}
+    assert set(run_intervals(cluster, DETECTION_INTERVAL_COUNT, ["ba", "bc"])) == {"abc"}
+    cluster.links.required_names = {"a"}
+    assert run_intervals(cluster, 1, ["ba", "bc"]) == ["ac"]
+
+
 async def test_download_of_filler_ends_at_its_timeout():
     filler = (await send_filler(Mock())).body
 

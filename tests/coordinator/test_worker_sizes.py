@@ -1,5 +1,8 @@
 """Plans for fleets whose workers report different sizes of memory."""
 
+import time
+from unittest.mock import Mock
+
 import pytest
 
 from privmm.coordinator import messages
@@ -104,3 +107,12 @@ async def test_jobs_that_need_the_memory_of_a_silent_worker_block_no_other(leade
     for spec in specs:
         next_spec = await leader.wait_for_start(spec.run.run_id, 1)
         assert next_spec.run == spec.run and next_spec.group > later_spec.group
+    clock, run, started_at, preemption_times = Mock(), specs[0].run, time.monotonic(), []
+    monkeypatch.setattr("privmm.coordinator.control.preemption.time", clock)
+    for elapsed_s in range(50, 1000, 50):
+        clock.monotonic.return_value = started_at + elapsed_s
+        leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, run, 3))
+        if leader.commands.count(messages.StopJob(run.run_id)) > 1 + len(preemption_times):
+            preemption_times.append(elapsed_s)
+            await leader.wait_for_start(run.run_id, 1 + len(preemption_times))
+    assert preemption_times == [50, 150, 350, 700]

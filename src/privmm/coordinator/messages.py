@@ -73,6 +73,11 @@ class StopJob(Message, frozen=True):
     run_id: str
 
 
+class RequiredDisks(Message, frozen=True):
+    coordinators: list[str]
+    """Those without whose disk the started jobs do not fit. They keep their work, even on a slow link."""
+
+
 class MemoryShortage(Message, frozen=True):
     """A job has no plan, because too few usable workers have `min_memory_bytes`."""
 
@@ -315,6 +320,7 @@ MainMessage = (
     | StopJob
     | ReleaseBlock
     | MemoryShortage
+    | RequiredDisks
 )
 SchedulerReport = BlockReport | BlockLost | PlanOpened | PlanStalled | TrafficReport | FleetReport
 ChildMessage = (

@@ -16,6 +16,7 @@ from privmm.coordinator.control import blocked_jobs
 from privmm.coordinator.control.job_planner import JobPlanner
 from privmm.coordinator.control.job_records import get_product_size
 from privmm.coordinator.control.job_table import ActiveJob, JobTable, count_unstored_bytes
+from privmm.coordinator.messages import RequiredDisks
 from privmm.coordinator.reports import NodeReport, gather_reports
 
 MEASUREMENT_INTERVAL_S = 1.0
@@ -58,6 +59,9 @@ class DiskSpace:
         """Infinite unless every coordinator has answered the last measurement."""
         self._reserved_bytes = 0
         """At the last measurement, and for the admissions since."""
+        self._remaining_capacities: dict[str, int] = {}
+        """By coordinator: the capacity without its disk."""
+        self._required_names: list[str] = []
         self._waiting_sizes: dict[ActiveJob, int] = {}
         self._next_job: ActiveJob | None = None
         """The promoted job that gets the space of the started ones as they are deleted."""
@@ -65,13 +69,10 @@ class DiskSpace:
         self.mask_bytes = 0
         """Of the masks that are being stored."""
 
-    async def reserve_space(
-        self, job: ActiveJob, size_bytes: int, subject: str, cached_bytes: int = 0
-    ) -> bool:
+    async def reserve_space(self, job: ActiveJob, size_bytes: int, subject: str) -> bool:
         """Return whether `size_bytes` fit, which include any reservation of `job`.
 
-        If not, the job leaves its lane until they fit with `cached_bytes`, which the caller can free.
-        The caller sets `has_disk_reservation`.
+        If not, the job leaves its lane until they do. The caller sets `has_disk_reservation`.
         """
         extra_bytes = size_bytes - (count_unstored_bytes(job) if job.has_disk_reservation else 0)
         if job.has_disk_reservation:
@@ -97,7 +98,7 @@ class DiskSpace:
                 )
                 self._table.queue.suspend_job(job.record.run_id)
                 self._table.may_start.set()
-                self._waiting_sizes[job] = size_bytes - cached_bytes
+                self._waiting_sizes[job] = size_bytes
                 return False
         self._reserved_bytes += max(0, extra_bytes)
         self.blocked.suspended_jobs.discard(job)
@@ -118,6 +119,11 @@ class DiskSpace:
             reserved_bytes += count_unstored_bytes(next_job)
         return self._capacity_bytes - reserved_bytes - margin_bytes
 
+    def discount_waiting_jobs(self, size_bytes: int, only_job: ActiveJob | None = None) -> None:
+        """Let waiting jobs ask again once they would fit after the deletion of `size_bytes` of masks."""
+        for job in self._waiting_sizes.keys() & [only_job] if only_job else self._waiting_sizes:
+            self._waiting_sizes[job] = max(0, self._waiting_sizes[job] - size_bytes)
+
     def resume_jobs(self) -> None:
         """Let every waiting job ask again, because what it needs may have changed."""
         while self._waiting_sizes:
@@ -129,6 +135,7 @@ class DiskSpace:
         if is_measured := bool(self._waiting_sizes) or sum(sizes.values()) > _MAX_UNMEASURED_BYTES:
             await self._update_measurement(sum(sizes.values()) + sum(self._waiting_sizes.values()))
         self.blocked.update_jobs(sizes)
+        self._report_required_disks(sum(sizes.values()) if is_measured else 0)
         self._resume_fitting_jobs()
         self._update_next_job(sum(get_product_size(job.record) - size for job, size in sizes.items()))
         capacity_bytes, max_reserved_bytes = self._capacity_bytes, self._max_reserved_bytes
@@ -138,6 +145,12 @@ class DiskSpace:
         if is_measured and sum(map(_count_unwritten_bytes, jobs)) > max_reserved_bytes:
             self._suspend_excess_jobs(jobs, capacity_bytes)
         return 0.0
+
+    def _report_required_disks(self, size_bytes: int) -> None:
+        names = [name for name, capacity in self._remaining_capacities.items() if size_bytes > capacity]
+        if names != self._required_names:
+            self._required_names = names
+            self._table.send_to_scheduler(RequiredDisks(names))
 
     def _suspend_excess_jobs(self, jobs: Sequence[ActiveJob], free_bytes: float) -> None:
         for job in jobs:
@@ -202,7 +215,16 @@ class DiskSpace:
         # A block that is stored during the measurement may count twice, and never not at all.
         sizes = self._list_unstored_sizes()
         reports = await gather_reports(self._context)
-        self._capacity_bytes = compute_capacity(reports, self._context.chunks.copy_count)
+        copy_count = self._context.chunks.copy_count
+        self._capacity_bytes = compute_capacity(reports, copy_count)
+        self._remaining_capacities = {
+            report.coordinator.name: compute_capacity(
+                [item for item in reports if item is not report], copy_count
+            )
+            for report in reports
+            if sum(item.coordinator.is_reachable and not item.coordinator.is_retiring for item in reports)
+            > copy_count
+        }
         is_complete = all(report.coordinator.is_reachable for report in reports)
         self._max_reserved_bytes = _OVERCOMMIT_FACTOR * self._capacity_bytes if is_complete else math.inf
         self._reserved_bytes = self.mask_bytes + sum((self._list_unstored_sizes() | sizes).values())

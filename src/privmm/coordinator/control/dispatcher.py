@@ -227,6 +227,8 @@ class Dispatcher:
         run_id = self._run_ids.pop(job_id, "")
         job = self._table.jobs.get(run_id)
         is_same_run = record is not None and record.run_id == run_id
+        if job and job.record.plan and (not record or record.is_terminal or record.plan != job.record.plan):
+            self._starter.masks.release_plan(job.record.plan)
         if job and not (record and is_same_run and not record.is_terminal):
             self._table.remove_job(job)
             self._starter.masks.cancel_write(job)

@@ -12,7 +12,7 @@ from privmm.coordinator.context import Context
 from privmm.coordinator.control.disk_space import DiskSpace
 from privmm.coordinator.control.job_table import ActiveJob, JobTable, count_unstored_bytes
 from privmm.coordinator.stored_masks import count_mask_bytes, store_masks
-from privmm.metadata.access_records import POLICY_KEY
+from privmm.metadata.access_records import POLICY_KEY, get_policy
 from privmm.metadata.records import Plan, SharingSetRecord
 
 _HOLD_KEY = "/masks"  # No consumer's ID has a slash.
@@ -49,16 +49,10 @@ class MaskWriter:
             size_bytes = sum(count_mask_bytes(item.partition) for item in sets)
             product_bytes = 0 if job.record.consumer_id else count_unstored_bytes(job)
             revision = self._context.catalog.get_revision(*POLICY_KEY)
-            total_bytes, unused_sizes = size_bytes + product_bytes, self._list_unused_masks(job, plan)
-            unused_bytes = sum(unused_sizes.values())
             if not await self._space.reserve_space(
-                job, total_bytes, "its masks and product need", unused_bytes
+                job, size_bytes + product_bytes, "its masks and product need"
             ):
-                is_active = job.record.run_id in self._table.jobs
-                if is_active and total_bytes <= unused_bytes + self._space.count_available_bytes(
-                    job, total_bytes
-                ):
-                    self._delete_sets(unused_sizes)
+                self.delete_unused_masks(job, plan, size_bytes + product_bytes)
                 return
             is_current = revision == self._context.catalog.get_revision(*POLICY_KEY)
             if not (is_current and job.record.run_id in self._table.jobs):
@@ -72,6 +66,20 @@ class MaskWriter:
         job.delay_cause = f"masks are being read from entropy_device {device} and stored"
         if job is not self._write.job:
             self._table.hold_job(job, _HOLD_KEY)
+
+    def delete_unused_masks(self, job: ActiveJob, plan: Plan, size_bytes: int) -> None:
+        """Delete the sets that no plan uses, if the `size_bytes` for which `job` waits would then fit."""
+        if job.record.run_id in self._table.jobs and get_policy(self._context.catalog).entropy_device:
+            sizes = self._list_unused_masks(job, plan)
+            self._space.discount_waiting_jobs(sum(sizes.values()), job)
+            if size_bytes <= sum(sizes.values()) + self._space.count_available_bytes(job, size_bytes):
+                self._delete_sets(sizes)
+
+    def release_plan(self, plan: Plan) -> None:
+        """A job has ended, or has another plan. A waiting job may now fit without the masks of `plan`."""
+        for set_id in plan.a_sharing_set_id, plan.b_sharing_set_id:
+            if (record := self._context.catalog.get(SharingSetRecord, set_id)) and record.chunks:
+                self._space.discount_waiting_jobs(count_mask_bytes(record.partition))
 
     def list_finished_runs(self) -> list[str]:
         """The job keeps its lane slot. In the queue, it could lose that to a job that waits for it."""

@@ -18,7 +18,8 @@ _TIMEOUT_LIFETIME_S = 600.0
 """The timeout starts again after this long without a stall or a preemption."""
 _MAX_EXAMINED_JOB_COUNT = 512
 _MEMORY_PREEMPTION_INTERVAL_S = 40.0
-"""Between two preemptions of a job that needs the memory of silent workers. They may only be slow."""
+"""Between the first two preemptions of a job that needs the memory of silent workers. It then doubles,
+because they may only be slow."""
 
 
 class Preemptor:
@@ -65,14 +66,15 @@ class Preemptor:
     def handle_memory_stall(self, stalled: ActiveJob) -> None:
         """`stalled` fits only with silent workers. It keeps its plan, so that they can answer again."""
         table, plan, now = self._table, stalled.record.plan, time.monotonic()
-        if not plan or now < stalled.preempted_at + _MEMORY_PREEMPTION_INTERVAL_S:
+        if not plan or now < stalled.preemptible_at:
             return
         jobs = {
             job for job in table.started.values() if job.record.plan and job.record.plan.layout == plan.layout
         }
         if any(not job.is_failing and job not in jobs for job in table.jobs.values()):
-            for job in jobs:
-                job.is_failing, job.preempted_at = True, now
+            for job in (job for job in jobs if now >= job.preemptible_at):
+                job.preemptible_at = now + _MEMORY_PREEMPTION_INTERVAL_S * 2**job.preemption_count
+                job.is_failing, job.preemption_count = True, job.preemption_count + 1
                 table.queue.mark_retried(job.record.run_id, is_repeated=True)
                 cause = "too few of the workers with enough memory for the job answer: add large workers"
                 table.delay_job(job, cause, _MAX_PREEMPTION_S)

@@ -158,6 +158,8 @@ class JobStarter:
         if is_stored and not await self.space.reserve_space(
             job, count_unstored_bytes(job), "the product needs"
         ):
+            if job.record.plan:
+                self.masks.delete_unused_masks(job, job.record.plan, count_unstored_bytes(job))
             return None
         job.has_disk_reservation = not consumer_id and (is_stored or job.has_disk_reservation)
         if (plan := self._get_runnable_plan(job)) is None:

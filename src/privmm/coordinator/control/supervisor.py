@@ -13,6 +13,7 @@ from privmm.coordinator import messages
 from privmm.coordinator.context import Context
 from privmm.coordinator.control import job_records
 from privmm.coordinator.control.access_replicas import AccessReplicator
+from privmm.coordinator.control.api_probe import ApiProbe
 from privmm.coordinator.control.children import Child
 from privmm.coordinator.control.dispatcher import Dispatcher
 from privmm.coordinator.control.exclusions import exclude_worker
@@ -77,6 +78,7 @@ class Supervisor:
         self._resigned_at = -math.inf
         self._shard_faults = messages.ShardFaults(0, {})
         self._probe: asyncio.Task[None] | None = None
+        self._api_probe = ApiProbe(context)
         self._has_epoch_changed = asyncio.Event()
         self._confirmation = messages.ViewConfirmed(time.monotonic() + VIEW_LIFETIME_S)
         self.dispatcher: Dispatcher | None = None
@@ -94,6 +96,7 @@ class Supervisor:
             self._lead(),
             self._confirm_view(),
             self._monitor_mask_writes(),
+            self._api_probe.run(self._handle_silent_api),
             self._access_replicator.store_deferred_revocations(),
             *(child.run() for child in (self._scheduler, *self._shards)),
         )
@@ -108,7 +111,7 @@ class Supervisor:
         telemetry.totals = sum_counters(report.totals for report in reports)
         telemetry.open_stripe_count = sum(report.open_cell_count for report in reports)
         telemetry.max_shard_worker_count = max((report.worker_count for report in reports), default=0)
-        telemetry.silent_epoch = max((report.silent_epoch for report in reports), default=0)
+        telemetry.silent_epoch = max([self._api_probe.silent_epoch, *(item.silent_epoch for item in reports)])
         if self._shard_faults.epoch == self._epoch:
             telemetry.shard_faults = self._shard_faults.causes
         if len(reports) == len(self._shards):
@@ -296,6 +299,10 @@ class Supervisor:
             return
         if await self._is_silence_confirmed(epoch):
             self._depose_leader(epoch, "its scheduler is silent")
+
+    async def _handle_silent_api(self, epoch: int) -> None:
+        if await self._is_silence_confirmed(epoch):
+            self._depose_leader(epoch, "its API port answers no read")
 
     async def _is_scheduler_serving(self, leader: CoordinatorRecord) -> bool:
         """A scheduler whose main process is silent completes the handshake, and closes the connection."""

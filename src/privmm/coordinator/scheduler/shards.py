@@ -53,6 +53,8 @@ class ShardLinks:
         self.silence = SilenceLimit()
         self.registered_names: set[str] = set()
         """The coordinators that hold a lease."""
+        self.required_names: set[str] = set()
+        """The coordinators of the last RequiredDisks."""
         self.expected_shards: set[str] = set()
         self.reachability = ReachabilityMonitor(scheduler.fleet, workers.table, self.silence)
         self._slow_links = SlowLinkMonitor(self.silence)
@@ -124,7 +126,7 @@ class ShardLinks:
                 continue
             self._scheduler.set_shard_responsive(name, is_responsive)
             self._on_event(None)
-        missing_keys, slow_names = list(self.reachability.missing_keys), list(self._slow_links.slow_names)
+        missing_keys, slow_names = list(self.reachability.missing_keys), list(self._get_slow_names())
         for name, connection in self.connections.items():
             is_live = fleet.shards[name] in fleet.live_shards
             connection.send_message(
@@ -201,6 +203,9 @@ class ShardLinks:
                 causes[name] = f"it does not reach the data ports of {' and '.join(peers)}"
         return causes
 
+    def _get_slow_names(self) -> set[str]:
+        return self._slow_links.slow_names - self.required_names
+
     def _find_slow_shards(self, faults: dict[str, str], has_work: bool) -> dict[str, str]:
         """Return the cause for each shard behind a slow link, unless all others have `faults`."""
         shards = defaultdict[str, list[ShardConnection]](list)
@@ -208,7 +213,7 @@ class ShardLinks:
             if name not in faults:
                 shards[connection.identity.name].append(connection)
         self._slow_links.check_links(shards, has_work)
-        slow_names = self._slow_links.slow_names
+        slow_names = self._get_slow_names()
         return {
             name: "its coordinator's link has under a tenth of the others' rate"
             for name, connection in self.connections.items()

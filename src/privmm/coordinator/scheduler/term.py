@@ -121,6 +121,8 @@ class Term:
                 scheduler.release_block(block_id, is_lost)
             case messages.MemoryShortage(min_memory_bytes):
                 self._shards.reachability.record_memory_shortage(min_memory_bytes)
+            case messages.RequiredDisks(names):
+                self._shards.required_names = set(names)
             case messages.SetsDeleted(set_ids):
                 scheduler.forget_sets(set_ids)
             case _:
