@@ -12,5 +12,5 @@
 | K36 | **Open.** The long runs of the audit belong after the last fix. So far every promise held under 228 faults at bde823f, and under 112 rollbacks with the new users at ac6857b, all with three coordinators on a busy machine. |
 
 A model that wrote none of them read the later changes of tests. Two lost cases are back: the repair of in-memory weights, as an expected failure, and
-the failover of an external etcd whose members are all listed. Two remain looser. `test_running_jobs_that_lack_workers_block_no_job_with_a_public_input` repeats its stall report,
-since a preemption now waits first. The test of integer codes no longer has a coordinate named `rank`, which labels nothing now.
+the failover of an external etcd whose members are all listed. Two remain looser. `test_running_jobs_that_lack_workers_block_no_job_with_a_public_input` repeats its stall report
+for silent workers, since that preemption now waits first. For disconnected ones it is as strict as before. The test of integer codes no longer has a coordinate named `rank`, which labels nothing now.

@@ -65,3 +65,16 @@ def test_retry_returns_the_same_matrix_until_it_is_replaced(harness, query):
     status, new_id = upload_matrix({}, query="?overwrite=true")
     assert status == 200 and upload_matrix(HEADERS)[0] == 409
     assert json.loads(harness.send_request("GET", "/v1/matrices/a")[1])["id"] == new_id
+
+
+def test_retried_commit_of_a_matrix_that_was_deleted_since_reports_a_conflict(harness):
+    matrix_id = json.loads(harness.send_request("POST", "/v1/uploads")[1])["matrix_id"]
+    request = (
+        "POST",
+        f"/v1/uploads/{matrix_id}/commit",
+        {"shape": [0, 1], "value_bits": 8, "chunks": [], "statistics": {}},
+    )
+    assert harness.send_request(*request, headers=HEADERS)[0] == 200
+    assert harness.send_request("DELETE", f"/v1/matrices/{matrix_id}")[0] == 200
+    wait_until(lambda: not harness.get_records(MatrixRecord))
+    assert [harness.send_request(*request, headers=headers)[0] for headers in (HEADERS, {})] == [409, 404]

@@ -132,6 +132,14 @@ async def test_delay_of_a_failing_job_doubles_and_its_cause_outranks_a_stall(lea
     assert leader.dispatcher.get_telemetry().delay_causes == {spec.run.run_id: "a chunk is lost"}
 
 
+async def test_deadline_does_not_quote_a_failure_from_which_the_job_has_recovered(leader):
+    leader.set_fleet(range(1, 6), shard_memory_bytes=16 << 20)
+    await fail_plan(leader, spec := await leader.start_job(await leader.create_inputs(SHAPE)))
+    leader.report_block(await leader.wait_for_start(spec.run.run_id, 1), 0)
+    await leader.wait_until(lambda: leader.dispatcher._table.jobs[spec.run.run_id].entry_count)
+    assert "complete; raise deadline_s" in await leader.expire_job(spec)
+
+
 async def test_job_whose_masks_do_not_fit_writes_none_and_blocks_no_other(leader):
     await set_policy(leader, entropy_device="/dev/urandom")
     set_free_bytes(leader, 4 << 20)
@@ -241,9 +249,11 @@ async def test_running_jobs_that_lack_workers_block_no_job_with_a_public_input(l
     a, b = await leader.create_inputs(TINY_SHAPE)
     await leader.write_records([replace(b, public=True)])
     [public_job] = await leader.submit_jobs((a, b))
-    await leader.wait_until(
-        lambda: leader.dispatcher.receive_report(stall) or messages.StopJob(jobs[0].run_id) in leader.commands
-    )
+    leader.dispatcher.receive_report(stall)
+    stop = messages.StopJob(jobs[0].run_id)
+    if usable_count == 5:  # Connected workers may only be slow, so the preemption waits.
+        await leader.wait_until(lambda: leader.dispatcher.receive_report(stall) or stop in leader.commands)
+    assert stop in leader.commands
     await leader.wait_for_start(public_job.run_id)
     assert leader.dispatcher._table.jobs[jobs[0].run_id].has_disk_reservation
     await leader.catalog.transact({}, {(JobRecord, public_job.id): None})

@@ -182,6 +182,23 @@ async def test_promoted_job_gets_freed_space_before_later_jobs_unless_none_is_fr
     await leader.wait_until(lambda: later.run)
 
 
+async def test_promoted_job_does_not_await_the_stored_blocks_of_a_blocked_job(leader, monkeypatch):
+    monkeypatch.setattr(blocked_jobs, "GRACE_PERIOD_S", 0.0)
+    holder = await submit_job(leader)
+    spec = await leader.wait_for_start(holder.record.run_id)
+    for index in spec.block_indexes[: len(spec.block_indexes) // 2]:
+        leader.report_block(spec, index)
+    await leader.wait_until(lambda: 8 * holder.entry_count > 0.3 * PRODUCT_BYTES)
+    await block_job(leader, holder, "failing")
+    set_free_bytes(leader, 0.8 * PRODUCT_BYTES)
+    await run_reviews(leader)
+    large = await submit_job(leader)
+    assert not await wait_for_decision(leader, large)
+    leader.dispatcher._promote_job(large)
+    await run_reviews(leader)
+    assert await wait_for_decision(leader, await submit_job(leader, (SHAPE[0] // 3, *SHAPE[1:])))
+
+
 class Simulation:
     """Plays the scheduler, the disk, and users who delete each product once it is complete."""
 

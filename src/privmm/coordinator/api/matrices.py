@@ -25,7 +25,13 @@ from privmm.metadata.records import (
     RequestRecord,
     UploadRecord,
 )
-from privmm.metadata.transactions import Attempt, ConflictError, Transaction, run_transaction
+from privmm.metadata.transactions import (
+    ANSWERED_MESSAGE,
+    Attempt,
+    ConflictError,
+    Transaction,
+    run_transaction,
+)
 from privmm.protocol.api import (
     MATRIX_ID_PATTERN,
     MAX_MATRIX_COUNT,
@@ -167,6 +173,9 @@ async def commit_upload(call: Call, matrix_id: str, body: CommitRequest) -> Matr
                 raise web.HTTPGone(text=f"{error}. Upload the matrix again") from error
     if record := catalog.get(MatrixRecord, matrix_id):
         return project_record(record, Matrix)
+    attempt = call.get_attempt()
+    if attempt and (outcome := catalog.get(RequestRecord, attempt.request_id)) and not outcome.is_refused:
+        raise ConflictError(f"{ANSWERED_MESSAGE}: the matrix was stored, and then replaced or deleted")
     raise _create_upload_error(matrix_id)
 
 

@@ -137,7 +137,9 @@ class DiskSpace:
         self.blocked.update_jobs(sizes)
         self._report_required_disks(sum(sizes.values()) if is_measured else 0)
         self._resume_fitting_jobs()
-        self._update_next_job(sum(get_product_size(job.record) - size for job, size in sizes.items()))
+        self._update_next_job(
+            sum(get_product_size(job.record) - size for job, size in sizes.items() if job not in self.blocked)
+        )
         capacity_bytes, max_reserved_bytes = self._capacity_bytes, self._max_reserved_bytes
         # Meanwhile, the scheduler reports the pieces of each block that the measurement has seen.
         await asyncio.sleep(MEASUREMENT_INTERVAL_S)
@@ -188,7 +190,7 @@ class DiskSpace:
             table.requeue_job(job)
 
     def _update_next_job(self, stored_bytes: int) -> None:
-        """`stored_bytes` are those of the started jobs. Once they end, their users may never delete them."""
+        """`stored_bytes` are those of the advancing jobs. Once they end, users may never delete them."""
         jobs = [
             job
             for job, size in self._waiting_sizes.items()

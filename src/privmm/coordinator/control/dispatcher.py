@@ -375,7 +375,8 @@ class Dispatcher:
     def _explain_timeout(self, job: ActiveJob) -> str:
         record = job.record
         prefix = f"the deadline of {record.deadline_at - record.submitted_at:.6g} s passed"
-        if cause := self._find_delay_cause(job) or record.retry_cause:
+        is_retry_outdated = job.progress_at_retry is not None or job.has_reported_block
+        if cause := self._find_delay_cause(job) or (None if is_retry_outdated else record.retry_cause):
             return f"{prefix} with {cause}" if cause.startswith("too few") else f"{prefix} because {cause}"
         if self.streams.has_unread_rows(job):
             return f"{prefix} while its batch had yet to write the finished rows; raise deadline_s"
