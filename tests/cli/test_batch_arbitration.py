@@ -348,3 +348,13 @@ def test_rerun_with_complete_outputs_is_refused_beside_a_running_part(client, bu
         finally:
             may_submit.set()
     assert running.result().computed_count == 1
+
+
+def test_text_outputs_need_no_permission_to_delete(client, s3, bucket_url, monkeypatch):
+    def deny_access(location):
+        raise PermissionError(str(location))
+
+    monkeypatch.setattr(RemoteLocation, "delete_file", deny_access)
+    for weight, computed_count in [(1, 1), (2, 1), (2, 0), (1, 1)]:
+        assert run_with_weight(client, bucket_url, weight, format="csv").computed_count == computed_count
+        assert int(s3.cat(f"{bucket_url}/a__m.csv")) == weight

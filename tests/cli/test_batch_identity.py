@@ -120,6 +120,21 @@ def test_part_whose_directory_was_deleted_counts_as_not_started(run_part, monkey
     assert get_outcome(run_part("0/2")) == ("succeeded", 2)
 
 
+@pytest.mark.parametrize("trial_part", ["0/2", "1/2"])
+def test_trial_of_one_part_splits_no_later_batch(client, name, run_part, trial_part):
+    [other_part] = {"0/2", "1/2"} - {trial_part}
+    save_cohort(1)
+    run_part(trial_part, "trial")
+    for directory in ("first", "second"):
+        run_part(other_part, directory)
+        assert get_outcome(status := run_part(trial_part, directory)) == ("succeeded", 2)
+        assert len(client.list_products(batch_id=status.id).products) == 2
+    assert client.list_matrices() == []
+    states = [batch.state for batch in client.list_batches() if batch.name == name]
+    assert states == ["incomplete", "succeeded", "succeeded"]
+    assert get_outcome(run_part(other_part, "trial")) == ("succeeded", 2)
+
+
 def test_loss_of_one_parts_output_leaves_the_other_parts_report(run_part):
     save_cohort(1)
     for part in ("0/2", "1/2"):
@@ -339,16 +354,22 @@ def test_unnamed_batch_reads_a_lazy_source_as_often_as_a_named_one(client, name,
     assert read_counts[0] == read_counts[1] > 0
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells this repair from a batch of another model")
+@pytest.mark.xfail(
+    strict=True, reason="nothing tells this repair from a batch of another model", raises=AssertionError
+)
 def test_repair_of_the_weights_resolves_an_unnamed_batch_in_memory(client, name):
-    consume_batch(client, {name: [[1, 1]]}, {"m": np.full((2, 1), np.nan)})
+    if consume_batch(client, {name: [[1, 1]]}, {"m": np.full((2, 1), np.nan)}) != 1:
+        pytest.fail("the first batch must fail")
     assert consume_batch(client, {name: [[1, 1]]}, {"m": WEIGHTS["m"]}) == -1
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells this repair from a batch of another cohort")
+@pytest.mark.xfail(
+    strict=True, reason="nothing tells this repair from a batch of another cohort", raises=AssertionError
+)
 def test_repair_of_an_unnamed_batch_in_memory_resolves_it(client, name):
     cohort = np.array([[np.nan, 1]])
-    consume_batch(client, {name: cohort})
+    if consume_batch(client, {name: cohort}) != 2:
+        pytest.fail("the first batch must fail")
     cohort[0, 0] = 1
     assert consume_batch(client, {name: cohort}) == -2
 

@@ -9,7 +9,7 @@ import secrets
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from typing import Any, BinaryIO
 
@@ -62,8 +62,9 @@ class Spool:
         self.read_lock = threading.Lock()
 
     def delete_files(self) -> None:
-        self.index_file.delete_file()
-        self.values_file.delete_file()
+        with suppress(PermissionError):  # A credential may be allowed to write and not to delete.
+            self.index_file.delete_file()
+            self.values_file.delete_file()
 
 
 @contextmanager
@@ -105,7 +106,8 @@ def recover_spooled_products(ledger: Ledger, products: Sequence[Product]) -> dic
             spool.index.products = {key: item for key, item in spool.index.products.items() if key in missing}
             spools |= {missing.pop(key): spool for key in spool.index.products}
     for location in files.difference(*((item.values_file, item.index_file) for item in spools.values())):
-        location.delete_file()
+        with suppress(PermissionError):
+            location.delete_file()
     return spools
 
 

@@ -5,7 +5,7 @@ Parts agree only on `shared_id`, a key of names and options. Another site or nig
 
 import hashlib
 import time
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 from privmm.coordinator.api.monitoring.batch_status import is_running
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
@@ -18,39 +18,64 @@ def choose_batch_id(catalog: Catalog, report: PartReport, identity: PartIdentity
 
     Parts that start at once derive the same new ID, so one's transaction conflicts and is built again.
     """
-    batch_ids = sorted(
-        batch.id
-        for batch in catalog.get_all(BatchRecord).values()
-        if (batch.shared_id or batch.id) == identity.shared_id and batch.part_count == report.part_count
-    )
     candidates = []
-    for batch_id in batch_ids:
+    for batch_id in _list_batch_ids(catalog, identity):
         parts = list(catalog.get_group(BatchPartRecord, batch_id).values())
         if any(evidence := _weigh_evidence(parts, report, identity)):
             candidates.append((evidence, max(part.started_at for part in parts), batch_id))
     if candidates:
         return max(candidates)[-1]
+    return derive_batch_id(catalog, identity)
+
+
+def _list_batch_ids(catalog: Catalog, identity: PartIdentity) -> list[str]:
+    return sorted(
+        batch.id
+        for batch in catalog.get_all(BatchRecord).values()
+        if (batch.shared_id or batch.id) == identity.shared_id
+        and batch.part_count == len(identity.input_keys)
+    )
+
+
+def derive_batch_id(catalog: Catalog, identity: PartIdentity) -> str:
+    batch_ids = _list_batch_ids(catalog, identity)
     return hashlib.sha256(" ".join(batch_ids).encode()).hexdigest()[:12] if batch_ids else identity.shared_id
 
 
 def _weigh_evidence(
-    parts: Iterable[BatchPartRecord], report: PartReport, identity: PartIdentity
+    parts: Sequence[BatchPartRecord], report: PartReport, identity: PartIdentity
 ) -> tuple[bool, ...]:
     """Return the signs that the reporting part belongs with `parts`, the strongest first."""
-    index, others = report.part_index, []
+    index = report.part_index
+    others = [part for part in parts if part.index != index]
+    shares_directory = identity.is_resumable and any(_has_same_destination(part, identity) for part in others)
     for part in parts:
         if part.index == index:
             has_same_destination = _has_same_destination(part, identity)
             is_other_run = is_running(part) and _get_input_key(part, index) != identity.input_keys[index]
             has_same_ledger = part.progress.ledger_id == report.progress.ledger_id
-            return has_same_ledger, has_same_destination and not is_other_run
-        others.append(part)
+            return (
+                has_same_ledger,
+                has_same_destination and not is_other_run,
+                shares_directory and is_displaced(part, report),
+            )
     return (
         False,
         False,
-        identity.is_resumable and any(_has_same_destination(part, identity) for part in others),
+        shares_directory,
         any(_get_input_key(part, index) == identity.input_keys[index] for part in others),
         any(_may_have_equivalent_copy(part, identity) for part in others),
+    )
+
+
+def is_displaced(previous: BatchPartRecord, report: PartReport) -> bool:
+    """Return whether `previous` is an ended run of the reporting part into another output directory."""
+    return (
+        previous.identity is not None
+        and report.identity is not None
+        and not _has_same_destination(previous, report.identity)
+        and previous.progress.ledger_id != report.progress.ledger_id
+        and not is_running(previous)
     )
 
 

@@ -6,7 +6,13 @@ from typing import cast
 from msgspec.structs import replace
 
 from privmm.coordinator.api.monitoring.batch_conflicts import find_conflict
-from privmm.coordinator.api.monitoring.batch_membership import choose_batch_id, is_made_outdated, is_repair
+from privmm.coordinator.api.monitoring.batch_membership import (
+    choose_batch_id,
+    derive_batch_id,
+    is_displaced,
+    is_made_outdated,
+    is_repair,
+)
 from privmm.coordinator.api.monitoring.batch_status import (
     describe_batch,
     describe_batches,
@@ -76,6 +82,13 @@ def _store_report(transaction: Transaction, batch_id: str, report: PartReport, a
     if stored != batch:
         transaction.put(batch_id, batch)
     previous = transaction.get(BatchPartRecord, name)
+    if report.is_joining and report.identity and previous and is_displaced(previous, report):
+        # Its own directory still lacks the other parts, so its report stays in view.
+        new_id = derive_batch_id(transaction.catalog, report.identity)
+        if transaction.get(BatchRecord, new_id) is None:
+            transaction.put(new_id, replace(batch, id=new_id))
+            transaction.put(f"{new_id}/{previous.index}", previous)
+        previous = None
     if previous is not None and previous.progress.run_id == progress.run_id:
         record, is_new_run = previous, False
     else:
