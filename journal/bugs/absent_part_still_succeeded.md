@@ -11,6 +11,8 @@
 A deleted directory leaves no ledger, and two machines with one host name and output path look the same. So a report also has a key of the boot ID and of the
 mounts above the directory, and lists the parts that have a ledger there. An ended part with the same key and no ledger counts as not started.
 
+**Cost.** A directory that is archived between two parts looks deleted, so that batch shows as incomplete. Give each part its own path.
+
 **No fix is left** if the machine restarted in between, or if the parts ran on two machines: their reports then equal those of parts with their own directories, which must form one batch.
 A report describes a run, so an output that is damaged later also still counts, until its part runs again.
 

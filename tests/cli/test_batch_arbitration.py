@@ -358,3 +358,14 @@ def test_text_outputs_need_no_permission_to_delete(client, s3, bucket_url, monke
     for weight, computed_count in [(1, 1), (2, 1), (2, 0), (1, 1)]:
         assert run_with_weight(client, bucket_url, weight, format="csv").computed_count == computed_count
         assert int(s3.cat(f"{bucket_url}/a__m.csv")) == weight
+
+
+def test_superseded_run_leaves_its_spool_to_the_later_run(client, monkeypatch):
+    def revoke_lease():
+        [path] = Path("scores").glob("*/*.lease")
+        path.write_bytes(b"revoked")
+
+    intercept_once(monkeypatch, Ledger, "write_records", revoke_lease, lambda ledger: ledger.records)
+    with pytest.raises(PrivmmError, match="took over"):
+        run_with_weight(client, "scores", 1, format="csv")
+    assert len(list(Path("scores").glob("*/spool/*"))) == 2

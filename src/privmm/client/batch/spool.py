@@ -152,6 +152,7 @@ class TextFormatter:
                 for cause, report_outcome in zip(causes, spool.reporters.values(), strict=True):
                     report_outcome(cause)
             self._ledger.write_records()
+            self._ledger.verify_lease()  # A run that has not seen these records may have adopted the spool.
             spool.delete_files()
         except BaseException as error:
             self._error = self._error or error
