@@ -1,6 +1,7 @@
 """The access state of a backup, of a coordinator's file and of the store, merged in every order."""
 
 import asyncio
+import contextlib
 import itertools
 import time
 
@@ -12,6 +13,7 @@ from privmm.coordinator.control import policy as policy_module
 from privmm.coordinator.control.policy import admit_coordinator
 from privmm.coordinator.control.revocations import restore_access_state
 from privmm.coordinator.telemetry import WorkerReport
+from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord, ReinstatementRecord, get_policy
 from privmm.metadata.access_state import (
     COORDINATOR_FILE_NAME,
@@ -187,3 +189,14 @@ def test_restore_revokes_no_name_of_a_coordinator(old, new):
     new.connect().restore_backup("backup")
     saved = load_access_state(new.nodes[0].config.credential_directory / COORDINATOR_FILE_NAME)
     assert set(saved.revocations) == {Revocation("a1", "etcd"), Revocation("a2", "etcd", "db2")}
+
+
+def test_no_flipped_bit_changes_the_access_state(tmp_path):
+    path, state = tmp_path / "state.json", AccessState(admitted_policy=Policy(collusion_threshold=1))
+    save_access_state(path, state)
+    content = path.read_bytes()
+    assert load_access_state(path) == state
+    for bit_index in range(8 * len(content)):
+        path.write_bytes((int.from_bytes(content) ^ 1 << bit_index).to_bytes(len(content)))
+        with contextlib.suppress(InvalidInputError):
+            assert load_access_state(path) == state

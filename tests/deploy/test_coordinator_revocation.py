@@ -20,9 +20,12 @@ from tests.cluster.support import start_cluster
 from tests.waiting import wait_until
 
 
-def create_status(names="abcde", dead_names="", holder_names="abcde", **replication_fields):
+def create_status(
+    names="abcde", dead_names="", holder_names="abcde", retiring_names="", **replication_fields
+):
     coordinators = [
-        SimpleNamespace(name=name, is_reachable=name not in dead_names, is_retiring=False) for name in names
+        SimpleNamespace(name=name, is_reachable=name not in dead_names, is_retiring=name in retiring_names)
+        for name in names
     ]
     fields = {"under_replicated_count": 0, "pending_inventories": []} | replication_fields
     replication = ReplicationInfo(
@@ -42,6 +45,12 @@ def create_status(names="abcde", dead_names="", holder_names="abcde", **replicat
         ({"pending_inventories": ["c"]}, "", "abcde", "last copy"),
         ({"dead_names": "b", "holder_names": "acde"}, "b", "abcde", None),
         ({"dead_names": "b", "holder_names": "acde"}, "b", "abc", "quorum"),
+        (
+            {"names": "abcdef", "dead_names": "b", "holder_names": "acf", "retiring_names": "de"},
+            "b",
+            "abcde",
+            "quorum",
+        ),
         ({"unavailable_etcd_members": ["b"]}, "", "abc", "quorum"),
         ({"names": "ab", "holder_names": "ab"}, "", "", "two other coordinators"),
         ({"names": "bc", "holder_names": "bc", "under_replicated_count": 1}, "", "abc", None),

@@ -5,6 +5,7 @@ import contextlib
 import mmap
 import os
 import re
+import signal
 import struct
 import time
 
@@ -17,12 +18,13 @@ from privmm.deploy.etcd.directory import REMOVED_POSITION, UNREADABLE_POSITION, 
 from privmm.deploy.etcd.member import HostedMember
 from privmm.deploy.etcd.recovery import Seed
 from privmm.deploy.etcd.verification import verify_database
-from privmm.errors import InvalidInputError
+from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.checksums import CorruptRecordError, encode_record
 from privmm.metadata.etcd.gateway import EtcdError, Quorum, RangeReply, Reply
 from privmm.metadata.records import ExclusionRecord, RetirementRecord
 from privmm.metadata.store import Write
 from tests.metadata.etcd_cluster import EtcdCluster
+from tests.metadata.test_etcd_operations import has_all_voters
 from tests.waiting import wait_until_async
 
 RECORD = ExclusionRecord(worker_name="worker", excluded_at=1.0, evidence="original evidence")
@@ -207,6 +209,82 @@ async def test_leader_with_a_hidden_deletion_does_not_block_the_next_join(cluste
     with pytest.raises(EtcdError, match=node.client_url):  # The learner exits when it reads that key.
         await join_quorum(cluster, node, leader)
     assert await join_quorum(cluster, node, leader)
+
+
+async def diverge_member(cluster, node):
+    """Flip a bit of a row's revision on `node`, and commit a transaction that compares that revision."""
+    key, peer = b"data/flipped", next(other for other in cluster.nodes if other is not node)
+    await wait_until_async(lambda: has_all_voters(cluster))
+    reply = await cluster.gateway.post(node.client_url, "kv/put", {"key": key}, Reply, 60)
+    await cluster.gateway.post(node.client_url, "maintenance/hash", {}, Reply, 60)  # It commits the database.
+    await wait_until_async(lambda: len(list_directories(node)) == 1)
+    [path] = list_directories(node, "data-*/member/snap/db")
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        for match in re.finditer(key + rb"\x10[\x80-\xff]*[\x00-\x7f]\x18", mapping[:]):
+            mapping[match.end()] ^= 1
+    request = {
+        "compare": [{"key": key, "target": "MOD", "mod_revision": reply.header.revision}],
+        "success": [{"request_put": {"key": b"data/later"}}],
+    }
+    return (await cluster.gateway.post(peer.client_url, "kv/txn", request, Reply, 60)).header.revision
+
+
+async def open_store_at_member(cluster, node):
+    config = cluster.create_config("observer", {node.name: node.config.endpoint} | cluster.members)
+    store = await cluster.stack.enter_async_context(open_store(config))
+    store._router._local_url = node.client_url
+
+    async def is_routed():
+        await store._router.restore_local_route()
+        return (await store._router.get_route()).url == node.client_url
+
+    await wait_until_async(is_routed)
+    return store
+
+
+async def test_diverged_member_confirms_no_write_and_joins_again(cluster, monkeypatch):
+    monkeypatch.setattr("privmm.metadata.etcd.confirmation.READ_TIMEOUT_S", 60.0)
+    monkeypatch.setattr("privmm.metadata.etcd.router.FAILOVER_DELAY_S", 60.0)
+    node = cluster.nodes[0]
+    store = await open_store_at_member(cluster, node)
+    node.process.send_signal(signal.SIGSTOP)  # Its etcd runs on, with no check of its history.
+    await diverge_member(cluster, node)
+    with pytest.raises(ClusterUnavailableError, match="has lost writes"):
+        await store.transact({}, [Write("data/lost", b"x")])
+    node.process.send_signal(signal.SIGCONT)
+
+    async def has_later_record():
+        with contextlib.suppress(EtcdError):
+            return (
+                await cluster.gateway.post(node.client_url, "kv/range", {"key": b"data/later"}, RangeReply)
+            ).kvs
+
+    await wait_until_async(has_later_record)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read asks one member")
+async def test_diverged_member_answers_no_stale_read_before_its_check(cluster, monkeypatch):
+    monkeypatch.setattr("privmm.metadata.etcd.router.FAILOVER_DELAY_S", 60.0)
+    node = cluster.nodes[0]
+    store = await open_store_at_member(cluster, node)
+    node.process.send_signal(signal.SIGSTOP)
+    revision = await diverge_member(cluster, node)
+    with contextlib.suppress(ClusterUnavailableError):
+        assert await store.get_revision() >= revision
+
+
+async def test_seed_that_every_learner_refuses_yields(cluster, monkeypatch):
+    async def refuse_first_seed(gateway, url, voter_url):
+        seed_urls.append(voter_url)
+        if voter_url == seed_urls[0]:
+            raise CorruptRecordError("the copied etcd database differs")
+
+    seed_urls = []
+    await (await cluster.open_catalog()).transact({}, {(ExclusionRecord, "worker"): RECORD})
+    await asyncio.gather(*(node.kill() for node in cluster.nodes))
+    monkeypatch.setattr("privmm.deploy.etcd.member.verify_copy", refuse_first_seed)
+    await asyncio.wait_for(asyncio.gather(*map(cluster.open_store, cluster.members)), 180)
+    assert (await cluster.open_catalog("later")).get(ExclusionRecord, "worker") == RECORD
 
 
 async def test_log_of_another_cluster_survives_a_join(cluster, tmp_path):

@@ -5,6 +5,7 @@ outlast that, and a coordinator writes them back to the store before it serves.
 """
 
 import time
+import zlib
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
@@ -22,6 +23,8 @@ COORDINATOR_FILE_NAME = "access-state.json"
 """Written by the coordinator, from its mirror."""
 AUTHORITY_FILE_NAME = "revocations.json"
 """Written by the operator's commands, from the registry."""
+_CHECKSUM_FIELD = b',"crc32":'
+"""The last field, which covers the bytes before it. Version 0.3.1 and earlier wrote none."""
 
 
 class AccessState(msgspec.Struct, frozen=True, kw_only=True):
@@ -40,10 +43,14 @@ class AccessState(msgspec.Struct, frozen=True, kw_only=True):
 
 def load_access_state(path: Path) -> AccessState:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=AccessState)
+        content = path.read_bytes()
+        body, field, _ = content.rpartition(_CHECKSUM_FIELD)
+        if field and content.rstrip() != _append_checksum(body):
+            raise msgspec.DecodeError("it fails its checksum")
+        return msgspec.json.decode(content, type=AccessState)
     except FileNotFoundError:
         return AccessState()
-    except (OSError, msgspec.DecodeError) as error:
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidInputError(
             f"cannot read the revocations in {path}: {error}. Delete the file, start the coordinator, "
             "and run `privmm credential sync`"
@@ -51,7 +58,11 @@ def load_access_state(path: Path) -> AccessState:
 
 
 def save_access_state(path: Path, state: AccessState) -> None:
-    write_private_file(path, msgspec.json.encode(state))
+    write_private_file(path, _append_checksum(msgspec.json.encode(state).removesuffix(b"}")))
+
+
+def _append_checksum(body: bytes) -> bytes:
+    return b"%b%b%d}" % (body, _CHECKSUM_FIELD, zlib.crc32(body))
 
 
 def load_latest_policy(credential_directories: Iterable[Path]) -> Policy | None:

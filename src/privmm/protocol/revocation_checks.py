@@ -21,8 +21,10 @@ def find_revocation_conflict(
         return "two other coordinators must remain, so add or start one first"
     host_names = coordinators.keys() & etcd_host_names
     voter_names = (host_names & remaining_names) - set(replication.unavailable_etcd_members)
-    if name in host_names and 2 * len(voter_names) <= len(host_names):
-        return "etcd would lose its quorum, so first replace or start the other hosts of etcd"
+    # A retiring host's member may be removed already, or at any time.
+    for names in (host_names, {host for host in host_names if not coordinators[host].is_retiring}):
+        if name in names and 2 * len(voter_names & names) <= len(names):
+            return "etcd would lose its quorum, so first replace or start the other hosts of etcd"
     silent_names = holder_names - live_names - {name}  # Their copies count until their leases expire.
     is_repairing = replication.under_replicated_count or replication.pending_inventories or silent_names
     # A coordinator that was just revoked still counts as a holder, and may still take new chunks.

@@ -25,7 +25,7 @@ from privmm.deploy.etcd.recovery import (
     load_revoked_names,
     poll_peers,
 )
-from privmm.deploy.etcd.verification import verify_copy, verify_database
+from privmm.deploy.etcd.verification import verify_copy, verify_database, verify_history
 from privmm.deploy.etcd.versions import check_external_versions, find_etcd
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.metadata.checksums import CorruptRecordError
@@ -56,6 +56,7 @@ VERIFICATION_INTERVAL_S = 600.0
 STUCK_JOIN_DURATION_S = 10.0
 """A learner that stays this long may have refused this member's database, which is then verified early."""
 MAXIMUM_FAILED_SEED_COUNT = 3
+MAXIMUM_FAILED_JOIN_COUNT = 5
 MAXIMUM_RECLAIM_DUTY_CYCLE = 0.1
 """A member answers nothing while it is defragmented, and deletions must get through."""
 MINIMUM_RESTART_DELAY_S = 0.05
@@ -144,6 +145,8 @@ class HostedMember:
         self._local = Reconfigurator(gateway, self.client_url)
         self._restart_delay_s = MINIMUM_RESTART_DELAY_S
         self._has_learner = False
+        self._seed_learner_ids: set[str] | None = None
+        """The learners of this member as a recovery's seed. None once a second member votes."""
 
     async def check_uniqueness(self) -> None:
         """Raise if another process hosts this member, because a start removes the member of the same name."""
@@ -169,7 +172,9 @@ class HostedMember:
                     self._gateway,
                     self.directory,
                     failed_seed_count >= MAXIMUM_FAILED_SEED_COUNT,
+                    is_damaged=self._is_refused_seed(),
                 )
+                self._seed_learner_ids = None
                 start = await election.decide_start(delay_s)
                 self._program = await asyncio.to_thread(find_etcd)  # A package upgrade may have replaced it.
                 self.directory.clear_forced_recovery()
@@ -221,9 +226,14 @@ class HostedMember:
             await self._local.delete_sharings()
             await self._update_peer_url(member_id)
             await self._verify_voter(path)
+            self._seed_learner_ids = set()
         await asyncio.to_thread(self.directory.mark_voter, path)
         await asyncio.to_thread(self.directory.delete_data_directories, path)
         return process, path
+
+    def _is_refused_seed(self) -> bool:
+        """Some damage, such as a wrong applied index, shows only to a learner that replays the log."""
+        return len(self._seed_learner_ids or ()) > MAXIMUM_FAILED_JOIN_COUNT
 
     async def _verify_voter(self, path: Path) -> None:
         try:
@@ -237,6 +247,10 @@ class HostedMember:
         verified_at = settled_at = time.monotonic()
         while True:
             await asyncio.sleep(STUCK_JOIN_DURATION_S / 5)
+            with contextlib.suppress(EtcdError):
+                members = await self._gateway.list_members(self.client_url)
+                urls = [url for member in members for url in member.client_urls if url != self.client_url]
+                await verify_history(self._gateway, self.client_url, urls)
             now = time.monotonic()
             settled_at = settled_at if self._has_learner else now
             is_join_stuck = now > settled_at + STUCK_JOIN_DURATION_S and verified_at <= settled_at
@@ -392,6 +406,14 @@ class HostedMember:
             if member.name == self._config.name and member.peer_urls[0].startswith("unixs://"):
                 await self._update_peer_url(member.id)
         self._has_learner = any(member.is_learner for member in members)
+        if sum(not member.is_learner for member in members) > 1:
+            self._seed_learner_ids = None
+        elif self._seed_learner_ids is not None:
+            self._seed_learner_ids.update(member.id for member in members if member.is_learner)
+        if self._is_refused_seed():
+            raise CorruptRecordError(
+                f"{MAXIMUM_FAILED_JOIN_COUNT} joins have failed, so another log must lead"
+            )
         try:
             self.directory.clear_forced_recovery()
             await asyncio.to_thread(self.directory.record_members, members, retired_names)

@@ -76,6 +76,11 @@ class EtcdRouter:
     def member_urls(self) -> set[str]:
         return {*self._initial_urls, *self._discovered_urls}
 
+    @property
+    def other_hosted_urls(self) -> list[str]:
+        """The voters beside the route's. Those of an external etcd are omitted: they may be unreachable."""
+        return [url for url in self._discovered_urls if url != self._route.url and self._minimum_voter_count]
+
     async def close(self) -> None:
         await cancel_tasks(self._tasks)
 

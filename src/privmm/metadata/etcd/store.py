@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from privmm.errors import ClusterUnavailableError
+from privmm.metadata.etcd.confirmation import WriteConfirmer
 from privmm.metadata.etcd.gateway import (
     NOT_FOUND_CODE,
     OUT_OF_RANGE_CODE,
@@ -24,7 +25,13 @@ from privmm.metadata.etcd.gateway import (
     TransactionReply,
     decode_reply,
 )
-from privmm.metadata.etcd.history import LAST_WRITE_READ, HistoryGuard, Position, generate_history_key
+from privmm.metadata.etcd.history import (
+    LAST_WRITE_READ,
+    ROLLBACK_MESSAGE,
+    HistoryGuard,
+    Position,
+    generate_history_key,
+)
 from privmm.metadata.etcd.processes import read_start_times
 from privmm.metadata.etcd.router import PROBE_READ, RETRY_DELAY_S, EtcdRouter, Route
 from privmm.metadata.store import Checkpoint, Entry, Write
@@ -67,6 +74,7 @@ class EtcdStore:
         """`on_change` gets each key that a watch delivers."""
         self._on_change = on_change
         self._router = router
+        self._confirmer = WriteConfirmer(router.gateway)
         self.history = HistoryGuard()
         self.ended_watch_count = 0
         """A restart of etcd ends the watch, and so does a failover or a lag."""
@@ -164,7 +172,12 @@ class EtcdStore:
                     continue
                 revision = reply.header.revision
                 if reply.succeeded:
-                    idle_keys.append(KeyValue(own_write.key, b"", revision) if has_puts else own_write)
+                    if has_puts:
+                        own_write = KeyValue(own_write.key, b"", revision)
+                        if await self._confirmer.is_write_disputed(own_write, self._router.other_hosted_urls):
+                            self.history.has_diverged.set()  # The mirror would confirm the write to a retry.
+                            raise ClusterUnavailableError(ROLLBACK_MESSAGE)
+                    idle_keys.append(own_write)
                     return revision
                 idle_keys.append(own_write)
                 epoch_reply, last_reply, own_reply = (item.response_range for item in reply.responses)
@@ -207,6 +220,7 @@ class EtcdStore:
                 raise
 
     async def close(self) -> None:
+        await self._confirmer.close()
         await self._router.close()
 
     async def _advance_epoch(self, abandoned_epoch: int) -> None:
