@@ -18,6 +18,10 @@ Workers keep the policy on their disks too.
 No fix is possible short of waiting without end: the running nodes then hold the same bytes as after the loss of a machine that knew nothing more,
 and that cluster must start to restore a backup.
 
+Two narrower waits were rejected, by reading. A majority of the founders proves nothing, because a change needs only one running coordinator. Delaying only new sharings
+would let the restore run, but its jobs would then fail at their deadlines for one lost machine. `set-policy` could refuse while a coordinator is down, but that would keep the lower T for certain.
+The empty store holds no matrix, and a restore applies the backup's T.
+
 **Tests.** `test_stale_file_does_not_lower_the_policy_of_a_new_store` and
 `test_coordinator_waits_for_the_files_of_the_other_founders` in `tests/deploy/test_access_merges.py`. The open case is the expected
 failure `[0]` of `test_two_stale_coordinators_do_not_serve_an_empty_external_etcd` in `tests/deploy/test_rollback_limits.py`.

@@ -1,15 +1,13 @@
 # A command that failed on a full cluster directory used up an address or a name
 
-**Found by** the tester of the operator's fixes, a model. **Open in part.**
+**Found by** the tester of the operator's fixes, a model.
 
 **Symptom.** With space again, `coordinator add` refused the same address, and `client enroll` the same name.
 
-**Cause.** `coordinator add` saved the settings before the credentials. [Releasing a name](enrollment_full_disk_uses_name.md) writes to the registry, on the same full disk.
+**Cause.** `coordinator add` saved the settings before the credentials. [Releasing a name](enrollment_full_disk_uses_name.md) wrote to the registry, on the same full disk.
 
-**Fix.** The settings are saved last.
+**Fix.** Only a certificate uses up a name, and its transaction checks the name again, so concurrent enrollments share none. An enrollment writes its files before that commit,
+and renames the certificate after it. `coordinator add` changes two registries and then the settings, so `authority/<name>.incomplete` lets the next addition take its name.
+On a full tmpfs, 5 of 13 failed commands used up their name before, and 0 of 15 after.
 
-**Open.** The client's name stays used, as does that of a coordinator whose addition failed. Another name works. Taking over a name without a certificate was rejected:
-two concurrent enrollments could then share one identity.
-
-**Tests.** In `tests/deploy/test_fleet_changes.py`, `test_failed_addition_of_a_coordinator_leaves_its_address_free`, and the expected failure
-`test_enrollment_that_cannot_write_the_registry_leaves_the_name_free`.
+**Tests.** The last three of `tests/deploy/test_fleet_changes.py`.

@@ -22,6 +22,10 @@ A worker keeps its copy in `access-replica` in its cache directory, so the copy 
 **Limit.** A revoked client is served until the first worker reconnects. If no worker that was connected after the change returns with its disk, only the
 registry remains, and no fix is possible. A copy keeps the newest 48 KiB of exclusions and of revocations, those of clients first.
 
+**Why no fix is left.** Until a worker or the operator connects, the coordinators read the same bytes as after a power loss, so they must act alike in both.
+To wait for the operator would stop acknowledged jobs after each power loss. To wait for a worker would make products unreadable without a fleet, and the first worker may be
+the liar, with an old copy. To wait for T + 1 would only shorten the interval, since new workers hold no copy. A counter in a TPM, or an outside service, would be a new requirement of every deployment.
+
 **Tests.** `test_workers_return_what_images_of_all_coordinators_lack` in `tests/deploy/test_rollback.py`, and
 `tests/coordinator/test_access_replicas.py`. In `tests/deploy/test_rollback_limits.py`,
 `test_token_of_a_running_worker_stays_used_after_an_image_restore` passes, and

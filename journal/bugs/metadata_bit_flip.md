@@ -28,7 +28,7 @@ It now also compares every key's revision with the voter's, which costs two more
 In a cluster of two, a damaged member that was ahead led the cold start. It now yields, because the other holds every acknowledged write.
 
 **Limits.** With three or more members, a damaged one leads only if it is ahead and a second disk is lost, damaged or given up: the others are otherwise a readable majority.
-By reading: a running leader whose damage hides only deletions does not notice it, so joins that copy its database are refused until it restarts. etcd 3.5 was not available for a test.
+See also [hidden_deletion_blocks_joins](hidden_deletion_blocks_joins.md). etcd 3.5 was not available for a test.
 
 **Same mistake.** A rejoining member verifies its copy before it is promoted and deletes its old directory. The voters
 verify theirs when a join is stuck.

@@ -6,6 +6,6 @@
 
 **Cause.** It wrote its request while `etcd/reserve` still held the space for a start.
 
-**Fix.** It deletes the reserve first.
+**Fix.** It first [frees part of the reserve](recover_frees_reserve_early.md).
 
-**Test.** `test_recovery_request_frees_the_reserve` in `tests/metadata/test_etcd_operations.py`.
+**Test.** `test_recovery_request_frees_only_the_space_that_it_needs` in `tests/metadata/test_etcd_operations.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The write-ahead log used to grow to 4 MB and keep that space, which was a reserve by accident. It now stayed at 50 kB.
 
-**Fix.** Each start allocates 4 MiB to the log. SQLite ignores the zeros after its last valid frame.
+**Fix.** Each start allocates [8 MiB](sqlite_log_reserve_is_consumed.md) to the log. SQLite ignores the zeros after its last valid frame.
 
 **Test.** `test_sqlite_allocates_its_write_ahead_log_before_the_disk_is_full` in `tests/metadata/test_catalog.py`.

@@ -14,5 +14,6 @@ It sends nothing to that listener.
 and it may be reachable only from another network. Encrypting the mask keys under the worker issuer's key was designed and not built. The listener takes writes too,
 so whoever reaches it can lower T, delete an exclusion or put back a sharing's record with fewer holders, and no cipher prevents the last two. Coordinators with a
 credential of 0.1.0 also share no secret. etcd's own authentication would close every listener, but requiring it would refuse all present deployments. Hosted etcd is not affected.
+No check can be complete: a plaintext proxy with a client certificate opens etcd just as far, and changes no byte that a coordinator receives.
 
 **Test.** `test_an_etcd_with_anonymous_reads_is_refused` in `tests/deploy/test_external_etcd.py`. Its case `http-False-True` is an expected failure.

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 import privmm
+from privmm.cli import coordinator as coordinator_commands
 from privmm.config import EtcdConfig
 from privmm.coordinator.control.revocations import select_replayable_revocations
 from privmm.deploy.fleet import send_revocations
@@ -210,3 +211,11 @@ def test_restore_refuses_a_backup_that_revokes_a_running_coordinator(tmp_path):
         with pytest.raises(privmm.InvalidInputError, match=f"the backup revokes {config.name},"):
             image.connect().restore_backup(tmp_path / "backup")
         assert not image.get_records(RevocationRecord)
+
+
+def test_retire_reports_a_permanent_refusal_of_the_erasure(monkeypatch):
+    monkeypatch.setattr(coordinator_commands, "_DRAIN_POLL_INTERVAL_S", 0)
+    client = Mock()
+    client.erase_coordinator.side_effect = [privmm.InvalidInputError("preserved.txt")] * 1000 + [None]
+    with pytest.raises(privmm.InvalidInputError, match="preserved"):
+        coordinator_commands._request_erasure(client, "a")

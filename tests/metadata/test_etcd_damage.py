@@ -24,7 +24,6 @@ from privmm.metadata.etcd.gateway import EtcdError, Quorum, RangeReply, Reply
 from privmm.metadata.records import ExclusionRecord, RetirementRecord
 from privmm.metadata.store import Write
 from tests.metadata.etcd_cluster import EtcdCluster
-from tests.metadata.test_etcd_operations import has_all_voters
 from tests.waiting import wait_until_async
 
 RECORD = ExclusionRecord(worker_name="worker", excluded_at=1.0, evidence="original evidence")
@@ -214,10 +213,8 @@ async def test_leader_with_a_hidden_deletion_does_not_block_the_next_join(cluste
 async def diverge_member(cluster, node):
     """Flip a bit of a row's revision on `node`, and commit a transaction that compares that revision."""
     key, peer = b"data/flipped", next(other for other in cluster.nodes if other is not node)
-    await wait_until_async(lambda: has_all_voters(cluster))
     reply = await cluster.gateway.post(node.client_url, "kv/put", {"key": key}, Reply, 60)
     await cluster.gateway.post(node.client_url, "maintenance/hash", {}, Reply, 60)  # It commits the database.
-    await wait_until_async(lambda: len(list_directories(node)) == 1)
     [path] = list_directories(node, "data-*/member/snap/db")
     with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         for match in re.finditer(key + rb"\x10[\x80-\xff]*[\x00-\x7f]\x18", mapping[:]):
@@ -230,8 +227,8 @@ async def diverge_member(cluster, node):
 
 
 async def open_store_at_member(cluster, node):
-    config = cluster.create_config("observer", {node.name: node.config.endpoint} | cluster.members)
-    store = await cluster.stack.enter_async_context(open_store(config))
+    await wait_until_async(lambda: all(list_directories(item, "data-*/voter") for item in cluster.nodes))
+    store = await cluster.open_store()
     store._router._local_url = node.client_url
 
     async def is_routed():

@@ -29,6 +29,7 @@ if TYPE_CHECKING:
 _DRAIN_POLL_INTERVAL_S = 1.0
 _UNAVAILABLE_TIMEOUT_S = 30.0
 """How long the leader may look for other copies, and a holder may take to restart."""
+_MAX_ERASURE_REQUEST_COUNT = 30
 _ERASURE_POLL_INTERVAL_S = 0.1
 _ERASURE_TIMEOUTS_S: dict[str | None, float] = {"requested": 15.0, "started": 600.0}
 
@@ -122,11 +123,13 @@ def retire_coordinator(target: Target, name: str, cancel: bool) -> None:
 
 
 def _request_erasure(client: "Client", name: str) -> None:
-    while True:
+    for remaining_count in reversed(range(_MAX_ERASURE_REQUEST_COUNT)):
         _wait_until_drained(client, name)
         try:
             return client.erase_coordinator(name)
         except InvalidInputError:  # A block or an upload has named the coordinator since the last status.
+            if not remaining_count:
+                raise
             time.sleep(_DRAIN_POLL_INTERVAL_S)
 
 
