@@ -219,11 +219,20 @@ async def diverge_member(cluster, node):
     with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         for match in re.finditer(key + rb"\x10[\x80-\xff]*[\x00-\x7f]\x18", mapping[:]):
             mapping[match.end()] ^= 1
+
+    async def is_flip_visible():
+        stored = await cluster.gateway.post(node.client_url, "kv/range", {"key": key}, RangeReply, 60)
+        return stored.kvs[0].mod_revision != reply.header.revision
+
+    await wait_until_async(is_flip_visible)
     request = {
         "compare": [{"key": key, "target": "MOD", "mod_revision": reply.header.revision}],
         "success": [{"request_put": {"key": b"data/later"}}],
     }
-    return (await cluster.gateway.post(peer.client_url, "kv/txn", request, Reply, 60)).header.revision
+    reply = await cluster.gateway.post(peer.client_url, "kv/txn", request, Reply, 60)
+    if (await cluster.gateway.post(node.client_url, "kv/range", {"key": b"data/later"}, RangeReply, 60)).kvs:
+        pytest.fail(f"the flipped bit did not make {node.name} diverge")
+    return reply.header.revision
 
 
 async def open_store_at_member(cluster, node):
