@@ -66,6 +66,18 @@ def test_express_queue_bound_does_not_slow_distant_workers(case, monkeypatch):
     assert bounded_s <= 1.1 * simulate_case(Settings(2, 2), 20, case, "honest", 0)[0]
 
 
+@pytest.mark.parametrize(
+    ("worker_count", "shard_count", "shape"),
+    [(20, 1, (16000, 8000, 100)), (60, 1, (16000, 8000, 100)), (60, 4, (40000, 2000, 1000))],
+)
+def test_one_job_that_keeps_the_shards_busy_costs_at_most_2x(worker_count, shard_count, shape):
+    settings, case = Settings(worker_count // 10, shard_count), Case(shape, 1, 1, 9e9, 9e7)
+    healthy_s = simulate_case(settings, worker_count, case, "honest", 0)[0]
+    for seed in range(3):
+        for behavior in "silent", "random":
+            assert simulate_case(settings, worker_count, case, behavior, seed)[0] <= 2 * healthy_s
+
+
 @pytest.mark.xfail(strict=True, reason="started jobs keep their code", raises=AssertionError)
 def test_slowing_exactly_the_large_half_after_planning_costs_at_most_2x():
     case, durations_s = CASES["mixed/50/cold"].scale_rates(15), []

@@ -32,6 +32,8 @@ BYTES_PER_RESIDUE = 1.5
 _LINK_EFFICIENCY = 0.8
 """Of the probed rates, which leave out encoding, decoding and waits."""
 _TAIL_TASK_COUNT = 7.0  # At the end, the wait for a silent worker and then a slow worker's task.
+_TRUSTED_TAIL_TASK_COUNT = (4 + 1) * _SLOWDOWN
+"""After the shards' last share: a task becomes overdue among slow ones, and a slow one replaces it."""
 JOB_LATENCY_S = 0.1  # Outside the cells, and the same on any fleet.
 
 # Trusted CPU-seconds. journal/batch-scheduler.md has their measurements.
@@ -153,6 +155,8 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
     classes = [(_SWINGING_FRACTION, worker_s), (_SWINGING_FRACTION, slow_s)]
     swinging_s = np.maximum(healthy_s, _find_finish_times(classes, fractions))
     degraded_s += _TAIL_TASK_COUNT * task_s / job_counts
+    latency_s = (download_s[:, :, -1].sum(axis=1) + busy_s[:, 0, -1] + upload_s) / cell_counts
+    tail_s = _TRUSTED_TAIL_TASK_COUNT * latency_s / job_counts
     estimates = []
     for index, workload in enumerate(workloads):
         holder_count = min(fleet.usable_count, HOLDER_MARGIN * workload.code.recovery_threshold)
@@ -161,7 +165,7 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
         # With few holders, a slow one must serve every cell.
         slowest_s = _SLOWDOWN * worker_s[index, 0, -1]
         if slowest_s <= trusted_s:
-            estimates.append(Estimate("trusted", trusted_s, trusted_s, trusted_s, *usage))
+            estimates.append(Estimate("trusted", trusted_s, trusted_s, trusted_s + tail_s[index], *usage))
             continue
         usage = _estimate_trusted_usage(workload, fleet.usable_count)
         # Where processors are the limit, every worker gets every reused share. A slow one must have the time.
@@ -169,8 +173,9 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
         transfer_s = max(link_s[index, -1], _SLOWDOWN * reused_count * s_per_residue)
         limit: Limit = "link" if transfer_s > busy_s[index, 0, -1] else "compute"
         trusted_s = _estimate_trusted_time(workload, fleet, *usage)
-        times_s = (max(time_s[index], trusted_s) for time_s in (healthy_s, swinging_s, degraded_s))
-        estimates.append(Estimate(limit, next(times_s), next(times_s), next(times_s), *usage))
+        times_s = (max(time_s[index], trusted_s) for time_s in (healthy_s, swinging_s))
+        hostile_s = max(degraded_s[index], trusted_s + tail_s[index])
+        estimates.append(Estimate(limit, next(times_s), next(times_s), hostile_s, *usage))
     return estimates
 
 

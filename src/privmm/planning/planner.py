@@ -42,6 +42,7 @@ FLEET_GROWTH_FACTOR = 1.5
 """A fleet that has grown this much exceeds the holder limits. Its new sharings may as well have a new
 code."""
 _BATCH_CELL_COUNT = 72  # With many, a slow worker's last task is a small part of the time.
+_INTERMEDIATE_CELL_COUNT = 12  # Enough for that where the shards are the limit, with fewer messages.
 _MIN_OPEN_CELL_COUNT = 16
 _MIN_CELLS_PER_SHARD = 2
 """A shard collects one cell while it decodes another."""
@@ -343,7 +344,13 @@ def _iterate_candidates(
     mixed_count = _BATCH_CELL_COUNT * fleet.thread_counts[-1] // fleet.thread_counts[0]
     # One cell a shard saves too few messages to be worth a longer tail, unless the shards are few.
     few_count = fleet.shard_count if 2 * fleet.shard_count < _BATCH_CELL_COUNT else 1
-    for cell_count in (1, few_count, max(_BATCH_CELL_COUNT, fleet.shard_count), mixed_count):
+    for cell_count in (
+        1,
+        few_count,
+        _INTERMEDIATE_CELL_COUNT,
+        max(_BATCH_CELL_COUNT, fleet.shard_count),
+        mixed_count,
+    ):
         count = max(min_count, divide_up(cell_count, problem.job_count * part_count * group_count))
         if count > fleet.shard_count:  # Each shard then collects the stripes whose projections it holds.
             rounded_count = fleet.shard_count * divide_up(count, fleet.shard_count)
