@@ -238,3 +238,25 @@ def test_rank_does_not_compete_with_concept(multiply, convert_array, kind, codes
     weights = add_coordinates(create_weights(concept=codes)[ORDER], {"rank": [2, 4, 1, 3]})
     scores = multiply(convert_array(features, kind), convert_array(weights, kind))
     assert scores == (VALUES @ WEIGHTS).tolist()
+
+
+@pytest.mark.parametrize("call", ["multiply", "submit"])
+@pytest.mark.parametrize("name", ["top_features", "sorted_index", "top_feature_ids"])
+def test_argsort_beside_a_matrix_does_not_reorder_it(multiply, tmp_path, call, name):
+    np.savez(tmp_path / "a.npz", x=VALUES, **{name: ORDER})
+    np.savez(tmp_path / "b.npz", x=WEIGHTS, **{name: ORDER})
+    pd.DataFrame(WEIGHTS, columns=["risk"]).to_csv(tmp_path / "b.csv")
+    for pair in [(pd.DataFrame(VALUES), tmp_path / "b.npz"), (tmp_path / "a.npz", tmp_path / "b.csv")]:
+        if name.endswith("ids"):
+            with pytest.raises(InvalidInputError, match="two orders"):
+                multiply(*pair, call)
+        else:
+            assert multiply(*pair, call) == (VALUES @ WEIGHTS).tolist()
+
+
+@pytest.mark.parametrize("call", ["multiply", "submit"])
+@pytest.mark.parametrize("names", [["bmi", "sbp", "LDL", "age"], list("abcd")], ids=["one", "all"])
+def test_names_that_differ_are_not_matched_by_their_counters(multiply, call, names):
+    features = create_features(feature=[1, 2, 3, 4], analyte=NAMES)
+    with pytest.raises(InvalidInputError, match="Use the same names"):
+        multiply(features, create_weights(feature=[1, 2, 3, 4], analyte=names), call)

@@ -194,3 +194,24 @@ def test_valid_range_applies_to_the_cells_that_reach_a_dask_result(store):
     repaired = array.where(array != 10, 0), array.where(array > 10).fillna(10), array * (array > 10)
     for source in (*repaired, array.clip(11), array[[4, 1, 2]], array.astype(int)[:, 1:]):
         assert read_table(source) == read_table(source.compute())
+
+
+def open_pseudonyms(store):
+    pseudonyms = xr.DataArray(list("uvwxyz"), {"p": ARRAY.p.values}, name="pseudonym").astype(object)
+    (other_store := Store(store.path.with_name("b"), store.engine)).save_array(pseudonyms)
+    return xr.open_dataset(other_store.path, engine=store.engine).pseudonym
+
+
+def test_dimension_may_be_swapped_for_labels_of_another_store(store):
+    store.save_array(ARRAY)
+    array = xr.merge([store.open_array(), open_pseudonyms(store)]).swap_dims(p="pseudonym").x
+    assert read_table(array)[1] == list("uvwxyz")
+    store.save_array(ARRAY[::-1])
+    with pytest.raises(InvalidInputError, match="Open it again"):
+        read_matrix(array)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="xarray does not record the store of text.")
+def test_coordinate_may_be_replaced_by_labels_of_another_store(store):
+    store.save_array(ARRAY)
+    assert read_table(store.open_array().assign_coords(p=open_pseudonyms(store)))[1] == list("uvwxyz")

@@ -34,7 +34,9 @@ def resolve_row_ids(features: Labels, weights: Labels, column_count: int) -> Lab
     )
     is_identified = bool(column_ids and row_ids)
     pairs = _pair_ids(column_ids, row_ids) if is_identified else _pair_numbers(columns, rows)
-    if is_identified and not pairs and not (has_ids(columns, column_count) and has_ids(rows, column_count)):
+    if is_identified and not pairs:
+        if has_ids(columns, column_count) and has_ids(rows, column_count):
+            return _resolve_differing_ids(weights, columns, rows, column_count)
         is_identified, pairs = False, _pair_numbers(columns, rows)
         pairs = [] if all(_are_counters(*pair) for pair in pairs) else pairs
     if not pairs:
@@ -111,6 +113,21 @@ def _get_order(column: Coordinate, row: Coordinate) -> tuple[int, ...]:
     labels = row.labels if _are_counters(column, row) else column.labels
     indexes = {label: index for index, label in enumerate(labels)}
     return tuple(indexes[label] for label in row.labels)
+
+
+def _resolve_differing_ids(
+    weights: Labels, columns: Sequence[Coordinate], rows: Sequence[Coordinate], column_count: int
+) -> Labels:
+    """Refuse IDs that overlap in part. Disjoint ones replace row numbers, so they need match_by_position."""
+    column_ids, row_ids = (
+        [item.labels for item in side if has_ids([item], column_count)] for side in (columns, rows)
+    )
+    for column_labels, row_labels in product(column_ids, row_ids):
+        if not set(column_labels).isdisjoint(row_labels):
+            order_by_name(column_labels, row_labels)
+    if not may_be_positions(weights.row_ids or (), column_count):
+        return weights
+    return msgspec.structs.replace(weights, row_ids=list(row_ids[0]))
 
 
 def _resolve_unpaired(

@@ -69,6 +69,10 @@ def check_labels(coordinate: Any, selections: Sequence[AxisSelection]) -> None:
         ):
             continue  # It is another axis of the stored array.
         names = [str(coordinate.name), *([dimension] if coordinate.name in coordinate.dims else [])]
+        if dimension != coordinate.name and dimension in coordinate.coords and coordinate[dimension].ndim:
+            # After `swap_dims`, the stored dimension's coordinate remains, and shows a rewrite.
+            check_labels(coordinate.coords[dimension], [selection])
+            names = names[:1]
         stored = next(_read_vectors(selection, names), None)
         labels = coordinate.variable.to_base_variable()[selection.indexes]
         if stored is None or _has_labels(stored, selection, labels):

@@ -28,11 +28,17 @@ from privmm.client.formats.names import (
     format_names,
     format_row_ids,
     is_counter,
+    may_be_positions,
 )
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
 from privmm.errors import InvalidInputError
 
+_SELECTION_NAME_PATTERN = re.compile(
+    r"(?!feature|col).+[\W_](feature|variable|covariate|predictor|term|item|column|index|position)s?",
+    re.IGNORECASE,
+)
+"""Names such as `top_features`, of numbers that select or sort the features instead of labelling them."""
 _SITE_NAME_PATTERN = re.compile(
     r".*(site|hospital|clinic|cent(er|re)|facility|ward|cohort|study|group).?name"
 )
@@ -194,12 +200,24 @@ def _add_feature_coordinates(
         path: read_vector(vector, reader.description, options)
         for path, vector in {**axis.others, **axis.auxiliary}.items()
         if not _is_same_vector(vector, axis.coordinate)
-        if is_label_name(path) or vector.dtype.kind in ("iuOSTU" if path in axis.auxiliary else "OSTU")
+        if (
+            is_label_name(path)
+            and (path in axis.auxiliary or not _SELECTION_NAME_PATTERN.fullmatch(posixpath.basename(path)))
+        )
+        or vector.dtype.kind in ("iuOSTU" if path in axis.auxiliary else "OSTU")
     }
     own_path = None if axis.coordinate is None else f"//{posixpath.basename(axis.name)}"
     if own_path:
         vectors[own_path] = read_vector(axis.coordinate, reader.description, options)
     path, coordinates = select_feature_labels(vectors, own_path)
+    other_names = {posixpath.basename(name) for name in vectors.keys() - {own_path, *axis.auxiliary}}
+    # Small numbers that the file does not attach to the axis may be the result of an argsort.
+    coordinates = coordinates and tuple(
+        item._replace(is_declared=bool(FEATURE_ID_NAME_PATTERN.fullmatch(item.name.removesuffix("s"))))
+        if item.name in other_names and may_be_positions(item.labels, len(item.labels))
+        else item
+        for item in coordinates
+    )
     if not own_path and (labels := (reader.row_ids, reader.column_names)[index]):  # They are text.
         others = [item for item in coordinates or () if list(item.labels) != labels]
         path, coordinates = (
