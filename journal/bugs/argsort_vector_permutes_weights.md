@@ -4,6 +4,6 @@
 
 **Cause.** Its name counted as a label's, so it met default names and row numbers.
 
-**Fix.** Numbers with such a prefix are candidates only as coordinates. Other small numbers beside a matrix, unless named like `feature_id`, are refused against a mere counter.
+**Fix.** Numbers with such a prefix are candidates only as coordinates. Other small numbers beside a matrix are refused against a mere counter.
 
 **Test.** tests/client/test_coordinate_matching.py::test_argsort_beside_a_matrix_does_not_reorder_it.

@@ -12,9 +12,9 @@ Over 15,661 generated pairs of layouts, orders and containers:
 |---|---|---|---|
 | 6515fbe | 7,765 | 3,634 | 4,262 |
 | ff46f47 | 6,060 | 8,453 | 1,148 |
-| this fix | 13,499 | 2,162 | 0 |
+| this fix | 13,577 | 2,084 | 0 |
 
-**Cost.** 712 pairs that 6515fbe scored correctly are refused, 250 of them also scored by ff46f47. Nearly all of the 250 have two numberings that disagree, such as a reordered
+**Cost.** 672 pairs that 6515fbe scored correctly are refused, 250 of them also scored by ff46f47. Nearly all of the 250 have two numberings that disagree, such as a reordered
 dimension beside a new `index`. A submission that aligns weights reads the labels of each cohort.
 
 **Test.** tests/client/test_coordinate_matching.py, above all the seeded `test_scores_are_right_or_refused`.

@@ -241,7 +241,7 @@ def test_rank_does_not_compete_with_concept(multiply, convert_array, kind, codes
 
 
 @pytest.mark.parametrize("call", ["multiply", "submit"])
-@pytest.mark.parametrize("name", ["top_features", "sorted_index", "top_feature_ids"])
+@pytest.mark.parametrize("name", ["top_features", "sorted_index", "top_feature_ids", "feature_ids"])
 def test_argsort_beside_a_matrix_does_not_reorder_it(multiply, tmp_path, call, name):
     np.savez(tmp_path / "a.npz", x=VALUES, **{name: ORDER})
     np.savez(tmp_path / "b.npz", x=WEIGHTS, **{name: ORDER})

@@ -213,7 +213,7 @@ def _add_feature_coordinates(
     other_names = {posixpath.basename(name) for name in vectors.keys() - {own_path, *axis.auxiliary}}
     # Small numbers that the file does not attach to the axis may be the result of an argsort.
     coordinates = coordinates and tuple(
-        item._replace(is_declared=bool(FEATURE_ID_NAME_PATTERN.fullmatch(item.name.removesuffix("s"))))
+        item._replace(is_declared=False)
         if item.name in other_names and may_be_positions(item.labels, len(item.labels))
         else item
         for item in coordinates
