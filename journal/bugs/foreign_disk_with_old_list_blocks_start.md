@@ -1,11 +1,11 @@
 # A disk from before a replacement and a restore blocked a cold start
 
-**Found by** the tester of the operator's tools, a model.
+**Found by** the tester of the operator's tools, a model. **Open.**
 
 **Symptom.** Two of three logs agreed, and all waited for `recover`.
 
 **Cause.** The old disk counted a majority only among the members in its own `members.json`.
 
-**Fix.** Without such a majority or a `recover`, it counts those in `etcd.members`.
+**Tried.** Counting a majority of `etcd.members` too [selected an old store](configured_majority_outvotes_stored.md), and was undone. `recover` ends the wait.
 
-**Test.** `test_foreign_disk_with_an_old_list_yields_to_the_configured_majority` in `tests/metadata/test_etcd_election.py`.
+**Test.** The expected failure `test_foreign_disk_with_an_old_list_yields_to_the_configured_majority` in `tests/metadata/test_etcd_election.py`.

@@ -181,6 +181,7 @@ def test_returned_revocation_waits_for_the_repair_of_an_empty_disk(run_cli):
         check_result(client.submit(matrix, matrix), [[49]])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other disks may have gone back too")
 @pytest.mark.parametrize("external_cluster", [4], indirect=True)
 def test_restored_external_etcd_readmits_no_revoked_holder(external_etcd, external_cluster, run_cli):
     cluster, nodes = external_cluster, external_cluster.coordinators

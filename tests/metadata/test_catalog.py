@@ -190,9 +190,12 @@ async def test_sqlite_keeps_part_of_its_log_for_deletions(tmp_path):
     await store.transact({}, [Write("large", bytes(sqlite_store.LOG_RESERVE_BYTES))])
     resource.setrlimit(resource.RLIMIT_FSIZE, ((tmp_path / "store").stat().st_size, limits[1]))
     try:
-        with pytest.raises(ClusterUnavailableError, match="disk"):
-            for index in range(10_000):
-                await store.transact({}, [Write(f"key-{index}", bytes(300)), Write(f"request-{index}", b"1")])
+        for _ in range(3):
+            with pytest.raises(ClusterUnavailableError, match="disk"):
+                for index in range(10_000):
+                    await store.transact({}, [Write(f"key-{index}", bytes(300)), Write(f"id-{index}", b"1")])
+            await store.close()
+            store = SqliteStore(tmp_path / "store")
         for index in range(50):
             assert await store.transact({}, [Write(f"key-{index}", None), Write(f"audit-{index}", b"1")])
     finally:

@@ -254,6 +254,7 @@ async def test_empty_disk_does_not_seed_beside_a_removed_member(elections):
     await elections.check_seeds([2])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="either list may be the old one")
 async def test_foreign_disk_with_an_old_list_yields_to_the_configured_majority(elections):
     nodes = elections.cluster.nodes
     path = nodes[2].config.data_directory / "etcd/members.json"
@@ -261,4 +262,19 @@ async def test_foreign_disk_with_an_old_list_yields_to_the_configured_majority(e
     path.write_bytes(msgspec.json.encode({"client_urls": {node.name: node.client_url for node in nodes[:3]}}))
     for index, position, cluster_id in ((1, NEW, 2), (2, NEW, 1), (3, OLD, 2)):
         elections.start_election(index, position, cluster_id, listed_indexes=(1, 2, 3))
-    await elections.check_seeds([1])
+    await wait_until_async(lambda: elections.list_seeds() or elections._poll_counts["node-1"] > 60)
+    assert elections.list_seeds() == [1]
+
+
+async def test_old_configured_members_do_not_outvote_the_stored_ones(elections):
+    nodes = elections.cluster.nodes
+    path = nodes[2].config.data_directory / "etcd/members.json"
+    path.parent.mkdir(parents=True)
+    path.write_bytes(msgspec.json.encode({"client_urls": {node.name: node.client_url for node in nodes[:5]}}))
+    for index in (0, 1):
+        elections.start_election(index, NEW, 1, listed_indexes=range(5))
+    elections.start_election(2, NEW, 2)
+    await elections.check_seeds([])
+    for index in (3, 4):
+        elections.start_election(index, OLD, 2, listed_indexes=range(5))
+    await elections.check_seeds([2])

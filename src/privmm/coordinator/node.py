@@ -48,7 +48,7 @@ async def serve_coordinator(
         await _check_external_etcd(config, store)
         await add_checksums(catalog)
         await retry_until_available(lambda: restore_access_state(config, catalog))
-        await check_not_revoked(config, catalog)
+        check_not_revoked(config, catalog)
         await retry_until_available(lambda: admit_coordinator(config, catalog))
         await wait_for_founders(config, catalog)
         witness = HistoryWitness(config, catalog, chunks.session)
@@ -76,7 +76,7 @@ async def serve_coordinator(
             wait_for_erasure_request(config, catalog, evacuator),
             wait_for_revocation(config, catalog),
         )
-        await check_not_revoked(config, catalog)
+        check_not_revoked(config, catalog)
         if catalog.get(ErasureRecord, config.name):
             await retry_until_available(lambda: erase_coordinator(config, catalog, evacuator, chunks.store))
             await asyncio.Event().wait()  # A service manager would restart a process that exits.

@@ -20,6 +20,7 @@ HISTORY_TRANSACTION_COUNT = 1024
 EXPIRY_INTERVAL_S = 0.25
 LOG_RESERVE_BYTES = 8 << 20
 """Allocated to the write-ahead log in advance. On a full disk, its second half records only deletions."""
+_START_ALLOWANCE_BYTES = 64 << 10
 _WRITE_OVERHEAD_BYTES = 8 << 10
 """An estimate: a write puts a page of the table and one of its index in the log."""
 
@@ -52,8 +53,8 @@ class SqliteStore:
             "SELECT id FROM writers WHERE last_revision IS NULL"
         ).fetchone()
         self._history: deque[list[Entry]] = deque(maxlen=HISTORY_TRANSACTION_COUNT)
-        self._log_bytes = 0
-        """An estimate of what the log holds and the database file lacks."""
+        self._log_bytes = LOG_RESERVE_BYTES // 2 - _START_ALLOWANCE_BYTES
+        """An estimate of what only the log holds. The previous process may have used its first half."""
         self._changed = asyncio.Event()
         self._lease_ids = itertools.count(1)
         self._leases: dict[int, tuple[int, float]] = {}  # lease ID -> (ttl_s, monotonic expiry time)

@@ -1,7 +1,6 @@
 """The end of a coordinator: its revocation, or the erasure of its data and keys once it is drained."""
 
 import asyncio
-import contextlib
 import logging
 import os
 import shutil
@@ -10,9 +9,9 @@ from collections.abc import Awaitable, Callable, Iterable
 from privmm.chunks.store import ChunkStore
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.control.evacuation import Evacuator
-from privmm.coordinator.control.revocations import add_revocations, store_revocations
+from privmm.coordinator.control.revocations import add_revocations
 from privmm.coordinator.control.supervisor import retry_until_available
-from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import ErasureRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import RevocationRecord
@@ -50,13 +49,10 @@ async def wait_for_revocation(config: CoordinatorConfig, catalog: Catalog) -> No
     await catalog.wait_until(lambda: _is_any_revoked(revocations, catalog), None)
 
 
-async def check_not_revoked(config: CoordinatorConfig, catalog: Catalog) -> None:
+def check_not_revoked(config: CoordinatorConfig, catalog: Catalog) -> None:
     """An erasure goes first, because it deletes the plaintext and revokes the certificates itself."""
     is_exempt = config.etcd is None or catalog.get(ErasureRecord, config.name)
-    if not is_exempt and _is_any_revoked(revocations := _list_own_certificates(config), catalog):
-        # A revocation by serial lacks the etcd certificate, with which each restart would rejoin and exit.
-        with contextlib.suppress(ClusterUnavailableError):
-            await store_revocations(catalog, revocations, config.name)
+    if not is_exempt and _is_any_revoked(_list_own_certificates(config), catalog):
         raise InvalidInputError(
             f"the certificate of {config.name} is revoked, so it serves no more: run "
             f"`privmm coordinator retire {config.name}`, and erase this machine's disk"

@@ -162,11 +162,6 @@ def find_unconfirmed_holders(
 async def restore_access_state(config: CoordinatorConfig, catalog: Catalog) -> None:
     """Store what this coordinator's files hold and the metadata store lacks."""
     state = load_access_state(config.credential_directory / COORDINATOR_FILE_NAME)
-    if config.etcd and config.etcd.external_urls:
-        # No quorum depends on a coordinator, and those that saw a revocation have copied its chunks.
-        await store_revocations(
-            catalog, [item for item in state.revocations if item.role in COORDINATOR_ROLES], config.name
-        )
     revocations = select_replayable_revocations(
         config, catalog, load_revocations(config.credential_directory)
     )

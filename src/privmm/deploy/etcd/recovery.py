@@ -36,7 +36,6 @@ from privmm.metadata.checksums import CorruptRecordError
 from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Quorum, cancel_tasks, create_prefix_range
 from privmm.metadata.records import RetirementRecord
 from privmm.protocol.identity import create_server_context
-from privmm.protocol.revocation_checks import COORDINATOR_ROLES
 
 POLL_INTERVAL_S = 0.05
 POLL_TIMEOUT_S = 1.0
@@ -108,7 +107,7 @@ async def poll_peers(
 
 async def load_revoked_names(config: CoordinatorConfig) -> set[str]:
     revocations = await asyncio.to_thread(load_revocations, config.credential_directory)
-    return {item.name for item in revocations if item.role in COORDINATOR_ROLES}
+    return {item.name for item in revocations if item.role == "etcd"}
 
 
 async def _accepts_connection(url: str) -> bool:
@@ -356,13 +355,9 @@ class StartElection:
         states = [state for state in (self._state, *waiting) if state.cluster_id]
         waiting = [state for state in waiting if state.name in self._directory.other_client_urls]
         counts = Counter(state.cluster_id for state in (self._state, *waiting) if state.cluster_id)
-        # An old disk may list members that were replaced since.
-        configured_counts = Counter(state.cluster_id for state in states if state.name in self._etcd.members)
-        chosen_ids = (
-            [key for key, count in counts.items() if 2 * count > self._state.member_count]
-            or [state.cluster_id for state in states if request and state.name == request.requester_name]
-            or [key for key, count in configured_counts.items() if 2 * count > len(self._etcd.members)]
-        )
+        chosen_ids = [key for key, count in counts.items() if 2 * count > self._state.member_count] or [
+            state.cluster_id for state in states if request and state.name == request.requester_name
+        ]
         is_foreign = chosen_ids and self._state.cluster_id not in (0, *chosen_ids)
         readable_count = sum(item.position > UNREADABLE_POSITION and not item.is_damaged for item in waiting)
         is_unfit = self._fails_as_seed or self._state.is_damaged
