@@ -145,6 +145,11 @@ def test_codes_that_overlap_the_counter_are_refused(multiply, convert_array, kin
         multiply(features, weights, missing_weights="zero")
     scores = multiply(features, weights, missing_weights="zero", features_options={"column_names": "item"})
     assert scores == (VALUES[:, list(map(items.index, row_ids))] @ weights.values).tolist()
+    weights = pd.DataFrame(WEIGHTS, pd.Index(counter, name="feature")).iloc[ORDER]
+    assert (
+        multiply(features, weights, features_options={"column_names": "feature"})
+        == (VALUES @ WEIGHTS).tolist()
+    )
 
 
 @pytest.mark.parametrize("call", ["multiply", "submit"])
