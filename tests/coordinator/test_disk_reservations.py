@@ -199,6 +199,17 @@ async def test_promoted_job_does_not_await_the_stored_blocks_of_a_blocked_job(le
     assert await wait_for_decision(leader, await submit_job(leader, (SHAPE[0] // 3, *SHAPE[1:])))
 
 
+async def test_released_masks_give_no_priority_to_a_product_beyond_the_disk(leader):
+    space = leader.dispatcher._starter.space
+    set_free_bytes(leader, 0.8 * PRODUCT_BYTES)
+    large = await submit_job(leader)
+    assert not await wait_for_decision(leader, large)
+    leader.dispatcher._promote_job(large)
+    space.discount_waiting_jobs(PRODUCT_BYTES // 2)
+    space._update_next_job(0)
+    assert await wait_for_decision(leader, await submit_job(leader, (SHAPE[0] // 3, *SHAPE[1:])))
+
+
 class Simulation:
     """Plays the scheduler, the disk, and users who delete each product once it is complete."""
 

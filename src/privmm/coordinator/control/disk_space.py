@@ -197,7 +197,7 @@ class DiskSpace:
             if job.is_promoted
             and not self.blocked.lacks_workers(job)
             and not job.has_disk_reservation
-            and size <= self._capacity_bytes + stored_bytes
+            and max(size, count_unstored_bytes(job)) <= self._capacity_bytes + stored_bytes
         ]
         if jobs:
             self._next_job = min(jobs, key=lambda job: self._table.queue.get_position(job.record.run_id))
