@@ -107,7 +107,12 @@ def test_machines_with_one_host_name_and_output_path_form_one_batch(run_part, mo
     "has_restarted",
     [
         False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="two machines send the same reports")),
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, reason="two machines send the same reports", raises=AssertionError
+            ),
+        ),
     ],
 )
 def test_part_whose_directory_was_deleted_counts_as_not_started(run_part, monkeypatch, has_restarted):
@@ -522,7 +527,11 @@ def test_save_survives_a_cleanup_before_its_lock(monkeypatch):
         ("0/1", False),
         ("0/1", True),
         pytest.param(
-            "0/2", True, marks=pytest.mark.xfail(strict=True, reason="the cohort keeps its change time")
+            "0/2",
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, reason="the cohort keeps its change time", raises=AssertionError
+            ),
         ),
     ],
 )

@@ -100,7 +100,11 @@ def test_credential_that_may_not_read_leaves_no_old_scale(bucket_url, monkeypatc
         (None, False),
         (4, True),
         pytest.param(
-            4, False, marks=pytest.mark.xfail(strict=True, reason="no request shows the metadata file")
+            4,
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="no request shows the metadata file", raises=pytest.fail.Exception
+            ),
         ),
     ],
 )
