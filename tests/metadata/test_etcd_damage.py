@@ -20,7 +20,7 @@ from privmm.deploy.etcd.recovery import Seed
 from privmm.deploy.etcd.verification import verify_database
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.checksums import CorruptRecordError, encode_record
-from privmm.metadata.etcd.gateway import EtcdError, Quorum, RangeReply, Reply
+from privmm.metadata.etcd.gateway import EtcdError, Quorum, RangeReply, Reply, cancel_tasks
 from privmm.metadata.records import ExclusionRecord, RetirementRecord
 from privmm.metadata.store import Write
 from tests.metadata.etcd_cluster import EtcdCluster
@@ -279,6 +279,7 @@ async def test_diverged_member_answers_no_stale_read_before_its_check(cluster, m
         assert await store.get_revision() >= revision
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed join proves no damage")
 async def test_seed_that_every_learner_refuses_yields(cluster, monkeypatch):
     async def refuse_first_seed(gateway, url, voter_url):
         seed_urls.append(voter_url)
@@ -289,7 +290,11 @@ async def test_seed_that_every_learner_refuses_yields(cluster, monkeypatch):
     await (await cluster.open_catalog()).transact({}, {(ExclusionRecord, "worker"): RECORD})
     await asyncio.gather(*(node.kill() for node in cluster.nodes))
     monkeypatch.setattr("privmm.deploy.etcd.member.verify_copy", refuse_first_seed)
-    await asyncio.wait_for(asyncio.gather(*map(cluster.open_store, cluster.members)), 180)
+    tasks = [asyncio.create_task(cluster.open_store(name)) for name in cluster.members]
+    cluster.stack.push_async_callback(cancel_tasks, tasks)
+    await wait_until_async(lambda: len(seed_urls) > 12 or len(set(seed_urls)) > 1)
+    assert len(set(seed_urls)) > 1
+    await asyncio.gather(*tasks)
     assert (await cluster.open_catalog("later")).get(ExclusionRecord, "worker") == RECORD
 
 

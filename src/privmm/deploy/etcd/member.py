@@ -56,7 +56,6 @@ VERIFICATION_INTERVAL_S = 600.0
 STUCK_JOIN_DURATION_S = 10.0
 """A learner that stays this long may have refused this member's database, which is then verified early."""
 MAXIMUM_FAILED_SEED_COUNT = 3
-MAXIMUM_FAILED_JOIN_COUNT = 5
 MAXIMUM_RECLAIM_DUTY_CYCLE = 0.1
 """A member answers nothing while it is defragmented, and deletions must get through."""
 MINIMUM_RESTART_DELAY_S = 0.05
@@ -145,8 +144,6 @@ class HostedMember:
         self._local = Reconfigurator(gateway, self.client_url)
         self._restart_delay_s = MINIMUM_RESTART_DELAY_S
         self._has_learner = False
-        self._seed_learner_ids: set[str] | None = None
-        """The learners of this member as a recovery's seed. None once a second member votes."""
 
     async def check_uniqueness(self) -> None:
         """Raise if another process hosts this member, because a start removes the member of the same name."""
@@ -172,9 +169,7 @@ class HostedMember:
                     self._gateway,
                     self.directory,
                     failed_seed_count >= MAXIMUM_FAILED_SEED_COUNT,
-                    is_damaged=self._is_refused_seed(),
                 )
-                self._seed_learner_ids = None
                 start = await election.decide_start(delay_s)
                 self._program = await asyncio.to_thread(find_etcd)  # A package upgrade may have replaced it.
                 self.directory.clear_forced_recovery()
@@ -226,14 +221,9 @@ class HostedMember:
             await self._local.delete_sharings()
             await self._update_peer_url(member_id)
             await self._verify_voter(path)
-            self._seed_learner_ids = set()
         await asyncio.to_thread(self.directory.mark_voter, path)
         await asyncio.to_thread(self.directory.delete_data_directories, path)
         return process, path
-
-    def _is_refused_seed(self) -> bool:
-        """Some damage, such as a wrong applied index, shows only to a learner that replays the log."""
-        return len(self._seed_learner_ids or ()) > MAXIMUM_FAILED_JOIN_COUNT
 
     async def _verify_voter(self, path: Path) -> None:
         try:
@@ -406,14 +396,6 @@ class HostedMember:
             if member.name == self._config.name and member.peer_urls[0].startswith("unixs://"):
                 await self._update_peer_url(member.id)
         self._has_learner = any(member.is_learner for member in members)
-        if sum(not member.is_learner for member in members) > 1:
-            self._seed_learner_ids = None
-        elif self._seed_learner_ids is not None:
-            self._seed_learner_ids.update(member.id for member in members if member.is_learner)
-        if self._is_refused_seed():
-            raise CorruptRecordError(
-                f"{MAXIMUM_FAILED_JOIN_COUNT} joins have failed, so another log must lead"
-            )
         try:
             self.directory.clear_forced_recovery()
             await asyncio.to_thread(self.directory.record_members, members, retired_names)

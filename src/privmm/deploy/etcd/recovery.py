@@ -68,7 +68,7 @@ class WaitingState(msgspec.Struct, frozen=True):
     caller_urls: dict[str, str] = {}
     """The waiting members that poll this one. Lists of members can differ, so each polls these too."""
     is_damaged: bool = False
-    """Whether the database has failed its check, which runs only for a seed, or all joins."""
+    """Whether the database has failed its check, which runs only once this member would be the seed."""
     removed_name: str = ""
     """A retired member that the others may still list."""
     absent_names: frozenset[str] = frozenset()
@@ -131,7 +131,6 @@ class StartElection:
         gateway: EtcdGateway,
         directory: MemberDirectory,
         fails_as_seed: bool = False,
-        is_damaged: bool = False,
     ) -> None:
         self._fails_as_seed = fails_as_seed
         self._config = config
@@ -145,7 +144,6 @@ class StartElection:
             secrets.token_hex(8),
             client_url=get_client_url(etcd.members[config.name]),
             member_count=len(directory.other_client_urls) + 1,
-            is_damaged=is_damaged,
             absent_names=frozenset(directory.other_client_urls),
         )
         self._is_waiting = False
