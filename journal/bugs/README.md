@@ -19,32 +19,35 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [image_restore_readmits](image_restore_readmits.md) | Open in part: until a worker reconnects with its disk. |
 | [empty_store_takes_lower_threshold](empty_store_takes_lower_threshold.md) | Open in part: every coordinator that knows the change stays down for over 30 s. |
 | [unadvertised_etcd_listener](unadvertised_etcd_listener.md) | Open in part: a listener in etcd's environment or configuration file. |
-| [frozen_workers_delay_waves](frozen_workers_delay_waves.md) | Open again: its script misses 2x on an idle machine. |
 | [slow_links_miss_2x](slow_links_miss_2x.md) | Open in part: exactly the large machines slow down after the plan. |
 | [sites_with_one_name_are_paired](sites_with_one_name_are_paired.md) | Open. An attempt broke valid batches. |
 | [unnamed_repair_stays_unresolved](unnamed_repair_stays_unresolved.md) | Open in part: repaired values, or function sources. |
-| [object_store_has_no_lock](object_store_has_no_lock.md) | Open in part: runs on two clusters. |
 | [loosened_tests](loosened_tests.md) | Open in part: K36, the long runs of the audit. |
 | [intermittent_tests](intermittent_tests.md) | Some tests were only read as possibly intermittent, and are unchanged. |
 | [known_k24_outages_need_operator](known_k24_outages_need_operator.md) | The quota is fixed. The rest are two faults, or have no safe fix. |
-| [known_k25_shared_disk](known_k25_shared_disk.md) | Not reproduced. |
+| [known_k25_shared_disk](known_k25_shared_disk.md) | Reproduced. It is a fault of a majority, and unchanged. |
 | [lead_vanished_part](lead_vanished_part.md) | Ruled out. |
 | [lead_sqlite_full_disk](lead_sqlite_full_disk.md) | No loss found. |
 | [lead_unsynced_writes](lead_unsynced_writes.md) | No loss found, with the lost writes simulated. |
-| [lazy_xarray_contradicts_its_file](lazy_xarray_contradicts_its_file.md) | Open. No fix was tried. |
-| [change_during_read_undetected](change_during_read_undetected.md) | Open in part: an HTTP server whose clock is behind. |
-| [superseded_run_overwrites_outputs](superseded_run_overwrites_outputs.md) | Open in part: writes in flight. |
+| [lazy_xarray_contradicts_its_file](lazy_xarray_contradicts_its_file.md) | Open in part: labels that were calculated. |
+| [superseded_run_overwrites_outputs](superseded_run_overwrites_outputs.md) | Open in part: writes in flight that the rerun cannot abort. |
 | [etcd_restore_readmits_revoked_coordinators](etcd_restore_readmits_revoked_coordinators.md) | Open in part: sole holders and needed voters. A fix of lost chunks caused this. |
-| [counter_override_differs_by_side](counter_override_differs_by_side.md) | Open in part: a reordered side is refused. A fix caused this. |
-| [slow_follower_link_stalls_jobs](slow_follower_link_stalls_jobs.md) | Open. No fix was tried. |
-| [one_blocked_data_port_stops_jobs](one_blocked_data_port_stops_jobs.md) | Open in part: its fix restarts some uploads on a full uplink. |
-| [reserved_space_blocks_public_job](reserved_space_blocks_public_job.md) | Open. A fix caused this. |
-| [outage_ends_s3_formatting](outage_ends_s3_formatting.md) | Open. A fix caused this. |
-| [absent_part_still_succeeded](absent_part_still_succeeded.md) | Open in part: a directory that is deleted between two parts. |
-| [stale_part_counts_as_succeeded](stale_part_counts_as_succeeded.md) | Open. An attempt broke valid batches. |
-| [full_cluster_directory_uses_name](full_cluster_directory_uses_name.md) | Open in part: the name stays used. |
-| [express_queue_slows_tiny_job](express_queue_slows_tiny_job.md) | Open in part: slow links with long round trips. A fix caused this. |
-| [lead_sigterm_hangs_batch](lead_sigterm_hangs_batch.md) | Seen once, and not reproduced. |
+| [slow_follower_link_stalls_jobs](slow_follower_link_stalls_jobs.md) | Open in part: slow only toward the workers, above 30 Mbit/s, one of two coordinators, or a disk that started jobs need. |
+| [absent_part_still_succeeded](absent_part_still_succeeded.md) | Open in part: a directory that is deleted between parts on two machines, or across a reboot. |
+| [stale_part_counts_as_succeeded](stale_part_counts_as_succeeded.md) | Open in part: an input that is reverted behind a URL, or by renaming its directory. |
+| [lead_sigterm_hangs_batch](lead_sigterm_hangs_batch.md) | The exit is bounded now. The cause of the one hang is unknown. |
+| [denied_metadata_keeps_old_scale](denied_metadata_keeps_old_scale.md) | Open in part: a credential that cannot see the file at all. |
+| [packed_netcdf4_minimum_refused](packed_netcdf4_minimum_refused.md) | Open. Unwritten cells have the same bytes. A fix caused this. |
+| [labels_from_second_store_refused](labels_from_second_store_refused.md) | Open in part: assigned labels look like a rewritten store. A fix caused this. |
+| [netcdf4_functions_crash](netcdf4_functions_crash.md) | Open. An attempt failed. |
+| [running_member_diverges_after_flip](running_member_diverges_after_flip.md) | Open in part: stale reads for about 2 s, and an external etcd. |
+| [serial_revocation_blocks_restart](serial_revocation_blocks_restart.md) | Open. Its fix lost data, and was undone. |
+| [foreign_disk_with_old_list_blocks_start](foreign_disk_with_old_list_blocks_start.md) | Open. Its fix lost data, and was undone. |
+| [orphaned_blocks_take_reserved_space](orphaned_blocks_take_reserved_space.md) | Open. No fix was tried. |
+| [applied_index_flip_breaks_cold_start](applied_index_flip_breaks_cold_start.md) | Open. Its fix lost data, and was undone. |
+| [subsecond_job_misses_2x](subsecond_job_misses_2x.md) | Open, in the simulator. An attempt failed. |
+| [lead_takeover_remnants](lead_takeover_remnants.md) | Open in part: on MinIO, after a run with fewer models. |
+| [lead_main_process_growth](lead_main_process_growth.md) | About 0.5 MiB a minute is unexplained. |
 
 ## Loss of confirmed data
 
@@ -133,7 +136,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [release_livelock](release_livelock.md)
 - [grant_window_held](grant_window_held.md)
 - [restart_plans_on_first_reports](restart_plans_on_first_reports.md)
-- [frozen_workers_delay_waves](frozen_workers_delay_waves.md) (see above)
+- [frozen_workers_delay_waves](frozen_workers_delay_waves.md)
 - [unread_transfers_leak](unread_transfers_leak.md)
 - [false_cache_report_cost](false_cache_report_cost.md)
 - [reconnect_refetch](reconnect_refetch.md)
@@ -203,39 +206,55 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 
 - [absent_part_still_succeeded](absent_part_still_succeeded.md) (see above)
 - [absent_part_with_same_inputs](absent_part_with_same_inputs.md)
+- [access_state_flip_changes_policy](access_state_flip_changes_policy.md)
 - [adopted_job_refusal_is_permanent](adopted_job_refusal_is_permanent.md)
 - [ancestor_coordinate_beats_own_labels](ancestor_coordinate_beats_own_labels.md)
 - [anndata_layer_scored_instead_of_x](anndata_layer_scored_instead_of_x.md)
+- [applied_index_flip_breaks_cold_start](applied_index_flip_breaks_cold_start.md) (see above)
+- [argsort_vector_permutes_weights](argsort_vector_permutes_weights.md)
 - [auxiliary_coordinate_replaces_feature_index](auxiliary_coordinate_replaces_feature_index.md)
+- [auxiliary_counter_hides_codes](auxiliary_counter_hides_codes.md)
 - [auxiliary_vectors_refuse_valid_files](auxiliary_vectors_refuse_valid_files.md)
+- [backup_revokes_restored_holders](backup_revokes_restored_holders.md)
 - [balanced_etcd_deletes_sharings](balanced_etcd_deletes_sharings.md)
 - [batch_start_races_save](batch_start_races_save.md)
 - [bgzf_without_end_marker_is_scored](bgzf_without_end_marker_is_scored.md)
+- [blocked_leader_api_port_stops_batches](blocked_leader_api_port_stops_batches.md)
 - [brief_outage_keeps_small_code](brief_outage_keeps_small_code.md)
+- [buffer_source_read_concurrently](buffer_source_read_concurrently.md)
+- [category_name_becomes_row_ids_again](category_name_becomes_row_ids_again.md)
 - [cause_matches_part_file_name](cause_matches_part_file_name.md)
 - [chain_outputs_share_one_name](chain_outputs_share_one_name.md)
-- [change_during_read_undetected](change_during_read_undetected.md) (see above)
+- [change_during_read_undetected](change_during_read_undetected.md)
 - [character_array_names_ignored](character_array_names_ignored.md)
 - [checksum_marker_flip_destroys_store](checksum_marker_flip_destroys_store.md)
 - [cold_start_waits_for_removed_member](cold_start_waits_for_removed_member.md)
 - [column_major_npz_quadratic_time](column_major_npz_quadratic_time.md)
+- [complete_rerun_ends_running_batch](complete_rerun_ends_running_batch.md)
 - [concurrent_listings_all_time_out](concurrent_listings_all_time_out.md)
+- [configured_majority_outvotes_stored](configured_majority_outvotes_stored.md)
 - [congested_link_drops_healthy_shards](congested_link_drops_healthy_shards.md)
 - [congested_uplink_drops_healthy_shards](congested_uplink_drops_healthy_shards.md)
 - [consumer_batch_resolves_other_cohort](consumer_batch_resolves_other_cohort.md)
 - [consumer_hash_skips_source_rows](consumer_hash_skips_source_rows.md)
 - [consumer_invalid_input_continues](consumer_invalid_input_continues.md)
 - [container_row_ids_wrong_or_lost](container_row_ids_wrong_or_lost.md)
-- [counter_override_differs_by_side](counter_override_differs_by_side.md) (see above)
+- [coordinator_loss_overcommits_disks](coordinator_loss_overcommits_disks.md)
+- [counter_hides_name_vector_in_file](counter_hides_name_vector_in_file.md)
+- [counter_override_differs_by_side](counter_override_differs_by_side.md)
 - [csv_zero_scores_refused](csv_zero_scores_refused.md)
 - [dangling_link_freezes_zarr_key](dangling_link_freezes_zarr_key.md)
 - [dask_padded_part_numbers](dask_padded_part_numbers.md)
 - [data_array_numeric_codes_ignored](data_array_numeric_codes_ignored.md)
 - [data_array_site_id_labels_rows](data_array_site_id_labels_rows.md)
+- [data_tree_id_variable_refused](data_tree_id_variable_refused.md)
 - [date_column_beats_participant](date_column_beats_participant.md)
 - [dated_part_names_refused](dated_part_names_refused.md)
 - [dead_retiring_voter_is_healthy](dead_retiring_voter_is_healthy.md)
 - [default_names_shift_after_id_column](default_names_shift_after_id_column.md)
+- [denied_spool_deletion_ends_batch](denied_spool_deletion_ends_batch.md)
+- [differing_names_fall_back_to_counter](differing_names_fall_back_to_counter.md)
+- [disk_margin_blocks_tiny_jobs](disk_margin_blocks_tiny_jobs.md)
 - [dns_outage_detaches_live_leader](dns_outage_detaches_live_leader.md)
 - [dropped_connection_hangs_transfer](dropped_connection_hangs_transfer.md)
 - [dropped_pool_fails_request](dropped_pool_fails_request.md)
@@ -246,24 +265,30 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [empty_text_column_in_one_part_refused](empty_text_column_in_one_part_refused.md)
 - [enrollment_full_disk_uses_name](enrollment_full_disk_uses_name.md)
 - [etcd_restore_readmits_revoked_coordinators](etcd_restore_readmits_revoked_coordinators.md) (see above)
+- [expired_masks_stay_on_disk](expired_masks_stay_on_disk.md)
 - [expiry_multiplies_queued_stripes](expiry_multiplies_queued_stripes.md)
 - [export_accepts_ill_conditioned_kernel](export_accepts_ill_conditioned_kernel.md)
 - [export_refuses_in_place_scaler](export_refuses_in_place_scaler.md)
 - [export_refuses_linear_svc](export_refuses_linear_svc.md)
+- [express_backlog_reports_false_stall](express_backlog_reports_false_stall.md)
 - [external_etcd_restore_refused](external_etcd_restore_refused.md)
 - [external_etcd_single_coordinator](external_etcd_single_coordinator.md)
+- [external_replay_revokes_sole_holders](external_replay_revokes_sole_holders.md)
 - [failed_check_logs_traceback](failed_check_logs_traceback.md)
+- [failed_joins_let_old_log_lead](failed_joins_let_old_log_lead.md)
 - [failure_reports_list_every_chunk](failure_reports_list_every_chunk.md)
 - [fill_list_decimal_comma](fill_list_decimal_comma.md)
 - [filtered_coefficients_shift_by_one](filtered_coefficients_shift_by_one.md)
+- [finished_jobs_masks_block_grid](finished_jobs_masks_block_grid.md)
 - [first_row_without_numbers_dropped](first_row_without_numbers_dropped.md)
 - [float32_bound_marks_valid_cell_missing](float32_bound_marks_valid_cell_missing.md)
 - [float_codes_matched_by_position](float_codes_matched_by_position.md)
 - [follower_partial_link_stops_jobs](follower_partial_link_stops_jobs.md)
 - [follower_without_data_links_stops_jobs](follower_without_data_links_stops_jobs.md)
 - [follower_without_etcd_stops_jobs](follower_without_etcd_stops_jobs.md)
+- [foreign_disk_with_old_list_blocks_start](foreign_disk_with_old_list_blocks_start.md) (see above)
 - [frozen_main_process_slow_failover](frozen_main_process_slow_failover.md)
-- [full_cluster_directory_uses_name](full_cluster_directory_uses_name.md) (see above)
+- [full_cluster_directory_uses_name](full_cluster_directory_uses_name.md)
 - [grid_label_reads_time_out](grid_label_reads_time_out.md)
 - [group_patient_ids_lose_to_root](group_patient_ids_lose_to_root.md)
 - [headerless_first_row_dropped](headerless_first_row_dropped.md)
@@ -272,9 +297,15 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [http_body_cut_is_scored](http_body_cut_is_scored.md)
 - [http_zarr_fails_with_fsspec_config](http_zarr_fails_with_fsspec_config.md)
 - [http_zarr_serial_chunk_probes](http_zarr_serial_chunk_probes.md)
+- [integer_feature_id_vector_ignored](integer_feature_id_vector_ignored.md)
+- [integer_statistics_refuse_data_array](integer_statistics_refuse_data_array.md)
 - [intercept_only_model_refused](intercept_only_model_refused.md)
+- [interrupt_deletes_replaced_output](interrupt_deletes_replaced_output.md)
+- [interrupt_waits_for_input_scan](interrupt_waits_for_input_scan.md)
 - [item_numbers_matched_by_position](item_numbers_matched_by_position.md)
+- [labels_from_second_store_refused](labels_from_second_store_refused.md) (see above)
 - [late_write_survives_equal_record](late_write_survives_equal_record.md)
+- [later_jobs_starve_disk_waiter](later_jobs_starve_disk_waiter.md)
 - [lazy_data_array_rereads_chunks](lazy_data_array_rereads_chunks.md)
 - [lazy_data_array_skips_storage_checks](lazy_data_array_skips_storage_checks.md)
 - [lazy_data_array_view_is_slow](lazy_data_array_view_is_slow.md)
@@ -299,11 +330,18 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [lost_chunk_exemptions_too_wide](lost_chunk_exemptions_too_wide.md)
 - [lost_ledger_file_splits_batch](lost_ledger_file_splits_batch.md)
 - [many_unreadable_inputs_block_others](many_unreadable_inputs_block_others.md)
+- [mask_discount_promotes_oversized_job](mask_discount_promotes_oversized_job.md)
 - [matrix_ignores_column_names_option](matrix_ignores_column_names_option.md)
 - [matrix_weights_refusal_repeats_job](matrix_weights_refusal_repeats_job.md)
+- [memory_preemption_starves_slow_job](memory_preemption_starves_slow_job.md)
+- [mtu_black_hole_keeps_leader](mtu_black_hole_keeps_leader.md)
 - [multifile_dataset_exhausts_descriptors](multifile_dataset_exhausts_descriptors.md)
 - [narrow_model_checks_time_out](narrow_model_checks_time_out.md)
+- [netcdf4_fill_values_are_scored](netcdf4_fill_values_are_scored.md)
 - [netcdf4_group_skips_storage_check](netcdf4_group_skips_storage_check.md)
+- [netcdf4_subgroup_takes_root_labels](netcdf4_subgroup_takes_root_labels.md)
+- [netcdf4_variable_ignores_name_vector](netcdf4_variable_ignores_name_vector.md)
+- [netcdf4_variables_read_concurrently](netcdf4_variables_read_concurrently.md)
 - [netcdf_byte_default_fill_masks_values](netcdf_byte_default_fill_masks_values.md)
 - [netcdf_variable_labels_dropped](netcdf_variable_labels_dropped.md)
 - [new_hosts_let_empty_disk_seed](new_hosts_let_empty_disk_seed.md)
@@ -314,13 +352,15 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [old_store_deletes_product_blocks](old_store_deletes_product_blocks.md)
 - [one_based_coordinate_hides_feature_names](one_based_coordinate_hides_feature_names.md)
 - [one_based_feature_ids_shift_partial_model](one_based_feature_ids_shift_partial_model.md)
-- [one_blocked_data_port_stops_jobs](one_blocked_data_port_stops_jobs.md) (see above)
+- [one_blocked_data_port_stops_jobs](one_blocked_data_port_stops_jobs.md)
 - [one_column_tsv_split_at_decimal_comma](one_column_tsv_split_at_decimal_comma.md)
 - [open_dataset_scans_whole_file](open_dataset_scans_whole_file.md)
 - [ordinary_text_now_refused](ordinary_text_now_refused.md)
 - [other_model_resolves_unnamed_batch](other_model_resolves_unnamed_batch.md)
-- [outage_ends_s3_formatting](outage_ends_s3_formatting.md) (see above)
+- [outage_ends_s3_formatting](outage_ends_s3_formatting.md)
+- [overwrite_skips_label_check](overwrite_skips_label_check.md)
 - [packed_netcdf3_minimum_refused](packed_netcdf3_minimum_refused.md)
+- [packed_netcdf4_minimum_refused](packed_netcdf4_minimum_refused.md) (see above)
 - [packet_loss_keeps_unreachable_shard](packet_loss_keeps_unreachable_shard.md)
 - [padded_month_parts_refused](padded_month_parts_refused.md)
 - [pairs_iterator_hides_failure](pairs_iterator_hides_failure.md)
@@ -332,6 +372,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [preemption_outlasts_outage](preemption_outlasts_outage.md)
 - [promoted_backlog_starves_small_jobs](promoted_backlog_starves_small_jobs.md)
 - [promoted_job_starved_by_short_deadlines](promoted_job_starved_by_short_deadlines.md)
+- [promoted_waiter_blocks_fitting_jobs](promoted_waiter_blocks_fitting_jobs.md)
 - [public_job_preempts_slow_private_job](public_job_preempts_slow_private_job.md)
 - [quoted_final_delimiter_shifts](quoted_final_delimiter_shifts.md)
 - [r_spaces_empty_column_shifts](r_spaces_empty_column_shifts.md) (see above)
@@ -348,8 +389,9 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [remote_hdf5_reads_local_storage](remote_hdf5_reads_local_storage.md)
 - [repeated_donor_names_dropped](repeated_donor_names_dropped.md)
 - [replan_gives_away_disk_space](replan_gives_away_disk_space.md)
+- [replayed_revocation_stops_two_hosts](replayed_revocation_stops_two_hosts.md)
 - [replayed_revocations_end_quorum](replayed_revocations_end_quorum.md)
-- [reserved_space_blocks_public_job](reserved_space_blocks_public_job.md) (see above)
+- [reserved_space_blocks_public_job](reserved_space_blocks_public_job.md)
 - [restart_after_revocation_hangs](restart_after_revocation_hangs.md)
 - [restart_reorders_grid_disk_deadlock](restart_reorders_grid_disk_deadlock.md)
 - [restarted_job_refused_by_own_margin](restarted_job_refused_by_own_margin.md)
@@ -357,40 +399,58 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [restore_reopens_used_token](restore_reopens_used_token.md)
 - [restore_replaces_confirmed_upload](restore_replaces_confirmed_upload.md)
 - [restored_batch_ignores_rerun](restored_batch_ignores_rerun.md)
+- [resubmission_misses_overwrite](resubmission_misses_overwrite.md)
+- [resubmission_skips_default_tolerance](resubmission_skips_default_tolerance.md)
 - [resume_adopts_misread_weights](resume_adopts_misread_weights.md)
 - [retire_failed_disk_claims_erasure](retire_failed_disk_claims_erasure.md)
 - [retired_host_seeds_restore](retired_host_seeds_restore.md)
 - [retirement_erases_upload](retirement_erases_upload.md)
+- [retiring_hosts_let_empty_disk_seed](retiring_hosts_let_empty_disk_seed.md)
+- [revocation_counts_removed_members](revocation_counts_removed_members.md)
 - [revocation_ignores_frozen_holder](revocation_ignores_frozen_holder.md)
 - [revocation_strands_last_copies](revocation_strands_last_copies.md)
+- [revoked_client_writes_after_outage](revoked_client_writes_after_outage.md)
+- [rotated_member_skipped_at_cold_start](rotated_member_skipped_at_cold_start.md)
+- [running_member_diverges_after_flip](running_member_diverges_after_flip.md) (see above)
 - [s3_unreadable_metadata_keeps_old_scale](s3_unreadable_metadata_keeps_old_scale.md)
 - [s3_zarr_cached_listing_reads_zeros](s3_zarr_cached_listing_reads_zeros.md)
 - [second_scale_replaces_sample_ids](second_scale_replaces_sample_ids.md)
+- [serial_revocation_blocks_restart](serial_revocation_blocks_restart.md) (see above)
 - [shared_points_delay_new_plan](shared_points_delay_new_plan.md)
 - [sharing_limit_blames_entropy_device](sharing_limit_blames_entropy_device.md)
 - [signed_url_probe_other_statuses](signed_url_probe_other_statuses.md)
 - [signed_url_text_unreadable](signed_url_text_unreadable.md)
+- [silent_large_worker_blocks_others](silent_large_worker_blocks_others.md)
+- [single_stripe_job_misses_2x](single_stripe_job_misses_2x.md)
 - [site_name_becomes_row_ids](site_name_becomes_row_ids.md)
 - [size_check_loads_sparse_cohorts](size_check_loads_sparse_cohorts.md)
 - [slow_consumer_ends_batch](slow_consumer_ends_batch.md)
 - [slow_follower_link_stalls_jobs](slow_follower_link_stalls_jobs.md) (see above)
+- [slow_link_verdict_fills_two_disks](slow_link_verdict_fills_two_disks.md)
 - [slow_uplink_restarts_uploads](slow_uplink_restarts_uploads.md)
 - [small_output_misses_2x](small_output_misses_2x.md)
 - [small_products_take_reserved_space](small_products_take_reserved_space.md)
 - [sorted_row_numbers_beat_code_column](sorted_row_numbers_beat_code_column.md)
 - [sqlite_full_disk_refuses_deletions](sqlite_full_disk_refuses_deletions.md)
+- [sqlite_log_reserve_is_consumed](sqlite_log_reserve_is_consumed.md)
+- [sqlite_restart_forgets_log_use](sqlite_restart_forgets_log_use.md)
 - [sqlite_wal_flip_drops_writes](sqlite_wal_flip_drops_writes.md)
 - [stale_character_scale_blocks_file](stale_character_scale_blocks_file.md)
 - [stale_file_overrides_founder_policy](stale_file_overrides_founder_policy.md)
 - [stale_part_counts_as_succeeded](stale_part_counts_as_succeeded.md) (see above)
 - [stalled_jobs_block_public_job](stalled_jobs_block_public_job.md)
+- [superseded_masks_block_replan](superseded_masks_block_replan.md)
 - [superseded_run_overwrites_outputs](superseded_run_overwrites_outputs.md) (see above)
+- [takeover_between_part_counts_unfenced](takeover_between_part_counts_unfenced.md)
 - [takeover_by_other_parts_unfenced](takeover_by_other_parts_unfenced.md)
 - [text_attribute_lists_refused](text_attribute_lists_refused.md)
 - [text_missing_value_of_integers_ignored](text_missing_value_of_integers_ignored.md)
 - [throttled_probe_counts_as_lost_chunk](throttled_probe_counts_as_lost_chunk.md)
+- [trial_part_splits_later_batches](trial_part_splits_later_batches.md)
 - [unfinished_retirement_strands_chunks](unfinished_retirement_strands_chunks.md)
+- [unlabelled_data_array_gets_counter](unlabelled_data_array_gets_counter.md)
 - [unreadable_input_jobs_block_others](unreadable_input_jobs_block_others.md)
+- [unreadable_jobs_take_disk_in_turn](unreadable_jobs_take_disk_in_turn.md)
 - [unresolvable_host_blocks_join](unresolvable_host_blocks_join.md)
 - [upgrade_keeps_abandoned_upload](upgrade_keeps_abandoned_upload.md)
 - [upgrade_keeps_misread_output](upgrade_keeps_misread_output.md)
@@ -409,6 +469,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [zarr_rate_limit_drops_labels](zarr_rate_limit_drops_labels.md)
 - [zarr_shard_hides_absent_chunks](zarr_shard_hides_absent_chunks.md)
 - [zarr_url_loses_query](zarr_url_loses_query.md)
+- [zero_based_codes_in_file_ignored](zero_based_codes_in_file_ignored.md)
 - [zero_led_decimal_read_as_thousands](zero_led_decimal_read_as_thousands.md)
 
 ## Leads that were tried
@@ -418,19 +479,27 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [lead_client_clock_steps_back](lead_client_clock_steps_back.md)
 - [lead_concurrent_init](lead_concurrent_init.md)
 - [lead_copied_ledger](lead_copied_ledger.md)
+- [lead_deadline_quotes_old_failure](lead_deadline_quotes_old_failure.md)
 - [lead_default_names_in_two_orders](lead_default_names_in_two_orders.md)
+- [lead_default_names_with_a_gap](lead_default_names_with_a_gap.md)
 - [lead_dry_run_variable](lead_dry_run_variable.md)
+- [lead_etcd_snapshot_restore](lead_etcd_snapshot_restore.md)
+- [lead_failing_job_loses_position](lead_failing_job_loses_position.md)
+- [lead_failover_with_long_queue](lead_failover_with_long_queue.md)
 - [lead_forger_with_result_bits](lead_forger_with_result_bits.md)
 - [lead_full_cache_disk](lead_full_cache_disk.md)
 - [lead_full_tmpdir_ends_batch](lead_full_tmpdir_ends_batch.md)
 - [lead_hdf5_external_links](lead_hdf5_external_links.md)
 - [lead_hdf5_external_storage](lead_hdf5_external_storage.md)
+- [lead_main_process_growth](lead_main_process_growth.md) (see above)
+- [lead_netcdf4_reopen_crashes](lead_netcdf4_reopen_crashes.md)
 - [lead_numpy_str_names](lead_numpy_str_names.md)
 - [lead_one_column_csv](lead_one_column_csv.md) (see above)
 - [lead_order_check_read_error](lead_order_check_read_error.md)
 - [lead_oversized_input_is_read](lead_oversized_input_is_read.md)
 - [lead_packed_coordinates](lead_packed_coordinates.md)
 - [lead_parts_fill_queue](lead_parts_fill_queue.md)
+- [lead_patient_counter](lead_patient_counter.md)
 - [lead_plink_repeated_iids](lead_plink_repeated_iids.md)
 - [lead_policy_and_audit](lead_policy_and_audit.md)
 - [lead_preserved_chunks_and_mounts](lead_preserved_chunks_and_mounts.md)
@@ -441,6 +510,8 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [lead_restore_after_deletion](lead_restore_after_deletion.md)
 - [lead_restore_drops_renewals](lead_restore_drops_renewals.md)
 - [lead_result_bits_with_consumer](lead_result_bits_with_consumer.md)
+- [lead_retried_commit_reports_expiry](lead_retried_commit_reports_expiry.md)
+- [lead_retries_end_reservation](lead_retries_end_reservation.md)
 - [lead_s3_version_id](lead_s3_version_id.md)
 - [lead_sigterm_hangs_batch](lead_sigterm_hangs_batch.md) (see above)
 - [lead_small_caches_and_planning_time](lead_small_caches_and_planning_time.md)
@@ -449,9 +520,11 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [lead_stale_consolidated_metadata](lead_stale_consolidated_metadata.md)
 - [lead_stray_quotes](lead_stray_quotes.md)
 - [lead_swapped_outputs](lead_swapped_outputs.md)
+- [lead_takeover_remnants](lead_takeover_remnants.md) (see above)
 - [lead_text_variants](lead_text_variants.md)
 - [lead_transient_error_reported_as_change](lead_transient_error_reported_as_change.md)
 - [lead_two_clusters](lead_two_clusters.md)
+- [lead_unhealthy_after_wipe](lead_unhealthy_after_wipe.md)
 - [lead_unsynced_writes](lead_unsynced_writes.md) (see above)
 - [lead_upload_during_restore](lead_upload_during_restore.md)
 - [lead_upload_takes_reserved_space](lead_upload_takes_reserved_space.md)
@@ -459,6 +532,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [lead_vanished_part](lead_vanished_part.md) (see above)
 - [lead_watch_skips_revisions](lead_watch_skips_revisions.md)
 - [lead_weights_with_only_a_header](lead_weights_with_only_a_header.md)
+- [lead_whole_text_refused](lead_whole_text_refused.md)
 - [lead_zarr_url_query](lead_zarr_url_query.md)
 
 ## Found while fixing, in the journal, or in the build that did not land
@@ -466,16 +540,19 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [api_contradictions](api_contradictions.md)
 - [busy_share_exceeds_memory](busy_share_exceeds_memory.md)
 - [category_vector_labels_rows](category_vector_labels_rows.md)
+- [caveats](caveats.md)
 - [chunk_listing_unaudited](chunk_listing_unaudited.md)
 - [chunk_mount_free_space](chunk_mount_free_space.md)
 - [contradictions](contradictions.md)
 - [deleted_input_logs_key_error](deleted_input_logs_key_error.md)
+- [denied_metadata_keeps_old_scale](denied_metadata_keeps_old_scale.md) (see above)
 - [empty_store_takes_lower_threshold](empty_store_takes_lower_threshold.md) (see above)
 - [enrollment_uses_up_name](enrollment_uses_up_name.md)
 - [erasure_refused_after_drain](erasure_refused_after_drain.md)
-- [express_queue_slows_tiny_job](express_queue_slows_tiny_job.md) (see above)
+- [express_queue_slows_tiny_job](express_queue_slows_tiny_job.md)
 - [failed_job_reports_no_traffic](failed_job_reports_no_traffic.md)
 - [failover_loses_stream_counters](failover_loses_stream_counters.md)
+- [hidden_deletion_blocks_joins](hidden_deletion_blocks_joins.md)
 - [image_restore_strands_chunks](image_restore_strands_chunks.md)
 - [intermittent_tests](intermittent_tests.md) (see above)
 - [interrupt_is_lost](interrupt_is_lost.md)
@@ -485,41 +562,50 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [lazy_xarray_checks_skipped](lazy_xarray_checks_skipped.md)
 - [lazy_xarray_contradicts_its_file](lazy_xarray_contradicts_its_file.md) (see above)
 - [linked_zarr_subgroup_loses_coordinates](linked_zarr_subgroup_loses_coordinates.md)
+- [loaded_follower_without_etcd](loaded_follower_without_etcd.md)
 - [loaded_leader_without_etcd](loaded_leader_without_etcd.md)
 - [lost_message_stalls_cell](lost_message_stalls_cell.md)
 - [member_list_has_no_checksum](member_list_has_no_checksum.md)
-- [object_store_has_no_lock](object_store_has_no_lock.md) (see above)
+- [netcdf4_functions_crash](netcdf4_functions_crash.md) (see above)
+- [object_store_has_no_lock](object_store_has_no_lock.md)
+- [orphaned_blocks_take_reserved_space](orphaned_blocks_take_reserved_space.md) (see above)
 - [power_loss_after_join](power_loss_after_join.md)
 - [readers_fail_on_other_library_versions](readers_fail_on_other_library_versions.md)
+- [recover_frees_reserve_early](recover_frees_reserve_early.md)
+- [repeated_revocation_counts_empty_disk](repeated_revocation_counts_empty_disk.md)
 - [rerun_reads_every_output](rerun_reads_every_output.md)
 - [restored_exclusion_unaudited](restored_exclusion_unaudited.md)
+- [retire_repeats_refused_erasure](retire_repeats_refused_erasure.md)
 - [retirement_drops_preserved_chunks](retirement_drops_preserved_chunks.md)
+- [revocation_lock_belongs_to_root](revocation_lock_belongs_to_root.md)
 - [revoked_namesake_skips_check](revoked_namesake_skips_check.md)
 - [silent_leader_lists_workers_offline](silent_leader_lists_workers_offline.md)
 - [sites_with_one_name_are_paired](sites_with_one_name_are_paired.md) (see above)
 - [slow_masks_outlast_sharings](slow_masks_outlast_sharings.md)
 - [space_before_empty_last_column](space_before_empty_last_column.md)
 - [stopped_job_loses_disk_space](stopped_job_loses_disk_space.md)
+- [subsecond_job_misses_2x](subsecond_job_misses_2x.md) (see above)
 - [takeover_waits_for_former_leader](takeover_waits_for_former_leader.md)
 - [throttled_link_counts_idle_time](throttled_link_counts_idle_time.md)
 - [unadvertised_etcd_listener](unadvertised_etcd_listener.md) (see above)
+- [unnamed_batch_hashes_lazy_sources](unnamed_batch_hashes_lazy_sources.md)
 - [unnamed_repair_stays_unresolved](unnamed_repair_stays_unresolved.md) (see above)
 - [worker_replica_overwritten](worker_replica_overwritten.md)
 
 ## Leads that nobody has tried
 
-- **Wrong answers.** The default names 1, 3, 4 meet weights 1, 2, 3 by position. An S3 credential that is denied all metadata leaves an old scale in place. Parts 0/2 and 0/3 do not conflict.
-- **Loss and security.** A repeated revocation counts a listed holder whose disk is empty. `sudo credential revoke coordinator` may leave a lock file that root owns.
-  `recover` frees the reserve up to 10 minutes early. `etcdctl snapshot restore`, and a restore behind a load balancer.
-- **Hangs.** Two jobs with reservations may fill a disk that shrinks. Two retries without progress end a job's reservation. `finish_outputs` joins threads without a timeout.
-  With 19,800 queued jobs, a failover took 4.3 s after a kill and 7.7 s after a pause. Under a large load, a follower without etcd delayed one call by 15.6 s.
-  One cluster was unhealthy 90 s after a disk was wiped.
-- **Refusals.** A whole sorted CSV without a final newline. CSV parts with two unlisted text columns that are empty in different parts. The headerless first row `0,45,120,130,Other`.
-- **Others.** The growth of a coordinator's main process in a soak. An unnamed `consumer` batch hashes lazy sources before its first job. Three Python processes crashed in libhdf5 while netCDF inputs were tested; whose they were is unknown.
+- **Loss and security.** On an empty store, workers may replay revocations before all coordinators register. Revoking a stopped coordinator by a bare serial skips the safety check.
+  `coordinator add` from a restored cluster directory may reuse a live name. `recover` accepts a removed member that has no log.
+- **Hangs.** The probe of the leader's API port reuses its connection, so it misses a port that drops only new ones. Any error in `verify_copy` moves etcd's leadership.
+  One stalled disk repeatedly delayed new jobs by 8 s. Repair slowed to 6 chunks a second under load. A recovered job may lend its disk space until its next block.
+  Unused masks may be deleted while a pending plan reuses them. A small, needed worker may be paused for lost shares. Third copies may take reserved space.
+- **Others.** A second job on a cached cohort sends it to every worker, and takes 20 times its estimate. Ctrl-C during an enrollment may use up names. `credential sync` may exit with 1 during a repair.
+  Resubmitting one job of a request may change its verdict on the tolerance.
 
 ## Fixes that no tester has tried to break
 
-- Those of the third testers' finds, from commit 2694f6b on: disk reservations, counters and codes as labels, netCDF4 groups, the fence between part counts, repeated revocations,
-  the seed with new hosts, a join's comparison of revisions, SQLite's allocated log, and the queue of tiny jobs.
-- Read and not run: `lead_full_tmpdir_ends_batch`, `lead_oversized_input_is_read`, `interrupt_is_lost`, `lead_refused_scan_runs_twice`, and most fixes of local clusters and retirements.
-- Not covered: `busy_share_exceeds_memory`, `waiting_job_keeps_matrix_position`, `partial_link_with_silent_worker`, `many_unreadable_inputs_block_others` and `member_list_has_no_checksum`.
+- Those of the second and third testers' finds: the planner's tail, the undone rules of cold starts, SQLite's reserve after a restart, argsorts and swapped dimensions, trial parts,
+  spools that cannot be deleted, and the discount for masks.
+- Read and not run: the check of revocations before a write, submissions that race overwrites, a follower's resignation, preemption for memory, metadata that cannot be replaced,
+  uploads that stay on their shard, the status of reverted parts, and `waiting_job_keeps_matrix_position`.
+- Not covered: lock files, names on full disks, a skewed HTTP clock, default names with a gap, and the express queue on long round trips.
