@@ -48,6 +48,8 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [subsecond_job_misses_2x](subsecond_job_misses_2x.md) | Open, in the simulator. An attempt failed. |
 | [lead_takeover_remnants](lead_takeover_remnants.md) | Open in part: on MinIO, after a run with fewer models. |
 | [lead_main_process_growth](lead_main_process_growth.md) | About 0.5 MiB a minute is unexplained. |
+| [repeated_revocation_counts_empty_disk](repeated_revocation_counts_empty_disk.md) | Open in part: a revocation in a coordinator's own files. No expected failure. |
+| [child_request_logs_assertion](child_request_logs_assertion.md) | Open, with two misses of time limits in the same check. No expected failure. |
 
 ## Loss of confirmed data
 
@@ -572,7 +574,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [power_loss_after_join](power_loss_after_join.md)
 - [readers_fail_on_other_library_versions](readers_fail_on_other_library_versions.md)
 - [recover_frees_reserve_early](recover_frees_reserve_early.md)
-- [repeated_revocation_counts_empty_disk](repeated_revocation_counts_empty_disk.md)
+- [repeated_revocation_counts_empty_disk](repeated_revocation_counts_empty_disk.md) (see above)
 - [rerun_reads_every_output](rerun_reads_every_output.md)
 - [restored_exclusion_unaudited](restored_exclusion_unaudited.md)
 - [retire_repeats_refused_erasure](retire_repeats_refused_erasure.md)
@@ -596,6 +598,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 
 - **Loss and security.** On an empty store, workers may replay revocations before all coordinators register. Revoking a stopped coordinator by a bare serial skips the safety check.
   `coordinator add` from a restored cluster directory may reuse a live name. `recover` accepts a removed member that has no log.
+  A divergence of transactions that only delete may leave a stale mirror. A healthy coordinator may stop if only a diverged member answers its confirming read.
 - **Hangs.** The probe of the leader's API port reuses its connection, so it misses a port that drops only new ones. Any error in `verify_copy` moves etcd's leadership.
   One stalled disk repeatedly delayed new jobs by 8 s. Repair slowed to 6 chunks a second under load. A recovered job may lend its disk space until its next block.
   Unused masks may be deleted while a pending plan reuses them. A small, needed worker may be paused for lost shares. Third copies may take reserved space.

@@ -32,10 +32,24 @@ every output too, which [has ended](rerun_reads_every_output.md). Nothing was me
 | `benchmarks.formats --size-gb 0.2`: Zarr, s | 0.18 (0.16 to 0.23) | 0.21 (0.20 to 0.22) |
 | The same: HDF5, s | 0.03 (0.03 to 0.04) | 0.03 (0.03 to 0.04) |
 
+6515fbe against cb01273, in the same way. The last three rows are on SQLite, with 20 workers and one shard.
+
+| | 6515fbe | with the fixes |
+|---|---|---|
+| Idle latency on etcd, p50 of 60, ms | 74 (70 to 82) | **109** (88 to 114) |
+| `multiply` of 100 x 100 x 100, p50 of 60, ms | 42.6 (39.0 to 42.8) | **51.2** (50.4 to 55.8) |
+| `multiply` of 16,000 x 8,000 x 100, s | 3.29 (3.03 to 3.67) | 3.66 (3.38 to 3.69) |
+| A batch of 30 x 30 tiny products, s | 2.44 (2.40 to 2.47) | **3.25** (3.24 to 3.52) |
+
+The causes were not timed apart. A writing request now makes a linearizable read first, and each write to a hosted etcd is read from a second member. Each output reads its run's lease file.
+
 ## Not timed against the release
 
 Each bug's file has the details.
 
+- netCDF inputs are read one block at a time in a process. `submit` reads a cohort's labels if those of the weights differ.
+- A chunk upload whose port is blocked in the middle of its body moves after 8 s, not 2 s. A job behind a failing one waits 30 s for its disk space.
+- While jobs run, each coordinator downloads 2 MiB from each other one every 30 s.
 - The first batch after the upgrade computes all its outputs again. The first start writes every record again, with a checksum.
 - The worker protocol is version 4. Records, SQLite, etcd and the chunk directory gain fields, a table, keys and `chunks/state/`.
 - Under a large load, a silent coordinator stays registered for 16 s, not 4.
