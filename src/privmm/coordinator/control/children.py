@@ -96,6 +96,8 @@ class Child:
             with contextlib.suppress(subprocess.TimeoutExpired):
                 await asyncio.to_thread(process.wait, 1 if connection.closed.is_set() else 0)
         finally:
+            if self._connection:  # Otherwise its unread messages would be delivered after the process's exit.
+                self._connection.abort()
             self._connection = None
             process.kill()
             process.wait()
