@@ -8,6 +8,7 @@ import re
 import signal
 import struct
 import time
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -21,6 +22,7 @@ from privmm.deploy.etcd.verification import verify_database
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.checksums import CorruptRecordError, encode_record
 from privmm.metadata.etcd.gateway import EtcdError, Quorum, RangeReply, Reply, cancel_tasks
+from privmm.metadata.etcd.history import HISTORY_PREFIX
 from privmm.metadata.records import ExclusionRecord, RetirementRecord
 from privmm.metadata.store import Write
 from tests.metadata.etcd_cluster import EtcdCluster
@@ -210,6 +212,19 @@ async def test_leader_with_a_hidden_deletion_does_not_block_the_next_join(cluste
     assert await join_quorum(cluster, node, leader)
 
 
+async def test_repeated_verification_failures_move_the_leadership_once(cluster, monkeypatch):
+    """A new leader renews every lease, so a transfer at each retry keeps a frozen coordinator registered."""
+    node, replace_leader = cluster.nodes[0], AsyncMock()
+    verify_copy = AsyncMock(side_effect=EtcdError("the learner has exited"))
+    monkeypatch.setattr("privmm.deploy.etcd.member.verify_copy", verify_copy)
+    monkeypatch.setattr("privmm.deploy.etcd.member.Reconfigurator.replace_leader", replace_leader)
+    await node.kill()
+    member = HostedMember(node.config, node.config.etcd, cluster.gateway, asyncio.Event())
+    cluster.stack.push_async_callback(cancel_tasks, [asyncio.create_task(member.run())])
+    await wait_until_async(lambda: verify_copy.await_count >= 3)
+    assert replace_leader.await_count == 1
+
+
 async def diverge_member(cluster, node):
     """Flip a bit of a row's revision on `node`, and commit a transaction that compares that revision."""
     key, peer = b"data/flipped", next(other for other in cluster.nodes if other is not node)
@@ -266,6 +281,17 @@ async def test_diverged_member_confirms_no_write_and_joins_again(cluster, monkey
             ).kvs
 
     await wait_until_async(has_later_record)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the confirming read is linearizable")
+async def test_write_needs_no_second_round_trip_to_the_leader(cluster, monkeypatch):
+    """A linearizable read waits for the leader's current fsync, so a slow disk delays each."""
+    store = await open_store_at_member(cluster, cluster.nodes[0])
+    post = AsyncMock(wraps=store._router.gateway.post)
+    monkeypatch.setattr(store._router.gateway, "post", post)
+    await store.transact({}, [Write("data/key", b"x")])
+    reads = [call.args[2] for call in post.call_args_list if call.args[1] == "kv/range"]
+    assert all(read.get("serializable") for read in reads if read["key"].startswith(HISTORY_PREFIX))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read asks one member")

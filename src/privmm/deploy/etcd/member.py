@@ -55,6 +55,8 @@ ISOLATION_TIMEOUT_S = 30.0
 VERIFICATION_INTERVAL_S = 600.0
 STUCK_JOIN_DURATION_S = 10.0
 """A learner that stays this long may have refused this member's database, which is then verified early."""
+MINIMUM_TRANSFER_INTERVAL_S = 60.0
+"""Between leadership transfers after failed joins. Each renews all leases, so this exceeds their TTLs."""
 MAXIMUM_FAILED_SEED_COUNT = 3
 MAXIMUM_RECLAIM_DUTY_CYCLE = 0.1
 """A member answers nothing while it is defragmented, and deletions must get through."""
@@ -144,6 +146,7 @@ class HostedMember:
         self._local = Reconfigurator(gateway, self.client_url)
         self._restart_delay_s = MINIMUM_RESTART_DELAY_S
         self._has_learner = False
+        self._transfer_allowed_at = 0.0
 
     async def check_uniqueness(self) -> None:
         """Raise if another process hosts this member, because a start removes the member of the same name."""
@@ -307,8 +310,10 @@ class HostedMember:
                 await verify_copy(self._gateway, self.client_url, quorum.url)
             except (CorruptRecordError, EtcdError):
                 # The copy is the leader's, which never reads a damaged deletion. The next must be another's.
-                with contextlib.suppress(EtcdError):
-                    await remote.replace_leader()
+                if time.monotonic() >= self._transfer_allowed_at:
+                    with contextlib.suppress(EtcdError):
+                        await remote.replace_leader()
+                        self._transfer_allowed_at = time.monotonic() + MINIMUM_TRANSFER_INTERVAL_S
                 raise
             await asyncio.to_thread(self.directory.record_members, members, retired_names)
             # From here the log may hold acknowledged writes, even if the promotion's reply is lost.
