@@ -15,11 +15,11 @@ On MinIO, six runs of 150 outputs were suspended during a rerun, five of them on
 |---|---|
 | `If-Match` and `If-None-Match` | Not built. An output that the rerun skips keeps its ETag, so the late write passes. Ceph and Spaces are also reported to refuse quoted ETags. |
 | Write a temporary object, and copy it | Not built. Every output is stored twice, and a versioned bucket keeps both. |
-| **Abort the multipart uploads** | Every write already is one. MinIO lists them only by exact key, so a takeover lists each key. |
+| **Abort the multipart uploads** | Every write already is one. MinIO lists them only by exact key, so a run lists each key. |
 
-**Cost.** Up to three small reads for each output. After a kill, the rerun makes a listing for each output and metadata file, and checks complete outputs twice.
+**Cost.** Up to three small reads for each output. A run makes a listing for each output and metadata file. After a kill, the rerun checks complete outputs twice.
 
-**Open in part.** A write in flight still lands if the credential may not list and abort multipart uploads, in an object store other than S3, or on MinIO if the directory was deleted before the rerun.
+**Open in part.** A write in flight still lands if the credential may not list and abort multipart uploads, or in an object store other than S3. [One more case](lead_takeover_remnants.md) is open.
 The superseded run then deletes that file if the ledger records another, and its error asks for a rerun. No request can stop the deletion of a metadata file that is in flight.
 
 **Test.** `tests/cli/test_batch_arbitration.py`: `test_superseded_run_leaves_no_old_scores`, `test_run_on_another_host_stops_a_rename_on_a_shared_disk`, and

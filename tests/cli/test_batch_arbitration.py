@@ -256,6 +256,44 @@ def test_run_on_another_cluster_stops_the_writes_in_flight(
     assert not s3.glob(f"{url}/*/*.lease")
 
 
+@pytest.mark.parametrize(
+    "case",
+    [
+        "deleted_directory",
+        "fewer_models",
+        pytest.param(
+            "fewer_models_and_complete_outputs",
+            marks=pytest.mark.xfail(strict=True, reason="the rerun finds no lease", raises=AssertionError),
+        ),
+    ],
+)
+def test_rerun_aborts_uploads_that_are_listed_only_by_exact_key(
+    client, other_client, s3, bucket_url, monkeypatch, case
+):
+    """MinIO treats the prefix of ListMultipartUploads as a key."""
+    url, iterate_uploads = f"{bucket_url}/scores", RemoteLocation._iterate_uploads
+
+    def iterate_uploads_of_key(location, bucket, prefix):
+        return (upload for upload in iterate_uploads(location, bucket, prefix) if upload[0] == prefix)
+
+    def run_models(*names):
+        plan = create_plan({"a": [[1]]}, {name: [[2]] for name in names}, url, {})
+        run_batch(plan, lambda _: contextlib.nullcontext(other_client), is_cluster_temporary=True)
+
+    def rerun_batch():
+        s3.rm(url, recursive=True) if case == "deleted_directory" else run_models("n")
+        run_models("m", "n")
+
+    monkeypatch.setattr(RemoteLocation, "_iterate_uploads", iterate_uploads_of_key)
+    if case == "fewer_models_and_complete_outputs":
+        run_models("m")
+    intercept_once(monkeypatch, s3fs.S3File, "commit", rerun_batch, lambda file: file.path.endswith("m.npy"))
+    with pytest.raises(PrivmmError, match="took over"):
+        run_with_weight(client, url, 1)
+    scores = {name: np.load(io.BytesIO(data)).item() for name, data in read_outputs(url).items()}
+    assert scores == {"a__m.npy": 2, "a__n.npy": 2}
+
+
 def test_run_on_another_host_stops_a_rename_on_a_shared_disk(client, other_client, monkeypatch):
     """The lock of a directory on NFS excludes only the processes of one host."""
     monkeypatch.setattr("privmm.client.batch.ledger.lock_part", lambda *_: contextlib.nullcontext())

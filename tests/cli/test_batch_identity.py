@@ -220,7 +220,11 @@ def test_concurrent_runs_share_no_consumer_and_no_job(client, run_part, monkeypa
     assert [np.load(f"{site}-scores/a__m.npy")[0, 0] for site in ("east", "west")] == [3, 6]
 
 
-@pytest.mark.xfail(strict=True, reason="two sites with one name look like two machines with different copies")
+@pytest.mark.xfail(
+    strict=True,
+    reason="two sites with one name look like two machines with different copies",
+    raises=AssertionError,
+)
 def test_parts_of_two_sites_with_one_name_form_no_batch(run_part):
     for value, site in enumerate(["east", "west"]):
         save_cohort(value, site)
@@ -546,6 +550,16 @@ def test_part_with_outputs_of_a_reverted_cohort_counts_as_not_started(run_part, 
     (os.rename if is_renamed else shutil.copytree)("original", "cohorts")
     assert get_outcome(run_part("1/2")) == ("incomplete", 1)
     assert get_outcome(run_part("0/2")) == ("succeeded", 2)
+
+
+@pytest.mark.xfail(strict=True, reason="an input behind a URL has no change time", raises=AssertionError)
+def test_part_with_outputs_of_a_reverted_url_counts_as_not_started(run_part, tmp_path):
+    url = f"memory://{tmp_path.name}"
+    for value, parts in [(1, ["0/2", "1/2"]), (2, ["0/2"]), (1, ["1/2"])]:
+        save_cohort(value)
+        (parse_location(url) / "a.npy").write_bytes(Path("cohorts/a.npy").read_bytes())
+        outcomes = [get_outcome(run_part(part, site=url)) for part in parts]
+    assert outcomes == [("incomplete", 1)]
 
 
 def test_copies_that_differ_in_their_bytes_may_share_an_output_directory(run_part):

@@ -162,6 +162,19 @@ def test_unfinished_zarr_array_is_refused(tmp_path, values, chunks):
         read_matrix(array)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A whole array has these files.")
+@pytest.mark.parametrize(
+    ("values", "chunks"),
+    [(np.arange(30)[:, None] // 10 + 1, (10, 1)), (np.arange(30)[:, None] % 4 + 1, (1, 1))],
+    ids=["site_codes", "counts"],
+)
+def test_lost_zarr_chunk_of_codes_or_counts_is_refused(tmp_path, values, chunks):
+    array = zarr.create_array(tmp_path, data=values, chunks=chunks)
+    (tmp_path / "c/2/0").unlink()
+    with pytest.raises(InvalidInputError, match="lacks"):
+        read_matrix(array)
+
+
 @pytest.mark.xfail(
     strict=True, raises=InvalidInputError, reason="An array that lost a chunk has these files."
 )

@@ -52,7 +52,7 @@ class WriteLease:
                 file.write_bytes(_REVOKED)  # A credential may be allowed to write and not to delete.
                 revoked.append(file)
         directory = self._directory.copy_with_write_check(self.verify_ownership)
-        if directory.abort_writes(output_names, lists_each_name=bool(files)) and revoked:
+        if directory.abort_writes(output_names) and revoked:
             self._store.write_entries(dict.fromkeys(map(_get_fence_key, revoked), True))
         for file in revoked:
             if file.parent == self._file.parent:  # Any other lease also covers outputs of other parts.

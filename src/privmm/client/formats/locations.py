@@ -96,11 +96,8 @@ class Location(ABC):
     def delete_file(self) -> None:
         """Do nothing if there is no such file."""
 
-    def abort_writes(self, names: Set[str], *, lists_each_name: bool) -> bool:
-        """Make all processes' pending writes of `names` in this directory fail. Return False if denied.
-
-        `lists_each_name` costs S3 a request for each name. Without it, MinIO finds no write.
-        """
+    def abort_writes(self, names: Set[str]) -> bool:
+        """Make all processes' pending writes of `names` in this directory fail. Return False if denied."""
         prefixes = set(map(get_temporary_prefix, names))
         prefix_length = len(get_temporary_prefix(""))
         with suppress(PermissionError):

@@ -186,10 +186,10 @@ class RemoteLocation(Location):
             with self.make_request():
                 self.file_system.rm_file(self.path)
 
-    def abort_writes(self, names: Set[str], *, lists_each_name: bool) -> bool:
-        """In S3, each write of `open_output` is a multipart upload."""
+    def abort_writes(self, names: Set[str]) -> bool:
+        """In S3, each write of `open_output` is a multipart upload. MinIO lists them only by exact key."""
         if not self._is_object_store:
-            return super().abort_writes(names, lists_each_name=lists_each_name)
+            return super().abort_writes(names)
         if not self._url.startswith("s3:"):
             return False
         bucket, _, directory_key = f"{self.path}/".partition("/")
@@ -205,7 +205,7 @@ class RemoteLocation(Location):
                         )
 
         try:
-            list(map_in_threads(abort_uploads, keys if lists_each_name else [directory_key]))
+            list(map_in_threads(abort_uploads, keys))
         except OSError:  # A store or a credential need not support these requests.
             return False
         return True
