@@ -1,6 +1,6 @@
 # A repeated revocation counted a holder whose disk was empty
 
-**Found by** reading the code, by a model, and reproduced on a running cluster.
+**Found by** reading the code, by a model, and reproduced on a running cluster. **Open in part.**
 
 **Symptom.** Images of four coordinators from before a retirement were restored, one with an empty disk. A worker returned the revocation, and 10 of 60 matrices had no copy on the other three.
 
@@ -11,8 +11,12 @@ The first version trusted inventories of the restored registrations, under which
 
 **Cost.** That coordinator serves until then. If a copy stays missing, it serves until it is retired again or revoked by name.
 
-**Limit.** A revocation in a coordinator's own files still applies at its start, and hosted etcd refuses the revoked one anyway. The chunk has then lost both holders.
+**Open.** A revocation in a coordinator's own files still applies at its start, and hosted etcd refuses the revoked one anyway. The chunk has then lost both holders.
 Its file stays on the revoked disk. In each such run, copying the files to a running coordinator made replication healthy, and the manual now says so.
+
+**Tried.** The start deferred such a revocation too. The chunk stayed stranded, because hosted etcd takes its revocation list from the same files before the store can be read.
+Omitting coordinators from that list would let a revoked one read the mask keys after any restart.
 
 **Tests.** `test_returned_revocation_waits_for_the_repair_of_an_empty_disk` in `tests/deploy/test_image_restore.py`, and
 `test_registry_repeats_a_single_revocation_unless_another_holder_lacks_copies`.
+In the same file as the first, `test_repair_finds_the_copied_chunk_files_of_a_revoked_coordinator`, and the expected failure `test_revocation_in_a_file_waits_for_the_repair_of_an_empty_disk`.

@@ -181,6 +181,44 @@ def test_returned_revocation_waits_for_the_repair_of_an_empty_disk(run_cli):
         check_result(client.submit(matrix, matrix), [[49]])
 
 
+def roll_back_revocation_with_empty_disk(cluster, run_cli):
+    """Return a matrix whose holders are the last two coordinators: one has an empty disk, and one is revoked.
+
+    The data directories predate the revocation, which the credential directories hold.
+    """
+    client, nodes = cluster.connect(), cluster.coordinators
+    matrix = upload_to_holders(client, nodes[-2:], nodes[:-2])
+    save_images(cluster)
+    wait_until(lambda: client.get_cluster_status().replication.is_healthy)
+    run_cli("credential", "revoke", "coordinator", nodes[-1].name, "-d", cluster.data_directory)
+    nodes[-1].wait_for_exit(60)
+    stop_nodes(nodes)
+    restore_disks(nodes)
+    shutil.rmtree(nodes[-2].config.data_directory)
+    for node in nodes:
+        node.start()
+    wait_until(lambda: client.get_cluster_status().can_run_jobs)
+    wait_until(lambda: [event for event in client.list_audit_events() if event.action == "revoke"])
+    return matrix
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file's revocation applies at the start")
+def test_revocation_in_a_file_waits_for_the_repair_of_an_empty_disk(run_cli):
+    with start_cluster(3, 1, coordinators=5, shards_per_coordinator=1) as cluster:
+        matrix = roll_back_revocation_with_empty_disk(cluster, run_cli)
+        assert any(name.startswith(matrix.id) for name in list_chunk_files(cluster.coordinators[:-1]))
+
+
+def test_repair_finds_the_copied_chunk_files_of_a_revoked_coordinator(run_cli):
+    with start_cluster(3, 1, coordinators=5, shards_per_coordinator=1) as cluster:
+        client, nodes = cluster.connect(), cluster.coordinators
+        matrix = roll_back_revocation_with_empty_disk(cluster, run_cli)
+        for path in (nodes[-1].config.data_directory / "chunks").glob("*.*"):
+            shutil.copy(path, nodes[0].config.data_directory / "chunks")
+        wait_until(lambda: any(name.startswith(matrix.id) for name in list_chunk_files([nodes[-2]])))
+        check_result(client.submit(matrix, matrix), [[49]])
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other disks may have gone back too")
 @pytest.mark.parametrize("external_cluster", [4], indirect=True)
 def test_restored_external_etcd_readmits_no_revoked_holder(external_etcd, external_cluster, run_cli):
