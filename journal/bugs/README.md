@@ -46,10 +46,18 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [orphaned_blocks_take_reserved_space](orphaned_blocks_take_reserved_space.md) | Open. No fix was tried. |
 | [applied_index_flip_breaks_cold_start](applied_index_flip_breaks_cold_start.md) | Open. Its fix lost data, and was undone. |
 | [subsecond_job_misses_2x](subsecond_job_misses_2x.md) | Open, in the simulator. An attempt failed. |
-| [lead_takeover_remnants](lead_takeover_remnants.md) | Open in part: on MinIO, after a run with fewer models. |
+| [lead_takeover_remnants](lead_takeover_remnants.md) | Open in part: a rerun on a temporary cluster with nothing to compute, after a run with fewer models. |
 | [lead_main_process_growth](lead_main_process_growth.md) | About 0.5 MiB a minute is unexplained. |
-| [repeated_revocation_counts_empty_disk](repeated_revocation_counts_empty_disk.md) | Open in part: a revocation in a coordinator's own files. No expected failure. |
-| [child_request_logs_assertion](child_request_logs_assertion.md) | Open, with two misses of time limits in the same check. No expected failure. |
+| [repeated_revocation_counts_empty_disk](repeated_revocation_counts_empty_disk.md) | Open in part: a revocation in a coordinator's own files. An attempt failed. |
+| [slow_member_delays_uploads](slow_member_delays_uploads.md) | Open. An attempt failed. Two fixes made it worse. |
+| [codes_under_selection_name_ignored](codes_under_selection_name_ignored.md) | Open. |
+| [argsorts_named_index_reorder_weights](argsorts_named_index_reorder_weights.md) | Open. A fix caused this. |
+| [restored_registry_misses_renewed_certificate](restored_registry_misses_renewed_certificate.md) | Open. No fix was built. |
+| [added_coordinator_reuses_live_name](added_coordinator_reuses_live_name.md) | Open. No fix was tried. |
+| [stopped_serial_skips_revocation_check](stopped_serial_skips_revocation_check.md) | Open. No fix was tried. |
+| [sqlite_clean_stop_frees_reserve](sqlite_clean_stop_frees_reserve.md) | Open. No fix was tried. |
+| [interrupted_enrollment_uses_names](interrupted_enrollment_uses_names.md) | Open. No fix was tried. |
+| [wide_model_refuses_valid_grid](wide_model_refuses_valid_grid.md) | Open. No fix was tried. |
 
 ## Loss of confirmed data
 
@@ -474,6 +482,21 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [zero_based_codes_in_file_ignored](zero_based_codes_in_file_ignored.md)
 - [zero_led_decimal_read_as_thousands](zero_led_decimal_read_as_thousands.md)
 
+## Found in 0.3.2
+
+- [added_coordinator_reuses_live_name](added_coordinator_reuses_live_name.md) (see above)
+- [argsorts_named_index_reorder_weights](argsorts_named_index_reorder_weights.md) (see above)
+- [child_request_logs_assertion](child_request_logs_assertion.md)
+- [codes_under_selection_name_ignored](codes_under_selection_name_ignored.md) (see above)
+- [failed_joins_renew_leases](failed_joins_renew_leases.md)
+- [interrupted_enrollment_uses_names](interrupted_enrollment_uses_names.md) (see above)
+- [restored_registry_misses_renewed_certificate](restored_registry_misses_renewed_certificate.md) (see above)
+- [slow_member_delays_uploads](slow_member_delays_uploads.md) (see above)
+- [sqlite_clean_stop_frees_reserve](sqlite_clean_stop_frees_reserve.md) (see above)
+- [stopped_serial_skips_revocation_check](stopped_serial_skips_revocation_check.md) (see above)
+- [submit_by_name_fails_during_overwrite](submit_by_name_fails_during_overwrite.md)
+- [wide_model_refuses_valid_grid](wide_model_refuses_valid_grid.md) (see above)
+
 ## Leads that were tried
 
 - [lead_accounting_dash](lead_accounting_dash.md)
@@ -594,21 +617,25 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [unnamed_repair_stays_unresolved](unnamed_repair_stays_unresolved.md) (see above)
 - [worker_replica_overwritten](worker_replica_overwritten.md)
 
+## Leads that were seen once
+
+These have no script and no test. None lost data.
+
+- With one coordinator down and one etcd member diverged, the healthy coordinator stopped too, until it was restarted.
+- On an empty store, only one of two retired coordinators exited. `recover` on a removed member without a log exits with 0, and starts nothing.
+- With a holder down, `credential sync` exits with 1 for a revocation that is already in force.
+
 ## Leads that nobody has tried
 
-- **Loss and security.** On an empty store, workers may replay revocations before all coordinators register. Revoking a stopped coordinator by a bare serial skips the safety check.
-  `coordinator add` from a restored cluster directory may reuse a live name. `recover` accepts a removed member that has no log.
-  A divergence of transactions that only delete may leave a stale mirror. A healthy coordinator may stop if only a diverged member answers its confirming read.
-- **Hangs.** The probe of the leader's API port reuses its connection, so it misses a port that drops only new ones. Any error in `verify_copy` moves etcd's leadership.
+- **Wrong answers.** Codes under the name of a selection in HDF5 and Zarr, which share that code with `.npz`.
+- **Hangs.** The probe of the leader's API port reuses its connection, so it misses a port that drops only new ones. The interval in `handle_memory_stall` doubles without a limit.
   One stalled disk repeatedly delayed new jobs by 8 s. Repair slowed to 6 chunks a second under load. A recovered job may lend its disk space until its next block.
   Unused masks may be deleted while a pending plan reuses them. A small, needed worker may be paused for lost shares. Third copies may take reserved space.
-- **Others.** A second job on a cached cohort sends it to every worker, and takes 20 times its estimate. Ctrl-C during an enrollment may use up names. `credential sync` may exit with 1 during a repair.
-  Resubmitting one job of a request may change its verdict on the tolerance.
+  An HTTP server may stall on the `HEAD` request.
+- **Others.** A power loss during an enrollment, and the retirement of a duplicated name.
 
 ## Fixes that no tester has tried to break
 
-- Those of the second and third testers' finds: the planner's tail, the undone rules of cold starts, SQLite's reserve after a restart, argsorts and swapped dimensions, trial parts,
-  spools that cannot be deleted, and the discount for masks.
-- Read and not run: the check of revocations before a write, submissions that race overwrites, a follower's resignation, preemption for memory, metadata that cannot be replaced,
-  uploads that stay on their shard, the status of reverted parts, and `waiting_job_keeps_matrix_position`.
-- Not covered: lock files, names on full disks, a skewed HTTP clock, default names with a gap, and the express queue on long round trips.
+- Read and not run: swapped dimensions, spools that cannot be deleted, the discount for masks, the check of revocations before a write, a follower's resignation, preemption for memory,
+  metadata that cannot be replaced, the status of reverted parts, a skewed HTTP clock, the express queue on long round trips, and `waiting_job_keeps_matrix_position`.
+- Not covered: uploads that stay on their shard, and the fixes of 0.3.3.

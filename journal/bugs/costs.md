@@ -64,3 +64,5 @@ Each bug's file has the details.
 - A partial partition that begins on lossy links is found later, at worst after 60 s.
 - A fixed-point submission of models on rare codes checks every row: 7 to 95 s for 200,000 x 300 by 4,000, against 1.3.
 - `worker reconcile` and `worker forget` wait up to 10 s after a failover.
+- A batch with outputs in S3 lists the pending uploads of each output and metadata file, in place of one listing.
+- If two leaders in turn have damaged databases, a join takes up to 60 s longer.

@@ -265,3 +265,19 @@ def test_names_that_differ_are_not_matched_by_their_counters(multiply, call, nam
     features = create_features(feature=[1, 2, 3, 4], analyte=NAMES)
     with pytest.raises(InvalidInputError, match="Use the same names"):
         multiply(features, create_weights(feature=[1, 2, 3, 4], analyte=names), call)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Indexes into a wider matrix have such names.")
+def test_codes_under_the_name_of_a_selection_align_the_weights(multiply, tmp_path):
+    np.savez(tmp_path / "a.npz", x=VALUES, input_features=CODES)
+    np.savez(tmp_path / "b.npz", x=WEIGHTS[ORDER], input_features=np.array(CODES)[ORDER])
+    assert multiply(tmp_path / "a.npz", tmp_path / "b.npz") == (VALUES @ WEIGHTS).tolist()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Labels have the same bytes.")
+@pytest.mark.parametrize("name", ["index", "feature_index"])
+def test_two_argsorts_named_index_are_refused(multiply, tmp_path, name):
+    np.savez(tmp_path / "a.npz", x=VALUES, **{name: [1, 3, 0, 2]})
+    np.savez(tmp_path / "b.npz", x=WEIGHTS, **{name: ORDER})
+    with pytest.raises(InvalidInputError, match="two orders"):
+        multiply(tmp_path / "a.npz", tmp_path / "b.npz")

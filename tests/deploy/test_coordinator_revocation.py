@@ -20,6 +20,8 @@ from privmm.protocol.operations_api import ReplicationInfo, Revocation
 from privmm.protocol.revocation_checks import find_revocation_conflict
 from tests.api.harness import Harness
 from tests.cluster.support import start_cluster
+from tests.deploy.test_image_restore import upload_to_holders
+from tests.deploy.test_rollback import stop_nodes
 from tests.waiting import wait_until
 
 
@@ -217,3 +219,15 @@ def test_retire_reports_a_permanent_refusal_of_the_erasure(monkeypatch):
     client.erase_coordinator.side_effect = [privmm.InvalidInputError("preserved.txt")] * 1000 + [None]
     with pytest.raises(privmm.InvalidInputError, match="preserved"):
         coordinator_commands._request_erasure(client, "a")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only running ones report their serials")
+def test_api_refuses_to_revoke_every_stopped_holder_of_a_chunk():
+    with start_cluster(0, 1, coordinators=4) as cluster:
+        client, nodes = cluster.connect(), cluster.coordinators
+        upload_to_holders(client, nodes[2:], nodes[:2])
+        stop_nodes(nodes[2:])
+        wait_until(lambda: sum(item.is_reachable for item in client.get_cluster_status().coordinators) == 2)
+        serials = [load_identity(node.config.credential_directory).serial for node in nodes[2:]]
+        with pytest.raises(privmm.InvalidInputError):
+            client.revoke_certificates(list(map(Revocation, serials)))

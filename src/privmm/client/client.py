@@ -245,20 +245,24 @@ class Client(ClusterOperations):
         """Submit every pair, with `a_list` outermost. If one pair is invalid, none is submitted."""
         a_list, b_list = list(a_list), list(b_list)
         _check_job_count(len(a_list) * len(b_list))
-        a_matrices, b_matrices = (
-            [self._resolve_matrix(item) for item in items] for items in (a_list, b_list)
-        )
-        pairs = [(a, b) for a in a_matrices for b in b_matrices]
-        return self.submit_pairs(
-            pairs,
-            deadline_s=deadline_s,
-            job_ids=job_ids,
-            result_ttl_s=result_ttl_s,
-            expected_use_counts=expected_use_counts,
-            tolerance=tolerance,
-            result_bits=result_bits,
-            match_by_position=match_by_position,
-        )
+        matrices = [self._resolve_matrix(item) for item in a_list + b_list]
+        while True:
+            try:
+                return self.submit_pairs(
+                    [(a, b) for a in matrices[: len(a_list)] for b in matrices[len(a_list) :]],
+                    deadline_s=deadline_s,
+                    job_ids=job_ids,
+                    result_ttl_s=result_ttl_s,
+                    expected_use_counts=expected_use_counts,
+                    tolerance=tolerance,
+                    result_bits=result_bits,
+                    match_by_position=match_by_position,
+                )
+            except NotFoundError:  # An overwrite may have given a name to another matrix.
+                previous_ids = [matrix.id for matrix in matrices]
+                matrices = [self._resolve_matrix(item) for item in a_list + b_list]
+                if [matrix.id for matrix in matrices] == previous_ids:
+                    raise
 
     def submit_pairs(
         self,
