@@ -50,8 +50,8 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [lead_main_process_growth](lead_main_process_growth.md) | About 0.5 MiB a minute is unexplained. |
 | [repeated_revocation_counts_empty_disk](repeated_revocation_counts_empty_disk.md) | Open in part: a revocation in a coordinator's own files. An attempt failed. |
 | [slow_member_delays_uploads](slow_member_delays_uploads.md) | Open. An attempt failed. Two fixes made it worse. |
-| [codes_under_selection_name_ignored](codes_under_selection_name_ignored.md) | Open. |
-| [argsorts_named_index_reorder_weights](argsorts_named_index_reorder_weights.md) | Open. A fix caused this. |
+| [codes_under_selection_name_ignored](codes_under_selection_name_ignored.md) | Open. An attempt failed. |
+| [argsorts_named_index_reorder_weights](argsorts_named_index_reorder_weights.md) | Open in part: such files are refused. A fix caused this. |
 | [restored_registry_misses_renewed_certificate](restored_registry_misses_renewed_certificate.md) | Open. No fix was built. |
 | [added_coordinator_reuses_live_name](added_coordinator_reuses_live_name.md) | Open. No fix was tried. |
 | [stopped_serial_skips_revocation_check](stopped_serial_skips_revocation_check.md) | Open. No fix was tried. |

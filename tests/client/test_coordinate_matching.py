@@ -274,10 +274,15 @@ def test_codes_under_the_name_of_a_selection_align_the_weights(multiply, tmp_pat
     assert multiply(tmp_path / "a.npz", tmp_path / "b.npz") == (VALUES @ WEIGHTS).tolist()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Labels have the same bytes.")
 @pytest.mark.parametrize("name", ["index", "feature_index"])
 def test_two_argsorts_named_index_are_refused(multiply, tmp_path, name):
     np.savez(tmp_path / "a.npz", x=VALUES, **{name: [1, 3, 0, 2]})
     np.savez(tmp_path / "b.npz", x=WEIGHTS, **{name: ORDER})
     with pytest.raises(InvalidInputError, match="two orders"):
         multiply(tmp_path / "a.npz", tmp_path / "b.npz")
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="Labels have the same bytes.")
+def test_argsort_named_index_is_ignored(multiply, tmp_path):
+    np.savez(tmp_path / "b.npz", x=WEIGHTS, index=ORDER)
+    assert multiply(pd.DataFrame(VALUES), tmp_path / "b.npz") == (VALUES @ WEIGHTS).tolist()

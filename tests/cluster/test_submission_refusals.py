@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import privmm
+from privmm.errors import NotFoundError
 from tests.cluster.support import check_result
 
 
@@ -18,7 +19,7 @@ def test_submission_by_name_uses_the_matrix_of_a_concurrent_overwrite(client, mo
 
     monkeypatch.setattr(client, "submit_pairs", overwrite_and_submit)
     check_result(client.submit("overwritten", weights), [[30]])
-    with pytest.raises(privmm.NotFoundError):
+    with pytest.raises(NotFoundError):
         client.submit(old_cohort, weights)
 
 

@@ -99,9 +99,12 @@ def _pair_numbers(columns: Sequence[Coordinate], rows: Sequence[Coordinate]) -> 
 
 
 def _may_fit_by_chance(column: Coordinate, row: Coordinate) -> bool:
-    """Any ordering of the features, such as by importance, has the labels of a counter."""
-    has_counter = is_counter(column.labels) or is_counter(row.labels)
-    return has_counter and column.name != row.name and not (column.is_declared and row.is_declared)
+    """Any ordering of the features, such as by importance, has the labels of a counter and of any other."""
+    if is_counter(column.labels) or is_counter(row.labels):
+        return column.name != row.name and not (column.is_declared and row.is_declared)
+    return may_be_positions(column.labels, len(column.labels)) and all(
+        not item.is_declared and item.name.lower().endswith("index") for item in (column, row)
+    )
 
 
 def _are_counters(column: Coordinate, row: Coordinate) -> bool:

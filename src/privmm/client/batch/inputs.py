@@ -31,7 +31,7 @@ _MAX_COUNTED_ENTRY_COUNT = 1 << 22
 """A table that does not state its row count is read this far to count its rows. A longer one has no size."""
 _MAX_UNCHECKED_BYTES = 1 << 30
 """A larger input is hashed only if its shape is within the limits."""
-_READER_VERSION = 3
+_READER_VERSION = 4
 """Part of every key. Increment it when a release reads or scores an unchanged input differently, so that the
 outputs, spools, jobs and matrices of earlier releases are not used."""
 
