@@ -47,7 +47,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [applied_index_flip_breaks_cold_start](applied_index_flip_breaks_cold_start.md) | Open. Its fix lost data, and was undone. |
 | [subsecond_job_misses_2x](subsecond_job_misses_2x.md) | Open, in the simulator. An attempt failed. |
 | [lead_takeover_remnants](lead_takeover_remnants.md) | Open in part: a rerun on a temporary cluster with nothing to compute, after a run with fewer models. |
-| [lead_main_process_growth](lead_main_process_growth.md) | About 0.5 MiB a minute is unexplained. |
+| [lead_main_process_growth](lead_main_process_growth.md) | It slows to about 0.2 MiB a minute. No leak is shown, and no bound. |
 | [repeated_revocation_counts_empty_disk](repeated_revocation_counts_empty_disk.md) | Open in part: a revocation in a coordinator's own files. An attempt failed. |
 | [slow_member_delays_uploads](slow_member_delays_uploads.md) | Open. An attempt failed. Two fixes made it worse. |
 | [codes_under_selection_name_ignored](codes_under_selection_name_ignored.md) | Open. An attempt failed. |

@@ -8,4 +8,4 @@
 
 **Fix.** None was tried.
 
-**Test.** An expected failure in `tests/deploy/test_registry_limits.py`.
+**Test.** An expected failure in `tests/metadata/test_membership.py`.

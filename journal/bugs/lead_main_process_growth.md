@@ -11,3 +11,5 @@
 
 **Still a lead.** About 0.5 MiB a minute remains, on followers too, and it had not slowed. It may be fragmentation, the counting itself, or a native leak.
 14,000 reads, 4,500 writes and 4,300 TLS handshakes together added only 0.25 MiB. The next step is a soak of hours that records `mallinfo2`.
+
+A later run took 33 minutes, with 18,273 products. In its last 9.5 minutes each coordinator grew by 1.5 to 2 MiB, nearly all in one step. No bound is proven.

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import privmm
-from privmm.errors import NotFoundError
+from privmm.client.transport import NotFoundError
 from tests.cluster.support import check_result
 
 
