@@ -49,6 +49,8 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [lead_takeover_remnants](lead_takeover_remnants.md) | Open in part: a rerun on a temporary cluster with nothing to compute, after a run with fewer models. |
 | [lead_main_process_growth](lead_main_process_growth.md) | It slows to about 0.2 MiB a minute. No leak is shown, and no bound. |
 | [repeated_revocation_counts_empty_disk](repeated_revocation_counts_empty_disk.md) | Open in part: a revocation in a coordinator's own files. An attempt failed. |
+| [resubmission_skips_default_tolerance](resubmission_skips_default_tolerance.md) | Open in part, with no expected failure: after an input was deleted or overwritten. |
+| [final_fault_record](final_fault_record.md) | Open, with no expected failure: an outage of 30 s, and missed deadlines under overload. |
 | [slow_member_delays_uploads](slow_member_delays_uploads.md) | Open. An attempt failed. Two fixes made it worse. |
 | [codes_under_selection_name_ignored](codes_under_selection_name_ignored.md) | Open. An attempt failed. |
 | [argsorts_named_index_reorder_weights](argsorts_named_index_reorder_weights.md) | Open in part: such files are refused. A fix caused this. |

@@ -14,3 +14,6 @@
 A model that wrote none of them read the later changes of tests. Two lost cases are back: the repair of in-memory weights, as an expected failure, and
 the failover of an external etcd whose members are all listed. Two remain looser. `test_running_jobs_that_lack_workers_block_no_job_with_a_public_input` repeats its stall report
 for silent workers, since that preemption now waits first. For disconnected ones it is as strict as before. The test of integer codes no longer has a coordinate named `rank`, which labels nothing now.
+
+Another model read two more changes. Each is stricter in one respect, and looser in another. The test of the recovery's reserve no longer checks that no stray file remains.
+That of a failed addition no longer retries with the obstacle still present.
