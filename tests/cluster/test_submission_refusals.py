@@ -23,7 +23,6 @@ def test_submission_by_name_uses_the_matrix_of_a_concurrent_overwrite(client, mo
         client.submit(old_cohort, weights)
 
 
-@pytest.mark.xfail(strict=True, raises=privmm.InvalidInputError, reason="the widest model sizes the sample")
 def test_grid_is_accepted_if_each_pair_is(client):
     generator = np.random.default_rng(0)
     cohort = client.upload(generator.integers(0, 100, (20000, 100), np.int16))

@@ -285,6 +285,32 @@ async def _check_group(
     return verdicts
 
 
+async def _check_pairs(
+    transfer: ChunkTransfer,
+    pairs: dict[tuple[str, str], MatrixPair],
+    tolerance: float | None,
+    budget: ScanBudget,
+) -> dict[tuple[str, str], Verdict]:
+    """A pair that is refused with a smaller sample than it has alone is checked again without the wider `b`.
+
+    Each pass reads samples again, so a repeated pass that accepts no pair is the last.
+    """
+    verdicts: dict[tuple[str, str], Verdict] = {}
+    while pairs:
+        is_repeated_pass, row_counts = bool(verdicts), dict[str, int]()
+        for group in _group_left_factors(pairs.values()):
+            row_counts |= {a.id: row_count for a, row_count in group}
+            verdicts |= await _check_group(transfer, group, pairs, tolerance, budget)
+        if is_repeated_pass and all(verdicts[key].refusal for key in pairs):
+            break
+        pairs = {
+            key: (a, b)
+            for key, (a, b) in pairs.items()
+            if verdicts[key].refusal and row_counts[a.id] < count_sample_rows(*a.shape, b.shape[1])
+        }
+    return verdicts
+
+
 def _check_size(b: MatrixRecord) -> None:
     """Even a sample of one row would exceed the memory of a check."""
     if b.shape[0] + ENTRIES_PER_SAMPLED_SCORE * b.shape[1] > MAX_SAMPLE_ENTRY_COUNT:
@@ -315,6 +341,5 @@ async def check_rounding(
             math.prod(a.shape) + (a.shape[0] + b.shape[0]) * b.shape[1] for a, b in rounded_pairs.values()
         )
         async with reserve_memory(sum(sizes)):
-            for group in _group_left_factors(rounded_pairs.values()):
-                verdicts |= await _check_group(transfer, group, rounded_pairs, tolerance, budget)
+            verdicts |= await _check_pairs(transfer, rounded_pairs, tolerance, budget)
     return verdicts
