@@ -1,0 +1,63 @@
+"""etcd's leader sends small packets and no large ones, as behind a link with a wrong MTU."""
+
+import asyncio
+import contextlib
+import functools
+
+import pytest
+
+from privmm.errors import ClusterUnavailableError
+from privmm.metadata.store import Write
+from tests.metadata.etcd_cluster import PROXIED_HOST, EtcdCluster
+
+MAX_PACKET_BYTES = 1400
+TRIAL_COUNT = 10
+"""A busy machine can cause an election, which ends the fault. The first trial without one fails the test."""
+
+
+class SmallMtuCluster(EtcdCluster):
+    """A peer connection of `isolated_node` stalls at its first large write, as if each resend were lost."""
+
+    async def forward_stream(self, reader, writer):
+        port, source = writer.get_extra_info("sockname")[1], writer.get_extra_info("peername")
+        is_peer_port = any(node.config.endpoint.etcd_peer_port == port for node in self.nodes)
+
+        @functools.cache
+        def is_faulty_sender(is_reply):
+            if is_reply:
+                return port == self.isolated_node.config.endpoint.etcd_peer_port
+            return any(item.laddr == source for item in self.isolated_process.net_connections("tcp4"))
+
+        async def copy_bytes(source_reader, target_writer, is_reply):
+            is_stalled = False
+            with contextlib.closing(target_writer):
+                while data := await source_reader.read(1 << 16):
+                    if is_peer_port and self.isolated_node and len(data) > MAX_PACKET_BYTES:
+                        is_stalled |= await asyncio.to_thread(is_faulty_sender, is_reply)
+                    if not is_stalled:
+                        target_writer.write(data)
+
+        with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
+            target_reader, target_writer = await asyncio.open_connection(PROXIED_HOST, port)
+            await asyncio.gather(
+                copy_bytes(reader, target_writer, False),
+                copy_bytes(target_reader, writer, True),
+                return_exceptions=True,
+            )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ClusterUnavailableError, reason="journal/bugs/etcd_leader_drops_large_packets.md"
+)
+async def test_writes_continue_if_the_leader_cannot_send_large_packets(tmp_path):
+    writes = [Write("data/large", bytes(4 * MAX_PACKET_BYTES))]
+    for trial_index in range(TRIAL_COUNT):
+        (directory := tmp_path / str(trial_index)).mkdir()
+        async with SmallMtuCluster(directory, is_proxied=True) as cluster:
+            await cluster.start_nodes()
+            store = await cluster.open_store()
+            assert await store.transact({}, writes)
+            await cluster.isolate_node((await cluster.sort_by_leadership())[0])
+            with contextlib.suppress(ClusterUnavailableError):  # A failover may take two operation timeouts.
+                await store.transact({}, writes)
+            assert await store.transact({}, writes)
