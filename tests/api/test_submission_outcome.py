@@ -169,3 +169,32 @@ def test_existing_job_is_returned_under_the_default_tolerance_only_if_it_passes_
         client.submit(a, coarse, job_id="coarse")
     job = client.submit(a, fine, job_id="fine", tolerance=float("inf"))
     assert client.submit(a, fine, job_id="fine").info.run_id == job.info.run_id
+
+
+def remove_input(client, matrix, removal):
+    if removal == "delete":
+        client.delete(matrix)
+    else:
+        client.upload([[1]], name=matrix.name, overwrite=True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/resubmission_skips_default_tolerance.md"
+)
+@pytest.mark.parametrize("removal", ["delete", "overwrite"])
+def test_imprecise_job_of_a_removed_input_is_not_returned_under_the_default_tolerance(client, removal):
+    a, b = client.upload([[100], [300]], name="a"), client.upload([[0.37]], fractional_bits=2)
+    job = client.submit(a, b, job_id="coarse", tolerance=float("inf"))
+    remove_input(client, a, removal)
+    assert client.submit(a, b, job_id="coarse", tolerance=float("inf")).info.run_id == job.info.run_id
+    with pytest.raises(InvalidInputError, match="tolerance"):
+        client.submit(a, b, job_id="coarse")
+
+
+@pytest.mark.parametrize("removal", ["delete", "overwrite"])
+@pytest.mark.parametrize(("weight", "tolerance"), [(0.37, None), (0.5, float("inf"))])
+def test_default_or_exact_job_of_a_removed_input_is_returned(client, removal, weight, tolerance):
+    a, b = client.upload([[100], [300]], name="a"), client.upload([[weight]], fractional_bits=24)
+    job = client.submit(a, b, job_id="fine", tolerance=tolerance)
+    remove_input(client, a, removal)
+    assert client.submit(a, b, job_id="fine").info.run_id == job.info.run_id
