@@ -256,17 +256,7 @@ def test_run_on_another_cluster_stops_the_writes_in_flight(
     assert not s3.glob(f"{url}/*/*.lease")
 
 
-@pytest.mark.parametrize(
-    "case",
-    [
-        "deleted_directory",
-        "fewer_models",
-        pytest.param(
-            "fewer_models_and_complete_outputs",
-            marks=pytest.mark.xfail(strict=True, reason="the rerun finds no lease", raises=AssertionError),
-        ),
-    ],
-)
+@pytest.mark.parametrize("case", ["deleted_directory", "fewer_models", "fewer_models_and_complete_outputs"])
 def test_rerun_aborts_uploads_that_are_listed_only_by_exact_key(
     client, other_client, s3, bucket_url, monkeypatch, case
 ):
@@ -292,6 +282,49 @@ def test_rerun_aborts_uploads_that_are_listed_only_by_exact_key(
         run_with_weight(client, url, 1)
     scores = {name: np.load(io.BytesIO(data)).item() for name, data in read_outputs(url).items()}
     assert scores == {"a__m.npy": 2, "a__n.npy": 2}
+
+
+def start_uploads(s3, url, names):
+    bucket, _, directory_key = url.removeprefix("s3://").partition("/")
+    for name in names:
+        s3.call_s3("create_multipart_upload", Bucket=bucket, Key=f"{directory_key}/{name}")
+
+
+def list_uploads(s3, url):
+    bucket, _, directory_key = url.removeprefix("s3://").partition("/")
+    page = s3.call_s3("list_multipart_uploads", Bucket=bucket, Prefix=directory_key)
+    return {upload["Key"].rpartition("/")[2] for upload in page.get("Uploads", [])}
+
+
+@pytest.mark.parametrize("has_lease", [False, True])
+def test_only_a_takeover_aborts_the_uploads_of_recorded_outputs_that_no_part_has(
+    client, s3, bucket_url, has_lease
+):
+    url, names = f"{bucket_url}/scores", {"a__o.npy", "a__unrecorded.npy", "a__z.npy"}
+    client.run_batch({"a": [[1]]}, {"o": [[1]], "z": [[1]]}, url)
+    start_uploads(s3, url, names)
+    if has_lease:
+        s3.pipe(f"{url}/.privmm-batch-2/other.lease", b"held")
+    assert client.run_batch({"a": [[1]]}, {"n": [[1]], "o": [[1]]}, url, part="0/2").computed_count == 1
+    assert list_uploads(s3, url) == (names - {"a__z.npy"} if has_lease else names)
+
+
+@pytest.mark.parametrize("is_persistent", [False, True])
+def test_failed_listing_skips_other_aborts_only_if_it_repeats(s3, bucket_url, monkeypatch, is_persistent):
+    url, names = f"{bucket_url}/scores", {f"a__{index}.npy" for index in range(30)}
+    iterate_uploads, prefixes = RemoteLocation._iterate_uploads, []
+
+    def fail_listing(location, bucket, prefix):
+        prefixes.append(prefix)
+        if is_persistent or prefix == prefixes[0]:
+            raise OSError("Service Unavailable")
+        return iterate_uploads(location, bucket, prefix)
+
+    start_uploads(s3, url, names)
+    monkeypatch.setattr(RemoteLocation, "_iterate_uploads", fail_listing)
+    assert not parse_location(url).abort_writes(names)
+    assert list_uploads(s3, url) == (names if is_persistent else {prefixes[0].rpartition("/")[2]})
+    assert (len(prefixes) < len(names)) == is_persistent
 
 
 def test_run_on_another_host_stops_a_rename_on_a_shared_disk(client, other_client, monkeypatch):

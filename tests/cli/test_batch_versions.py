@@ -92,6 +92,18 @@ def test_zarr_array_without_a_listing_is_identified_by_its_values(client, site_u
     check_each_version_is_scored_once(client, publish_cohort)
 
 
+def test_small_http_input_that_is_replaced_within_its_second_is_not_stale(client, site_url, monkeypatch):
+    """The server's date is constant, so only a write that precedes the end of the wait can be seen."""
+
+    async def replace_during_wait(file_system, url):
+        np.save("a.npy", VERSIONS[1])
+
+    np.save("a.npy", VERSIONS[0])
+    monkeypatch.setattr("privmm.client.formats.remote_locations.wait_for_next_second", replace_during_wait)
+    assert client.run_batch({"a": f"{site_url}/a.npy"}, MODEL, "scores").failures == {}
+    np.testing.assert_array_equal(np.load("scores/a__m.npy"), VERSIONS[1] @ MODEL["m"])
+
+
 def test_urls_that_differ_only_in_their_query_are_told_apart(client, site_url):
     def publish_cohort(values):
         os.mkdir(night := str(values[0, 0]))

@@ -93,7 +93,10 @@ def _find_records(stores: Iterable[Entries], product: Product) -> list[OutputRec
 
 
 def _list_file_names(products: Iterable[Product]) -> set[str]:
-    names = {product.output_name for product in products}
+    return _add_metadata_names({product.output_name for product in products})
+
+
+def _add_metadata_names(names: set[str]) -> set[str]:
     return names | {name + METADATA_SUFFIX for name in names if name.endswith(TEXT_SUFFIXES)}
 
 
@@ -111,7 +114,7 @@ class Ledger:
 
     def __init__(self, plan: BatchPlan, store: LedgerStore | None = None) -> None:
         self._directory, self._store = plan.output_directory, store
-        self._compute_verdict_key = plan.compute_verdict_key
+        self._compute_verdict_key, self._output_names = plan.compute_verdict_key, plan.output_names
         self._entries = store.entries if store else {}
         others = read_stores(self._directory, plan.options.part if store else None) if self._directory else []
         self._all_entries = [self._entries, *others]
@@ -166,11 +169,19 @@ class Ledger:
 
     def fence_other_runs(self, products: Sequence[Product]) -> bool:
         """Stop their writes. Return whether the earlier results of `is_complete` still hold."""
-        had_other_lease = self.lease and self.lease.revoke_others(_list_file_names(products))
+        had_other_lease = self.lease and self.lease.revoke_others(
+            _list_file_names(products), self._list_unplanned_files()
+        )
         self._has_fenced = True
         if had_other_lease and not all(list(map_in_threads(self.is_complete, list(self.records)))):
             return False
         return not self.has_new_records(products)
+
+    def _list_unplanned_files(self) -> set[str]:
+        """Return the names of recorded outputs that no part of this batch has, with their metadata files."""
+        keys = (key for entries in self._all_entries for key in list(entries))
+        names = {key.removeprefix("output/") for key in keys if key.startswith("output/")}
+        return _add_metadata_names(names - self._output_names)
 
     def get_output_location(self, product: Product) -> Location:
         """A write to it needs the lease."""

@@ -23,6 +23,8 @@ _VERSION_FIELDS = ("ETag", "etag", "generation", "LastModified", "Last-Modified"
 _QUERY_PATTERN = re.compile(r"\?\S+=\S*")  # It may hold a signature.
 _DENIED_STATUSES = (400, 401, 403, 409)
 """What HTTP servers answer to a request that lacks a signature."""
+_MAX_ABORT_FAILURE_COUNT = 8
+"""After this many failed keys, `abort_writes` assumes a denial or an outage, and skips the other keys."""
 
 
 def parse_url(text: str) -> Location:
@@ -126,11 +128,14 @@ class RemoteLocation(Location):
                     f"received {len(data)} of {status.size_bytes} bytes"
                 )
             return io.BytesIO(data)
-        if self._url.startswith("http"):  # Only the final check of the version shows a write between ranges.
-            with self.make_request():
-                fsspec.asyn.sync(self.file_system.loop, wait_for_next_second, self.file_system, self.path)
+        self.wait_for_stable_version()  # Only the final check of the version shows a write between ranges.
         cache = {"cache_type": "background", "cache_options": {"maxblocks": 4}} if reads_ahead else {}
         return cast(BinaryIO, _InputFile(self, status.size_bytes, **cache))
+
+    def wait_for_stable_version(self) -> None:
+        if self._url.startswith("http"):
+            with self.make_request():
+                fsspec.asyn.sync(self.file_system.loop, wait_for_next_second, self.file_system, self.path)
 
     def read_bytes(self) -> bytes:
         with self.make_request():
@@ -195,20 +200,25 @@ class RemoteLocation(Location):
         bucket, _, directory_key = f"{self.path}/".partition("/")
         keys = {directory_key + name for name in names}
 
-        def abort_uploads(prefix: str) -> None:
-            for key, upload_id in list(self._iterate_uploads(bucket, prefix)):
-                if key in keys:
-                    self.verify_write()
-                    with suppress(FileNotFoundError), self.make_request():  # It has just ended.
-                        self.file_system.call_s3(
-                            "abort_multipart_upload", Bucket=bucket, Key=key, UploadId=upload_id
-                        )
+        def abort_uploads(prefix: str) -> bool:
+            try:
+                for key, upload_id in list(self._iterate_uploads(bucket, prefix)):
+                    if key in keys:
+                        self.verify_write()
+                        with suppress(FileNotFoundError), self.make_request():  # It has just ended.
+                            self.file_system.call_s3(
+                                "abort_multipart_upload", Bucket=bucket, Key=key, UploadId=upload_id
+                            )
+            except OSError:  # A store or a credential need not support these requests.
+                return False
+            return True
 
-        try:
-            list(map_in_threads(abort_uploads, keys))
-        except OSError:  # A store or a credential need not support these requests.
-            return False
-        return True
+        failure_count = 0
+        for is_aborted in map_in_threads(abort_uploads, keys):
+            failure_count += not is_aborted
+            if failure_count == _MAX_ABORT_FAILURE_COUNT:
+                break
+        return failure_count == 0
 
     def _iterate_uploads(self, bucket: str, prefix: str) -> Iterator[tuple[str, str]]:
         markers: dict[str, str] = {}
