@@ -15,3 +15,4 @@ a caller that loads each cohort into one buffer has that too. Equal names were o
 [hid other cohorts' failures](consumer_batch_resolves_other_cohort.md), which is worse. With a `name`, the repair is recognized.
 
 **Test.** `tests/cli/test_batch_identity.py`: `test_repair_of_the_consumer_resolves_an_unnamed_batch_in_memory`, and `test_repair_of_an_unnamed_batch_in_memory_resolves_it`, an expected failure.
+`test_repair_of_the_consumer_resolves_an_unnamed_batch_of_a_lazy_source` is the expected failure for lazy inputs.

@@ -349,6 +349,18 @@ def test_repair_of_the_consumer_resolves_an_unnamed_batch_in_memory(client, name
     assert consume_batch(client, {name: cohort}, {"m": WEIGHTS["m"]}) == -1
 
 
+@pytest.mark.xfail(strict=True, reason="a lazy source is not read to identify it", raises=AssertionError)
+def test_repair_of_the_consumer_resolves_an_unnamed_batch_of_a_lazy_source(client, name):
+    features, weights = {name: zarr.array(np.ones((2, 2), np.int16))}, {"m": WEIGHTS["m"]}
+
+    def fail_product(product, blocks):
+        raise JobFailedError("planted failure")
+
+    if len(client.run_batch(features, weights, consumer=fail_product).failures) != 1:
+        pytest.fail("the first batch must fail")
+    assert consume_batch(client, features, weights) == -1
+
+
 def test_unnamed_batch_reads_a_lazy_source_as_often_as_a_named_one(client, name, monkeypatch):
     cohort, read_counts, read_values = zarr.array(np.ones((2, 2), np.int16)), [], zarr.Array.__getitem__
 
