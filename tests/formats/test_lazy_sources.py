@@ -79,6 +79,54 @@ def test_labels_are_compared_with_the_store(store, chunks):
                     read_matrix(operation(array))
 
 
+RELABELLINGS = {
+    "one_row": lambda array: array.swap_dims(p="mrn").sel(mrn=[63]),
+    "renamed": lambda array: array.swap_dims(p="mrn").rename(mrn="patient_id"),
+    "renamed_row": lambda array: array.swap_dims(p="mrn").rename(mrn="patient_id")[2:3],
+    "assigned": lambda array: array.assign_coords(p=array.mrn).drop_vars("mrn"),
+}
+
+
+def arrange_rows(order, row_labels):
+    array = ARRAY[order]
+    return {"ids": array, "counter": array.assign_coords(p=range(6)), "none": array.drop_vars("p")}[
+        row_labels
+    ]
+
+
+@pytest.mark.parametrize("row_labels", ["ids", "counter", "none"])
+@pytest.mark.parametrize("name", RELABELLINGS)
+def test_other_variable_as_labels_is_read_from_an_unchanged_store(store, name, row_labels):
+    store.save_array(expected := arrange_rows(slice(None), row_labels))
+    assert read_table(RELABELLINGS[name](store.open_array())) == read_table(RELABELLINGS[name](expected))
+
+
+@pytest.mark.parametrize("chunks", [None, {"p": 4}], ids=["lazy", "dask"])
+@pytest.mark.parametrize("row_labels", ["ids", "counter", "none"])
+@pytest.mark.parametrize("name", RELABELLINGS)
+def test_other_variable_as_labels_shows_a_reordered_zarr_store(tmp_path, name, row_labels, chunks):
+    (store := Store(tmp_path / "a", "zarr")).save_array(arrange_rows(slice(None), row_labels).chunk(p=4))
+    array = RELABELLINGS[name](store.open_array(chunks=chunks))
+    store.save_array(arrange_rows(slice(None, None, -1), row_labels).chunk(p=4))
+    with pytest.raises(InvalidInputError, match="Open it again"):
+        read_matrix(array)
+
+
+def test_labels_of_another_store_are_read_for_a_dimension_without_a_coordinate(store):
+    store.save_array(ARRAY.drop_vars("p"))
+    array = store.open_array().assign_coords(pseudonym=open_pseudonyms(store).variable)
+    assert read_table(array.swap_dims(p="pseudonym"))[1] == list("uvwxyz")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="They equal labels of another store.")
+def test_renamed_labels_of_a_store_with_another_cohort_are_refused(tmp_path):
+    (store := Store(tmp_path / "a", "zarr")).save_array(cohort := ARRAY.drop_vars("p"))
+    array = RELABELLINGS["renamed"](store.open_array())
+    store.save_array(cohort.assign_coords(mrn=cohort.mrn + 100))
+    with pytest.raises(InvalidInputError):
+        read_matrix(array)
+
+
 @pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="They equal labels that the user assigned."
 )

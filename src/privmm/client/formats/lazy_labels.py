@@ -64,9 +64,10 @@ def check_labels(coordinate: Any, selections: Sequence[AxisSelection]) -> None:
         dimension = dimensions[selection.stored_axis]
         if list(encoding.get("preferred_chunks", [dimension]))[:1] != [dimension]:
             continue
-        if dimension not in coordinate.dims and (
-            coordinate.dims[0] in dimensions or not np.ptp(selection.positions)
-        ):
+        # A single row has one position along both stored axes, so only the encoding shows which is its own.
+        is_single = len(selection.positions) == 1
+        is_along_axis = "preferred_chunks" in encoding if is_single else np.ptp(selection.positions)
+        if dimension not in coordinate.dims and (coordinate.dims[0] in dimensions or not is_along_axis):
             continue  # It is another axis of the stored array.
         names = [str(coordinate.name), *([dimension] if coordinate.name in coordinate.dims else [])]
         if dimension != coordinate.name and dimension in coordinate.coords and coordinate[dimension].ndim:
@@ -75,17 +76,38 @@ def check_labels(coordinate: Any, selections: Sequence[AxisSelection]) -> None:
             names = names[:1]
         stored = next(_read_vectors(selection, names), None)
         labels = coordinate.variable.to_base_variable()[selection.indexes]
-        if stored is None or _has_labels(stored, selection, labels):
+        if stored is not None and _has_labels(stored, selection, labels):
             continue
         # The user may have replaced a counter, or labelled the axis with another variable of the store.
-        if find_counter_start(stored) is not None and set(stored.tolist()).isdisjoint(labels.values.tolist()):
-            continue
-        if not any(_has_labels(vector, selection, labels) for vector in _read_vectors(selection)):
+        if stored is None or (
+            find_counter_start(stored) is not None and set(stored.tolist()).isdisjoint(labels.values.tolist())
+        ):
+            differs = _are_moved(selection, labels)
+        else:
+            differs = not any(_has_labels(vector, selection, labels) for vector in _read_vectors(selection))
+        if differs:
             raise InvalidInputError(
                 f"The xarray coordinate {coordinate.name!r} differs from the one in its store, which may "
                 "have been rewritten since it was opened. Open it again. If you moved its labels on "
                 "purpose, call drop_encoding()."
             )
+
+
+def _are_moved(selection: AxisSelection, labels: Any) -> bool:
+    """Return whether a Zarr store has all `labels` among distinct IDs of any name, at other positions only.
+
+    Labels that it lacks may come from another store.
+    """
+    if hasattr(backend := selection.backend, "datastore") or "preferred_chunks" not in labels.encoding:
+        return False
+    label_set, is_moved = set(labels.values.tolist()), False
+    with suppress(Exception):  # The matrix needs neither a listing nor these vectors, so none may refuse it.
+        for vector in _read_zarr_vectors(backend.get_array(), [], backend.shape[selection.stored_axis]):
+            if len(stored_set := set(vector.tolist())) == len(vector) and label_set <= stored_set:
+                if _has_labels(vector, selection, labels):
+                    return False
+                is_moved |= find_counter_start(vector) is None
+    return is_moved
 
 
 def _has_labels(vector: Any, selection: AxisSelection, labels: Any) -> bool:
@@ -166,11 +188,12 @@ def _has_descriptor(path: str) -> bool:
     return False
 
 
-def _read_zarr_vectors(array: Any, names: list[str]) -> Iterator[Any]:
+def _read_zarr_vectors(array: Any, names: list[str], length: int | None = None) -> Iterator[Any]:
     zarr_format, members = array.metadata.zarr_format, []
     for path in (str(group / name) for group in PurePosixPath(array.path).parents for name in names):
         with allow_unlisted():
             members.append(open_zarr_node(array.store, zarr_format, path))
     if not names:
         members = list(list_zarr_members(open_zarr_node(array.store, zarr_format)).values())
-    return (member[:] for member in members if len(get_shape(member)) == 1)
+    vectors = (member for member in members if len(get_shape(member)) == 1)
+    return (vector[:] for vector in vectors if length in (None, vector.shape[0]))
