@@ -187,3 +187,13 @@ def test_scores_do_not_lose_their_ids_without_notice(client, run_cli):
     result = run_cli(*BATCH, *ZERO, "--format", "csv", "--features-option", "id_column=0")
     assert "row IDs" not in result.stderr
     assert (read_table("a__m"), read_table("b__m")) == ([["p1", 130]], [[977, 130]])
+
+
+def test_batch_refuses_only_the_model_whose_selection_has_another_order(client):
+    write_inputs("cohorts")
+    write_inputs("models")
+    np.savez("cohorts/a.npz", x=[[54, 22]], input_features=[31, 12])
+    np.savez("models/m.npz", x=MODEL, input_features=[31, 12])
+    np.savez("models/n.npz", x=MODEL[::-1], input_features=[12, 31])
+    failures = client.run_batch("cohorts", "models", "scores").failures
+    assert read_scores() == {"a__m": [130]} and "'input_features' in two orders" in failures["a__n.npy"]

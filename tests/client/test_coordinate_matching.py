@@ -1,5 +1,6 @@
 """Arrays with several coordinates of features get the right scores, or a refusal."""
 
+import contextlib
 import itertools
 
 import h5py
@@ -267,19 +268,80 @@ def test_names_that_differ_are_not_matched_by_their_counters(multiply, call, nam
         multiply(features, create_weights(feature=[1, 2, 3, 4], analyte=names), call)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Indexes into a wider matrix have such names.")
-def test_codes_under_the_name_of_a_selection_align_the_weights(multiply, tmp_path):
-    np.savez(tmp_path / "a.npz", x=VALUES, input_features=CODES)
-    np.savez(tmp_path / "b.npz", x=WEIGHTS[ORDER], input_features=np.array(CODES)[ORDER])
-    assert multiply(tmp_path / "a.npz", tmp_path / "b.npz") == (VALUES @ WEIGHTS).tolist()
+def save_pair(directory, feature_vectors, weight_vectors, order=IDENTITY):
+    np.savez(directory / "a.npz", x=VALUES, **feature_vectors)
+    np.savez(directory / "b.npz", x=WEIGHTS[order], **weight_vectors)
+    return directory / "a.npz", directory / "b.npz"
 
 
-@pytest.mark.parametrize("name", ["index", "feature_index"])
-def test_two_argsorts_named_index_are_refused(multiply, tmp_path, name):
-    np.savez(tmp_path / "a.npz", x=VALUES, **{name: [1, 3, 0, 2]})
-    np.savez(tmp_path / "b.npz", x=WEIGHTS, **{name: ORDER})
-    with pytest.raises(InvalidInputError, match="two orders"):
-        multiply(tmp_path / "a.npz", tmp_path / "b.npz")
+def select_vector(name):
+    return {"features_options": {"column_names": name}, "weights_options": {"row_ids": name}}
+
+
+@pytest.mark.parametrize("call", ["multiply", "submit"])
+@pytest.mark.parametrize(
+    "name", ["index", "feature_index", "sort_key", "position", "feature_position", "index_no", "feature_ids"]
+)
+@pytest.mark.parametrize(
+    "vectors",
+    [([1, 3, 0, 2], ORDER), (IDENTITY, ORDER), (ORDER, IDENTITY), ([2, 4, 1, 3], [3, 1, 4, 2])],
+    ids=["both", "weights", "features", "one_based"],
+)
+def test_two_argsorts_of_one_name_are_refused(multiply, tmp_path, call, name, vectors):
+    with pytest.raises(InvalidInputError, match=f"{name}.*two orders.*argsort"):
+        multiply(*save_pair(tmp_path, *({name: vector} for vector in vectors)), call)
+
+
+def test_argsort_does_not_pair_with_a_permutation_of_another_name(multiply, tmp_path):
+    features, weights = save_pair(tmp_path, {"position": [1, 3, 0, 2]}, {"sort_key": ORDER})
+    for source in (features, pd.DataFrame(VALUES, columns=[1, 3, 0, 2])):
+        with pytest.raises(InvalidInputError, match="argsort"):
+            multiply(source, weights)
+
+
+@pytest.mark.parametrize(("name", "labels"), [("feature_id", IDENTITY), ("input_features", CODES)])
+def test_options_declare_an_ambiguous_vector_as_labels(multiply, tmp_path, name, labels):
+    pair = save_pair(tmp_path, {name: labels}, {name: np.take(labels, ORDER)}, ORDER)
+    assert multiply(*pair, **select_vector(name)) == (VALUES @ WEIGHTS).tolist()
+
+
+@pytest.mark.parametrize("options", [{}, {"as_float": True, "precision_bits": 24}], ids=["exact", "scaled"])
+@pytest.mark.parametrize("name", ["input_features", "lab_items"])
+def test_codes_under_the_name_of_a_selection_in_two_orders_are_refused(multiply, tmp_path, name, options):
+    pair = save_pair(tmp_path, {name: CODES}, {name: np.take(CODES, ORDER)}, ORDER)
+    with pytest.raises(InvalidInputError, match=f"{name}' in two orders"):
+        multiply(*pair, **options)
+    assert np.allclose(multiply(*pair, match_by_position=True, **options), VALUES @ WEIGHTS[ORDER], rtol=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("features", "weights", "order"),
+    [
+        ({"sort_key": ORDER}, {"sort_key": ORDER}, IDENTITY),
+        ({"sort_key": ORDER}, {}, IDENTITY),
+        ({"selected_features": CODES}, {"selected_features": CODES}, IDENTITY),
+        ({"selected_features": CODES}, {"selected_features": [12, 25, 77, 80]}, IDENTITY),
+        ({"selected_features": CODES}, {"top_features": sorted(CODES)}, IDENTITY),
+        ({"top_features": [1, 3, 0, 2]}, {"top_features": ORDER}, IDENTITY),
+        (
+            {"feature_names": NAMES.astype(str), "lab_items": CODES},
+            {"feature_names": NAMES[ORDER].astype(str), "lab_items": np.take(CODES, ORDER)},
+            ORDER,
+        ),
+    ],
+)
+def test_vectors_that_contradict_no_match_are_accepted(multiply, tmp_path, features, weights, order):
+    assert multiply(*save_pair(tmp_path, features, weights, order)) == (VALUES @ WEIGHTS).tolist()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No selection is uploaded or holds positions.")
+@pytest.mark.parametrize(("call", "codes"), [("submit", CODES), ("multiply", IDENTITY)])
+def test_uploaded_or_small_codes_under_the_name_of_a_selection_give_no_wrong_scores(
+    multiply, tmp_path, call, codes
+):
+    pair = save_pair(tmp_path, {"input_features": codes}, {"input_features": np.take(codes, ORDER)}, ORDER)
+    with contextlib.suppress(InvalidInputError):
+        assert multiply(*pair, call) == (VALUES @ WEIGHTS).tolist()
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="Labels have the same bytes.")

@@ -5,6 +5,7 @@ from itertools import product
 
 import msgspec
 
+from privmm.client.formats.feature_coordinates import is_label_name
 from privmm.client.formats.names import Coordinate, has_ids, is_counter, may_be_positions
 from privmm.client.labels import Labels
 from privmm.client.matching import get_feature_names, order_by_name
@@ -12,7 +13,6 @@ from privmm.errors import InvalidInputError
 
 _Pair = tuple[Coordinate, Coordinate]
 """A coordinate of the features, and one of the weights."""
-_POSITION = Coordinate("position", ())
 
 
 def resolve_row_ids(features: Labels, weights: Labels, column_count: int) -> Labels:
@@ -42,11 +42,12 @@ def resolve_row_ids(features: Labels, weights: Labels, column_count: int) -> Lab
     if not pairs:
         return _resolve_unpaired(weights, names, columns, row_ids)
     pairs_by_order = {_get_order(*pair): pair for pair in pairs}
-    if len(pairs[0][1].labels) == column_count and all(_may_fit_by_chance(*pair) for pair in pairs):
-        pairs_by_order.setdefault(tuple(range(column_count)), (_POSITION, _POSITION))
     if len(pairs_by_order) > 1:
         raise _create_conflict_error(*list(pairs_by_order.values())[:2])
     order = next(iter(pairs_by_order))
+    is_reordered = len(order) == column_count and order != tuple(range(column_count))
+    if is_reordered and all(_may_fit_by_chance(*pair) for pair in pairs):
+        raise _create_ambiguity_error(*pairs[0])
     # Row numbers of a table, or of a model that lists only some features, are no labels of its rows.
     is_partial_counter = len(order) < column_count and all(is_counter(row.labels) for _, row in pairs)
     is_unnamed_table = weights.row_coordinates is None and not weights.row_id_name
@@ -100,11 +101,18 @@ def _pair_numbers(columns: Sequence[Coordinate], rows: Sequence[Coordinate]) -> 
 
 def _may_fit_by_chance(column: Coordinate, row: Coordinate) -> bool:
     """Any ordering of the features, such as by importance, has the labels of a counter and of any other."""
-    if is_counter(column.labels) or is_counter(row.labels):
-        return column.name != row.name and not (column.is_declared and row.is_declared)
-    return may_be_positions(column.labels, len(column.labels)) and all(
-        not item.is_declared and item.name.lower().endswith("index") for item in (column, row)
-    )
+    if _may_be_argsort(column) or _may_be_argsort(row):
+        return True
+    has_counter = is_counter(column.labels) or is_counter(row.labels)
+    return has_counter and column.name != row.name and not (column.is_declared and row.is_declared)
+
+
+def _may_be_argsort(item: Coordinate) -> bool:
+    """Return whether `item` holds unsorted positions that its file does not attach to the axis.
+
+    A coordinate with a label's name is undeclared only if it is unattached and may hold positions.
+    """
+    return not item.is_declared and is_label_name(item.name) and not is_counter(item.labels)
 
 
 def _are_counters(column: Coordinate, row: Coordinate) -> bool:
@@ -167,4 +175,13 @@ def _create_conflict_error(*pairs: _Pair) -> InvalidInputError:
         f"The coordinates of the features and the weights imply two orders: {first}, or {second}. "
         "Set column_names for the features and row_ids for the weights to the coordinate to match, "
         "or pass the weights as a NumPy array if both have the same order."
+    )
+
+
+def _create_ambiguity_error(column: Coordinate, row: Coordinate) -> InvalidInputError:
+    return InvalidInputError(
+        f"The features' {column.name or 'column_names'!r} and the weights' {row.name or 'row_ids'!r} hold "
+        "the same numbers in two orders. They may be labels, or indexes such as the result of an argsort. "
+        "If they are labels, set column_names for the features and row_ids for the weights to the vector "
+        "to match. If both matrices have the same order, pass them as NumPy arrays."
     )

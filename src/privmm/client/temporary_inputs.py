@@ -10,14 +10,18 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from privmm.chunks.manifests import Matrix
 from privmm.client.arguments import check_duration
+from privmm.client.coordinate_matching import resolve_row_ids
 from privmm.client.formats import ReadOptions
 from privmm.client.formats.source import translate_read_errors
 from privmm.client.job import Job
+from privmm.client.matching import get_feature_names
 from privmm.client.progress import Progress, open_progress
 from privmm.client.scoring.factors import Factor
+from privmm.client.scoring.models import remove_intercept
 from privmm.client.scoring.options import ScoringOptions
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.scoring.read_settings import apply_read_settings
+from privmm.client.scoring.selections import check_selections
 from privmm.client.threads import ThreadPool
 from privmm.client.transport import create_path
 from privmm.client.upload import UploadSource, upload_source
@@ -60,6 +64,18 @@ def check_shapes(a: Matrix | UploadSource, b: Matrix | UploadSource) -> None:
     b_row_count = b.shape[0] if isinstance(b, Matrix) else b.row_count
     if b_row_count is not None:
         check_inner_dimension(a.shape[1] if isinstance(a, Matrix) else a.column_count, b_row_count)
+
+
+def _check_selection_order(features: Factor, weights: Factor, scoring: ScoringOptions) -> None:
+    """Both sources must have been opened. Their labels are read again only if both have a selection."""
+    if features.selections and weights.selections and not scoring.match_by_position:
+        (feature_labels, column_count), (labels, _) = (
+            factor.read_source_labels() for factor in (features, weights)
+        )
+        if scoring.intercept in (labels.row_ids or ()):
+            labels = remove_intercept(labels, scoring.intercept)
+        row_ids = resolve_row_ids(feature_labels, labels, column_count).row_ids
+        check_selections(features, weights, get_feature_names(feature_labels, column_count), row_ids)
 
 
 @contextlib.contextmanager
@@ -113,6 +129,8 @@ def open_temporary_job(
                     )
             with explain_errors("features"):
                 check_shapes(*sources.values())
+            with explain_errors("features", "weights"):
+                _check_selection_order(features, weights, scoring)
             report_progress = resources.enter_context(open_progress(progress, "Uploading rows"))
             executor = resources.enter_context(ThreadPool(2))
             resources.callback(has_failed.set)

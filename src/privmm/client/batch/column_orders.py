@@ -13,6 +13,7 @@ from privmm.client.labels import Labels
 from privmm.client.matching import get_feature_names, is_matched_by_name
 from privmm.client.scoring.factors import Factor
 from privmm.client.scoring.models import remove_intercept
+from privmm.client.scoring.selections import check_selections
 from privmm.errors import InvalidInputError
 
 
@@ -35,6 +36,8 @@ class OrderChecker:
         if self._plan.scoring.intercept in (labels.row_ids or ()):
             labels = remove_intercept(labels, self._plan.scoring.intercept)
         row_ids = resolve_row_ids(feature_labels, labels, column_count).row_ids
+        if not self._plan.scoring.match_by_position:
+            check_selections(features, weights, names, row_ids)
         lists_only_intercept = row_ids == [] and names and self._plan.scoring.missing_weights
         if lists_only_intercept or is_matched_by_name(names, row_ids):
             return

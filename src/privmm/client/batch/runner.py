@@ -231,7 +231,8 @@ class BatchRunner:
             features, weights = self._get_pair(product)
             # Two arrays have no names to compare, so their sources are not opened again.
             is_table = isinstance(product.features, FileInput) or hasattr(product.features.source, "columns")
-            if is_table or features.column_labels or weights.row_labels or matrices.preparer.is_active:
+            has_labels = features.column_labels or weights.row_labels or product.weights.selections
+            if is_table or has_labels or matrices.preparer.is_active:
                 self._order_checker.check_pair(*product.inputs)
 
         products = self._select_valid(products, find_slots)

@@ -53,6 +53,8 @@ class MatrixReader:
     """The vectors of a container, which column_names and row_ids may name."""
     row_coordinates: tuple[Coordinate, ...] | None = None
     column_coordinates: tuple[Coordinate, ...] | None = None
+    selections: tuple[Coordinate, ...] = ()
+    """Vectors such as `input_features`: codes, or indexes into a wider matrix. They are not uploaded."""
     number_marks: set[str] = field(default_factory=set)
     """After the pass over text: "," if it has decimal commas, and "." if its dots may group thousands."""
 
@@ -108,6 +110,7 @@ class MatrixSource:
         self.row_ids = reader.row_ids
         self.row_coordinates = reader.row_coordinates
         self.column_coordinates = reader.column_coordinates
+        self.selections = reader.selections
         self.may_hide_ids = reader.may_hide_ids
         self.has_id_like_column = False
         """Whether a named column of values may hold row IDs that the default rules missed."""

@@ -3,7 +3,8 @@
 import posixpath
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from pathlib import PurePosixPath
 from typing import Any, NamedTuple
 
@@ -175,6 +176,8 @@ def add_auxiliary_labels(reader: MatrixReader, axes: Sequence[Axis], options: Re
         is_numbered = axis.coordinate is None or axis.coordinate.dtype.kind in "iuf"
         if is_numbered and may_hold_features(index, [axis.name, *axis.auxiliary, *axis.others], options):
             path, vectors = _add_feature_coordinates(reader, index, axis, options)
+            if "is_weights" in options:
+                reader.selections = tuple(_read_selections(reader.description, axis, options))
         if option_name != option_names[-1]:
             vectors = {
                 path: read_vector(vector, reader.description, options)
@@ -190,6 +193,17 @@ def add_auxiliary_labels(reader: MatrixReader, axes: Sequence[Axis], options: Re
         if path:
             labels = format_axis_labels(reader.description, option_name, vectors[path], options)
             setattr(reader, option_name, labels)
+
+
+def _read_selections(description: str, axis: Axis, options: ReadSettings) -> Iterator[Coordinate]:
+    """Yield the unattached vectors with the name of a selection whose values exceed the feature count."""
+    for path, vector in axis.others.items():
+        is_selection = _SELECTION_NAME_PATTERN.fullmatch(posixpath.basename(path))
+        if is_selection and path not in axis.auxiliary and vector.dtype.kind in "iuf":
+            with suppress(InvalidInputError):  # An undecodable vector does not invalidate the matrix.
+                item = create_coordinate(path, read_vector(vector, description, options))
+                if item and not may_be_positions(item.labels, len(item.labels)):
+                    yield item._replace(labels=tuple(label.removesuffix(".0") for label in item.labels))
 
 
 def _add_feature_coordinates(

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from privmm.chunks.manifests import Matrix, choose_chunk_shape
 from privmm.client.connection import Connection
 from privmm.client.formats import Location, MatrixSource, open_source, parse_location
+from privmm.client.formats.names import Coordinate
 from privmm.client.formats.source import READ_SIZE_BYTES
 from privmm.client.formats.suffixes import TEXT_SUFFIXES, get_suffix
 from privmm.client.formats.values import MAX_VALUE_BITS, FloatConverter
@@ -36,6 +37,8 @@ class Factor:
         self.has_as_float = False
         self.used_columns: Container[str] | None = None
         self.listed_columns: Container[str] | None = None
+        self.selections: tuple[Coordinate, ...] = ()
+        """Those of MatrixReader, once the source has been opened."""
         self.read_error: str | None = None
         """Once set, every read fails with it."""
         self.is_cancelled = False
@@ -61,6 +64,7 @@ class Factor:
         opened = open_source(source, converter=FloatConverter() if as_float else None, **options)
         opened.converter.advises_as_float = not self.has_as_float
         opened.check_pass = self._check_pass
+        self.selections = opened.selections
         try:
             # Refuse an oversized matrix before any pass over it. Scaling may narrow its entries.
             min_bits = self.declared_bits or (1 if as_float or self.has_as_float else opened.value_bits)
