@@ -99,8 +99,22 @@ class Call:
         if self.api.catalog.get(RevocationRecord, self.request[IDENTITY_KEY].serial):
             raise web.HTTPForbidden  # The AccessGuard replaces the reply with its own.
 
+    def check_restore(self) -> None:
+        """Refuse a request for data during a restore. Any await may bring the restore into the mirror.
+
+        A transaction need not compare the RestoreRecord: the mirror has it before any restored record.
+        """
+        if is_restoring(self.api.catalog) and DATA_PATH_PATTERN.match(self.request.path):
+            raise ClusterUnavailableError(
+                "a backup is being restored: if `privmm cluster restore` has ended, repeat it"
+            )
+
     async def commit(self, build: Callable[[Transaction], ResultT]) -> ResultT:
-        return await run_transaction(self.api.catalog, build, self.get_attempt())
+        def check_and_build(transaction: Transaction) -> ResultT:
+            self.check_restore()
+            return build(transaction)
+
+        return await run_transaction(self.api.catalog, check_and_build, self.get_attempt())
 
     async def map_slices(
         self,
@@ -172,10 +186,8 @@ class Route:
         return re.findall(r"\{(\w+)\}", self.path)
 
     async def handle_request(self, api: ApiState, request: web.Request) -> web.StreamResponse:
-        if is_restoring(api.catalog) and DATA_PATH_PATTERN.match(self.path):
-            raise ClusterUnavailableError(
-                "a backup is being restored: if `privmm cluster restore` has ended, repeat it"
-            )
+        call = Call(api, request)
+        call.check_restore()
         arguments: dict[str, Any] = {key: check_name(key, value) for key, value in request.match_info.items()}
         try:
             if "query" in self.types:
@@ -186,18 +198,22 @@ class Route:
                 )
         except (msgspec.DecodeError, UnicodeError, RecursionError, web.RequestPayloadError) as error:
             raise InvalidInputError(f"invalid request: {str(error)[:300]}") from error
-        call = Call(api, request)
-        if self.method != "GET" and self.path not in _READ_PATHS:
+        is_write = self.method != "GET" and self.path not in _READ_PATHS
+        if is_write:
             await call.check_revocation()
+            call.check_restore()
         try:
             reply = await self.handler(call, **arguments)
         except InvalidInputError as error:
+            call.check_restore()
             # A refusal from outside a transaction must stop the request's other attempts as well.
             if self.method != "GET" and self.role in ("analyst", "operator") and call.get_attempt():
                 await call.commit(partial(_raise_refusal, error))
             raise
         if isinstance(reply, web.StreamResponse):
             return reply
+        if not is_write:
+            call.check_restore()
         if isinstance(reply, list) and len(reply) > _SLICE_LENGTH:
             parts = await call.map_slices(
                 reply, lambda items: [msgspec.json.encode(items)[1:-1]], lock=call.api.encoding_lock

@@ -130,6 +130,7 @@ class _Submission:
         self._known_verdicts: dict[tuple[str, str], Verdict] = {}
 
     def build_jobs(self, batch: Sequence[NamedSpecification], transaction: Transaction) -> list[JobRecord]:
+        self._call.check_restore()
         return [self._build_job(transaction, job_id, specification) for job_id, specification in batch]
 
     async def check_jobs(self, specifications: Sequence[NamedSpecification]) -> None:
