@@ -174,6 +174,25 @@ async def test_unused_masks_are_deleted_if_those_of_the_next_plan_need_their_spa
     assert leader.catalog.get(SharingSetRecord, other_run.a_set_id)
 
 
+async def test_unused_masks_are_deleted_for_a_product_after_entropy_device_is_unset(leader):
+    await set_policy(leader, entropy_device="/dev/urandom")
+    other_run = (await leader.start_job(await leader.create_inputs(TINY_SHAPE))).run
+    run = (await leader.start_job(await leader.create_inputs((100, 20_000, 100)))).run
+    await leader.write_records([replace(leader.get_job(run.job_id), state="succeeded")])
+    await set_policy(leader, entropy_device=None)
+
+    def count_stored_bytes():
+        sets = leader.catalog.get_all(SharingSetRecord).values()
+        return sum(count_mask_bytes(item.partition) for item in sets if item.chunks)
+
+    disk_bytes = count_stored_bytes()
+    leader.chunks.store.measure_writable_bytes.side_effect = lambda: disk_bytes - count_stored_bytes()
+    leader.dispatcher._starter.space._measured_at -= 60
+    await leader.start_job(await leader.create_inputs((500, 8, 500)))
+    assert not leader.catalog.get(SharingSetRecord, run.a_set_id)
+    assert leader.catalog.get(SharingSetRecord, other_run.a_set_id)
+
+
 async def test_fifo_serves_many_jobs_from_one_writer_and_a_grid_shares_its_masks(leader, tmp_path):
     os.mkfifo(path := tmp_path / "entropy")
     await set_policy(leader, entropy_device=str(path))

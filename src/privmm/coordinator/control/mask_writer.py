@@ -69,7 +69,10 @@ class MaskWriter:
 
     def delete_unused_masks(self, job: ActiveJob, plan: Plan, size_bytes: int) -> None:
         """Delete the sets that no plan uses, if the `size_bytes` for which `job` waits would then fit."""
-        if job.record.run_id in self._table.jobs and get_policy(self._context.catalog).entropy_device:
+        catalog = self._context.catalog
+        sets = catalog.get_all(SharingSetRecord).values()  # Stored masks outlast the policy's entropy_device.
+        may_have_masks = get_policy(catalog).entropy_device or any(item.chunks for item in sets)
+        if job.record.run_id in self._table.jobs and may_have_masks:
             sizes = self._list_unused_masks(job, plan)
             self._space.discount_waiting_jobs(sum(sizes.values()), job)
             if size_bytes <= sum(sizes.values()) + self._space.count_available_bytes(job, size_bytes):
