@@ -1,6 +1,7 @@
 """The keys of inputs and outputs cover everything that the scores depend on."""
 
 import contextlib
+import errno
 import http.server
 import json
 import os
@@ -449,3 +450,26 @@ def test_batch_keeps_its_id_without_the_first_ledger_file_of_its_last_run(client
     sorted(Path("scores", STORE_NAME).glob("*.json"))[1].unlink()
     assert client.run_batch({"a": VERSIONS[1]}, MODEL, "scores").batch_id == batch_id
     assert client.list_jobs() == client.list_matrices() == []
+
+
+@pytest.mark.parametrize("denied_name", ["a__m.npy", "a__m.csv", "a__m.csv-metadata.json"])
+def test_output_that_cannot_be_replaced_fails_only_its_pair(client, monkeypatch, denied_name):
+    """In a sticky directory, a rename over another user's file fails with EPERM."""
+    output_name, replace = denied_name.removesuffix("-metadata.json"), Path.replace
+
+    def deny_replacement(source, target):
+        if Path(target).name == denied_name:
+            raise PermissionError(errno.EPERM, "Operation not permitted")
+        return replace(source, target)
+
+    def run_batch(fractional_bits):
+        options = {"format": output_name[-3:], "fractional_bits": fractional_bits}
+        return client.run_batch(dict(zip("ab", VERSIONS, strict=True)), MODEL, "scores", **options)
+
+    run_batch(1)
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "replace", deny_replacement)
+        summary = run_batch(2)
+    assert (summary.computed_count, list(summary.failures)) == (1, [output_name])
+    assert [Path(path).name for path in summary.stale_paths] == [output_name]
+    assert run_batch(2).computed_count == 1

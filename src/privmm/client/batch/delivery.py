@@ -17,7 +17,7 @@ from privmm.client.batch.options import BatchProduct
 from privmm.client.batch.packed_job import PackedJob, PackScores
 from privmm.client.batch.packs import PackedProduct
 from privmm.client.batch.plan import BatchPlan, Product
-from privmm.client.batch.spool import Spool, create_spool
+from privmm.client.batch.spool import Spool, create_spool, translate_denied_replacement
 from privmm.client.batch.streamed_job import StreamedJob
 from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.parallel import map_in_threads
@@ -125,7 +125,8 @@ class Deliverer:
     def _write_output(self, product: Product, job: Job) -> None:
         plan, as_float = self._plan, product.scoring.as_float
         if plan.output_directory is not None:
-            job.save(self._ledger.get_output_location(product), as_float=as_float, names=product.names)
+            with translate_denied_replacement(product):
+                job.save(self._ledger.get_output_location(product), as_float=as_float, names=product.names)
         elif plan.options.consumer is not None:
             with closing(job.iterate_blocks(as_float=as_float)) as blocks:
                 try:

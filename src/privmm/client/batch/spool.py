@@ -5,6 +5,7 @@ blocks, workers would see it in the pace of their tasks. So a product is first s
 its job, and is formatted later. A rerun formats what an interrupted run has saved.
 """
 
+import errno
 import secrets
 import threading
 from collections.abc import Callable, Iterator, Sequence
@@ -49,6 +50,20 @@ class SpoolIndex(msgspec.Struct):
 
 def _get_key(product: Product) -> str:
     return compute_key(product.output_name, product.output_keys.local)
+
+
+@contextmanager
+def translate_denied_replacement(product: Product) -> Iterator[None]:
+    """EPERM, as for another user's file in a sticky directory, concerns only `product`. EACCES may not."""
+    try:
+        yield
+    except PermissionError as error:
+        if error.errno != errno.EPERM:
+            raise
+        raise InvalidInputError(
+            f"permission to replace {product.output_name} or its metadata file is denied. "
+            "Have its owner delete it, or choose another output directory"
+        ) from error
 
 
 class Spool:
@@ -161,19 +176,20 @@ class TextFormatter:
         """Return the cause of a failure that concerns only this product."""
         spooled = spool.index.products[_get_key(product)]
         try:
-            write_matrix(
-                self._ledger.get_output_location(product),
-                spooled.shape,
-                self._read_blocks(file, spool.read_lock, spooled),
-                row_ids=spool.index.row_ids,
-                row_id_name=spool.index.row_id_name,
-                column_names=spooled.column_names,
-                fractional_bits=spooled.fractional_bits,
-                as_float=product.scoring.as_float,
-                cohort_name=product.names[0],
-                model_name=product.names[1],
-                error_bound=spooled.error_bound,
-            )
+            with translate_denied_replacement(product):
+                write_matrix(
+                    self._ledger.get_output_location(product),
+                    spooled.shape,
+                    self._read_blocks(file, spool.read_lock, spooled),
+                    row_ids=spool.index.row_ids,
+                    row_id_name=spool.index.row_id_name,
+                    column_names=spooled.column_names,
+                    fractional_bits=spooled.fractional_bits,
+                    as_float=product.scoring.as_float,
+                    cohort_name=product.names[0],
+                    model_name=product.names[1],
+                    error_bound=spooled.error_bound,
+                )
         except InvalidInputError as error:
             return str(error)
         self._ledger.record_output(product, spooled.error_bound, spooled.fractional_bits)
