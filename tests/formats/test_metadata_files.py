@@ -128,3 +128,23 @@ def test_credential_that_is_denied_all_metadata_leaves_no_old_scale(
         ):
             save_score(url, 0)
     assert int(s3.cat(url)) == 3 << (old_bits or 0)
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_unreadable_metadata_refuses_its_table_only_if_it_exists(
+    tmp_path, bucket_url, monkeypatch, is_remote
+):
+    directory, owner = (bucket_url, RemoteLocation) if is_remote else (tmp_path, LocalLocation)
+    read_bytes = owner.read_bytes
+
+    def deny_metadata(location):
+        if location.name.endswith("-metadata.json"):
+            raise PermissionError(str(location))
+        return read_bytes(location)
+
+    save_score(scaled := f"{directory}/scaled.csv", 2)
+    save_score(plain := f"{directory}/plain.csv", 0)
+    monkeypatch.setattr(owner, "read_bytes", deny_metadata)
+    with pytest.raises(InvalidInputError, match="may declare a scale"):
+        read_matrix(scaled)
+    assert (read_matrix(scaled, raw_values=True)[0], read_matrix(plain)[0]) == ([[12]], [[3]])

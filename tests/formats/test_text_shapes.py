@@ -233,6 +233,22 @@ def test_blank_lines_that_end_one_column_are_not_dropped_from_a_fill(read_text):
     assert read_text(content, fill_missing=9, skip_empty_rows=True)[0] == read_text(content)[0] == [[54]]
 
 
+def test_blank_lines_that_start_one_column_are_not_dropped_from_a_fill(read_text):
+    content, options = "\n\n5\n6\n", {"fill_missing": 9, "skip_empty_rows": False}
+    with pytest.raises(InvalidInputError, match=r"line 1.*skip_empty_rows"):
+        read_text(content, fill_missing=9)
+    assert read_text(content, **options)[0] == [[9], [9], [5], [6]]
+    assert read_text(f"title\n{content}", skip_rows=1, **options)[0] == [[9], [9], [5], [6]]
+    assert read_text(content, fill_missing=9, skip_empty_rows=True)[0] == [[5], [6]]
+    assert read_text("\nage\n5\n6\n", **options)[0] == [[5], [6]]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A leading blank line may be padding.")
+def test_missing_first_row_of_one_column_is_refused_without_a_fill(read_text):
+    with pytest.raises(InvalidInputError):
+        read_text("\n5\n6\n")
+
+
 def test_accounting_dash_is_not_filled(read_text):
     content = "id,cost,age\np1, 12 ,-\np2, -   ,61\n"
     with pytest.raises(InvalidInputError, match=r"line 3.*accounting"):

@@ -69,14 +69,34 @@ def read_metadata(location: Location) -> bytes | None:
     return None
 
 
-def _read_target_metadata(location: Location) -> bytes | None:
-    return read_metadata(target) if (target := location.resolve()) != location else None
+def _read_input_metadata(location: Location, requires_scale: bool) -> bytes | None:
+    """A store may also deny the read of an absent file, so a denial counts only if a listing has the file."""
+    if metadata_location := _get_metadata_location(location):
+        try:
+            return metadata_location.read_bytes()
+        except FileNotFoundError:
+            return None
+        except PermissionError:
+            may_list = not str(location).startswith(("http://", "https://"))
+            with suppress(PermissionError, FileNotFoundError):
+                if requires_scale and may_list and metadata_location.is_listed():
+                    raise InvalidInputError(
+                        f"{metadata_location} may declare a scale, and permission to read it is denied. "
+                        "Make it readable, or set raw_values=True to read the table's numbers as they are."
+                    ) from None
+    return None
 
 
-def read_fractional_bits(location: Location) -> int:
-    """Return the fractional bits that the metadata file of a text output declares, or else 0."""
+def read_fractional_bits(location: Location, requires_scale: bool = True) -> int:
+    """Return the fractional bits that the metadata file of a text output declares, or else 0.
+
+    With `requires_scale`, raise InvalidInputError if that file exists and is unreadable.
+    """
+    metadata = _read_input_metadata(location, requires_scale)
+    if not metadata and (target := location.resolve()) != location:
+        metadata = _read_input_metadata(target, requires_scale)
     try:
-        notes = json.loads(read_metadata(location) or _read_target_metadata(location) or b"")["notes"][0]
+        notes = json.loads(metadata or b"")["notes"][0]
         if _INCOMPLETE_KEY not in notes:
             return int(notes[FRACTIONAL_BITS_KEY])
     except (ValueError, LookupError, TypeError):

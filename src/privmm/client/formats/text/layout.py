@@ -39,7 +39,7 @@ class TextLayout:
     skips_empty_rows: bool
     """Without row IDs, a row of empty cells may be a row of missing values."""
     keeps_blank_lines: bool
-    """Whether blank lines at the end are rows, as the missing values of a single column are."""
+    """Whether blank lines at either end are rows, as the missing values of a single column are."""
     allows_extra_delimiters: bool
     """False if the last column has empty cells, so that an extra one may mean that a row is shifted."""
 
@@ -52,7 +52,8 @@ def detect_layout(
     if lines and (declaration := re.fullmatch(r'"?sep=(.)"?\n?', lines[0])):
         given_delimiter, lines, first_line = given_delimiter or declaration[1], lines[1:], first_line + 1
     delimiter = given_delimiter or detect_delimiter(lines, options)
-    names, rows = split_header(description, _parse_records(lines, first_line, delimiter), delimiter, options)
+    records = _parse_records(lines, first_line, delimiter)
+    names, rows = split_header(description, records, delimiter, options)
     filled_rows = [row for row in rows if any(row.cells)]
     field_count = len(names or rows[0].cells)
     if names:
@@ -97,9 +98,15 @@ def detect_layout(
     other_indexes = [index for index in range(field_count) if index not in read_indexes]
     other_cells = (row.get_cell(index) for row in rows for index in other_indexes)
     is_regular = all(len(row.cells) == field_count for row in filled_rows[:1])
+    keeps_blank_lines = (
+        field_count == 1 and options.get("fill_missing") is not None and not options.get("skip_empty_rows")
+    )
+    first_data_line = rows[0].line_number if rows else first_line + len(lines)
+    if keeps_blank_lines and len(rows) == len(records):  # Neither a header nor a title precedes the rows.
+        first_data_line = first_line
     return TextLayout(
         delimiter,
-        rows[0].line_number if rows else first_line + len(lines),
+        first_data_line,
         field_count,
         names,
         selection,
@@ -107,7 +114,7 @@ def detect_layout(
         indexes[0] if may_hide_ids and indexes[0] in used_indexes[:1] else None,
         detect_number_format(description, cells, other_cells, delimiter, options),
         selection.id_index is not None or bool(options.get("skip_empty_rows")),
-        field_count == 1 and options.get("fill_missing") is not None and not options.get("skip_empty_rows"),
+        keeps_blank_lines,
         not is_regular
         or field_count - 1 in empty_columns
         or all(row.get_cell(field_count - 1) for row in filled_rows),

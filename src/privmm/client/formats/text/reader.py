@@ -45,7 +45,7 @@ _MAX_SAMPLE_LINE_COUNT = 200
 
 def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:
     description, suffix = str(status.location), get_suffix(status.location)
-    check_unscaled(description, read_fractional_bits(status.location), options)
+    check_unscaled(description, read_fractional_bits(status.location, not options.get("raw_values")), options)
     options = _check_options(options)
     is_remote = not isinstance(status.location, LocalLocation)
     source = status.location.open_input(status) if is_remote else pa.OSFile(os.fsencode(description))
