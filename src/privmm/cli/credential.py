@@ -151,4 +151,9 @@ def synchronize_revocations(target: Target) -> None:
                 f"every revocation was sent except those of {', '.join(names)}, which may hold the last "
                 "copies of chunks: run `privmm coordinator retire NAME` for each, and repeat this command"
             )
-    print_line(f"The cluster refuses all {len(deployment.list_revocations())} revoked certificates.")
+    serials = {item.serial for item in deployment.list_revocations()}
+    certificates = (
+        item for authority in deployment.list_authorities() for item in authority.list_certificates()
+    )
+    revoked_count = sum(item.serial in serials for item in certificates)
+    print_line(f"The cluster refuses all {revoked_count} revoked certificates.")

@@ -30,7 +30,7 @@ def has_role(identity: Identity, required_role: RequiredRole) -> bool:
 class AccessGuard:
     """`authorize_request` is a middleware that stores the peer's Identity in request[IDENTITY_KEY].
 
-    `is_revoked` gets a certificate's serial. A request in flight ends within RECHECK_INTERVAL_S of its
+    `is_revoked` gets each of `Identity.serials`. A request in flight ends within RECHECK_INTERVAL_S of its
     revocation, or at once if the owner then calls `end_revoked_requests`.
     """
 
@@ -39,7 +39,7 @@ class AccessGuard:
     ) -> None:
         self._get_required_role = get_required_role
         self._is_revoked = is_revoked
-        self._serials: dict[asyncio.Timeout, str] = {}
+        self._serials: dict[asyncio.Timeout, tuple[str, ...]] = {}
         """Of the requests in flight, by the timeout that cancels each."""
         self._recheck_timer: asyncio.TimerHandle | None = None
 
@@ -62,9 +62,9 @@ class AccessGuard:
                 f"this request needs the {required_role} role, and {identity.name} has the "
                 f"{identity.client_role or identity.role} role"
             )
-        if not self._is_revoked(identity.serial):
+        if not any(map(self._is_revoked, identity.serials)):
             request[IDENTITY_KEY] = identity
-            if (response := await self._run_until_revoked(request, handler, identity.serial)) is not None:
+            if (response := await self._run_until_revoked(request, handler, identity.serials)) is not None:
                 return response
         if request.writer.output_size and request.transport is not None:
             request.transport.abort()  # The status is sent, so only a truncated body can report the refusal.
@@ -73,16 +73,16 @@ class AccessGuard:
         )
 
     def end_revoked_requests(self) -> None:
-        for timeout, serial in self._serials.items():
-            if timeout.when() is None and self._is_revoked(serial):
+        for timeout, serials in self._serials.items():
+            if timeout.when() is None and any(map(self._is_revoked, serials)):
                 timeout.reschedule(0)
 
     async def _run_until_revoked(
-        self, request: web.Request, handler: Handler, serial: str
+        self, request: web.Request, handler: Handler, serials: tuple[str, ...]
     ) -> web.StreamResponse | None:
         try:
             async with asyncio.timeout(None) as timeout:
-                self._serials[timeout] = serial
+                self._serials[timeout] = serials
                 self._schedule_recheck()
                 try:
                     response = await handler(request)
@@ -92,7 +92,7 @@ class AccessGuard:
             if not timeout.expired():
                 raise
             return None
-        return None if self._is_revoked(serial) else response
+        return None if any(map(self._is_revoked, serials)) else response
 
     def _schedule_recheck(self) -> None:
         if self._serials and self._recheck_timer is None:

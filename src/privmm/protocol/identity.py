@@ -7,7 +7,9 @@ A certificate's subject holds the role (OU), the name (CN), the point (serialNum
 import asyncio
 import contextlib
 import datetime
+import hashlib
 import math
+import socket
 import ssl
 from collections.abc import Mapping
 from pathlib import Path
@@ -34,6 +36,7 @@ ISSUER_KEY_FILE_NAME = "worker-issuer-key.pem"
 ISSUER_LABEL = "privmm worker issuer"
 """The start of the worker issuer's common name."""
 _SSL_MODE_ENABLE_PARTIAL_WRITE = 1
+_HANDSHAKE_TIMEOUT_S = 2.0
 
 # Subject attributes, under the names that `ssl.SSLObject.getpeercert` gives them.
 _ATTRIBUTE_NAMES = {
@@ -55,6 +58,13 @@ class Identity(msgspec.Struct, frozen=True):
     """When the certificate expires, in seconds since the epoch. A TlsTransport closes then by itself."""
     client_role: ClientRole | None = None
     """None unless `role` is "client". A client certificate without a title is an operator's."""
+    name_serial: str = ""
+    """For a client, the result of `derive_name_serial`. Empty for other roles."""
+
+    @property
+    def serials(self) -> tuple[str, ...]:
+        """The revocation of any of these refuses the certificate."""
+        return (self.serial, self.name_serial) if self.name_serial else (self.serial,)
 
     @property
     def is_trusted(self) -> bool:
@@ -64,6 +74,15 @@ class Identity(msgspec.Struct, frozen=True):
 def create_subject(role: str, name: str, point: int, client_role: ClientRole | None = None) -> x509.Name:
     values = zip(_ATTRIBUTE_NAMES, (role, name, str(point), client_role), strict=True)
     return x509.Name([x509.NameAttribute(oid, value) for oid, value in values if value is not None])
+
+
+def derive_name_serial(issuer_name: str, client_name: str) -> str:
+    """Return the serial whose revocation covers every certificate of a client, including unregistered ones.
+
+    `issuer_name` is the authority's common name. It is random, so another cluster's client is not covered.
+    """
+    digest = hashlib.sha256(f"{issuer_name}/client/{client_name}".encode()).digest()
+    return f"{int.from_bytes(digest[:20]):x}"
 
 
 def _parse_identity(certificate: Mapping[str, Any]) -> Identity:
@@ -90,7 +109,10 @@ def _parse_identity(certificate: Mapping[str, Any]) -> Identity:
     client_role = cast(ClientRole, title or "operator") if role == "client" else None
     # A TlsTransport gives the number, and the ssl module a text.
     expires_at = certificate.get("expires_at") or ssl.cert_time_to_seconds(certificate["notAfter"])
-    return Identity(cast(Role, role), name, int(point_text), f"{serial_number:x}", expires_at, client_role)
+    name_serial = derive_name_serial(issuer.get("commonName", ""), name) if role == "client" else ""
+    return Identity(
+        cast(Role, role), name, int(point_text), f"{serial_number:x}", expires_at, client_role, name_serial
+    )
 
 
 def _describe_name(name: x509.Name) -> list[list[tuple[str, str]]]:
@@ -169,6 +191,18 @@ def create_server_context(credential_directory: Path) -> ssl.SSLContext:
 
 def create_client_context(credential_directory: Path) -> ssl.SSLContext:
     return _create_context(ssl.PROTOCOL_TLS_CLIENT, credential_directory)
+
+
+def fetch_server_certificate(credential_directory: Path, host: str, port: int) -> x509.Certificate | None:
+    """Return None unless a coordinator of this cluster completes a TLS handshake at `host` and `port`."""
+    context = create_client_context(credential_directory)
+    with (
+        contextlib.suppress(OSError, UnicodeError),
+        socket.create_connection((host, port), _HANDSHAKE_TIMEOUT_S) as connection,
+        context.wrap_socket(connection) as tls_socket,
+    ):
+        return x509.load_der_x509_certificate(tls_socket.getpeercert(binary_form=True) or b"")
+    return None
 
 
 class _ContextSource:

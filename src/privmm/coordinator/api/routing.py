@@ -96,7 +96,7 @@ class Call:
     async def check_revocation(self) -> None:
         """Refuse a revoked caller. A write can reach the store before a revocation reaches the mirror."""
         await self.api.catalog.synchronize()
-        if self.api.catalog.get(RevocationRecord, self.request[IDENTITY_KEY].serial):
+        if any(self.api.catalog.get(RevocationRecord, item) for item in self.request[IDENTITY_KEY].serials):
             raise web.HTTPForbidden  # The AccessGuard replaces the reply with its own.
 
     def check_restore(self) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Container
 from pathlib import Path
 
 from privmm.deploy.deployment import CREDENTIAL_DIRECTORY, Deployment, get_config_path, get_profile_path
-from privmm.protocol.identity import CERTIFICATE_FILE_NAME, KEY_FILE_NAME, load_certificate
+from privmm.protocol.identity import CERTIFICATE_FILE_NAME, KEY_FILE_NAME, load_identity
 
 _REPLACEMENT_PREFIX = "local-operator"
 
@@ -14,7 +14,7 @@ def is_disabled(node_directory: Path, revoked_serials: Container[str]) -> bool:
     directory = node_directory / CREDENTIAL_DIRECTORY
     return (directory / CERTIFICATE_FILE_NAME).exists() and (
         not (directory / KEY_FILE_NAME).exists()
-        or f"{load_certificate(directory).serial_number:x}" in revoked_serials
+        or any(serial in revoked_serials for serial in load_identity(directory).serials)
     )
 
 
