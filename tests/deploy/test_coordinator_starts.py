@@ -1,11 +1,15 @@
 """A coordinator that must not start, or never does, costs the others nothing."""
 
+import shutil
 import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+from msgspec.structs import replace
+
 import privmm
-from privmm.config import Endpoint
+from privmm.config import Endpoint, save_config
 from privmm.deploy.deployment import Deployment
 from tests.waiting import wait_until
 
@@ -44,6 +48,69 @@ def test_second_process_on_one_data_directory_exits():
         second = subprocess.run(command, capture_output=True, text=True, timeout=120)
         assert (second.returncode, "another privmm process uses" in second.stderr) == (1, True)
         wait_until(lambda: cluster.connect().get_cluster_status().replication.is_healthy)
+
+
+def count_log_events(node, event):
+    return node.log_path.read_text().count(event)
+
+
+@pytest.mark.parametrize("hosts_etcd", [False, True])
+def test_running_coordinator_keeps_its_name_against_one_from_a_restored_directory(tmp_path, hosts_etcd):
+    with privmm.LocalCluster(0, 1, 3, shards_per_coordinator=1) as cluster:
+        shutil.copytree(
+            cluster.data_directory,
+            tmp_path / "copy",
+            ignore=shutil.ignore_patterns("coordinators", "logs", "*.sock"),
+        )
+        original = cluster.add_coordinator(hosts_etcd=hosts_etcd)
+        wait_until(lambda: count_log_events(original, "etcd_member_joined") == hosts_etcd)
+        endpoint = Endpoint("127.0.0.1", cluster._ports.reserve_ports(5))
+        directory = Deployment.load(tmp_path / "copy").add_coordinator(None, endpoint, hosts_etcd=hosts_etcd)
+        assert directory.name == original.name
+        command = [sys.executable, "-m", "privmm", "coordinator", "run", "--config", directory]
+        duplicate = subprocess.run(command, capture_output=True, text=True, timeout=120)
+        assert duplicate.returncode == 1
+        assert f"another coordinator named {original.name} runs at" in duplicate.stderr
+        assert "coordinator_registered" not in duplicate.stderr
+        assert "etcd_member_joined" not in duplicate.stderr
+        assert count_log_events(original, "etcd_member_joined") == hosts_etcd
+        client = cluster.connect()
+        assert original.config.endpoint in [
+            info.endpoint for info in client.get_cluster_status().coordinators
+        ]
+        assert client.upload([[1]]) in client.list_matrices()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_etcd_host_restarts_at_a_new_address(tmp_path, fault):
+    with privmm.LocalCluster(0, 1, 3, shards_per_coordinator=1) as cluster:
+        client, node = cluster.connect(), cluster.coordinators[2]
+        wait_until(lambda: client.get_cluster_status().replication.is_healthy)
+        endpoint, config = Endpoint("127.0.0.1", cluster._ports.reserve_ports(5)), node.config
+        etcd = replace(config.etcd, members=config.etcd.members | {node.name: endpoint})
+        config_path, log_path = tmp_path / "moved.toml", tmp_path / "moved.log"
+        save_config(
+            config_path, replace(config, endpoint=endpoint, etcd=etcd, data_directory=tmp_path / "data")
+        )
+        getattr(node, fault)()
+        command = [sys.executable, "-m", "privmm", "coordinator", "run", "--config", config_path]
+        with log_path.open("w") as log, subprocess.Popen(command, stderr=log) as process:
+            try:
+                events = "etcd_member_joined", "coordinator_registered"
+                wait_until(lambda: all(event in log_path.read_text() for event in events))
+                wait_until(
+                    lambda: (
+                        endpoint
+                        in [
+                            info.endpoint
+                            for info in client.get_cluster_status().coordinators
+                            if info.is_reachable
+                        ]
+                    )
+                )
+            finally:
+                process.terminate()
+                node.kill()
 
 
 def test_truncated_list_revokes_no_worker_that_an_empty_store_has_yet_to_see(run_cli):

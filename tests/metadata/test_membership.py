@@ -3,7 +3,6 @@ import contextlib
 import signal
 
 import pytest
-from msgspec.structs import replace
 
 from privmm.config import CoordinatorConfig, Endpoint
 from privmm.coordinator.control.membership import Membership
@@ -106,13 +105,3 @@ async def test_paused_coordinator_loses_its_fence_and_a_crashed_one_is_evicted(t
         for connection in (server, *connections):
             connection.close()
         assert await catalog.wait_until(lambda: catalog.get(*key) is None, TIMEOUT_S)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a registration replaces any other of its name")
-async def test_running_coordinator_keeps_its_name_against_another_endpoint(tmp_path, catalog):
-    config = create_config(tmp_path, "a")
-    async with run_membership(config, catalog) as membership:
-        fence = membership.fence
-        await Membership(replace(config, endpoint=Endpoint("127.0.0.1", 2)), catalog)._register_record()
-        is_fence_valid = await catalog.transact(fence, {})
-    assert is_fence_valid

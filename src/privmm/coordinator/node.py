@@ -19,7 +19,7 @@ from privmm.coordinator.control.erasure import (
 from privmm.coordinator.control.evacuation import Evacuator
 from privmm.coordinator.control.holders import HistoryWitness
 from privmm.coordinator.control.maintenance import run_maintenance
-from privmm.coordinator.control.membership import Membership
+from privmm.coordinator.control.membership import Membership, check_name_is_unique
 from privmm.coordinator.control.policy import admit_coordinator, wait_for_founders
 from privmm.coordinator.control.resignation import resign_without_store
 from privmm.coordinator.control.revocations import restore_access_state
@@ -45,6 +45,7 @@ async def serve_coordinator(
     catalog, chunks = Catalog(store), ChunkReplicator(config)
     try:
         await retry_until_available(catalog.start)
+        await check_name_is_unique(config, catalog)
         await _check_external_etcd(config, store)
         await add_checksums(catalog)
         await retry_until_available(lambda: restore_access_state(config, catalog))

@@ -11,10 +11,11 @@ from collections.abc import Awaitable, Callable, Mapping
 
 from privmm.config import CoordinatorConfig, Endpoint
 from privmm.coordinator.control.leases import Lease, Leases
-from privmm.errors import ClusterUnavailableError
+from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.backup_records import RestoreRecord, is_restoring
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.records import CoordinatorRecord, LivenessRecord, Record, RetirementRecord
+from privmm.protocol.identity import fetch_server_certificate, get_certificate_identity, load_certificate
 from privmm.runtime import run_until_stopped
 
 STARTUP_TIMEOUT_S = 4.0
@@ -40,6 +41,27 @@ def find_leader(catalog: Catalog) -> tuple[CoordinatorRecord | None, int]:
         records, key=lambda record: catalog.get_revision(CoordinatorRecord, record.name), default=None
     )
     return leader, catalog.get_revision(CoordinatorRecord, leader.name) if leader else 0
+
+
+async def check_name_is_unique(config: CoordinatorConfig, catalog: Catalog) -> None:
+    """Raise if a coordinator with this name and another key answers at the registered endpoint.
+
+    A registration alone proves nothing: it outlasts a crash, and a restart may have a new endpoint.
+    """
+    record, directory = catalog.get(CoordinatorRecord, config.name), config.credential_directory
+    if record is None or record.endpoint == config.endpoint:
+        return
+    host, port = record.endpoint.host, record.endpoint.port
+    certificate = await asyncio.to_thread(fetch_server_certificate, directory, host, port)
+    if (
+        certificate is not None
+        and get_certificate_identity(certificate).name == config.name
+        and certificate.public_key() != load_certificate(directory).public_key()
+    ):
+        raise InvalidInputError(
+            f"another coordinator named {config.name} runs at {host}:{port}: stop the one that was added "
+            "later, and add it again with `privmm coordinator add --name` and an unused name"
+        )
 
 
 class Membership:
