@@ -127,7 +127,7 @@ class SqliteStore:
 
     async def close(self) -> None:
         self._expiry_task.cancel()
-        await self._run_in_thread(self._connection.close)
+        await self._run_in_thread(self._close_database)
         self._executor.shutdown()
 
     async def _expire_leases(self) -> None:
@@ -145,6 +145,16 @@ class SqliteStore:
             return await self._loop.run_in_executor(self._executor, function)
         except sqlite3.Error as error:
             raise ClusterUnavailableError(f"cannot use the metadata file {self._path}: {error}") from error
+
+    def _close_database(self) -> None:
+        """SQLite deletes its log, which is the reserve. It takes a log of zeros for an empty one."""
+        self._connection.close()
+        # O_EXCL: a log that SQLite could not checkpoint remains, and holds commits.
+        with (
+            contextlib.suppress(OSError),
+            open(os.open(f"{self._path}-wal", os.O_CREAT | os.O_EXCL | os.O_WRONLY, 0o600), "wb") as log,
+        ):
+            os.posix_fallocate(log.fileno(), 0, LOG_RESERVE_BYTES)
 
     def _read_revision(self) -> int:
         return int(self._connection.execute("SELECT revision FROM counter").fetchone()[0])
