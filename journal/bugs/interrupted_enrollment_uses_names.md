@@ -1,11 +1,14 @@
 # interrupted_enrollment_uses_names
 
-**Found by** a tester, a model, at 8e9fecd. **Open.**
+**Found by** a tester, a model, at 8e9fecd.
 
-**Symptom.** After a SIGTERM in the milliseconds of the registry's commit, the name is "already enrolled" and has no certificate. `worker token` with a full standard output uses up its names too, which no test shows.
+**Symptom.** After a SIGTERM in the milliseconds of the registry's commit, the name was "already enrolled" and had no certificate. `worker token` with a full standard output used up its names too.
 
-**Cause.** The interrupt is raised after the commit, and its handler deletes the staged certificates.
+**Cause.** The interrupt is raised after the commit, and its handler deleted the staged certificates. A token is committed before it is printed.
 
-**Fix.** None was tried.
+**Fix.** The handler asks the registry whether the commit happened, and if so renames the certificates. A token that was not printed, through an error or an interrupt, loses its time of issue in the registry.
+Its name can then get a new token, with the same point. Deleting its record was rejected, since a token that was delivered nevertheless could then not be revoked.
 
-**Test.** An expected failure in `tests/deploy/test_registry_limits.py`.
+**Still open.** SIGKILL runs no handler. A token's name also stays in use until the token expires if the registry cannot be written, or if a pipe took the token and nobody read it.
+
+**Tests.** The last five of `tests/deploy/test_registry_limits.py`.

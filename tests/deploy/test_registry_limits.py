@@ -1,11 +1,16 @@
 """A registry that differs from the credentials in use."""
 
 import contextlib
+import subprocess
+import sys
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 import privmm
 from privmm.deploy.credentials import authority
+from privmm.deploy.deployment import Deployment
 from privmm.protocol.identity import CERTIFICATE_FILE_NAME, load_identity
 from tests.cluster.support import start_cluster
 from tests.waiting import wait_until
@@ -71,7 +76,6 @@ def test_restored_registry_revokes_a_renewed_coordinator_and_reports_its_etcd_ce
         assert node.wait_for_exit(60) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the handler deletes a committed certificate")
 def test_enrollment_that_is_interrupted_after_its_commit_leaves_a_credential(run_cli, tmp_path, monkeypatch):
     lock_registry, output_directory = authority.lock_registry, tmp_path / "workers"
 
@@ -87,3 +91,65 @@ def test_enrollment_that_is_interrupted_after_its_commit_leaves_a_credential(run
         options = "--output", output_directory, "-d", cluster.data_directory
         run_cli("worker", "enroll", "spot", *options, exit_code=130)
     assert list(output_directory.rglob(CERTIFICATE_FILE_NAME))
+
+
+@pytest.fixture
+def deployment(run_cli):
+    run_cli("cluster", "init", "-d", "cluster", "--workers", 0)
+    return Deployment.load(Path("cluster"))
+
+
+def test_enrollment_that_is_interrupted_before_its_commit_leaves_no_certificate(
+    deployment, run_cli, monkeypatch
+):
+    write_credential = authority._write_credential
+
+    def write_and_interrupt(*arguments, **options):
+        write_credential(*arguments, **options)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch:
+        patch.setattr(authority, "_write_credential", write_and_interrupt)
+        run_cli("worker", "enroll", "spot", "-d", "cluster", exit_code=130)
+    assert not list(Path("cluster/workers").rglob(f"*{CERTIFICATE_FILE_NAME}*"))
+    run_cli("worker", "enroll", "spot", "-d", "cluster")
+
+
+@pytest.mark.parametrize("options", [(), ("--json",)])
+def test_tokens_that_cannot_be_printed_leave_their_names_free(deployment, run_cli, options):
+    arguments = "worker", "token", "a", "b", "-d", "cluster", *options
+    with open("/dev/full", "w") as output:
+        result = subprocess.run(
+            [sys.executable, "-m", "privmm", *arguments], stdout=output, stderr=subprocess.PIPE, text=True
+        )
+    assert result.returncode != 0 and "No space left" in result.stderr
+    run_cli(*arguments)
+    assert "already enrolled" in run_cli(*arguments, exit_code=1).stderr
+    records = [item for item in deployment.authority.list_certificates() if item.name == "a"]
+    assert len(records) == 2 and records[0].point == records[1].point
+    assert deployment.revoke_identities("worker", ["a"]) == [item.serial for item in records]
+
+
+def test_printed_token_keeps_its_name_when_the_next_fails(deployment, run_cli, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("privmm.cli.fleet.print_line", Mock(side_effect=[None, OSError("No space left")]))
+        run_cli("worker", "token", "a", "b", "-d", "cluster", exit_code=1)
+    assert "already enrolled" in run_cli("worker", "token", "a", "-d", "cluster", exit_code=1).stderr
+    run_cli("worker", "token", "b", "-d", "cluster")
+
+
+def test_token_that_is_interrupted_after_its_commit_leaves_its_name_free(deployment, run_cli, monkeypatch):
+    lock_registry = authority.lock_registry
+
+    @contextlib.contextmanager
+    def interrupt_after_commit(path):
+        with lock_registry(path) as registry:
+            yield registry
+            is_issued = bool(registry.list_identity_certificates("worker", "spot"))
+        if is_issued:
+            monkeypatch.setattr(authority, "lock_registry", lock_registry)
+            raise KeyboardInterrupt
+
+    monkeypatch.setattr(authority, "lock_registry", interrupt_after_commit)
+    run_cli("worker", "token", "spot", "-d", "cluster", exit_code=130)
+    run_cli("worker", "token", "spot", "-d", "cluster")

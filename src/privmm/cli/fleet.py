@@ -47,16 +47,22 @@ def create_tokens(
     tokens = deployment.create_tokens(
         deployment.register_identities("worker", names or [None] * (count or 1)), lifetime_s
     )
-    if as_json:
-        print_json(
-            [
-                {"name": t.identity.name, "expires_at": t.identity.expires_at, "token": t.encode()}
-                for t in tokens
-            ]
-        )
-    else:
-        for token in tokens:
-            print_line(token.encode())
+    printed_count = 0
+    try:
+        if as_json:
+            print_json(
+                [
+                    {"name": t.identity.name, "expires_at": t.identity.expires_at, "token": t.encode()}
+                    for t in tokens
+                ]
+            )
+        else:
+            for token in tokens:
+                print_line(token.encode())
+                printed_count += 1
+    except BaseException:
+        deployment.authority.release_tokens([token.certificate for token in tokens[printed_count:]])
+        raise
 
 
 @click.command("renew")

@@ -5,10 +5,11 @@ identities. A coordinator's credential also holds the worker issuer, which certi
 whose identity the CA has created.
 """
 
+import contextlib
 import os
 import re
 import time
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
@@ -17,7 +18,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 
 from privmm.deploy.credentials.registry import IssuedCertificate, Registry, create_registry, lock_registry
-from privmm.errors import InvalidInputError
+from privmm.errors import InvalidInputError, PrivmmError
 from privmm.private_files import create_private_directory, write_private_file
 from privmm.protocol.certificates import DAY_S, PEM, Signer, generate_key, is_signed_by, serialize_key
 from privmm.protocol.enrollment_api import WORKER_LIFETIME_S
@@ -156,12 +157,15 @@ class CertificateAuthority:
                     staged_paths.append(directory / f".{CERTIFICATE_FILE_NAME}.{record.serial}")
                     files[staged_paths[-1].name] = files.pop(CERTIFICATE_FILE_NAME)
                     _write_credential(directory, files, synchronize=False)
+            _rename_certificates(staged_paths)
         except BaseException:
+            if issued:  # An interrupt can follow the commit.
+                with contextlib.suppress(PrivmmError), lock_registry(self._registry_path) as registry:
+                    if registry.get_certificate(issued[0].serial):
+                        _rename_certificates(filter(os.path.exists, staged_paths))
             for path in filter(os.path.exists, staged_paths):
                 path.unlink()
             raise
-        for path in staged_paths:
-            path.replace(path.with_name(CERTIFICATE_FILE_NAME))
         return issued
 
     def issue_join_certificates(
@@ -169,21 +173,42 @@ class CertificateAuthority:
     ) -> list[tuple[x509.Certificate, ec.EllipticCurvePrivateKey]]:
         """Return a certificate and key for each worker name, which open nothing but that worker's join."""
         credentials = []
-        with lock_registry(self._registry_path) as registry:
-            for name in names:
-                _check_name_is_free(registry, "worker", name)
-                key, point = generate_key(), registry.register_identity("worker", name, 0)
-                certificate = self._signer.sign_certificate(
-                    create_subject("token", name, point), key.public_key(), time.time() + lifetime_s
-                )
-                serial, expires_at = _get_serial(certificate), certificate.not_valid_after_utc.timestamp()
-                registry.add_certificate(
-                    IssuedCertificate(
-                        "worker", name, point, serial, expires_at + WORKER_LIFETIME_S, False, None, expires_at
+        try:
+            with lock_registry(self._registry_path) as registry:
+                for name in names:
+                    _check_name_is_free(registry, "worker", name)
+                    key, point = generate_key(), registry.register_identity("worker", name, 0)
+                    certificate = self._signer.sign_certificate(
+                        create_subject("token", name, point), key.public_key(), time.time() + lifetime_s
                     )
-                )
-                credentials.append((certificate, key))
+                    serial, expires_at = _get_serial(certificate), certificate.not_valid_after_utc.timestamp()
+                    registry.add_certificate(
+                        IssuedCertificate(
+                            "worker",
+                            name,
+                            point,
+                            serial,
+                            expires_at + WORKER_LIFETIME_S,
+                            False,
+                            None,
+                            expires_at,
+                        )
+                    )
+                    credentials.append((certificate, key))
+        except BaseException:  # An interrupt can follow the commit.
+            self.release_tokens([certificate for certificate, _ in credentials])
+            raise
         return credentials
+
+    def release_tokens(self, certificates: Sequence[x509.Certificate]) -> None:
+        """Let the workers of undelivered tokens get new ones, unless the registry cannot be written.
+
+        The tokens stay registered, so that a revocation covers one that was delivered nevertheless.
+        """
+        if certificates:
+            with contextlib.suppress(PrivmmError), lock_registry(self._registry_path) as registry:
+                for certificate in certificates:
+                    registry.clear_issue_time(_get_serial(certificate))
 
     def copy_worker_issuer(self, credential_directory: Path) -> None:
         """Add the cluster's one worker issuer to a coordinator's credential. The first call creates it."""
@@ -341,6 +366,11 @@ def _list_identity_certificates(registry: Registry, role: str, name: str) -> lis
 def _save_signer(signer: Signer, certificate_path: Path, key_path: Path) -> None:
     write_private_file(key_path, serialize_key(signer.key))
     write_private_file(certificate_path, signer.certificate.public_bytes(PEM))
+
+
+def _rename_certificates(staged_paths: Iterable[Path]) -> None:
+    for path in staged_paths:
+        path.replace(path.with_name(CERTIFICATE_FILE_NAME))
 
 
 def _write_credential(directory: Path, files: Mapping[str, bytes], *, synchronize: bool) -> None:

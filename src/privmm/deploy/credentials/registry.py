@@ -52,7 +52,7 @@ class IssuedCertificate(msgspec.Struct, frozen=True):
     """Set if this is a join token. `expires_at` is then the latest expiry of its worker's certificate."""
     revoked_at: float | None = None
     issued_at: float = 0.0
-    """Set by the registry. It is 0 for a certificate from before format version 3."""
+    """Set by the registry. It is 0 before format version 3, and for an undelivered token."""
 
 
 class Registry:
@@ -114,6 +114,10 @@ class Registry:
         self._connection.execute(
             "UPDATE certificates SET expires_at = max(expires_at, ?) WHERE serial = ?", (expires_at, serial)
         )
+
+    def clear_issue_time(self, serial: str) -> None:
+        """A worker's certificate of unknown age may have expired, so it does not block a new one."""
+        self._connection.execute("UPDATE certificates SET issued_at = 0 WHERE serial = ?", (serial,))
 
     def mark_revoked(self, serial: str) -> None:
         self._connection.execute(
