@@ -8,7 +8,7 @@ import re
 import signal
 import struct
 import time
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -17,11 +17,12 @@ from privmm.deploy.coordinator import open_store
 from privmm.deploy.etcd import process
 from privmm.deploy.etcd.directory import REMOVED_POSITION, UNREADABLE_POSITION, MemberDirectory
 from privmm.deploy.etcd.member import HostedMember
+from privmm.deploy.etcd.reconfiguration import Reconfigurator
 from privmm.deploy.etcd.recovery import Seed
 from privmm.deploy.etcd.verification import verify_database
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.checksums import CorruptRecordError, encode_record
-from privmm.metadata.etcd.gateway import EtcdError, Quorum, RangeReply, Reply, cancel_tasks
+from privmm.metadata.etcd.gateway import EtcdError, Member, Quorum, RangeReply, Reply, cancel_tasks
 from privmm.metadata.etcd.history import HISTORY_PREFIX
 from privmm.metadata.records import ExclusionRecord, RetirementRecord
 from privmm.metadata.store import Write
@@ -223,6 +224,38 @@ async def test_repeated_verification_failures_move_the_leadership_once(cluster, 
     cluster.stack.push_async_callback(cancel_tasks, [asyncio.create_task(member.run())])
     await wait_until_async(lambda: verify_copy.await_count >= 3)
     assert replace_leader.await_count == 1
+
+
+async def test_attempt_without_a_transfer_does_not_start_the_interval(cluster, monkeypatch):
+    node, replace_leader = cluster.nodes[0], AsyncMock(side_effect=[False, EtcdError("timeout"), True, True])
+    verify_copy = AsyncMock(side_effect=EtcdError("the learner has exited"))
+    monkeypatch.setattr("privmm.deploy.etcd.member.verify_copy", verify_copy)
+    monkeypatch.setattr("privmm.deploy.etcd.member.Reconfigurator.replace_leader", replace_leader)
+    await node.kill()
+    member = HostedMember(node.config, node.config.etcd, cluster.gateway, asyncio.Event())
+    cluster.stack.push_async_callback(cancel_tasks, [asyncio.create_task(member.run())])
+    await wait_until_async(lambda: verify_copy.await_count >= 5)
+    assert replace_leader.await_count == 3
+
+
+@pytest.mark.parametrize(
+    ("leader_ids", "quorum", "is_transferred"),
+    [
+        (["1", "1"], Quorum("url-2", RangeReply()), True),
+        (["1", "1"], None, False),
+        (["1", "2"], Quorum("url-2", RangeReply()), False),
+        ([""], Quorum("url-2", RangeReply()), False),
+    ],
+    ids=["transfer", "no_other_voter", "leader_changed", "no_leader"],
+)
+async def test_replace_leader_returns_whether_it_transferred(leader_ids, quorum, is_transferred):
+    gateway = AsyncMock()
+    statuses = [Mock(leader=leader_id, header=Mock(member_id="1")) for leader_id in leader_ids]
+    gateway.post.side_effect = [*statuses, Reply()]
+    gateway.list_members.return_value = [Member(index, client_urls=[f"url-{index}"]) for index in "12"]
+    gateway.find_quorum.return_value = quorum
+    assert await Reconfigurator(gateway, "url-2").replace_leader() is is_transferred
+    assert (gateway.post.await_args.args[1] == "maintenance/transfer-leadership") is is_transferred
 
 
 async def diverge_member(cluster, node):

@@ -32,6 +32,7 @@ from privmm.metadata.checksums import CorruptRecordError
 from privmm.metadata.etcd.gateway import (
     EtcdError,
     EtcdGateway,
+    Member,
     Quorum,
     StatusReply,
     cancel_tasks,
@@ -47,6 +48,7 @@ START_POLL_INTERVAL_S = 0.02
 START_TIMEOUT_S = 300.0
 JOIN_WAIT_S = 15.0
 """How long start-up waits for the own member once the other members have a quorum."""
+STATUS_TIMEOUT_S = 2.0
 HEALTH_INTERVAL_S = 0.5
 IDLE_HEALTH_INTERVAL_S = 10.0
 """A healthy member is checked when a request fails over, or when a key in _MEMBERSHIP_PREFIXES changes."""
@@ -277,6 +279,7 @@ class HostedMember:
             learner_stack.push_async_callback(asyncio.to_thread, shutil.rmtree, path, ignore_errors=True)
             await join_stack.enter_async_context(remote.hold_lock(self._config.name))
             members, retired_names = await remote.read_membership()
+            await self._check_name_is_unique(members)
             for member in members:
                 # Under the lock, any learner is left from an interrupted join.
                 if (
@@ -312,8 +315,8 @@ class HostedMember:
                 # The copy is the leader's, which never reads a damaged deletion. The next must be another's.
                 if time.monotonic() >= self._transfer_allowed_at:
                     with contextlib.suppress(EtcdError):
-                        await remote.replace_leader()
-                        self._transfer_allowed_at = time.monotonic() + MINIMUM_TRANSFER_INTERVAL_S
+                        if await remote.replace_leader():
+                            self._transfer_allowed_at = time.monotonic() + MINIMUM_TRANSFER_INTERVAL_S
                 raise
             await asyncio.to_thread(self.directory.record_members, members, retired_names)
             # From here the log may hold acknowledged writes, even if the promotion's reply is lost.
@@ -323,6 +326,18 @@ class HostedMember:
         await asyncio.to_thread(self.directory.delete_data_directories, path)
         logger.info("etcd_member_joined")
         return process, path
+
+    async def _check_name_is_unique(self, members: list[Member]) -> None:
+        """Raise if a member of this name answers at another URL, because the join would remove it."""
+        for member in members:
+            if member.name == self._config.name and self._peer_url not in member.peer_urls:
+                for url in member.client_urls:
+                    with contextlib.suppress(EtcdError):
+                        status = await self._gateway.post(
+                            url, "maintenance/status", {}, StatusReply, STATUS_TIMEOUT_S
+                        )
+                        if status.header.member_id == member.id:
+                            raise InvalidInputError(f"another etcd member named {member.name} runs at {url}")
 
     async def _wait_for_gate(self, remote: Reconfigurator) -> None:
         """No coordinator starts without a second voter, so a wait for another one ends after JOIN_WAIT_S."""

@@ -151,13 +151,16 @@ class Reconfigurator:
         healthy_count = sum(answer is not None for answer in answers)
         return healthy_count >= MINIMUM_VOTER_COUNT_AFTER_RETIREMENT and 2 * healthy_count > len(voters) - 1
 
-    async def transfer_leadership(self, excluded_names: Set[str]) -> None:
-        """If this member leads, pass the leadership on, which saves the others an election timeout."""
+    async def transfer_leadership(self, excluded_names: Set[str]) -> bool:
+        """If this member leads, pass the leadership on, which saves the others an election timeout.
+
+        Return whether the leadership was transferred.
+        """
         status = await self._gateway.post(
             self._url, "maintenance/status", {}, StatusReply, TRANSFER_TIMEOUT_S
         )
         if status.leader != status.header.member_id:
-            return
+            return False
         member_ids = {
             member.client_urls[0]: member.id
             for member in await self._gateway.list_members(self._url)
@@ -168,13 +171,15 @@ class Reconfigurator:
             await self._gateway.post(
                 self._url, "maintenance/transfer-leadership", request, Reply, TRANSFER_TIMEOUT_S
             )
+        return quorum is not None
 
-    async def replace_leader(self) -> None:
-        """Have the leader pass its leadership to another voter, if one answers."""
+    async def replace_leader(self) -> bool:
+        """Have the leader pass its leadership to another voter, if one answers. Return whether it did."""
         status = await self._gateway.post(self._url, "maintenance/status", {}, StatusReply)
         for member in await self._gateway.list_members(self._url):
             if member.id == status.leader:
-                await Reconfigurator(self._gateway, member.client_urls[0]).transfer_leadership(set())
+                return await Reconfigurator(self._gateway, member.client_urls[0]).transfer_leadership(set())
+        return False
 
     async def _try_lock(self, holder: bytes, lease_id: int) -> bool:
         lock = await self._gateway.post(self._url, "kv/range", {"key": LOCK_KEY}, RangeReply)
