@@ -10,4 +10,4 @@
 and renames the certificate after it. `coordinator add` changes two registries and then the settings, so `authority/<name>.incomplete` lets the next addition take its name.
 On a full tmpfs, 5 of 13 failed commands used up their name before, and 0 of 15 after.
 
-**Tests.** The last three of `tests/deploy/test_fleet_changes.py`.
+**Tests.** The last four of `tests/deploy/test_fleet_changes.py`.

@@ -15,5 +15,7 @@ A model that wrote none of them read the later changes of tests. Two lost cases 
 the failover of an external etcd whose members are all listed. Two remain looser. `test_running_jobs_that_lack_workers_block_no_job_with_a_public_input` repeats its stall report
 for silent workers, since that preemption now waits first. For disconnected ones it is as strict as before. The test of integer codes no longer has a coordinate named `rank`, which labels nothing now.
 
-Another model read two more changes. Each is stricter in one respect, and looser in another. The test of the recovery's reserve no longer checks that no stray file remains.
-That of a failed addition no longer retries with the obstacle still present.
+Another model read two more changes. Each was stricter in one respect, and looser in another. The test of the recovery's reserve again checks that no stray file remains.
+`test_failed_addition_of_a_coordinator_frees_its_address_while_the_cause_remains` again retries a failed addition at the same address, with the obstacle still present.
+The old retry succeeded only because the first attempt had used up the name whose directory holds the obstacle. That [was a bug](full_cluster_directory_uses_name.md), so the same command must now fail again
+and change no setting, and the retry that must succeed has `--name`.

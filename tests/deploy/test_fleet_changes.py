@@ -12,6 +12,7 @@ import pytest
 
 import privmm
 from privmm.chunks.format import get_owner_id
+from privmm.config import Endpoint
 from privmm.coordinator.api import operations
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.deploy import fleet
@@ -245,3 +246,16 @@ def test_failed_addition_of_a_coordinator_leaves_its_address_and_name_free(run_c
     assert "coordinator-3" in Deployment.load(Path("cluster")).settings.coordinators
     arguments = "coordinator", "add", "127.0.0.1:1200", "--name", "coordinator-3", "-d", "cluster"
     assert "already enrolled" in run_cli(*arguments, exit_code=1).stderr
+
+
+def test_failed_addition_of_a_coordinator_frees_its_address_while_the_cause_remains(run_cli):
+    run_cli("cluster", "init", "-d", "cluster", "--workers", 0, "--coordinators", 3)
+    settings = Deployment.load(Path("cluster")).settings
+    Path("cluster/coordinators/coordinator-3/credential/key.pem").mkdir(parents=True)
+    arguments = "coordinator", "add", "127.0.0.1:1100", "--hosts-etcd", "-d", "cluster"
+    for _ in range(2):  # The retry takes the same name, and thus the same directory.
+        assert "key.pem" in run_cli(*arguments, exit_code=1).stderr
+        assert Deployment.load(Path("cluster")).settings == settings
+    run_cli(*arguments, "--name", "other")
+    coordinators = Deployment.load(Path("cluster")).settings.coordinators
+    assert coordinators == settings.coordinators | {"other": Endpoint("127.0.0.1", 1100)}

@@ -137,6 +137,8 @@ def test_recovery_request_frees_only_the_space_that_it_needs(directory, monkeypa
     directory.path.mkdir()
     (directory.path / "reserve").write_bytes(bytes(4 << 20))
     directory.request_forced_recovery(set())
+    expected_names = {"force-recovery", "reserve"} if max_reserve_bytes else {"force-recovery"}
+    assert {path.name for path in directory.path.iterdir()} == expected_names
     assert directory.read_recovery_request() and get_reserve_bytes() == max_reserve_bytes
 
 
