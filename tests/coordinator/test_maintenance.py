@@ -477,3 +477,25 @@ async def test_deletion_in_progress_keeps_a_result_that_a_restore_has_stored_aga
         await collector.delete_records()
         assert node.catalog.get(JobRecord, "job-run")
         assert node.catalog.get(ResultRecord, "run/0-0") == result
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/reboot_fills_disks.md")
+async def test_third_copies_are_deleted_after_a_holder_returns(cluster):
+    await create_matrix(cluster)
+    await cluster.nodes[0].stop()
+    await wait_for_copies(cluster, cluster.nodes[1:])
+    await cluster.nodes[0].start()
+    await wait_until_async(lambda: sum(len(node.list_files()) for node in cluster.nodes) == 2 * ROW_COUNT, 10)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/retire_hangs_without_data_links.md")
+async def test_peers_copy_the_chunks_of_a_retiring_holder_that_cannot_send_them(cluster, monkeypatch):
+    retiring, request_repair = cluster.nodes[0], Repairer._request_repair
+
+    async def fail_on_retiring_node(repairer, chunk):
+        return None if repairer._name == retiring.name else await request_repair(repairer, chunk)
+
+    await create_matrix(cluster)
+    monkeypatch.setattr(Repairer, "_request_repair", fail_on_retiring_node)
+    await cluster.write_record(RetirementRecord, retiring.name, RetirementRecord())
+    await wait_for_copies(cluster, cluster.nodes[1:])
