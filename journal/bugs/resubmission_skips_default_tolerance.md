@@ -8,10 +8,11 @@
 
 **Fix.** The inputs of an existing job with a rounding error are checked like those of a new one. A retry of the same request and a batch skip that.
 
-**Open remainder.** If an input was deleted or overwritten, nothing can be checked, and the job is returned as `get_job` returns it.
-Its record does not say which tolerance it passed, and its one `error_bound` cannot prove the default, which is a limit for each score.
-Refusing every such job would break the documented retry of an ordinary one. A fix needs another field in the stored record.
+**Removed inputs.** If an input was deleted or overwritten, nothing can be checked, and refusing every such job would break the documented retry of an ordinary one.
+So a job's record has a new field, `has_explicit_tolerance`, and only a job with it and a rounding error is refused, even if it would have passed.
+
+**Limit.** A job that an earlier version stored lacks the field, and is returned as `get_job` returns it.
 
 **Cost.** Such a resubmission repeats the check's reads.
 
-**Test.** `test_existing_job_is_returned_under_the_default_tolerance_*` in `tests/api/test_submission_outcome.py`, and a strict xfail there for the remainder.
+**Test.** `test_existing_job_is_returned_under_the_default_tolerance_*` in `tests/api/test_submission_outcome.py`, and `test_*_of_a_removed_input_*`.

@@ -178,9 +178,6 @@ def remove_input(client, matrix, removal):
         client.upload([[1]], name=matrix.name, overwrite=True)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/resubmission_skips_default_tolerance.md"
-)
 @pytest.mark.parametrize("removal", ["delete", "overwrite"])
 def test_imprecise_job_of_a_removed_input_is_not_returned_under_the_default_tolerance(client, removal):
     a, b = client.upload([[100], [300]], name="a"), client.upload([[0.37]], fractional_bits=2)

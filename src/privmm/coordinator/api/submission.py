@@ -167,11 +167,16 @@ class _Submission:
         is_retry = attempt and transaction.catalog.get(RequestRecord, attempt.request_id)
         if is_retry or self._body.tolerance is not None or self._body.batch_id is not None:
             return []
-        return [
-            self._get_pair(transaction, job)
-            for job in jobs
-            if job.error_bound and find_matrix(transaction, job.a_id) and find_matrix(transaction, job.b_id)
-        ]
+        pairs = []
+        for job in (job for job in jobs if job.error_bound):
+            if find_matrix(transaction, job.a_id) and find_matrix(transaction, job.b_id):
+                pairs.append(self._get_pair(transaction, job))
+            elif job.has_explicit_tolerance:
+                raise ConflictError(
+                    f"job {job.id!r} already exists with an explicit tolerance, and the default cannot be "
+                    "checked because an input was deleted or overwritten: pass that tolerance again"
+                )
+        return pairs
 
     async def _compute_verdicts(self, pairs: Sequence[MatrixPair]) -> dict[tuple[str, str], Verdict]:
         api, max_time_s = self._call.api, self._body.max_scan_time_s
@@ -269,6 +274,7 @@ class _Submission:
             result_limit_bytes=consumer.result_limit_bytes if consumer else None,
             fractional_bits=a.fractional_bits + b.fractional_bits,
             **self._get_verdict(job_id, a, b)._asdict(),
+            has_explicit_tolerance=self._body.tolerance is not None,
             max_magnitude=float(min(compute_max_magnitude(a, b), INT64_MAX)),
             submitted_at=self.submitted_at,
             deadline_at=self.submitted_at + self._body.deadline_s,
