@@ -589,3 +589,13 @@ def test_refusal_with_stored_weights_is_not_repeated(client):
     )
     first, second = (client.run_batch(*inputs, "scores", as_float=True, tolerance=1e-13) for _ in range(2))
     assert first.failures and (second.failures, second.uploaded_bytes) == (first.failures, 0)
+
+
+def test_complete_rerun_resolves_a_batch_of_which_one_part_ran(client, name, run_part):
+    save_cohort(1)
+    run_part("0/1")
+    weights = {**WEIGHTS, "n": 2 * WEIGHTS["n"]}
+    run_part("1/2", weights=weights)
+    assert any(name in text for text in client.get_cluster_status().batch_problems)
+    run_part("0/1", weights=weights)
+    assert not any(name in text for text in client.get_cluster_status().batch_problems)

@@ -237,6 +237,11 @@ class Ledger:
         """Identifies the last run's final report to the cluster, if all of that run's products succeeded."""
         return self._entries.get("report_key")
 
+    @property
+    def has_other_stores(self) -> bool:
+        """Whether a run with another `part` has used this directory."""
+        return len(self._all_entries) > 1
+
     def record_report_key(self, report_key: str) -> None:
         self._write_entries({"report_key": report_key})
 

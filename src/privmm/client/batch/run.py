@@ -105,6 +105,8 @@ class _Run:
 
     def _is_report_current(self, client: "Client") -> bool:
         """The cluster may have been restored since that report, or may be another one."""
+        if self._ledger.has_other_stores:  # Only a later report resolves a batch of which some parts ran.
+            return False
         if self._plan.part_count == 1 and self._ledger.report_key == compute_report_key(self._plan):
             with contextlib.suppress(NotFoundError):
                 return client.get_batch_status(self._ledger.batch_id).state == "succeeded"
