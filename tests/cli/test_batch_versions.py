@@ -96,7 +96,7 @@ def test_zarr_array_without_a_listing_is_identified_by_its_values(client, site_u
 def test_small_http_input_that_is_replaced_within_its_second_is_not_stale(client, site_url, monkeypatch):
     """The server's date is constant, so only a write that precedes the end of the wait can be seen."""
 
-    async def replace_during_wait(file_system, url):
+    async def replace_during_wait(file_system, url, http_dates):
         np.save("a.npy", VERSIONS[1])
 
     np.save("a.npy", VERSIONS[0])

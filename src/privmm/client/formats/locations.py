@@ -73,8 +73,8 @@ class Location(ABC):
         """Return this file, or every file below this directory, in no particular order."""
         return [status] if (status := self.get_status()) else list(filter(None, self.list_tree().values()))
 
-    def wait_for_stable_version(self) -> None:  # noqa: B027
-        """Return once any later write of this file would change the version in its status."""
+    def wait_for_stable_version(self, status: FileStatus) -> None:  # noqa: B027
+        """Return once any later write of this file would change the version in `status`."""
 
     def resolve(self) -> "Location":
         """Return the absolute location, without symbolic links."""

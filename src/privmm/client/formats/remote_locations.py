@@ -128,14 +128,15 @@ class RemoteLocation(Location):
                     f"received {len(data)} of {status.size_bytes} bytes"
                 )
             return io.BytesIO(data)
-        self.wait_for_stable_version()  # Only the final check of the version shows a write between ranges.
+        self.wait_for_stable_version(status)  # Only the version's final check shows a write between ranges.
         cache = {"cache_type": "background", "cache_options": {"maxblocks": 4}} if reads_ahead else {}
         return cast(BinaryIO, _InputFile(self, status.size_bytes, **cache))
 
-    def wait_for_stable_version(self) -> None:
+    def wait_for_stable_version(self, status: FileStatus) -> None:
         if self._url.startswith("http"):
+            arguments = self.file_system, self.path, status.version  # A server may refuse HEAD.
             with self.make_request():
-                fsspec.asyn.sync(self.file_system.loop, wait_for_next_second, self.file_system, self.path)
+                fsspec.asyn.sync(self.file_system.loop, wait_for_next_second, *arguments)
 
     def read_bytes(self) -> bytes:
         with self.make_request():
