@@ -197,3 +197,12 @@ def test_batch_refuses_only_the_model_whose_selection_has_another_order(client):
     np.savez("models/n.npz", x=MODEL[::-1], input_features=[12, 31])
     failures = client.run_batch("cohorts", "models", "scores").failures
     assert read_scores() == {"a__m": [130]} and "'input_features' in two orders" in failures["a__n.npy"]
+
+
+def test_number_that_is_a_name_and_another_index_is_refused(client, run_cli):
+    write_inputs("inputs", a="patient_id,0,1,2\np1,1,10,100\n", b=MODEL)
+    command = ("multiply", "inputs/a.csv", "inputs/b.npy", "-o", "c.npy", "--a-option", "id_column=0")
+    assert "in quotes" in run_cli(*command, "--a-option", "ignore_columns=2", exit_code=1).output
+    run_cli(*command, "--a-option", "ignore_columns='2'")
+    assert np.load("c.npy").tolist() == [[12]]
+    assert client.multiply("inputs/a.csv", MODEL, features_options={"ignore_columns": 2}).tolist() == [[102]]

@@ -59,6 +59,10 @@ def _parse_reader_options(
     if not texts:
         return {}
     from privmm.client.formats import ReadOptions
+    from privmm.client.formats.options import UntypedColumn
+
+    def mark_number(column: object) -> object:
+        return UntypedColumn(column) if type(column) is int else column
 
     options: dict[str, Any] = {}
     for text in texts:
@@ -73,8 +77,9 @@ def _parse_reader_options(
             with contextlib.suppress(ValueError, SyntaxError):
                 value = ast.literal_eval({"true": "True", "false": "False"}.get(value_text, value_text))
         if key == "ignore_columns":
-            value = [*options.get(key, []), *(value if isinstance(value, list | tuple) else [value])]
-        options[key] = value
+            columns = value if isinstance(value, list | tuple) else [value]
+            value = [*options.get(key, []), *map(mark_number, columns)]
+        options[key] = mark_number(value) if key == "id_column" else value
     return options
 
 

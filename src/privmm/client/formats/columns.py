@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from numbers import Integral
 
 from privmm.client.formats.names import find_duplicates, format_names
-from privmm.client.formats.options import PartitionKey, ReadSettings, convert_to_list
+from privmm.client.formats.options import PartitionKey, ReadSettings, UntypedColumn, convert_to_list
 from privmm.client.formats.source import BlockReader, MatrixReader
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
@@ -210,6 +210,12 @@ def _may_be_other_label(name: str) -> bool:
 
 
 def _find_column(description: str, names: Sequence[str], option_name: str, key: object) -> int:
+    indexed_name = names[key] if isinstance(key, UntypedColumn) and 0 <= key < len(names) else ""
+    if indexed_name.isdecimal() and indexed_name != str(key) and str(key) in names:
+        raise InvalidInputError(
+            f"{description} has a column named {key}, and its column at index {key} is named "
+            f"{indexed_name}. Give {option_name} the name in quotes, as in \"{option_name}='{key}'\"."
+        )
     if isinstance(key, str) and key in names:
         return names.index(key)
     if isinstance(key, str) and key.isdecimal():  # A command line passes an index as text.

@@ -8,6 +8,10 @@ class PartitionKey(str):
     """A column in id_column or ignore_columns that a directory holds, so a part file need not have it."""
 
 
+class UntypedColumn(int):
+    """A number in id_column or ignore_columns from a command line, where it may also be a column's name."""
+
+
 class ReadOptions(TypedDict, total=False):
     """Options that resolve an ambiguous input. None selects the default; other formats ignore an option.
 
