@@ -41,6 +41,16 @@ def test_coordinator_that_never_started_can_be_retired(run_cli):
         )
 
 
+def test_last_coordinator_of_the_profile_can_be_retired(run_cli, monkeypatch):
+    monkeypatch.setattr("privmm.client.transport.DISCOVERY_INTERVAL_S", 3600)
+    with privmm.LocalCluster(0, 1, 3, shards_per_coordinator=1) as cluster:
+        node, directory = cluster.add_coordinator(), cluster.data_directory
+        address = f"{node.config.endpoint.host}:{node.config.endpoint.port}"
+        result = run_cli("coordinator", "retire", node.name, "--address", address, "-d", directory)
+        assert "holds no data and no key" in result.stdout
+        assert node.name not in Deployment.load(directory).settings.coordinators
+
+
 def test_second_process_on_one_data_directory_exits():
     with privmm.LocalCluster(0, 1, 3, shards_per_coordinator=1) as cluster:
         node = cluster.coordinators[0]

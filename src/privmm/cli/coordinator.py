@@ -94,6 +94,8 @@ def retire_coordinator(target: Target, name: str, cancel: bool) -> None:
             print_line(f"{name} takes work again.")
             return
         deployment, status = target.find_deployment(client), None
+        # `name` may be the last coordinator of the profile, and stops answering when its erasure starts.
+        client._connection.run(client._connection.transport.refresh_coordinators())
         try:
             client.retire_coordinator(name)
         except NotFoundError:
