@@ -31,8 +31,9 @@ from privmm.chunks.format import (
 from privmm.chunks.http import send_request
 from privmm.chunks.index import CHUNK_FIELDS, replace_holders
 from privmm.chunks.routing import Attempt
+from privmm.client.chunk_copies import list_copies
 from privmm.client.transport import Transport, create_path
-from privmm.errors import InvalidInputError, PrivmmError
+from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.metadata.access_records import ReinstatementRecord, RevokedIdentityRecord
 from privmm.metadata.backup_records import decode_entry, get_backup_types
 from privmm.metadata.records import Chunk, JobRecord, MatrixRecord, Record, RevocationRecord
@@ -41,6 +42,7 @@ from privmm.protocol.operations_api import (
     HOLD_LIFETIME_S,
     MAX_RESTORE_ENTRY_COUNT,
     BackupEntry,
+    ClusterStatus,
     RestoreEntries,
     RestoreRequest,
 )
@@ -53,6 +55,7 @@ _CONCURRENT_CHUNK_COUNT = 8
 _SNAPSHOT_WAIT_S = 60.0
 _MAX_BATCH_BYTES = 1 << 20
 _HOLD_RELEASE_TIMEOUT_S = 3.0
+_MAX_RESTORE_PASS_COUNT = 3
 
 
 class BackupSummary(msgspec.Struct, frozen=True):
@@ -170,9 +173,7 @@ async def restore_backup(transport: Transport, directory: Path) -> BackupSummary
         updated = replace_holders(record, lambda chunk: holders[chunk.id])
         return BackupEntry(entry.prefix, entry.name, msgspec.msgpack.encode(updated))
 
-    async def fill_cluster(hold_id: str) -> None:
-        await map_concurrently(restore_chunk, list(contents.chunks.values()), _CONCURRENT_CHUNK_COUNT)
-        await transport.request("PUT", path, None, RestoreRequest(hold_id, revoked_serials))
+    async def restore_records() -> None:
         # An ended exclusion that the cluster holds would keep out the backup's later one of that worker.
         pairs = sorted(
             zip(contents.backup.entries, contents.records, strict=True),
@@ -180,10 +181,52 @@ async def restore_backup(transport: Transport, directory: Path) -> BackupSummary
         )
         for batch in _split_entries(itertools.starmap(encode_entry, pairs)):
             await transport.request("POST", f"{path}/records", None, RestoreEntries(batch))
-        await transport.request("POST", f"{path}/finish", None)
+
+    async def fill_cluster(hold_id: str) -> None:
+        holders.update(await _find_restored_holders(transport, list(contents.chunks)))
+        chunks = [chunk for chunk in contents.chunks.values() if chunk.id not in holders]
+        for _ in range(_MAX_RESTORE_PASS_COUNT):
+            await map_concurrently(restore_chunk, chunks, _CONCURRENT_CHUNK_COUNT)
+            await transport.request("PUT", path, None, RestoreRequest(hold_id, revoked_serials))
+            await restore_records()
+            # Repair and the status ignore a chunk without a record, so disks may have been replaced.
+            chunks = [contents.chunks[chunk_id] for chunk_id in await _find_lost_ids(transport, holders)]
+            if not chunks:
+                await transport.request("POST", f"{path}/finish", None)
+                return
+        raise ClusterUnavailableError(
+            f"the coordinators have lost {len(chunks)} restored chunks: repeat the restore"
+        )
 
     await _run_with_hold(transport, fill_cluster)
     return contents.summarize()
+
+
+async def _find_restored_holders(transport: Transport, chunk_ids: list[str]) -> dict[str, tuple[str, ...]]:
+    """Return the holders of the chunks that an unfinished restore has stored twice.
+
+    Another upload would add a third copy. In any other cluster, an existing file may be about to be deleted.
+    """
+    status: ClusterStatus = await transport.request("GET", create_path("cluster"), ClusterStatus)
+    if not status.is_restoring:
+        return {}
+    copies = await list_copies(transport, chunk_ids)
+    retiring_names = {info.name for info in status.coordinators if info.is_retiring}
+    usable = {name: ids for name, ids in copies.items() if ids and name not in retiring_names}
+    holders = {chunk_id: tuple(name for name in usable if chunk_id in usable[name]) for chunk_id in chunk_ids}
+    return {chunk_id: names[:2] for chunk_id, names in holders.items() if len(names) >= 2}
+
+
+async def _find_lost_ids(transport: Transport, holders: dict[str, tuple[str, ...]]) -> list[str]:
+    """Return the chunks that no coordinator has. A registered holder without an answer counts as a copy."""
+    copies = await list_copies(transport, list(holders))
+    found_ids = {chunk_id for ids in copies.values() for chunk_id in ids or ()}
+    silent_names = {name for name, ids in copies.items() if ids is None}
+    return [
+        chunk_id
+        for chunk_id, names in holders.items()
+        if chunk_id not in found_ids and silent_names.isdisjoint(names)
+    ]
 
 
 def _find_revoked_serials(contents: _Contents) -> frozenset[str]:

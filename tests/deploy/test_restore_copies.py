@@ -1,0 +1,81 @@
+"""The copies of a restore's chunks, after replaced disks and after a repetition."""
+
+from unittest.mock import Mock
+
+import pytest
+
+import privmm
+from privmm.client import backup, chunk_copies
+from tests.cluster.support import start_cluster
+from tests.deploy.test_backup import list_chunk_files, wipe_coordinators
+from tests.waiting import wait_until
+
+MATRIX_COUNT = 24
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """An empty cluster, with its backup in `tmp_path`."""
+    with start_cluster(3, 1, coordinators=3) as started:
+        client = started.connect()
+        for index in range(MATRIX_COUNT):
+            client.upload([[index]], name=f"m{index}")
+        client.create_backup(tmp_path / "backup")
+        wipe_coordinators(started)
+        wait_until(lambda: client.get_cluster_status().replication.is_healthy)
+        yield started
+
+
+def list_complete_files(cluster):
+    """Omit the temporary files of a repair in progress."""
+    return [path for path in list_chunk_files(cluster) if path.suffix != ".tmp"]
+
+
+def check_matrices(client):
+    one = client.upload([[1]])
+    jobs = [client.submit(one, f"m{index}") for index in range(MATRIX_COUNT)]
+    assert [job.result(120).item() for job in jobs] == list(range(MATRIX_COUNT))
+
+
+def test_restore_uploads_the_chunks_of_replaced_disks_again(cluster, tmp_path, monkeypatch):
+    client, split_entries = cluster.connect(), backup._split_entries
+    chunk_ids = {path.name for path in (tmp_path / "backup" / backup.CHUNK_DIRECTORY_NAME).iterdir()}
+
+    def delete_copies_and_split(entries):
+        monkeypatch.setattr(backup, "_split_entries", split_entries)
+        for path in list_complete_files(cluster):
+            if path.name in sorted(chunk_ids)[::2]:
+                path.unlink()
+        return split_entries(entries)
+
+    monkeypatch.setattr(backup, "_split_entries", delete_copies_and_split)
+    client.restore_backup(tmp_path / "backup")
+    assert backup._split_entries is split_entries
+    assert {path.name for path in list_complete_files(cluster)} == chunk_ids
+    check_matrices(client)
+
+
+def test_repeated_restore_adds_only_the_missing_copies(cluster, tmp_path, monkeypatch):
+    client = cluster.connect()
+    with monkeypatch.context() as patch, pytest.raises(privmm.PrivmmError, match="interrupted"):
+        patch.setattr(backup, "_split_entries", Mock(side_effect=privmm.PrivmmError("interrupted")))
+        client.restore_backup(tmp_path / "backup")
+    paths = list_complete_files(cluster)
+    lost_id, upload_frame = paths[0].name, Mock(wraps=backup._upload_frame)
+    for path in paths:
+        if path.name == lost_id:
+            path.unlink()
+    monkeypatch.setattr(backup, "_upload_frame", upload_frame)
+    client.restore_backup(tmp_path / "backup")
+    all_ids = {path.name for path in paths}
+    assert {call.args[1] for call in upload_frame.call_args_list} == {lost_id} < all_ids
+    wait_until(lambda: client.get_cluster_status().replication.is_healthy)
+    cluster.coordinators[0].kill()
+    check_matrices(client)
+
+
+def test_restore_succeeds_if_no_coordinator_reports_its_copies(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(chunk_copies, "COPIES_PATH", "/v1/absent")
+    client = cluster.connect()
+    client.restore_backup(tmp_path / "backup")
+    check_matrices(client)
