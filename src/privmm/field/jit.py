@@ -15,6 +15,7 @@ from numba.core.registry import cpu_target
 from numba.extending import register_jitable
 from numpy.typing import NDArray
 
+import privmm.numpy_submodules  # noqa: F401
 from privmm.field.code_cache import load_machine_code
 from privmm.field.primes import Bytes
 

@@ -1,5 +1,6 @@
 """Streaming readers and writers of matrices. docs/formats.md states the rules."""
 
+import privmm.numpy_submodules  # noqa: F401
 from privmm.client.formats.inputs import open_source
 from privmm.client.formats.locations import FileStatus, Location, PathOrUrl, parse_location
 from privmm.client.formats.options import ReadOptions
