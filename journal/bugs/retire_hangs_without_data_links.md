@@ -1,11 +1,15 @@
 # retire_hangs_without_data_links
 
-**Found by** a tester, a model. **Open.**
+**Found by** a tester, a model.
 
 **Symptom.** `coordinator retire` waits for as long as that coordinator cannot reach its peers' data ports, while the status is healthy. No data is lost. By the code, stopping the coordinator ends the wait.
 
 **Cause.** Only a chunk's first live holder repairs it, even if that one is retiring and all its attempts fail.
 
-**Why it is open.** No fix was tried. Giving the task to the other holder would move the hang to a fault of that one's links, and the erasure's own copies would still retry without a limit.
+**Fix.** Once a retiring holder's chunk count has not changed for 30 s, every live holder of its chunks repairs them. Moving the task to the other holder would only have moved the hang to a fault of that one's links.
+The repair itself is unchanged: it reads a verified copy, and changes the holders after the new copy is fsynced. In the tester's script, `retire` now finishes, erasure included.
 
-**Test.** `test_peers_copy_the_chunks_of_a_retiring_holder_*` in `tests/coordinator/test_maintenance.py`, a strict xfail.
+**Cost and limits.** Two holders that repair one chunk at once can leave a third copy. By the code, the retirement still waits if the coordinator is a chunk's only live holder,
+or has a file that no record references yet, such as one of an open upload. Either may be the only copy.
+
+**Test.** `test_peers_copy_the_chunks_of_a_retiring_holder_*` in `tests/coordinator/test_maintenance.py`.

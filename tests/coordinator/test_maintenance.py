@@ -488,14 +488,23 @@ async def test_third_copies_are_deleted_after_a_holder_returns(cluster):
     await wait_until_async(lambda: sum(len(node.list_files()) for node in cluster.nodes) == 2 * ROW_COUNT, 10)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/retire_hangs_without_data_links.md")
-async def test_peers_copy_the_chunks_of_a_retiring_holder_that_cannot_send_them(cluster, monkeypatch):
-    retiring, request_repair = cluster.nodes[0], Repairer._request_repair
+@pytest.mark.parametrize("failing_name", ["c0", "c1"])
+async def test_peers_copy_the_chunks_of_a_retiring_holder_that_cannot_send_them(
+    cluster, monkeypatch, failing_name
+):
+    """The repairs of either the retiring holder or one of its peers fail."""
+    request_repair = Repairer._request_repair
 
-    async def fail_on_retiring_node(repairer, chunk):
-        return None if repairer._name == retiring.name else await request_repair(repairer, chunk)
+    async def fail_on_one_node(repairer, chunk):
+        return None if repairer._name == failing_name else await request_repair(repairer, chunk)
 
-    await create_matrix(cluster)
-    monkeypatch.setattr(Repairer, "_request_repair", fail_on_retiring_node)
-    await cluster.write_record(RetirementRecord, retiring.name, RetirementRecord())
+    chunks = await start_upload(cluster, "m")
+    chunks = [
+        msgspec.structs.replace(c, holders=tuple(sorted(c.holders, key=failing_name.__ne__))) for c in chunks
+    ]
+    assert any(chunk.holders[0] == failing_name and "c0" in chunk.holders for chunk in chunks)
+    await commit_upload(cluster, "m", chunks)
+    monkeypatch.setattr("privmm.chunks.repair.DRAIN_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(Repairer, "_request_repair", fail_on_one_node)
+    await cluster.write_record(RetirementRecord, "c0", RetirementRecord())
     await wait_for_copies(cluster, cluster.nodes[1:])

@@ -1,7 +1,8 @@
 """Restores lost copies of chunks. The main process decides and records; a shard moves the bytes.
 
 A holder repairs its own missing files, and hands on all its chunks if its disk has failed. When a holder is
-absent or retiring, the first live holder copies the chunk to another coordinator.
+absent or retiring, the first live holder copies the chunk to another coordinator. If a retiring holder's
+drain stalls, every live holder of its chunks does so.
 """
 
 import asyncio
@@ -22,6 +23,8 @@ from privmm.metadata.records import Chunk, CoordinatorRecord
 BATCH_SIZE = 64
 MIN_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 8.0
+DRAIN_TIMEOUT_S = 30.0
+"""A drain has stalled once the retiring holder's chunk count has not changed for this long."""
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +48,9 @@ class Repairer:
         self._index = get_chunk_index(context.catalog)
         self._absent_since: dict[str, float] = {}
         self._unusable_holders: set[str] = set()
+        self._drain_progress: dict[str, tuple[int, float]] = {}
+        """By retiring holder: its chunk count, and when that last changed."""
+        self._stalled_holders: set[str] = set()
         self._cluster_state: object = None
         self._live_names = set(self._coordinators)
         # Ordered sets. Failed chunks wait in the second, so they never delay a first attempt.
@@ -85,7 +91,7 @@ class Repairer:
             await restore_open_uploads(self._context, includes_peers=False)
 
     def _update_cluster_state(self) -> None:
-        """Reconsider the chunks of unusable holders, but only after a change of membership."""
+        """Reconsider the chunks of unusable holders, but only after a change of membership or a stall."""
         context, now = self._context, time.monotonic()
         holders = self._index.chunk_ids_by_holder
         self._absent_since = {
@@ -97,7 +103,8 @@ class Repairer:
         revisions = {
             name: context.catalog.get_revision(CoordinatorRecord, name) for name in self._coordinators
         }
-        state = (self._unusable_holders, revisions, context.membership.is_leader)
+        self._update_stalled_holders(now)
+        state = (self._unusable_holders, self._stalled_holders, revisions, context.membership.is_leader)
         if state == self._cluster_state:
             return
         self._cluster_state = state
@@ -106,6 +113,22 @@ class Repairer:
             self._enqueue_chunks(sorted(holders.get(name, ())))  # A batch then changes few records.
         if context.chunks.copy_count > 1:
             self._enqueue_chunks(self._index.single_holder_ids)
+
+    def _update_stalled_holders(self, now: float) -> None:
+        """A holder stays stalled until its drain ends, since further progress may be that of its peers."""
+        previous, self._drain_progress = self._drain_progress, {}
+        for name, chunk_ids in self._index.chunk_ids_by_holder.items():
+            if name in self._coordinators and self._coordinators[name].is_retiring:
+                chunk_count, changed_at = previous.get(name, (0, now))
+                self._drain_progress[name] = (
+                    len(chunk_ids),
+                    changed_at if chunk_count == len(chunk_ids) else now,
+                )
+        self._stalled_holders = {
+            name
+            for name, (_, changed_at) in self._drain_progress.items()
+            if name in self._stalled_holders or now - changed_at >= DRAIN_TIMEOUT_S
+        }
 
     def _enqueue_chunks(self, chunk_ids: Iterable[str]) -> None:
         self._queue.update(dict.fromkeys(filter(self._get_repairable_chunk, chunk_ids)))
@@ -126,6 +149,7 @@ class Repairer:
         live_holders = [name for name in chunk.holders if name in self._coordinators]
         # Without a live holder, the leader looks for a copy that a former holder has kept.
         is_responsible = live_holders[0] == self._name if live_holders else self._context.membership.is_leader
+        is_responsible |= self._name in live_holders and not self._stalled_holders.isdisjoint(live_holders)
         target_count = len(self._coordinators.keys() - self._unusable_holders - set(retained))
         return chunk if is_responsible and target_count >= missing_count else None
 
