@@ -116,22 +116,3 @@ async def test_jobs_that_need_the_memory_of_a_silent_worker_block_no_other(leade
             preemption_times.append(elapsed_s)
             await leader.wait_for_start(run.run_id, 1 + len(preemption_times))
     assert preemption_times == [50, 150, 350, 700]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/memory_preemption_blocks_later_jobs.md"
-)
-async def test_later_job_preempts_a_job_that_has_long_needed_a_silent_worker(leader, monkeypatch):
-    monkeypatch.setattr("privmm.coordinator.control.job_planner.SETTLE_TIMEOUT_S", 0.0)
-    monkeypatch.setattr("privmm.coordinator.control.preemption._MAX_PREEMPTION_S", 0.01)
-    leader.set_fleet(range(1, 7), {1: TINY_BYTES})
-    run = (await leader.start_job(await leader.create_inputs(SHAPE))).run
-    leader.set_fleet(range(1, 7), {1: TINY_BYTES}, unresponsive_points=range(4, 7))
-    clock, started_at = Mock(), time.monotonic()
-    monkeypatch.setattr("privmm.coordinator.control.preemption.time", clock)
-    for index in range(5):
-        await leader.start_job(await leader.create_inputs((1, 1, 1)))
-        clock.monotonic.return_value = started_at + 100 * index
-        leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, run, 3))
-        assert leader.commands.count(messages.StopJob(run.run_id)) == index + 1, f"later job {index} waits"
-        await leader.wait_for_start(run.run_id, index + 1)

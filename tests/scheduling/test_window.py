@@ -1,11 +1,12 @@
 """Which cells open, and on which shard. Each test is for one rule."""
 
+import pytest
 from msgspec.structs import replace
 
 from privmm.protocol.commands import OpenCell, Preload
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import measure_pace, summarize_fleet
-from tests.scheduling.harness import STATUS, Harness
+from tests.scheduling.harness import RECOVERY_THRESHOLD, STATUS, Harness, build_spec
 
 FOUR_CELL_MEMORY_BYTES = 4_600_000
 """A cell has 420 KB of pieces and a block of 198 KB."""
@@ -188,3 +189,49 @@ def test_the_jobs_of_many_consumers_do_not_all_advance_together():
         harness.scheduler.release_block(block_id)
     harness.advance()
     assert len({run_id for run_id, _ in list_open_blocks(harness)}) <= 2
+
+
+def start_job_with_silent_worker(shard_memory_bytes=1 << 30):
+    """The job fits only R workers, of which w0 is silent. Most of the fleet has small caches."""
+    harness = Harness(RECOVERY_THRESHOLD, shard_memory_bytes=shard_memory_bytes)
+    for index in range(2 * RECOVERY_THRESHOLD):
+        harness.add_worker(f"small{index}", memory_bytes=1 << 20)
+    harness.add_job("stalled", 1000, reused="ab")
+    harness.deliver_shares()
+    harness.deliver_pieces(harness.keys[1:])
+    return harness
+
+
+def finish_later_job(harness, name):
+    job = harness.scheduler.window.jobs[name]
+    assert not job.pending, f"job {name} has no open cell"
+    [cell] = job.blocks[0].cells
+    harness.deliver_shares()
+    harness.advance(3.0)
+    keys = [worker.key for worker in cell.assignments if worker.key != "w0"]
+    harness.deliver_pieces(keys, harness.cell_ids.index(cell.task.cell_id))
+    assert cell not in harness.scheduler.window.collecting, f"job {name} has tasks only on {keys}"
+    harness.scheduler.remove_job(name)
+
+
+@pytest.mark.parametrize("shard_memory_bytes", [1 << 30, 16 * FOUR_CELL_MEMORY_BYTES])
+@pytest.mark.parametrize("delay_s", [0.0, 40.0])
+def test_job_that_needs_a_silent_worker_keeps_its_cells_and_blocks_no_later_job(shard_memory_bytes, delay_s):
+    harness = start_job_with_silent_worker(shard_memory_bytes)
+    stalled_ids, window = list(harness.cell_ids), harness.scheduler.window
+    harness.advance(delay_s)
+    for index in range(5):
+        harness.add_job(f"later{index}", inner=100, group=(1 + index,), reused="ab")
+        harness.advance(0.0 if index else 40.0 - delay_s)
+        finish_later_job(harness, f"later{index}")
+    assert list(window.cells) == stalled_ids
+    harness.deliver_pieces(["w0"])
+    assert window.cells[stalled_ids[0]] not in window.collecting
+
+
+def test_job_that_starts_together_with_a_stalled_one_is_not_blocked():
+    harness = start_job_with_silent_worker()
+    harness.advance(40.0)
+    harness.scheduler.add_job(build_spec("stalled", 1000, reused="ab"))
+    harness.add_job("later", inner=100, group=(1,), reused="ab")
+    finish_later_job(harness, "later")

@@ -40,9 +40,15 @@ class Prefetcher:
             self._order_lookahead()
         if self._shares.receptive_workers:
             cells = [cell for cell in self._window.collecting if cell.reused and cell.spare_count > 0]
-            # The shares of further cells would evict those of the first.
-            for cell in cells[: max(1, self._count_cells_in_reach([cell.reused for cell in cells]))]:
-                self._add_holders(cell, now)
+            if stalled_jobs := self._window.stalled_jobs:
+                self._order_cell_shares([cell for cell in cells if cell.job in stalled_jobs], now)
+                cells = [cell for cell in cells if cell.job not in stalled_jobs]
+            self._order_cell_shares(cells, now)
+
+    def _order_cell_shares(self, cells: list[Cell], now: float) -> None:
+        # The shares of further cells would evict those of the first.
+        for cell in cells[: max(1, self._count_cells_in_reach([cell.reused for cell in cells]))]:
+            self._add_holders(cell, now)
 
     def _order_lookahead(self) -> None:
         counted = self._fleet.usable - self._fleet.overdue
@@ -68,7 +74,11 @@ class Prefetcher:
     def _list_next_demands(self) -> list[Demand]:
         window = self._window
         demands = itertools.chain(
-            (Demand(cell.job, cell.reused) for cell in window.collecting if cell.spare_count > 0),
+            (
+                Demand(cell.job, cell.reused)
+                for cell in window.collecting
+                if cell.spare_count > 0 and cell.job not in window.stalled_jobs
+            ),
             (
                 Demand(job, window.list_reused_shares(job, index, part_index))
                 for job, index in window.iterate_pending_blocks()

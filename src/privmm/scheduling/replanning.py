@@ -155,6 +155,7 @@ class PlanReviewer:
         return hung
 
     def _mark_unresponsive(self, workers: WorkerSet) -> None:
+        self._window.may_open |= bool(workers - self._fleet.unresponsive)
         self._fleet.unresponsive |= workers
         for worker in self._fleet.iterate_workers(workers):
             self._queues.set_overdue(worker, True)

@@ -50,8 +50,9 @@ class Scheduler:
         if now >= self._update_at:
             self._update_membership()
         if self.window.may_open:
+            stalled_jobs = self.window.stalled_jobs
             self.window.open_cells()
-            self._prefetcher.reset_lookahead(is_forced=False)
+            self._prefetcher.reset_lookahead(is_forced=self.window.stalled_jobs != stalled_jobs)
         resume_at = self._shares.resume_workers(now)
         cells = [cell for cell in self.window.collecting if cell.is_ready]
         timed_cells = [cell for cell in cells if not cell.is_backlogged]

@@ -27,6 +27,8 @@ class Window:
         """The open blocks without a consumer. Each keeps its memory until it is on two disks."""
         self._partial_blocks: dict[Block, None] = {}
         """Those with inner parts that have yet to open."""
+        self.stalled_jobs: set[Job] = set()
+        """Those that need the memory of unresponsive workers. Their cells count toward a separate limit."""
         self.jobs: dict[str, Job] = {}
         """By run ID."""
         self.blocks: dict[int, Block] = {}
@@ -49,8 +51,12 @@ class Window:
         self.may_open = True
 
     def iterate_pending_blocks(self) -> Iterator[tuple[Job, int]]:
-        """Yield the job and the index of each block that has yet to open, most urgent first."""
-        blocks = (zip(itertools.repeat(job), reversed(job.pending)) for job in self.jobs.values())
+        """Yield the job and the index of each block that has yet to open, most urgent first.
+
+        The blocks of `stalled_jobs` are left out.
+        """
+        jobs = (job for job in self.jobs.values() if job not in self.stalled_jobs)
+        blocks = (zip(itertools.repeat(job), reversed(job.pending)) for job in jobs)
         return heapq.merge(*blocks, key=lambda block: block[0].get_priority(block[1]))
 
     def list_reused_shares(self, job: Job, block_index: int, part_index: int) -> list[Share]:
@@ -81,17 +87,24 @@ class Window:
         max_count = tuning.MIN_WINDOW_CELL_COUNT + tuning.WINDOW_CELLS_PER_SHARD * len(
             self._fleet.live_shards
         )
-        class_counts = Counter(cell.task.size_class for cell in self.cells.values())
+        stalled_jobs = self.stalled_jobs = self._find_stalled_jobs()
+        class_counts = Counter(
+            (cell.task.size_class, cell.job in stalled_jobs) for cell in self.cells.values()
+        )
         for partial_block in list(self._partial_blocks):
             self._open_parts(partial_block, max_count, class_counts)
         queue = sorted((job.get_priority(job.pending[-1]), job) for job in self.jobs.values() if job.pending)
         consumer_count = len({job.spec.run.consumer_id for job in self.jobs.values()} - {None})
         while queue:
             job = heapq.heappop(queue)[1]
-            if class_counts[job.spec.size_class] >= max_count or self._awaits_consumer(job, consumer_count):
+            cell_count = class_counts[job.spec.size_class, job in stalled_jobs]
+            if cell_count >= max_count or self._awaits_consumer(job, consumer_count):
                 continue
             if not (block := self._open_block(job)):
-                return
+                if job not in stalled_jobs:
+                    return
+                queue = sorted(item for item in queue if item[1] not in stalled_jobs)
+                continue
             self._open_parts(block, max_count, class_counts)
             if job.pending:
                 heapq.heappush(queue, (job.get_priority(job.pending[-1]), job))
@@ -144,6 +157,23 @@ class Window:
             block.job.avoided_coordinator = block.shard.coordinator
         self.may_open = True
 
+    def _find_stalled_jobs(self) -> set[Job]:
+        """Return none unless one has a cell open: only a task shows whether their workers answer again."""
+        if self._fleet.unresponsive and any(map(self._is_stalled, {cell.job for cell in self.collecting})):
+            return set(filter(self._is_stalled, self.jobs.values()))
+        return set()
+
+    def _is_stalled(self, job: Job) -> bool:
+        """Whether R workers answer, but fewer of those have the memory for the shares of `job`."""
+        fleet, (a, b) = self._fleet, self.get_block_shares(job, 0, 0)
+        fitting = fleet.find_fitting_workers(a.spec.resident_bytes + b.spec.resident_bytes)
+        responsive = fleet.usable - fleet.unresponsive
+        return (
+            fleet.count_points(fitting & responsive)
+            < job.recovery_threshold
+            <= fleet.count_points(responsive)
+        )
+
     def _awaits_consumer(self, job: Job, consumer_count: int) -> bool:
         """A consumer reads whole rows in order, so a lost block and the rest of a row ignore its quota."""
         index, consumer_id = job.pending[-1], job.spec.run.consumer_id
@@ -163,9 +193,10 @@ class Window:
         else:
             self._stored_block_counts += Counter({block.shard: sign})
 
-    def _iterate_shards(self, size_bytes: int, size_class: int) -> Iterator[FleetShard]:
+    def _iterate_shards(self, size_bytes: int, job: Job) -> Iterator[FleetShard]:
         """Yield the live shards with room for `size_bytes`."""
-        is_urgent = bool(self.collecting) and self.collecting[-1].task.size_class > size_class
+        is_urgent = bool(self.collecting) and self.collecting[-1].task.size_class > job.spec.size_class
+        is_urgent |= bool(self.stalled_jobs) and job not in self.stalled_jobs
         fraction = 1 + tuning.URGENT_MEMORY_FRACTION if is_urgent else 1
         for shard in self._fleet.live_shards:
             # An idle shard takes any, so that the window is never empty. Its consumers may need that block.
@@ -182,7 +213,7 @@ class Window:
             lead = tuning.HOME_SHARD_LEAD if shard.name == home else 0
             return shard.cell_count - lead, shard.reserved_bytes
 
-        shards = self._iterate_shards(size_bytes + _get_cell_size(a, b), job.spec.size_class)
+        shards = self._iterate_shards(size_bytes + _get_cell_size(a, b), job)
         if any(shard.coordinator != job.avoided_coordinator for shard in self._fleet.live_shards):
             shards = (shard for shard in shards if shard.coordinator != job.avoided_coordinator)
         if (shard := min(shards, key=get_load, default=None)) is None:
@@ -190,21 +221,23 @@ class Window:
         block = Block(next(self._ids), job, job.pending.pop(), shard, size_bytes)
         self.blocks[block.id] = job.blocks[block.index] = block
         job.last_opened_index = max(job.last_opened_index, block.index)
+        if self._fleet.unresponsive and not self.stalled_jobs and self._is_stalled(job):
+            self.may_open = True  # The next pass finds `stalled_jobs`.
         self._partial_blocks[block] = None
         self._reserve_block(block, 1)
         return block
 
-    def _open_parts(self, block: Block, max_count: int, class_counts: Counter[int]) -> None:
+    def _open_parts(self, block: Block, max_count: int, class_counts: Counter[tuple[int, bool]]) -> None:
         spec = block.job.spec
         while block.opened_part_count < spec.layout.a.part_count:
             a, b = self.get_block_shares(block.job, block.index, block.opened_part_count)
             if block.cells and (
                 len(block.cells) * spec.layout.block_count >= max_count
-                or block.shard not in self._iterate_shards(_get_cell_size(a, b), spec.size_class)
+                or block.shard not in self._iterate_shards(_get_cell_size(a, b), block.job)
             ):
                 return
             self._open_cell(block)
-            class_counts[spec.size_class] += 1
+            class_counts[spec.size_class, block.job in self.stalled_jobs] += 1
         del self._partial_blocks[block]
 
     def _create_cell(self, job: Job, block_index: int, part_index: int) -> Cell:
