@@ -29,7 +29,7 @@ _logger = logging.getLogger(__name__)
 
 def get_mask_rows(sharing: Sharing) -> tuple[int, int]:
     partition = sharing.partition
-    rows_per_width = partition.code.prime_count * partition.code.get_mask_count(partition.side)
+    rows_per_width = _count_rows_per_width(partition)
     max_width = max(stop - start for start, stop in map(partition.get_range, range(partition.range_count)))
     start = (
         sharing.index * rows_per_width * divide_up(max_width, partition.code.get_width_splits(partition.side))
@@ -39,7 +39,13 @@ def get_mask_rows(sharing: Sharing) -> tuple[int, int]:
 
 def count_mask_bytes(partition: Partition) -> int:
     sharings = (Sharing("", partition, index, b"") for index in range(partition.sharing_count))
-    return sum(2 * len(range(*get_mask_rows(sharing))) * sharing.block_inner for sharing in sharings)
+    return (
+        2 * _count_rows_per_width(partition) * sum(item.block_width * item.block_inner for item in sharings)
+    )
+
+
+def _count_rows_per_width(partition: Partition) -> int:
+    return partition.code.prime_count * partition.code.get_mask_count(partition.side)
 
 
 async def store_masks(
