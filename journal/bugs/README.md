@@ -46,20 +46,28 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [orphaned_blocks_take_reserved_space](orphaned_blocks_take_reserved_space.md) | Open. No fix was tried. |
 | [applied_index_flip_breaks_cold_start](applied_index_flip_breaks_cold_start.md) | Open. Its fix lost data, and was undone. |
 | [subsecond_job_misses_2x](subsecond_job_misses_2x.md) | Open, in the simulator. An attempt failed. |
-| [lead_takeover_remnants](lead_takeover_remnants.md) | Open in part: a rerun on a temporary cluster with nothing to compute, after a run with fewer models. |
 | [lead_main_process_growth](lead_main_process_growth.md) | It slows to about 0.2 MiB a minute. No leak is shown, and no bound. |
 | [repeated_revocation_counts_empty_disk](repeated_revocation_counts_empty_disk.md) | Open in part: a revocation in a coordinator's own files. An attempt failed. |
-| [resubmission_skips_default_tolerance](resubmission_skips_default_tolerance.md) | Open in part, with no expected failure: after an input was deleted or overwritten. |
-| [final_fault_record](final_fault_record.md) | Open, with no expected failure: an outage of 30 s, and missed deadlines under overload. |
+| [resubmission_skips_default_tolerance](resubmission_skips_default_tolerance.md) | Open in part: jobs from before 0.3.3, after an input was deleted or overwritten. |
+| [final_fault_record](final_fault_record.md) | Open, with no expected failure: missed deadlines under overload. |
 | [slow_member_delays_uploads](slow_member_delays_uploads.md) | Open. An attempt failed. Two fixes made it worse. |
-| [codes_under_selection_name_ignored](codes_under_selection_name_ignored.md) | Open. An attempt failed. |
+| [codes_under_selection_name_ignored](codes_under_selection_name_ignored.md) | Open in part: after `upload`, codes up to the count of features, or a vector on one side only. |
 | [argsorts_named_index_reorder_weights](argsorts_named_index_reorder_weights.md) | Open in part: such files are refused. A fix caused this. |
-| [restored_registry_misses_renewed_certificate](restored_registry_misses_renewed_certificate.md) | Open. No fix was built. |
-| [added_coordinator_reuses_live_name](added_coordinator_reuses_live_name.md) | Open. No fix was tried. |
-| [stopped_serial_skips_revocation_check](stopped_serial_skips_revocation_check.md) | Open. No fix was tried. |
-| [sqlite_clean_stop_frees_reserve](sqlite_clean_stop_frees_reserve.md) | Open. No fix was tried. |
-| [interrupted_enrollment_uses_names](interrupted_enrollment_uses_names.md) | Open. No fix was tried. |
-| [wide_model_refuses_valid_grid](wide_model_refuses_valid_grid.md) | Open. No fix was tried. |
+| [restored_registry_misses_renewed_certificate](restored_registry_misses_renewed_certificate.md) | Open in part: a stopped coordinator, or a worker's certificate that has not connected. |
+| [added_coordinator_reuses_live_name](added_coordinator_reuses_live_name.md) | Open in part: the first coordinator is down or frozen. |
+| [stopped_serial_skips_revocation_check](stopped_serial_skips_revocation_check.md) | Open. No fix was tried: it needs a new stored format. |
+| [interrupted_enrollment_uses_names](interrupted_enrollment_uses_names.md) | Open in part: SIGKILL. |
+| [wide_model_refuses_valid_grid](wide_model_refuses_valid_grid.md) | Open in part: three widths in a batch. |
+| [argsorts_named_sort_key_reorder_weights](argsorts_named_sort_key_reorder_weights.md) | Open in part: an argsort that is a coordinate, or beside a partial model. True labels with the same bytes are refused. |
+| [lazy_zarr_rewrite_missed_after_swap_or_rename](lazy_zarr_rewrite_missed_after_swap_or_rename.md) | Open in part: the rewrite removes a renamed label. |
+| [one_column_csv_loses_first_rows](one_column_csv_loses_first_rows.md) | Open in part: without `fill_missing`. |
+| [unreadable_metadata_scores_fixed_point](unreadable_metadata_scores_fixed_point.md) | Open in part: over HTTP, or without permission to list. |
+| [http_ranges_mix_two_versions](http_ranges_mix_two_versions.md) | Open in part: the storage's clock differs. No fix was tried for that. |
+| [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) | Open. No fix was tried. |
+| [outgoing_mtu_black_hole_stops_jobs](outgoing_mtu_black_hole_stops_jobs.md) | Open. No fix was tried. |
+| [reboot_fills_disks](reboot_fills_disks.md) | Open. No fix was tried. |
+| [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) | Open in part: the stalled cells fill a shard's memory. |
+| [retire_hangs_without_data_links](retire_hangs_without_data_links.md) | Open in part: a chunk's only live holder, or an open upload. |
 
 ## Loss of confirmed data
 
@@ -625,16 +633,19 @@ These have no script and no test. None lost data.
 
 - With one coordinator down and one etcd member diverged, the healthy coordinator stopped too, until it was restarted.
 - On an empty store, only one of two retired coordinators exited. `recover` on a removed member without a log exits with 0, and starts nothing.
+- Under faults and overload, concurrent batches in three parts with equal file names left a matrix behind, and one that had completed showed as `incomplete`.
 - With a holder down, `credential sync` exits with 1 for a revocation that is already in force.
 
 ## Leads that nobody has tried
 
-- **Wrong answers.** Codes under the name of a selection in HDF5 and Zarr, which share that code with `.npz`.
-- **Hangs.** The probe of the leader's API port reuses its connection, so it misses a port that drops only new ones. The interval in `handle_memory_stall` doubles without a limit.
+- **Loss.** Stored masks may miss disks that are replaced while they are written, as a restore did.
+- **Wrong answers.** A quoted header `"# meds"` lost its `#` in a test of the reader. Codes under the name of a selection in HDF5 and Zarr, which share that code with `.npz`.
+- **Hangs.** The probe of the leader's API port reuses its connection, so it misses a port that drops only new ones.
   One stalled disk repeatedly delayed new jobs by 8 s. Repair slowed to 6 chunks a second under load. A recovered job may lend its disk space until its next block.
-  Unused masks may be deleted while a pending plan reuses them. A small, needed worker may be paused for lost shares. Third copies may take reserved space.
-  An HTTP server may stall on the `HEAD` request.
-- **Others.** A power loss during an enrollment, and the retirement of a duplicated name.
+  Unused masks may be deleted while a pending plan reuses them. A small, needed worker may be paused for lost shares.
+  An HTTP server may stall on the `HEAD` request. A disk that fails only reads may pass the probe, which writes. The evacuation before an erasure retries without a limit.
+  A restore that is interrupted before its first record, and repeated at once, may fill nearly full disks.
+- **Others.** A power loss during an enrollment, the retirement of a duplicated name, and a consumer's polls by a revoked client through a cut-off follower. HTTP uploads refuse `.npy` versions 2 and 3.
 
 ## Fixes that no tester has tried to break
 
