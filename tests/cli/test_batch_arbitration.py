@@ -309,6 +309,16 @@ def test_only_a_takeover_aborts_the_uploads_of_recorded_outputs_that_no_part_has
     assert list_uploads(s3, url) == (names - {"a__z.npy"} if has_lease else names)
 
 
+def test_takeover_leaves_the_uploads_of_a_running_part_with_other_inputs(client, s3, bucket_url):
+    url = f"{bucket_url}/scores"
+    client.run_batch({"a": [[1]]}, {"o": [[1]], "z": [[1]]}, url)
+    start_uploads(s3, url, ["a__z.npy"])
+    for index in range(2):
+        s3.pipe(f"{url}/.privmm-batch-2.part-{index}-of-2/other.lease", b"held")
+    assert client.run_batch({"a": [[1]]}, {"n": [[1]], "o": [[1]]}, url, part="0/2").computed_count == 1
+    assert list_uploads(s3, url) == {"a__z.npy"}
+
+
 @pytest.mark.parametrize("is_persistent", [False, True])
 def test_failed_listing_skips_other_aborts_only_if_it_repeats(s3, bucket_url, monkeypatch, is_persistent):
     url, names = f"{bucket_url}/scores", {f"a__{index}.npy" for index in range(30)}

@@ -105,6 +105,19 @@ def test_small_http_input_that_is_replaced_within_its_second_is_not_stale(client
     np.testing.assert_array_equal(np.load("scores/a__m.npy"), VERSIONS[1] @ MODEL["m"])
 
 
+def test_batch_waits_once_for_the_version_of_a_small_http_input(client, site_url, monkeypatch):
+    """Without a Date header, each wait takes a second."""
+    urls = []
+
+    async def record_wait(file_system, url, http_dates):
+        urls.append(url)
+
+    np.save("a.npy", VERSIONS[0])
+    monkeypatch.setattr("privmm.client.formats.remote_locations.wait_for_next_second", record_wait)
+    assert client.run_batch({"a": f"{site_url}/a.npy"}, MODEL, "scores").computed_count == 1
+    assert urls == [f"{site_url}/a.npy"]
+
+
 def test_urls_that_differ_only_in_their_query_are_told_apart(client, site_url):
     def publish_cohort(values):
         os.mkdir(night := str(values[0, 0]))

@@ -263,3 +263,14 @@ def test_dimension_may_be_swapped_for_labels_of_another_store(store):
 def test_coordinate_may_be_replaced_by_labels_of_another_store(store):
     store.save_array(ARRAY)
     assert read_table(store.open_array().assign_coords(p=open_pseudonyms(store)))[1] == list("uvwxyz")
+
+
+def test_repeated_labels_are_read_from_an_unchanged_zarr_store(tmp_path):
+    """Another vector of distinct numbers contains them, as in a reordered store."""
+    expected = ARRAY.drop_vars("p").assign_coords(
+        mrn=("p", [1, 1, 2, 3, 3, 5]), visit=("p", [3, 1, 2, 6, 5, 4])
+    )
+    (store := Store(tmp_path / "a", "zarr")).save_array(expected)
+    for relabel in RELABELLINGS["renamed"], RELABELLINGS["assigned"]:
+        array = relabel(store.open_array()).drop_vars("visit")
+        assert read_table(array) == read_table(relabel(expected).drop_vars("visit"))

@@ -137,6 +137,13 @@ class LedgerStore:
             for file in files
         ]
 
+    def has_disjoint_lease(self) -> bool:
+        """Return whether a part that has no output in common with this part has a lease file."""
+        return any(
+            files and not have_common_products(_parse_part(suffix), _parse_part(self.location.name))
+            for suffix, files in _list_files(self.location.parent, lists_leases=True).items()
+        )
+
     def merge_files(self) -> None:
         """Replace the store's files with one. A credential may be allowed to write and not to delete."""
         if len(old_files := self._files) > 1:

@@ -46,7 +46,8 @@ class WriteLease:
         """Stop other runs from writing `output_names`. Return whether one of them had a lease.
 
         A revocation also aborts the writes of `unplanned_names`: a later run may find those outputs complete,
-        and it then finds no lease that makes it abort their writes.
+        and it then finds no lease that makes it abort their writes. It leaves them if another part may be
+        running, whose inputs may include them.
         """
         files = [file for file in list_unfenced_leases(self._store) if file != self._file]
         self.verify_ownership()
@@ -56,7 +57,9 @@ class WriteLease:
                 file.write_bytes(_REVOKED)  # A credential may be allowed to write and not to delete.
                 revoked.append(file)
         directory = self._directory.copy_with_write_check(self.verify_ownership)
-        if directory.abort_writes(output_names | unplanned_names if revoked else output_names) and revoked:
+        if revoked and unplanned_names and not self._store.has_disjoint_lease():
+            output_names = output_names | unplanned_names
+        if directory.abort_writes(output_names) and revoked:
             self._store.write_entries(dict.fromkeys(map(_get_fence_key, revoked), True))
         for file in revoked:
             if file.parent == self._file.parent:  # Any other lease also covers outputs of other parts.

@@ -103,10 +103,10 @@ def _are_moved(selection: AxisSelection, labels: Any) -> bool:
     label_set, is_moved = set(labels.values.tolist()), False
     with suppress(Exception):  # The matrix needs neither a listing nor these vectors, so none may refuse it.
         for vector in _read_zarr_vectors(backend.get_array(), [], backend.shape[selection.stored_axis]):
-            if len(stored_set := set(vector.tolist())) == len(vector) and label_set <= stored_set:
+            if label_set <= (stored_set := set(vector.tolist())):
                 if _has_labels(vector, selection, labels):
                     return False
-                is_moved |= find_counter_start(vector) is None
+                is_moved |= len(stored_set) == len(vector) and find_counter_start(vector) is None
     return is_moved
 
 
