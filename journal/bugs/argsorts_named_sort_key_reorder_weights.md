@@ -18,5 +18,7 @@ On 2002 generated pairs, this fix changed only these outcomes of e594d40:
 | 81 with such labels in two orders | wrong | right | refused |
 
 **Unchanged.** Such a vector still counts as labels if it holds larger numbers, if it is a coordinate, or if the model lists only some features.
+Such a model is refused by default, and is aligned by the argsorts only with `missing_weights='zero'`.
 
 **Test.** `test_two_argsorts_of_one_name_are_refused`, and the two after it, in `tests/client/test_coordinate_matching.py`.
+`test_argsorts_do_not_align_a_model_that_lists_only_some_features` is a strict xfail for that model.

@@ -13,6 +13,8 @@ Calls raise `ClusterUnavailableError`. Overload is not needed. A fixer repeated 
 | Both | 2 | The whole fault once, and 9.9 s once, when another member led. |
 | From the leader, whose etcd is killed after 12 s | 1 | 13.3 s |
 
+Another tester, a model, repeated it at 68faa7e in 2 of 2 runs, in which every submission failed for the fault's 120 s.
+
 **Cause.** The leader's Raft term and commit index stay constant. etcd sends heartbeats and log entries over separate connections, so the entries stall while the heartbeats prevent an election.
 The supervisor of a member and the router probe only with reads, which need no log entry. [The earlier fix](mtu_black_hole_keeps_leader.md) deposes the scheduler, not etcd's leader, and takes a write itself.
 

@@ -11,4 +11,4 @@ Its name can then get a new token, with the same point. Deleting its record was 
 
 **Still open.** SIGKILL runs no handler. A token's name also stays in use until the token expires if the registry cannot be written, or if a pipe took the token and nobody read it.
 
-**Tests.** The last five of `tests/deploy/test_registry_limits.py`.
+**Tests.** The last six of `tests/deploy/test_registry_limits.py`. The last is a strict xfail for SIGKILL after the commit of `worker enroll` and of `worker token`.

@@ -19,3 +19,6 @@ Another model read two more changes. Each was stricter in one respect, and loose
 `test_failed_addition_of_a_coordinator_frees_its_address_while_the_cause_remains` again retries a failed addition at the same address, with the obstacle still present.
 The old retry succeeded only because the first attempt had used up the name whose directory holds the obstacle. That [was a bug](full_cluster_directory_uses_name.md), so the same command must now fail again
 and change no setting, and the retry that must succeed has `--name`.
+
+A model that wrote neither read 716b84c and 0d01be8. The tests of the former check that a later job gets all its pieces, not that it preempts, and fail without the fix; they lacked a shard whose memory is full, which is now an expected failure.
+In the latter, the test of argsorts is stricter, and that of `input_features` is looser: it demanded aligned scores and now demands a refusal, so it still excludes wrong scores, but no test demands the alignment.

@@ -17,3 +17,4 @@ In a run of 300 s, on cores shared with tests, they took 3.6 to 20 s, and the gr
 A later job also still waits behind an older one whose slow worker keeps answering: up to 50 s with this fix and up to 34 s without, in two runs each under varying load. The older job finished in all four.
 
 **Test.** `test_job_that_needs_a_silent_worker_*` and `test_job_that_starts_together_*` in `tests/scheduling/test_window.py`. They replace the xfail, which demanded a preemption for each later job, and so would have starved a slow one.
+`test_stalled_job_that_fills_a_shard_blocks_no_later_job` is a strict xfail for a shard whose memory is full.

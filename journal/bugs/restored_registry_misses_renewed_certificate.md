@@ -13,8 +13,8 @@ A renewal that keeps the serial would no longer undo a [mistaken revocation by s
 **Same mistake.** Workers and coordinators are renewed by the same command. A second serial for each worker would halve what the workers' replicas hold, so the command revokes the serial with which
 the cluster last saw that worker. For a running coordinator, it reads the serial from a TLS handshake, checks that the cluster can lose it, and revokes it. It then exits with 1 if etcd is hosted, because it cannot know the etcd certificate's serial.
 
-**Still open.** The command misses, without an error, a worker's later certificate other than the one it last connected with, and that of a coordinator which it cannot reach. No test shows these two cases.
+**Still open.** The command misses, without an error, a worker's later certificate other than the one it last connected with, and that of a coordinator which it cannot reach.
 
 **Cost.** A hash per client request. A revoked client's name stays refused, also if an older copy of the directory enrolls it again. Revoking workers lists the workers once.
 
-**Tests.** The first four of `tests/deploy/test_registry_limits.py`.
+**Tests.** The first four of `tests/deploy/test_registry_limits.py`. The next two are strict xfails for the open cases: the revoked worker is active again, and the revoked coordinator, which hosts no etcd member, registers again.

@@ -16,3 +16,4 @@ So a job's record has a new field, `has_explicit_tolerance`, and only a job with
 **Cost.** Such a resubmission repeats the check's reads.
 
 **Test.** `test_existing_job_is_returned_under_the_default_tolerance_*` in `tests/api/test_submission_outcome.py`, and `test_*_of_a_removed_input_*`.
+`test_imprecise_job_of_an_earlier_version_*` is a strict xfail for the limit.

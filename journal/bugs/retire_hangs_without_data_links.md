@@ -13,3 +13,4 @@ The repair itself is unchanged: it reads a verified copy, and changes the holder
 or has a file that no record references yet, such as one of an open upload. Either may be the only copy.
 
 **Test.** `test_peers_copy_the_chunks_of_a_retiring_holder_*` in `tests/coordinator/test_maintenance.py`.
+`test_peers_copy_a_chunk_whose_only_holder_*` is a strict xfail for a chunk's only holder.

@@ -10,3 +10,4 @@
 the table is still read, for the reason in [the writer's case](denied_metadata_keeps_old_scale.md).
 
 **Test.** `test_unreadable_metadata_refuses_its_table_only_if_it_exists` in `tests/formats/test_metadata_files.py`.
+The two tests after it are strict xfails for a credential that may not list, and for HTTP.

@@ -14,3 +14,4 @@ A pair that the first pass accepts is checked as before.
 **Cost.** Such a refusal reads the sample again. With 30,000 x 2,000 features and models of 2 and 500 columns, one refusal took 1.5 s and one acceptance 1.0 s, on two busy cores.
 
 **Tests.** `test_grid_is_accepted_if_each_pair_is` in `tests/cluster/test_submission_refusals.py`, and `tests/api/test_grid_tolerance.py`.
+Its last test is a strict xfail for the limit, with models of 2, 500 and 1,000 columns.

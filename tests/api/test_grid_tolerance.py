@@ -58,3 +58,27 @@ def test_batch_stores_the_verdict_of_each_pair_alone(harness, client, cohort, sa
     expected_verdicts = [verdict for model in models for verdict in submit_models([model])]
     assert [refusal is not None for _, refusal in expected_verdicts] == [True, False, False]
     assert submit_models(models) == expected_verdicts
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/wide_model_refuses_valid_grid.md"
+)
+def test_batch_accepts_a_pair_beside_two_wider_models(harness, client):
+    generator = np.random.default_rng(0)
+    cohort = client.upload(generator.integers(0, 100, (20000, 100), np.int16))
+    weights = generator.normal(size=(100, 2))
+    coarse_model = client.upload(generator.normal(size=(100, 500)), fractional_bits=2)
+    precise_model = client.upload(generator.normal(size=(100, 1000)), fractional_bits=24)
+
+    def list_refusals(*models):
+        jobs = client.submit_pairs([(cohort, model) for model in models], batch_id="batch")
+        records = harness.get_records(JobRecord)
+        return [records[job.id].refusal is not None for job in jobs]
+
+    models = (client.upload(weights, fractional_bits=bit_count) for bit_count in range(11, 17))
+    narrow_model = next(model for model in models if list_refusals(model) == [False])
+    assert list_refusals(narrow_model, precise_model) == [False, False]
+    is_narrow_model_refused, *other_refusals = list_refusals(narrow_model, coarse_model, precise_model)
+    assert other_refusals == [True, False]
+    if is_narrow_model_refused:
+        pytest.fail("the model with two columns is accepted alone, and refused beside two wider ones")

@@ -348,3 +348,15 @@ def test_uploaded_or_small_codes_under_the_name_of_a_selection_give_no_wrong_sco
 def test_argsort_named_index_is_ignored(multiply, tmp_path):
     np.savez(tmp_path / "b.npz", x=WEIGHTS, index=ORDER)
     assert multiply(pd.DataFrame(VALUES), tmp_path / "b.npz") == (VALUES @ WEIGHTS).tolist()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/argsorts_named_sort_key_reorder_weights.md",
+)
+def test_argsorts_do_not_align_a_model_that_lists_only_some_features(multiply, tmp_path):
+    np.savez(tmp_path / "a.npz", x=VALUES, sort_key=[1, 3, 0, 2])
+    np.savez(tmp_path / "b.npz", x=WEIGHTS[:3], sort_key=[2, 0, 1])
+    with pytest.raises(InvalidInputError):
+        multiply(tmp_path / "a.npz", tmp_path / "b.npz", missing_weights="zero")

@@ -508,3 +508,27 @@ async def test_peers_copy_the_chunks_of_a_retiring_holder_that_cannot_send_them(
     monkeypatch.setattr(Repairer, "_request_repair", fail_on_one_node)
     await cluster.write_record(RetirementRecord, "c0", RetirementRecord())
     await wait_for_copies(cluster, cluster.nodes[1:])
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/retire_hangs_without_data_links.md")
+async def test_peers_copy_a_chunk_whose_only_holder_retires_and_cannot_send_it(cluster, monkeypatch):
+    request_repair = Repairer._request_repair
+
+    async def fail_on_holder(repairer, chunk):
+        return None if repairer._name == "c0" else await request_repair(repairer, chunk)
+
+    monkeypatch.setattr("privmm.chunks.repair.DRAIN_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(Repairer, "_request_repair", fail_on_holder)
+    chunks = await start_upload(cluster, "m")
+    chunks = [msgspec.structs.replace(c, holders=("c0",)) if "c0" in c.holders else c for c in chunks]
+    single_copy_ids = [chunk.id for chunk in chunks if chunk.holders == ("c0",)]
+    assert single_copy_ids
+    await commit_upload(cluster, "m", chunks)
+    for node in cluster.nodes[1:]:
+        for chunk_id in single_copy_ids:
+            (node.chunk_directory / chunk_id).unlink(missing_ok=True)
+    await cluster.write_record(RetirementRecord, "c0", RetirementRecord())
+    await wait_until_async(
+        lambda: all("c0" not in chunk.holders for chunk in cluster.catalog.get(MatrixRecord, "m").chunks), 10
+    )
+    await wait_for_copies(cluster, cluster.nodes[1:])

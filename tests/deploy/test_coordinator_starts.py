@@ -91,6 +91,35 @@ def test_running_coordinator_keeps_its_name_against_one_from_a_restored_director
         assert client.upload([[1]]) in client.list_matrices()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/added_coordinator_reuses_live_name.md"
+)
+def test_stopped_coordinator_keeps_its_name_against_one_from_a_restored_directory(tmp_path):
+    with privmm.LocalCluster(0, 1, 3, shards_per_coordinator=1) as cluster:
+        shutil.copytree(
+            cluster.data_directory,
+            tmp_path / "copy",
+            ignore=shutil.ignore_patterns("coordinators", "logs", "*.sock"),
+        )
+        original = cluster.add_coordinator(hosts_etcd=False)
+        original.kill()
+        endpoint = Endpoint("127.0.0.1", cluster._ports.reserve_ports(5))
+        directory = Deployment.load(tmp_path / "copy").add_coordinator(None, endpoint, hosts_etcd=False)
+        assert directory.name == original.name
+        command = [sys.executable, "-m", "privmm", "coordinator", "run", "--config", directory]
+        log_path = tmp_path / "duplicate.log"
+        with log_path.open("w") as log, subprocess.Popen(command, stderr=log) as process:
+            try:
+                wait_until(
+                    lambda: process.poll() is not None or "coordinator_registered" in log_path.read_text()
+                )
+            finally:
+                process.terminate()
+        if "coordinator_registered" in log_path.read_text():
+            pytest.fail(f"a coordinator with another key has registered as {original.name}")
+        assert f"another coordinator named {original.name}" in log_path.read_text()
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_etcd_host_restarts_at_a_new_address(tmp_path, fault):
     with privmm.LocalCluster(0, 1, 3, shards_per_coordinator=1) as cluster:

@@ -1,6 +1,7 @@
 """A registry that differs from the credentials in use."""
 
 import contextlib
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -12,7 +13,7 @@ import privmm
 from privmm.deploy.credentials import authority
 from privmm.deploy.deployment import Deployment
 from privmm.protocol.identity import CERTIFICATE_FILE_NAME, load_identity
-from tests.cluster.support import start_cluster
+from tests.cluster.support import list_events, list_worker_names, start_cluster
 from tests.waiting import wait_until
 
 
@@ -74,6 +75,52 @@ def test_restored_registry_revokes_a_renewed_coordinator_and_reports_its_etcd_ce
         result = run_cli("credential", "revoke", "coordinator", node.name, "-d", "cluster", exit_code=1)
         assert "etcd certificate" in result.stderr
         assert node.wait_for_exit(60) == 1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/restored_registry_misses_renewed_certificate.md",
+)
+def test_restored_registry_revokes_a_renewed_worker_that_has_yet_to_connect(run_cli):
+    with start_cluster(1, 1, data_directory="cluster") as cluster:
+        client, [worker] = cluster.connect(), cluster.workers
+        worker.kill()
+        wait_until(lambda: not list_worker_names(client, "active"))
+        renew_and_restore_registries(run_cli, cluster, worker.directory)
+        serial = load_identity(worker.config.credential_directory).serial
+        run_cli("credential", "revoke", "worker", worker.name, "-d", "cluster")
+        worker.start()
+
+        def is_admitted():
+            return any((info.serial, info.state) == (serial, "active") for info in client.list_workers())
+
+        wait_until(lambda: worker.get_exit_code() is not None or is_admitted())
+        if worker.get_exit_code() is None:
+            pytest.fail(f"the revoked {worker.name} is active with certificate {serial}")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/restored_registry_misses_renewed_certificate.md",
+)
+def test_restored_registry_revokes_a_renewed_coordinator_that_is_stopped(run_cli):
+    with start_cluster(0, 1, coordinators=3) as cluster:
+        node = cluster.add_coordinator(hosts_etcd=False)
+        node.kill()
+        renew_and_restore_registries(run_cli, cluster, node.directory)
+        # --force skips the check for last copies, whose result depends on the progress of repairs.
+        run_cli("credential", "revoke", "coordinator", node.name, "--force", "-d", cluster.data_directory)
+        previous_count = len(list_events(node, "coordinator_registered"))
+        node.start()
+
+        def is_registered():
+            return len(list_events(node, "coordinator_registered")) > previous_count
+
+        wait_until(lambda: node.get_exit_code() is not None or is_registered())
+        if is_registered():
+            pytest.fail(f"the revoked {node.name} has registered again")
 
 
 def test_enrollment_that_is_interrupted_after_its_commit_leaves_a_credential(run_cli, tmp_path, monkeypatch):
@@ -153,3 +200,35 @@ def test_token_that_is_interrupted_after_its_commit_leaves_its_name_free(deploym
     monkeypatch.setattr(authority, "lock_registry", interrupt_after_commit)
     run_cli("worker", "token", "spot", "-d", "cluster", exit_code=130)
     run_cli("worker", "token", "spot", "-d", "cluster")
+
+
+KILL_AFTER_COMMIT = """
+import contextlib, os, runpy, signal
+from privmm.deploy.credentials import authority
+
+@contextlib.contextmanager
+def kill_after_commit(path, lock_registry=authority.lock_registry):
+    with lock_registry(path) as registry:
+        yield registry
+        is_issued = bool(registry.list_identity_certificates("worker", "spot"))
+    if is_issued:
+        os.kill(os.getpid(), signal.SIGKILL)
+
+authority.lock_registry = kill_after_commit
+runpy.run_module("privmm", run_name="__main__")
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/interrupted_enrollment_uses_names.md"
+)
+@pytest.mark.parametrize("command", ["enroll", "token"])
+def test_command_that_is_killed_after_its_commit_leaves_a_credential_or_a_free_name(deployment, command):
+    arguments = "worker", command, "spot", "-d", "cluster"
+    killed = subprocess.run([sys.executable, "-c", KILL_AFTER_COMMIT, *arguments], capture_output=True)
+    assert killed.returncode == -signal.SIGKILL, killed.stderr
+    if not killed.stdout and not list(Path("cluster/workers").rglob(CERTIFICATE_FILE_NAME)):
+        retry = subprocess.run([sys.executable, "-m", "privmm", *arguments], capture_output=True, text=True)
+        if "already enrolled" in retry.stderr:
+            pytest.fail(retry.stderr)
+        assert retry.returncode == 0, retry.stderr

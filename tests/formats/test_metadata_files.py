@@ -1,9 +1,13 @@
 """A text output is never seen with the scale of another."""
 
 import contextlib
+import functools
+import http.server
 import itertools
 import os
+import threading
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -148,3 +152,41 @@ def test_unreadable_metadata_refuses_its_table_only_if_it_exists(
     with pytest.raises(InvalidInputError, match="may declare a scale"):
         read_matrix(scaled)
     assert (read_matrix(scaled, raw_values=True)[0], read_matrix(plain)[0]) == ([[12]], [[3]])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/unreadable_metadata_scores_fixed_point.md"
+)
+def test_unreadable_metadata_refuses_its_table_without_permission_to_list(bucket_url, monkeypatch):
+    save_score(url := f"{bucket_url}/scaled.csv", 2)
+    read_bytes = RemoteLocation.read_bytes
+
+    def deny_metadata(location):
+        if location.name.endswith("-metadata.json"):
+            raise PermissionError(str(location))
+        return read_bytes(location)
+
+    monkeypatch.setattr(RemoteLocation, "read_bytes", deny_metadata)
+    monkeypatch.setattr(RemoteLocation, "is_listed", Mock(side_effect=PermissionError(bucket_url)))
+    with pytest.raises(InvalidInputError, match="may declare a scale"):
+        read_matrix(url)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/unreadable_metadata_scores_fixed_point.md"
+)
+def test_unreadable_metadata_refuses_its_table_over_http(tmp_path):
+    class Handler(http.server.SimpleHTTPRequestHandler):
+        def send_head(self):
+            return self.send_error(403) if self.path.endswith("-metadata.json") else super().send_head()
+
+    save_score(path := tmp_path / "scaled.csv", 2)
+    os.utime(path, (1e9, 1e9))  # A read waits after a recent Last-Modified.
+    handler = functools.partial(Handler, directory=tmp_path)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            with pytest.raises(InvalidInputError, match="may declare a scale"):
+                read_matrix(f"http://127.0.0.1:{server.server_port}/{path.name}")
+        finally:
+            server.shutdown()

@@ -235,3 +235,18 @@ def test_job_that_starts_together_with_a_stalled_one_is_not_blocked():
     harness.scheduler.add_job(build_spec("stalled", 1000, reused="ab"))
     harness.add_job("later", inner=100, group=(1,), reused="ab")
     finish_later_job(harness, "later")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/memory_preemption_blocks_later_jobs.md"
+)
+def test_stalled_job_that_fills_a_shard_blocks_no_later_job():
+    """The later job's cell exceeds a tenth of the shard's memory for cells."""
+    harness = start_job_with_silent_worker(FOUR_CELL_MEMORY_BYTES)
+    harness.advance(40.0)
+    harness.add_job("later", inner=100, group=(1,), reused="ab")
+    window = harness.scheduler.window
+    assert window.stalled_jobs == {window.jobs["stalled"]}
+    if window.jobs["later"].pending:
+        pytest.fail("the later job has no open cell")
+    finish_later_job(harness, "later")
