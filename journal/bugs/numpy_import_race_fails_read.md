@@ -1,6 +1,6 @@
 # numpy_import_race_fails_read
 
-**Found by** `test_promises_hold_under_scheduling_faults`, in one of six runs of the suite at 68faa7e on a loaded machine.
+**Found by** `test_promises_hold_under_scheduling_faults`, in one of four complete runs of the suite at 68faa7e on a loaded machine.
 
 **Symptom.** A batch failed both pairs of a valid `.npy` file: "Cannot read ...: maximum recursion depth exceeded". No output was wrong.
 

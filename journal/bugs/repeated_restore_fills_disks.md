@@ -6,8 +6,8 @@
 
 **Cause.** A repetition uploaded every chunk to new holders, so two thirds gained a third copy, and collection is suspended during a restore.
 
-**Fix.** While the cluster is restoring, a repetition keeps each chunk that two coordinators have. Otherwise every chunk is written, because an existing file may be about to be deleted.
+**Fix.** While the cluster is restoring, a repetition keeps each chunk that a coordinator has. Otherwise every chunk is written, because an existing file may be about to be deleted.
 
-**Still open.** By reading, a restore that is interrupted before its first record, and repeated at once, can fill the disks until the first files are collected. A single coordinator gets every chunk again.
+**Still open.** By reading, a restore that is interrupted before its first record, and repeated at once, can fill the disks until the first files are collected.
 
 **Test.** `test_repeated_restore_adds_only_the_missing_copies` in `tests/deploy/test_restore_copies.py`.

@@ -1,5 +1,6 @@
 """The copies of a restore's chunks, after replaced disks and after a repetition."""
 
+from collections import Counter
 from unittest.mock import Mock
 
 import pytest
@@ -78,4 +79,21 @@ def test_restore_succeeds_if_no_coordinator_reports_its_copies(cluster, tmp_path
     monkeypatch.setattr(chunk_copies, "COPIES_PATH", "/v1/absent")
     client = cluster.connect()
     client.restore_backup(tmp_path / "backup")
+    check_matrices(client)
+
+
+def test_repeated_restore_repairs_single_copies_before_it_finishes(cluster, tmp_path, monkeypatch):
+    """Another upload would give some chunks a third copy, and a finish before the repair leaves them one."""
+    client = cluster.connect()
+    with monkeypatch.context() as patch, pytest.raises(privmm.PrivmmError, match="interrupted"):
+        patch.setattr(backup, "_split_entries", Mock(side_effect=privmm.PrivmmError("interrupted")))
+        client.restore_backup(tmp_path / "backup")
+    kept_paths = {path.name: path for path in list_complete_files(cluster)}
+    for path in set(list_complete_files(cluster)) - set(kept_paths.values()):
+        path.unlink()
+    monkeypatch.setattr(backup, "_upload_frame", upload_frame := Mock(wraps=backup._upload_frame))
+    client.restore_backup(tmp_path / "backup")
+    copy_counts = Counter(path.name for path in list_complete_files(cluster))
+    assert not upload_frame.called
+    assert copy_counts.keys() == kept_paths.keys() and min(copy_counts.values()) >= 2
     check_matrices(client)

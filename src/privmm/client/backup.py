@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import gzip
 import itertools
+import math
 import os
 import secrets
 import time
@@ -56,6 +57,8 @@ _SNAPSHOT_WAIT_S = 60.0
 _MAX_BATCH_BYTES = 1 << 20
 _HOLD_RELEASE_TIMEOUT_S = 3.0
 _MAX_RESTORE_PASS_COUNT = 3
+_REPAIR_POLL_INTERVAL_S = 0.25
+_REPAIR_STALL_TIMEOUT_S = 30.0
 
 
 class BackupSummary(msgspec.Struct, frozen=True):
@@ -190,7 +193,10 @@ async def restore_backup(transport: Transport, directory: Path) -> BackupSummary
             await transport.request("PUT", path, None, RestoreRequest(hold_id, revoked_serials))
             await restore_records()
             # Repair and the status ignore a chunk without a record, so disks may have been replaced.
-            chunks = [contents.chunks[chunk_id] for chunk_id in await _find_lost_ids(transport, holders)]
+            if not (lost_ids := await _find_lost_ids(transport, holders)):
+                await _wait_for_repair(transport, len(holders))
+                lost_ids = await _find_lost_ids(transport, holders)
+            chunks = [contents.chunks[chunk_id] for chunk_id in lost_ids]
             if not chunks:
                 await transport.request("POST", f"{path}/finish", None)
                 return
@@ -203,7 +209,7 @@ async def restore_backup(transport: Transport, directory: Path) -> BackupSummary
 
 
 async def _find_restored_holders(transport: Transport, chunk_ids: list[str]) -> dict[str, tuple[str, ...]]:
-    """Return the holders of the chunks that an unfinished restore has stored twice.
+    """Return the holders of the chunks that an unfinished restore has stored. Repair adds a missing copy.
 
     Another upload would add a third copy. In any other cluster, an existing file may be about to be deleted.
     """
@@ -214,7 +220,20 @@ async def _find_restored_holders(transport: Transport, chunk_ids: list[str]) -> 
     retiring_names = {info.name for info in status.coordinators if info.is_retiring}
     usable = {name: ids for name, ids in copies.items() if ids and name not in retiring_names}
     holders = {chunk_id: tuple(name for name in usable if chunk_id in usable[name]) for chunk_id in chunk_ids}
-    return {chunk_id: names[:2] for chunk_id, names in holders.items() if len(names) >= 2}
+    return {chunk_id: names[:2] for chunk_id, names in holders.items() if names}
+
+
+async def _wait_for_repair(transport: Transport, chunk_count: int) -> None:
+    """Return once no chunk lacks a copy, or once their count has not fallen for _REPAIR_STALL_TIMEOUT_S."""
+    min_count, deadline = math.inf, math.inf
+    while time.monotonic() < deadline:
+        status: ClusterStatus = await transport.request("GET", create_path("cluster"), ClusterStatus)
+        unknown_count = max(0, chunk_count - status.replication.chunk_count)  # Its mirror may lag.
+        if not (count := status.replication.under_replicated_count + unknown_count):
+            return
+        if count < min_count:
+            min_count, deadline = count, time.monotonic() + _REPAIR_STALL_TIMEOUT_S
+        await asyncio.sleep(_REPAIR_POLL_INTERVAL_S)
 
 
 async def _find_lost_ids(transport: Transport, holders: dict[str, tuple[str, ...]]) -> list[str]:

@@ -60,7 +60,8 @@ async def check_name_is_unique(config: CoordinatorConfig, catalog: Catalog) -> N
     ):
         raise InvalidInputError(
             f"another coordinator named {config.name} runs at {host}:{port}: stop the one that was added "
-            "later, and add it again with `privmm coordinator add --name` and an unused name"
+            "later, delete that name from the cluster.json that added it, and add it again with "
+            "`privmm coordinator add --name` and an unused name. Do not retire it: that erases the other"
         )
 
 
