@@ -68,6 +68,10 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [reboot_fills_disks](reboot_fills_disks.md) | Open. No fix was tried. |
 | [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) | Open in part: the stalled cells fill a shard's memory. |
 | [retire_hangs_without_data_links](retire_hangs_without_data_links.md) | Open in part: a chunk's only live holder, or an open upload. |
+| [refused_duplicate_leaves_dead_voter](refused_duplicate_leaves_dead_voter.md) | Open, with no expected failure. No fix was tried. |
+| [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) | Open in part, with no expected failure: it needs an edit of `cluster.json`. |
+| [restarted_part_aborts_other_part](restarted_part_aborts_other_part.md) | Open in part, by the code and with no expected failure: the takeover skips its aborts beside another part. |
+| [restore_finishes_with_single_copies](restore_finishes_with_single_copies.md) | Open in part, with no expected failure: repair makes no progress for 30 s. |
 
 ## Loss of confirmed data
 
@@ -420,7 +424,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [restore_replaces_confirmed_upload](restore_replaces_confirmed_upload.md)
 - [restored_batch_ignores_rerun](restored_batch_ignores_rerun.md)
 - [resubmission_misses_overwrite](resubmission_misses_overwrite.md)
-- [resubmission_skips_default_tolerance](resubmission_skips_default_tolerance.md)
+- [resubmission_skips_default_tolerance](resubmission_skips_default_tolerance.md) (see above)
 - [resume_adopts_misread_weights](resume_adopts_misread_weights.md)
 - [retire_failed_disk_claims_erasure](retire_failed_disk_claims_erasure.md)
 - [retired_host_seeds_restore](retired_host_seeds_restore.md)
@@ -502,10 +506,44 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [interrupted_enrollment_uses_names](interrupted_enrollment_uses_names.md) (see above)
 - [restored_registry_misses_renewed_certificate](restored_registry_misses_renewed_certificate.md) (see above)
 - [slow_member_delays_uploads](slow_member_delays_uploads.md) (see above)
-- [sqlite_clean_stop_frees_reserve](sqlite_clean_stop_frees_reserve.md) (see above)
+- [sqlite_clean_stop_frees_reserve](sqlite_clean_stop_frees_reserve.md)
 - [stopped_serial_skips_revocation_check](stopped_serial_skips_revocation_check.md) (see above)
 - [submit_by_name_fails_during_overwrite](submit_by_name_fails_during_overwrite.md)
 - [wide_model_refuses_valid_grid](wide_model_refuses_valid_grid.md) (see above)
+
+## Found in 0.3.3 before its release
+
+- [argsorts_named_sort_key_reorder_weights](argsorts_named_sort_key_reorder_weights.md) (see above)
+- [cli_numeric_column_name_is_index](cli_numeric_column_name_is_index.md)
+- [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) (see above)
+- [http_batch_sleeps_for_each_model](http_batch_sleeps_for_each_model.md)
+- [http_ranges_mix_two_versions](http_ranges_mix_two_versions.md) (see above)
+- [large_job_with_stored_masks_freezes_leaders](large_job_with_stored_masks_freezes_leaders.md)
+- [lazy_zarr_rewrite_missed_after_swap_or_rename](lazy_zarr_rewrite_missed_after_swap_or_rename.md) (see above)
+- [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) (see above)
+- [numpy_import_race_fails_read](numpy_import_race_fails_read.md)
+- [one_column_csv_loses_first_rows](one_column_csv_loses_first_rows.md) (see above)
+- [outgoing_mtu_black_hole_stops_jobs](outgoing_mtu_black_hole_stops_jobs.md) (see above)
+- [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) (see above)
+- [reboot_fills_disks](reboot_fills_disks.md) (see above)
+- [refused_duplicate_leaves_dead_voter](refused_duplicate_leaves_dead_voter.md) (see above)
+- [repeated_restore_after_lost_disk_fills_disks](repeated_restore_after_lost_disk_fills_disks.md)
+- [repeated_restore_fills_disks](repeated_restore_fills_disks.md)
+- [restarted_part_aborts_other_part](restarted_part_aborts_other_part.md) (see above)
+- [restore_finishes_with_single_copies](restore_finishes_with_single_copies.md) (see above)
+- [restore_misses_replaced_disks](restore_misses_replaced_disks.md)
+- [restore_succeeds_without_chunks](restore_succeeds_without_chunks.md)
+- [retire_hangs_without_data_links](retire_hangs_without_data_links.md) (see above)
+- [retire_last_profile_address](retire_last_profile_address.md)
+- [small_http_input_keeps_stale_output](small_http_input_keeps_stale_output.md)
+- [stale_follower_serves_restore](stale_follower_serves_restore.md)
+- [stalled_drain_fills_disks](stalled_drain_fills_disks.md)
+- [unchanged_zarr_with_repeated_ids_refused](unchanged_zarr_with_repeated_ids_refused.md)
+- [unreadable_metadata_scores_fixed_point](unreadable_metadata_scores_fixed_point.md) (see above)
+- [unreplaceable_output_ends_batch](unreplaceable_output_ends_batch.md)
+- [unset_device_keeps_masks](unset_device_keeps_masks.md)
+- [upgrade_keeps_wrong_outputs_of_68faa7e](upgrade_keeps_wrong_outputs_of_68faa7e.md)
+- [whole_rerun_leaves_part_unresolved](whole_rerun_leaves_part_unresolved.md)
 
 ## Leads that were tried
 
@@ -555,7 +593,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [lead_stale_consolidated_metadata](lead_stale_consolidated_metadata.md)
 - [lead_stray_quotes](lead_stray_quotes.md)
 - [lead_swapped_outputs](lead_swapped_outputs.md)
-- [lead_takeover_remnants](lead_takeover_remnants.md) (see above)
+- [lead_takeover_remnants](lead_takeover_remnants.md)
 - [lead_text_variants](lead_text_variants.md)
 - [lead_transient_error_reported_as_change](lead_transient_error_reported_as_change.md)
 - [lead_two_clusters](lead_two_clusters.md)
@@ -649,6 +687,6 @@ These have no script and no test. None lost data.
 
 ## Fixes that no tester has tried to break
 
-- Read and not run: swapped dimensions, spools that cannot be deleted, the discount for masks, the check of revocations before a write, a follower's resignation, preemption for memory,
-  metadata that cannot be replaced, the status of reverted parts, a skewed HTTP clock, the express queue on long round trips, and `waiting_job_keeps_matrix_position`.
-- Not covered: uploads that stay on their shard, and the fixes of 0.3.3.
+- Read and not run: the discount for masks, the check of revocations before a write, uploads that stay on their shard, the express queue on long round trips, `waiting_job_keeps_matrix_position`,
+  the limit on leadership transfers, the import of NumPy's submodules, aborts of pending S3 uploads at a takeover, and the detection of a rewritten Zarr store or HTTP input.
+- Not covered: `stalled_drain_fills_disks`, which was only run with its finder's script.

@@ -43,6 +43,8 @@ every output too, which [has ended](rerun_reads_every_output.md). Nothing was me
 
 The causes were not timed apart. A writing request now makes a linearizable read first, and each write to a hosted etcd is read from a second member. Each output reads its run's lease file.
 
+6515fbe against 6a58a7a, alternated five times: the small night's whole command took 13.0 s (12.5 to 13.2) and 13.7 s (13.0 to 14.2), with the same CPU time.
+
 ## Not timed against the release
 
 Each bug's file has the details.
@@ -66,3 +68,4 @@ Each bug's file has the details.
 - `worker reconcile` and `worker forget` wait up to 10 s after a failover.
 - A batch with outputs in S3 lists the pending uploads of each output and metadata file, in place of one listing.
 - If two leaders in turn have damaged databases, a join takes up to 60 s longer.
+- A batch makes one HEAD request for each HTTP input, and waits up to 1 s for its version. A restore lists its copies twice, and waits for their repair.

@@ -6,10 +6,10 @@
 
 **Cause.** Only a chunk's first live holder repairs it, even if that one is retiring and all its attempts fail.
 
-**Fix.** Once a retiring holder's chunk count has not changed for 30 s, every live holder of its chunks repairs them. Moving the task to the other holder would only have moved the hang to a fault of that one's links.
+**Fix.** Once a retiring holder's chunk count has not changed for 30 s, the last live holder of each of its chunks repairs it instead of the first. Letting both do so [filled the disks](stalled_drain_fills_disks.md).
 The repair itself is unchanged: it reads a verified copy, and changes the holders after the new copy is fsynced. In the tester's script, `retire` now finishes, erasure included.
 
-**Cost and limits.** Two holders that repair one chunk at once can leave a third copy. By the code, the retirement still waits if the coordinator is a chunk's only live holder,
+**Cost and limits.** By the code, the retirement still waits if the coordinator is a chunk's only live holder,
 or has a file that no record references yet, such as one of an open upload. Either may be the only copy.
 
 **Test.** `test_peers_copy_the_chunks_of_a_retiring_holder_*` in `tests/coordinator/test_maintenance.py`.

@@ -532,3 +532,25 @@ async def test_peers_copy_a_chunk_whose_only_holder_retires_and_cannot_send_it(c
         lambda: all("c0" not in chunk.holders for chunk in cluster.catalog.get(MatrixRecord, "m").chunks), 10
     )
     await wait_for_copies(cluster, cluster.nodes[1:])
+
+
+async def test_one_holder_repairs_each_chunk_of_a_stalled_drain(cluster, monkeypatch):
+    """Two holders that repair a chunk at once can choose different targets, and leave a third copy."""
+    repairers = {}
+
+    async def fail_repair(repairer, chunk):
+        repairers[repairer._name] = repairer
+
+    monkeypatch.setattr("privmm.chunks.repair.DRAIN_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(Repairer, "_request_repair", fail_repair)
+    chunks = [
+        msgspec.structs.replace(chunk, holders=tuple(sorted(chunk.holders)))
+        for chunk in await start_upload(cluster, "m")
+    ]
+    await commit_upload(cluster, "m", chunks)
+    await cluster.write_record(RetirementRecord, "c0", RetirementRecord())
+    chunk = next(chunk for chunk in chunks if "c0" in chunk.holders)
+    await wait_until_async(lambda: repairers.keys() >= set(chunk.holders))
+    holders = [repairers[name] for name in chunk.holders]
+    await wait_until_async(lambda: all(holder._stalled_holders for holder in holders))
+    assert sum(holder._get_repairable_chunk(chunk.id) is not None for holder in holders) == 1

@@ -2,7 +2,7 @@
 
 A holder repairs its own missing files, and hands on all its chunks if its disk has failed. When a holder is
 absent or retiring, the first live holder copies the chunk to another coordinator. If a retiring holder's
-drain stalls, every live holder of its chunks does so.
+drain stalls, the last live holder of each of its chunks does so instead.
 """
 
 import asyncio
@@ -147,9 +147,10 @@ class Repairer:
         if missing_count <= 0 and len(retained) == len(chunk.holders):
             return None
         live_holders = [name for name in chunk.holders if name in self._coordinators]
+        if not self._stalled_holders.isdisjoint(live_holders):
+            live_holders.reverse()
         # Without a live holder, the leader looks for a copy that a former holder has kept.
         is_responsible = live_holders[0] == self._name if live_holders else self._context.membership.is_leader
-        is_responsible |= self._name in live_holders and not self._stalled_holders.isdisjoint(live_holders)
         target_count = len(self._coordinators.keys() - self._unusable_holders - set(retained))
         return chunk if is_responsible and target_count >= missing_count else None
 
