@@ -71,7 +71,6 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [refused_duplicate_leaves_dead_voter](refused_duplicate_leaves_dead_voter.md) | Open, with no expected failure. No fix was tried. |
 | [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) | Open in part, with no expected failure: it needs an edit of `cluster.json`. |
 | [restarted_part_aborts_other_part](restarted_part_aborts_other_part.md) | Open in part, by the code and with no expected failure: the takeover skips its aborts beside another part. |
-| [restore_finishes_with_single_copies](restore_finishes_with_single_copies.md) | Open in part, with no expected failure: repair makes no progress for 30 s. |
 
 ## Loss of confirmed data
 
@@ -527,10 +526,13 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) (see above)
 - [reboot_fills_disks](reboot_fills_disks.md) (see above)
 - [refused_duplicate_leaves_dead_voter](refused_duplicate_leaves_dead_voter.md) (see above)
+- [reordered_zarr_with_repeated_ids_missed](reordered_zarr_with_repeated_ids_missed.md)
+- [repeated_restore_abandons_slow_repair](repeated_restore_abandons_slow_repair.md)
 - [repeated_restore_after_lost_disk_fills_disks](repeated_restore_after_lost_disk_fills_disks.md)
 - [repeated_restore_fills_disks](repeated_restore_fills_disks.md)
 - [restarted_part_aborts_other_part](restarted_part_aborts_other_part.md) (see above)
-- [restore_finishes_with_single_copies](restore_finishes_with_single_copies.md) (see above)
+- [restore_finishes_before_inventory](restore_finishes_before_inventory.md)
+- [restore_finishes_with_single_copies](restore_finishes_with_single_copies.md)
 - [restore_misses_replaced_disks](restore_misses_replaced_disks.md)
 - [restore_succeeds_without_chunks](restore_succeeds_without_chunks.md)
 - [retire_hangs_without_data_links](retire_hangs_without_data_links.md) (see above)
@@ -538,6 +540,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [small_http_input_keeps_stale_output](small_http_input_keeps_stale_output.md)
 - [stale_follower_serves_restore](stale_follower_serves_restore.md)
 - [stalled_drain_fills_disks](stalled_drain_fills_disks.md)
+- [unchanged_zarr_with_column_labels_refused](unchanged_zarr_with_column_labels_refused.md)
 - [unchanged_zarr_with_repeated_ids_refused](unchanged_zarr_with_repeated_ids_refused.md)
 - [unreadable_metadata_scores_fixed_point](unreadable_metadata_scores_fixed_point.md) (see above)
 - [unreplaceable_output_ends_batch](unreplaceable_output_ends_batch.md)

@@ -7,7 +7,7 @@
 
 **Cause.** `check_labels` took a single position for the other axis. It also accepted labels under a name that the store lacks.
 
-**Fix.** For one row, the coordinate's encoding gives its stored dimension. Labels under an unknown name are refused if a vector of distinct IDs in the store has them all, at other positions.
+**Fix.** For one row, the coordinate's encoding gives its stored dimension. Labels under an unknown name are refused if a vector in the store has them all, at other positions.
 That costs a listing of the store, and a read of its vectors of that length.
 
 **Open.** If the rewrite removes one of the renamed labels, they equal [labels of another store](labels_from_second_store_refused.md), which must be accepted. The search of other names is only

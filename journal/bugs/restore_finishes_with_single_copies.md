@@ -6,10 +6,10 @@
 
 **Cause.** The evacuation may copy a chunk to its other holder, and the restore checked only for chunks with no copy.
 
-**Fix.** Before it finishes, a restore waits until the status counts no missing copy, and then looks for lost chunks again. Uploading such chunks again was rejected, since that adds third copies.
+**Fix.** Before it finishes, a restore waits until neither the status nor [the disks](restore_finishes_before_inventory.md) lack a copy. Uploading such chunks again was rejected, since that adds third copies.
 
-**Limit.** After 30 s without progress, as with full disks, the restore finishes, and the status shows the missing copies. Otherwise the cluster would stay suspended.
+After 30 s without progress, as with full disks, the cluster resumes, since it would otherwise stay suspended. The command then fails, and says to keep the backup.
 
-**Cost.** Such a restore takes `repair_delay_s` and the repair longer. Every restore lists the copies twice.
+**Cost.** Such a restore takes `repair_delay_s` and the repair longer. Each poll lists the copies.
 
-**Test.** `test_repeated_restore_repairs_single_copies_before_it_finishes` in `tests/deploy/test_restore_copies.py`.
+**Test.** `test_repeated_restore_repairs_single_copies_before_it_finishes` and `test_restore_reports_a_stalled_repair_and_resumes_the_cluster` in `tests/deploy/test_restore_copies.py`.

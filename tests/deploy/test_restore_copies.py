@@ -1,7 +1,9 @@
 """The copies of a restore's chunks, after replaced disks and after a repetition."""
 
+import asyncio
 from collections import Counter
-from unittest.mock import Mock
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -96,4 +98,39 @@ def test_repeated_restore_repairs_single_copies_before_it_finishes(cluster, tmp_
     copy_counts = Counter(path.name for path in list_complete_files(cluster))
     assert not upload_frame.called
     assert copy_counts.keys() == kept_paths.keys() and min(copy_counts.values()) >= 2
+    check_matrices(client)
+
+
+@pytest.mark.parametrize("is_counted", [True, False], ids=["uncommitted_repair", "pending_inventory"])
+def test_restore_waits_for_copies_that_the_status_does_not_show(monkeypatch, is_counted):
+    """Each poll takes 10 s of simulated time, in which repair copies one of eight chunks."""
+    chunk_ids, poll_count = [f"chunk{index}" for index in range(8)], 0
+
+    async def get_status(*arguments):
+        nonlocal poll_count
+        poll_count += 1
+        replication = SimpleNamespace(chunk_count=8, under_replicated_count=8 * is_counted * (poll_count < 8))
+        coordinators = [SimpleNamespace(name=name, is_retiring=False) for name in "ab"]
+        return SimpleNamespace(replication=replication, coordinators=coordinators)
+
+    def list_copies(*arguments):
+        return {"a": set(chunk_ids), "b": set(chunk_ids[:poll_count])}
+
+    monkeypatch.setattr(backup, "list_copies", AsyncMock(side_effect=list_copies))
+    monkeypatch.setattr(backup, "time", SimpleNamespace(monotonic=lambda: 10 * poll_count))
+    monkeypatch.setattr(backup, "_REPAIR_POLL_INTERVAL_S", 0)
+    asyncio.run(backup._wait_for_repair(Mock(request=get_status), dict.fromkeys(chunk_ids, ("a", "b"))))
+    assert poll_count == 8
+
+
+def test_restore_reports_a_stalled_repair_and_resumes_the_cluster(cluster, tmp_path, monkeypatch):
+    async def omit_second_copies(transport, chunk_ids):
+        copies = await chunk_copies.list_copies(transport, chunk_ids)
+        return {name: set(chunk_ids if name == min(copies) else ()) for name in copies}
+
+    monkeypatch.setattr(backup, "list_copies", omit_second_copies)
+    monkeypatch.setattr(backup, "_REPAIR_STALL_TIMEOUT_S", 0)
+    client = cluster.connect()
+    with pytest.raises(privmm.ClusterUnavailableError, match=f"{MATRIX_COUNT} chunks lack a second copy"):
+        client.restore_backup(tmp_path / "backup")
     check_matrices(client)

@@ -274,3 +274,30 @@ def test_repeated_labels_are_read_from_an_unchanged_zarr_store(tmp_path):
     for relabel in RELABELLINGS["renamed"], RELABELLINGS["assigned"]:
         array = relabel(store.open_array()).drop_vars("visit")
         assert read_table(array) == read_table(relabel(expected).drop_vars("visit"))
+
+
+@pytest.mark.parametrize("labels", [[61, 61, 62, 64, 64, 65], list("aabccd")], ids=["integers", "text"])
+@pytest.mark.parametrize("name", ["renamed", "renamed_row", "assigned"])
+def test_repeated_labels_show_a_reordered_zarr_store(tmp_path, name, labels):
+    visits = ARRAY.drop_vars("p").assign_coords(mrn=("p", labels))
+    (store := Store(tmp_path / "a", "zarr")).save_array(visits)
+    array = RELABELLINGS[name](store.open_array())
+    assert read_table(array) == read_table(RELABELLINGS[name](visits))
+    store.save_array(visits[::-1])
+    with pytest.raises(InvalidInputError, match="Open it again"):
+        read_matrix(array)
+
+
+@pytest.mark.parametrize("row_labels", ["ids", "counter", "none"])
+def test_labels_from_a_column_are_read_from_an_unchanged_zarr_store(tmp_path, row_labels):
+    """The vector `control` has the same IDs in another order, and is not their source."""
+
+    def relabel_rows(dataset):
+        return dataset.x.assign_coords(mrn=dataset.ids[:, 0]).swap_dims(p="mrn")
+
+    ids = np.array([61, 69, 63, 74, 65, 86])
+    dataset = arrange_rows(slice(None), row_labels).drop_vars("mrn").to_dataset()
+    dataset = dataset.assign(ids=(("p", "k"), np.c_[ids, ids + 500]), control=("p", ids[::-1]))
+    dataset.to_zarr(tmp_path / "a", zarr_format=2)
+    array = relabel_rows(xr.open_zarr(tmp_path / "a", chunks=None))
+    assert read_table(array) == read_table(relabel_rows(dataset))

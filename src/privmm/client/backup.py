@@ -14,6 +14,7 @@ import os
 import secrets
 import time
 import zlib
+from collections import Counter
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from pathlib import Path
 from typing import Any, Literal
@@ -193,12 +194,16 @@ async def restore_backup(transport: Transport, directory: Path) -> BackupSummary
             await transport.request("PUT", path, None, RestoreRequest(hold_id, revoked_serials))
             await restore_records()
             # Repair and the status ignore a chunk without a record, so disks may have been replaced.
-            if not (lost_ids := await _find_lost_ids(transport, holders)):
-                await _wait_for_repair(transport, len(holders))
-                lost_ids = await _find_lost_ids(transport, holders)
+            lost_ids, under_replicated_count = await _wait_for_repair(transport, holders)
             chunks = [contents.chunks[chunk_id] for chunk_id in lost_ids]
             if not chunks:
                 await transport.request("POST", f"{path}/finish", None)
+                if under_replicated_count:
+                    raise ClusterUnavailableError(
+                        f"the cluster serves the restored data, but {under_replicated_count} chunks lack a "
+                        f"second copy, and repair has added none for {_REPAIR_STALL_TIMEOUT_S:g} s: keep the "
+                        "backup until `privmm cluster status` shows no missing copies"
+                    )
                 return
         raise ClusterUnavailableError(
             f"the coordinators have lost {len(chunks)} restored chunks: repeat the restore"
@@ -223,29 +228,41 @@ async def _find_restored_holders(transport: Transport, chunk_ids: list[str]) -> 
     return {chunk_id: names[:2] for chunk_id, names in holders.items() if names}
 
 
-async def _wait_for_repair(transport: Transport, chunk_count: int) -> None:
-    """Return once no chunk lacks a copy, or once their count has not fallen for _REPAIR_STALL_TIMEOUT_S."""
-    min_count, deadline = math.inf, math.inf
-    while time.monotonic() < deadline:
+async def _wait_for_repair(
+    transport: Transport, holders: dict[str, tuple[str, ...]]
+) -> tuple[list[str], int]:
+    """Wait until each chunk has all its copies, or no copy appears for _REPAIR_STALL_TIMEOUT_S.
+
+    Return the chunks without a copy, and the count of those that lack one. The status lags behind the disks,
+    since it waits for their inventories and for the commit of each batch of repairs.
+    """
+    seen_copies: set[tuple[str, str]] = set()
+    max_progress, min_recorded_count, deadline = -math.inf, math.inf, math.inf
+    while True:
         status: ClusterStatus = await transport.request("GET", create_path("cluster"), ClusterStatus)
-        unknown_count = max(0, chunk_count - status.replication.chunk_count)  # Its mirror may lag.
-        if not (count := status.replication.under_replicated_count + unknown_count):
-            return
-        if count < min_count:
-            min_count, deadline = count, time.monotonic() + _REPAIR_STALL_TIMEOUT_S
+        copies = await list_copies(transport, list(holders))
+        copy_counts, required_count = _count_copies(copies, holders), min(2, len(copies))
+        lost_ids = [chunk_id for chunk_id in holders if not copy_counts[chunk_id]]
+        if lost_ids and deadline == math.inf:  # Later, a holder may merely be restarting.
+            return lost_ids, len(lost_ids)
+        unknown_count = max(0, len(holders) - status.replication.chunk_count)  # Its mirror may lag.
+        recorded_count = status.replication.under_replicated_count + unknown_count
+        count = max(recorded_count, sum(copy_counts[chunk_id] < required_count for chunk_id in holders))
+        seen_copies.update((name, chunk_id) for name, ids in copies.items() for chunk_id in ids or ())
+        min_recorded_count = min(min_recorded_count, recorded_count)
+        if (progress := len(seen_copies) - min_recorded_count) > max_progress:
+            max_progress, deadline = progress, time.monotonic() + _REPAIR_STALL_TIMEOUT_S
+        if not count or time.monotonic() >= deadline:
+            return lost_ids, count
         await asyncio.sleep(_REPAIR_POLL_INTERVAL_S)
 
 
-async def _find_lost_ids(transport: Transport, holders: dict[str, tuple[str, ...]]) -> list[str]:
-    """Return the chunks that no coordinator has. A registered holder without an answer counts as a copy."""
-    copies = await list_copies(transport, list(holders))
-    found_ids = {chunk_id for ids in copies.values() for chunk_id in ids or ()}
+def _count_copies(copies: dict[str, set[str] | None], holders: dict[str, tuple[str, ...]]) -> Counter[str]:
+    """Count the files of each chunk. A registered holder without an answer counts as a copy."""
+    counts = Counter(chunk_id for ids in copies.values() for chunk_id in ids or ())
     silent_names = {name for name, ids in copies.items() if ids is None}
-    return [
-        chunk_id
-        for chunk_id, names in holders.items()
-        if chunk_id not in found_ids and silent_names.isdisjoint(names)
-    ]
+    counts.update({chunk_id: len(silent_names.intersection(names)) for chunk_id, names in holders.items()})
+    return counts
 
 
 def _find_revoked_serials(contents: _Contents) -> frozenset[str]:

@@ -1,5 +1,6 @@
 """The check that a store still has the labels and the packing that xarray loaded when it opened it."""
 
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from importlib import import_module
@@ -94,19 +95,20 @@ def check_labels(coordinate: Any, selections: Sequence[AxisSelection]) -> None:
 
 
 def _are_moved(selection: AxisSelection, labels: Any) -> bool:
-    """Return whether a Zarr store has all `labels` among distinct IDs of any name, at other positions only.
+    """Return whether a Zarr store has all `labels` in a vector of any name, at other positions only.
 
-    Labels that it lacks may come from another store.
+    Labels that it lacks may come from another store, and those of a matrix's column come from no vector.
     """
-    if hasattr(backend := selection.backend, "datastore") or "preferred_chunks" not in labels.encoding:
+    backend, is_moved = selection.backend, False
+    if hasattr(backend, "datastore") or len(labels.encoding.get("preferred_chunks", ())) != 1:
         return False
-    label_set, is_moved = set(labels.values.tolist()), False
+    label_counts = Counter(labels.values[np.unique(selection.positions, return_index=True)[1]].tolist())
     with suppress(Exception):  # The matrix needs neither a listing nor these vectors, so none may refuse it.
         for vector in _read_zarr_vectors(backend.get_array(), [], backend.shape[selection.stored_axis]):
-            if label_set <= (stored_set := set(vector.tolist())):
+            if label_counts <= Counter(vector.tolist()):
                 if _has_labels(vector, selection, labels):
                     return False
-                is_moved |= len(stored_set) == len(vector) and find_counter_start(vector) is None
+                is_moved |= find_counter_start(vector) is None
     return is_moved
 
 
