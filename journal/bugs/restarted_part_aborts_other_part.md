@@ -8,6 +8,6 @@
 
 **Fix.** It leaves those writes while a part without common outputs has a lease.
 
-**Limit.** By the code, the earlier bug then remains: a suspended part can replace an output that its takeover lacked, and that a later run finds complete. No test shows that.
+**Regression.** The earlier bug returned in that case: a suspended part could replace an output that its takeover lacked. [A later fix](stale_lease_disables_aborts.md) defers those aborts to the next run.
 
 **Test.** `test_takeover_leaves_the_uploads_of_a_running_part_with_other_inputs` in `tests/cli/test_batch_arbitration.py`.

@@ -319,6 +319,64 @@ def test_takeover_leaves_the_uploads_of_a_running_part_with_other_inputs(client,
     assert list_uploads(s3, url) == {"a__z.npy"}
 
 
+class StaleOutputError(Exception):
+    """A superseded run has replaced an output that a later run found complete."""
+
+
+@pytest.mark.parametrize(
+    ("other_lease", "added_models"),
+    [
+        pytest.param(None, "", id="no_lease"),
+        pytest.param(b"held", "", id="held_lease"),
+        pytest.param(b"revoked", "", id="revoked_lease"),
+        pytest.param(
+            None,
+            "l",
+            id="reassigned_output",
+            marks=pytest.mark.xfail(
+                strict=True, raises=StaleOutputError, reason="journal/bugs/stale_lease_disables_aborts.md"
+            ),
+        ),
+    ],
+)
+def test_suspended_part_replaces_no_complete_output_that_its_takeover_lacked(
+    client, other_client, s3, bucket_url, monkeypatch, other_lease, added_models
+):
+    """`other_lease` is the content of part 1's lease. `added_models` moves model m from part 0 to part 1."""
+    url = f"{bucket_url}/scores"
+
+    def run_part(part, names):
+        plan = create_plan({"a": [[1]]}, {name: [[2]] for name in names}, url, {"part": part})
+        summary = run_batch(plan, lambda _: contextlib.nullcontext(other_client), is_cluster_temporary=True)
+        return summary.computed_count, summary.skipped_count
+
+    def rerun_batch():
+        assert run_part("0/2", f"{added_models}m" if added_models else "no") == (1, 0)
+        assert run_part(f"{len(added_models)}/2", f"{added_models}mn") == (0, 1)
+
+    assert run_part("0/2", "mn") == (1, 0)
+    if other_lease:
+        s3.pipe(f"{url}/.privmm-batch-2.part-1-of-2/other.lease", other_lease)
+    intercept_once(monkeypatch, s3fs.S3File, "commit", rerun_batch, lambda file: file.path.endswith("m.npy"))
+    with pytest.raises(PrivmmError, match="took over"):
+        client.run_batch({"a": [[1]]}, {"m": [[1]], "n": [[1]]}, url, part="0/2")
+    if (score := np.load(io.BytesIO(s3.cat(f"{url}/a__m.npy"))).item()) == 1:
+        raise StaleOutputError("a__m.npy has the superseded run's score 1, expected 2")
+    assert score == 2
+
+
+def test_deferred_aborts_run_once_no_other_part_has_a_lease(client, s3, bucket_url):
+    url = f"{bucket_url}/scores"
+    client.run_batch({"a": [[1]]}, {"z": [[1]]}, url)
+    start_uploads(s3, url, ["a__z.npy"])
+    for index in range(2):
+        s3.pipe(f"{url}/.privmm-batch-2.part-{index}-of-2/other.lease", b"held")
+    for part, expected in [("0/2", {"a__z.npy"}), ("1/2", set()), ("0/2", set())]:
+        assert client.run_batch({"a": [[1]]}, {"n": [[1]], "o": [[1]]}, url, part=part).failures == {}
+        assert list_uploads(s3, url) == expected
+    assert not s3.glob(f"{url}/*/*.lease")
+
+
 @pytest.mark.parametrize("is_persistent", [False, True])
 def test_failed_listing_skips_other_aborts_only_if_it_repeats(s3, bucket_url, monkeypatch, is_persistent):
     url, names = f"{bucket_url}/scores", {f"a__{index}.npy" for index in range(30)}

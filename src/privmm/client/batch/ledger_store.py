@@ -137,12 +137,14 @@ class LedgerStore:
             for file in files
         ]
 
-    def has_disjoint_lease(self) -> bool:
-        """Return whether a part that has no output in common with this part has a lease file."""
-        return any(
-            files and not have_common_products(_parse_part(suffix), _parse_part(self.location.name))
+    def list_disjoint_leases(self) -> list[Location]:
+        """Return the lease files of all parts that have no output in common with this part."""
+        return [
+            file
             for suffix, files in _list_files(self.location.parent, lists_leases=True).items()
-        )
+            if not have_common_products(_parse_part(suffix), _parse_part(self.location.name))
+            for file in files
+        ]
 
     def merge_files(self) -> None:
         """Replace the store's files with one. A credential may be allowed to write and not to delete."""

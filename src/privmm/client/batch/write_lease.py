@@ -22,6 +22,13 @@ def _get_fence_key(file: Location) -> str:
     return f"fenced/{file.name}"
 
 
+def _may_be_held(file: Location) -> bool:
+    try:
+        return file.read_bytes() != _REVOKED
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError)
+
+
 class WriteLease:
     def __init__(self, directory: Location, store: LedgerStore, run_id: str) -> None:
         self._directory, self._store = directory, store
@@ -29,7 +36,10 @@ class WriteLease:
         self._file.write_bytes(_HELD)
         self._is_released = False
         self.fence_key = _get_fence_key(self._file)
-        """The key of the ledger entry of a run that has aborted this run's pending writes."""
+        """The key of the ledger entry of a run that has aborted this run's pending writes.
+
+        The value is False if that run deferred the aborts of outputs outside its plan.
+        """
 
     def verify_ownership(self) -> None:
         with suppress(FileNotFoundError):
@@ -46,8 +56,8 @@ class WriteLease:
         """Stop other runs from writing `output_names`. Return whether one of them had a lease.
 
         A revocation also aborts the writes of `unplanned_names`: a later run may find those outputs complete,
-        and it then finds no lease that makes it abort their writes. It leaves them if another part may be
-        running, whose inputs may include them.
+        and it then finds no lease that makes it abort their writes. If another part may be running, its
+        inputs may include them. The revoked leases then stay unfenced, so a later run aborts those writes.
         """
         files = [file for file in list_unfenced_leases(self._store) if file != self._file]
         self.verify_ownership()
@@ -57,12 +67,16 @@ class WriteLease:
                 file.write_bytes(_REVOKED)  # A credential may be allowed to write and not to delete.
                 revoked.append(file)
         directory = self._directory.copy_with_write_check(self.verify_ownership)
-        if revoked and unplanned_names and not self._store.has_disjoint_lease():
-            output_names = output_names | unplanned_names
+        is_fenced = True
+        if revoked and unplanned_names:
+            is_fenced = not any(map(_may_be_held, self._store.list_disjoint_leases()))
+            if is_fenced:
+                output_names = output_names | unplanned_names
         if directory.abort_writes(output_names) and revoked:
-            self._store.write_entries(dict.fromkeys(map(_get_fence_key, revoked), True))
+            self._store.write_entries(dict.fromkeys(map(_get_fence_key, revoked), is_fenced))
         for file in revoked:
-            if file.parent == self._file.parent:  # Any other lease also covers outputs of other parts.
+            # A lease in another store also covers outputs of other parts.
+            if is_fenced and file.parent == self._file.parent:
                 with suppress(PermissionError):
                     file.delete_file()
         return bool(files)
@@ -75,4 +89,4 @@ class WriteLease:
 
 
 def list_unfenced_leases(store: LedgerStore) -> list[Location]:
-    return [file for file in store.list_overlapping_leases() if _get_fence_key(file) not in store.entries]
+    return [file for file in store.list_overlapping_leases() if not store.entries.get(_get_fence_key(file))]
