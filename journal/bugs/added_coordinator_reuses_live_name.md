@@ -18,3 +18,4 @@ The registration alone cannot decide, because it outlasts a crash, and a restart
 **Tests.** `test_running_coordinator_keeps_its_name_against_one_from_a_restored_directory` and `test_etcd_host_restarts_at_a_new_address` in `tests/deploy/test_coordinator_starts.py`, on real processes.
 They replace the expected failure in `tests/metadata/test_membership.py`. Nothing listened at its first coordinator's endpoint, so it could not be told from a restart at a new address.
 `test_stopped_coordinator_keeps_its_name_*`, beside the first two, is a strict xfail for a first coordinator that is down.
+`test_paused_coordinator_and_its_duplicate_do_not_replace_each_other` is one for a frozen coordinator. It passes without the pause.

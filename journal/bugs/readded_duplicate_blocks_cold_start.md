@@ -8,4 +8,4 @@
 
 **Change.** The error and the manual say to delete that entry first. With that step, the tester's script passes. The script as written still fails, since no command removes the entry.
 
-**Test.** None.
+**Test.** `test_readded_duplicate_polls_the_original_at_a_cold_start` in `tests/deploy/test_coordinator_starts.py` checks the URL that a cold start waits for, and starts no process. It passes if the entry is deleted, and is a strict xfail otherwise.

@@ -8,4 +8,4 @@
 
 **Fix.** None was tried, because earlier changes to joins and cold starts lost data.
 
-**Test.** None. The join runs concurrently with the check, so a strict expected failure could pass by chance.
+**Test.** `test_refused_duplicate_does_not_become_a_fifth_voter` in `tests/deploy/test_coordinator_starts.py` is a strict xfail, on real processes. It raises the duplicate's `JOIN_WAIT_S`, so the join always precedes the name check. It passes with three voters.
