@@ -185,7 +185,13 @@ class FileInput(Input):
         return [str(self._location), *(str(self._files[name].location) for name in names)]
 
     def check_unchanged(self) -> None:
-        if self._list_files() != self._files:
+        files = self._list_files()
+        # A directory that was written again with the same content may have been read while incomplete.
+        if files != self._files or any(
+            status.modified_at != self._files[name].modified_at
+            for name, status in files.items()
+            if status.location != self._location
+        ):
             raise InvalidInputError(f"{self._location} changed while the batch ran")
 
     def _compute_keys(self) -> InputKeys:

@@ -17,7 +17,7 @@ from privmm.client.formats.names import format_label, format_names
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader
 from privmm.client.formats.stored_chunks import find_absent_chunks
-from privmm.client.formats.zarr_stores import read_chunk_versions
+from privmm.client.formats.zarr_stores import add_chunk_checks, read_chunk_versions
 from privmm.errors import InvalidInputError
 
 _PACKING_DEFAULTS = {"scale_factor": 1, "add_offset": 0}
@@ -43,7 +43,7 @@ def open_dataset(array: Any, description: str, options: ReadSettings) -> MatrixR
         description,
         array.shape,
         decoder.dtype,
-        partial(decoder.read_rows, array),
+        partial(decoder.read_rows, decoder.add_chunk_checks(array)),
         array.chunks and array.chunks[0],
     )
     reader.add_final_check(partial(decoder.check_unchanged, array))
@@ -58,7 +58,7 @@ def read_vector(vector: Any, description: str, options: ReadSettings) -> list[An
     has_zero_label = getattr(vector, "fill_value", None) == 0 and np.count_nonzero(vector[:] == 0) == 1
     decoder = ArrayDecoder(vector, description, options, ignores_zarr_fill_value=bool(has_zero_label))
     decoder.check_selection()
-    return list(decoder.read_rows(vector, 0, vector.shape[0]).tolist())
+    return list(decoder.read_rows(decoder.add_chunk_checks(vector), 0, vector.shape[0]).tolist())
 
 
 class ArrayDecoder:
@@ -111,7 +111,9 @@ class ArrayDecoder:
         self._is_packed = (self._scale, self._offset) != (1, 0)
         self.dtype = np.dtype(float) if self._is_packed else array.dtype
         self._absent_chunks = list(
-            find_absent_chunks(array, self._chunk_versions, description, self._missing_values, options)
+            find_absent_chunks(
+                self.add_chunk_checks(array), self._chunk_versions, description, self._missing_values, options
+            )
         )
         if (
             inherits_limits
@@ -156,6 +158,10 @@ class ArrayDecoder:
 
     def _read_statuses(self) -> set[FileStatus | None]:
         return {LocalLocation(path).get_status() for path in self._paths}
+
+    def add_chunk_checks(self, array: Any) -> Any:
+        """Return the array to read from: `array`, or a checked copy of a remote Zarr array."""
+        return add_chunk_checks(array, self._chunk_versions)
 
     def check_unchanged(self, array: Any) -> None:
         """Refuse `array` if one of its Zarr chunks, HDF5 sources or external files was written since."""

@@ -20,15 +20,15 @@ async def wait_for_next_second(file_system: Any, url: str, http_dates: Iterable[
     options = {"allow_redirects": True, **file_system.kwargs, "raise_for_status": False}
     async with session.head(file_system.encode_url(url), **options) as response:
         headers = response.headers
-    server_time = _parse_date(headers.get("Date"))
+    server_time = parse_date(headers.get("Date"))
     delays_s = [
         modified_at + _DATE_RESOLUTION_S - current_time
-        for modified_at in filter(None, map(_parse_date, {*http_dates, headers.get("Last-Modified")}))
+        for modified_at in filter(None, map(parse_date, {*http_dates, headers.get("Last-Modified")}))
         for current_time in (server_time or modified_at, time.time())
     ]
     delay_s = max((delay_s for delay_s in delays_s if delay_s < _MAX_CLOCK_SKEW_S), default=0)
     await asyncio.sleep(min(delay_s, _DATE_RESOLUTION_S))
 
 
-def _parse_date(http_date: str | None) -> int | None:
+def parse_date(http_date: str | None) -> int | None:
     return mktime_tz(fields) if (fields := parsedate_tz(http_date or "")) else None

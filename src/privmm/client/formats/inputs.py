@@ -156,7 +156,7 @@ def _open_location(
     if get_suffix(location) == ".zarr" and (status or location.is_directory() or location.is_remote):
         statuses, reader = _list_statuses(location), open_zarr(location, options)
     elif status:
-        statuses, reader = {status}, _open_file(status, options, resources)
+        statuses, reader = {status: status.modified_at}, _open_file(status, options, resources)
     elif location.is_directory():
         return PartitionedTable(location, options, _open_table).create_reader(needs_dtype_bits)
     else:
@@ -170,10 +170,11 @@ def _open_location(
     return reader
 
 
-def _list_statuses(location: Location) -> set[FileStatus]:
+def _list_statuses(location: Location) -> dict[FileStatus, int | None]:
+    """Return the status of each file, with its `modified_at`."""
     with suppress(FileNotFoundError, PermissionError):  # A server need not list a Zarr array's chunks.
-        return set(location.list_files())
-    return set()
+        return {status: status.modified_at for status in location.list_files()}
+    return {}
 
 
 def _open_file(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Mapping
 from contextlib import ExitStack, nullcontext
 from functools import cached_property, lru_cache, partial
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from xarray.backends import BackendArray
@@ -84,7 +84,9 @@ class LazyVariable:
                 decoder = ArrayDecoder(array, description, {**options, "is_read_by_xarray": True})
                 self.final_checks.append(partial(decoder.check_unchanged, array))
                 self._backends[id(data)] = data
-                checked_backends.append(_CheckedBackend(data, decoder, checks_values))
+                checked_array = decoder.add_chunk_checks(array)
+                source = data if checked_array is array else cast(Any, type(data))(checked_array)
+                checked_backends.append(_CheckedBackend(data, source, decoder, checks_values))
                 return checked_backends[-1]
             if not is_wrapper(data):
                 return data
@@ -223,7 +225,9 @@ def _convert_to_slice(indexes: Any) -> Any:
 
 
 class _CheckedBackend(BackendArray):
-    def __init__(self, backend: Any, decoder: ArrayDecoder, checks_values: bool) -> None:
+    def __init__(self, backend: Any, source: Any, decoder: ArrayDecoder, checks_values: bool) -> None:
+        """`source` is read: `backend`, or a copy of it that checks each Zarr chunk."""
+        self._source = source
         self.backend, self._decoder, self._checks_values = backend, decoder, checks_values
         self.shape, self.dtype = backend.shape, backend.dtype
         self.selected_positions: dict[int, Any] = {}
@@ -242,7 +246,7 @@ class _CheckedBackend(BackendArray):
     def __getitem__(self, key: Any) -> Any:
         self._decoder.check_selection(key.tuple)
         with NETCDF_LOCK if hasattr(self.backend, "datastore") else nullcontext():  # It may have lock=False.
-            stored = self.backend[key]
+            stored = self._source[key]
         if self._checks_values and self._has_unmarked_cells(key, np.asarray(stored)):
             raise InvalidInputError(
                 f"{self._decoder.description} has missing values that xarray reads as numbers: they are "

@@ -12,19 +12,27 @@ import secrets
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Set
 from contextlib import AbstractContextManager, contextmanager, suppress
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import TYPE_CHECKING, BinaryIO
 
 from privmm.errors import InvalidInputError
 from privmm.paths import is_remote_url, parse_local_path
 from privmm.private_files import synchronize_directory
 
+if TYPE_CHECKING:
+    from privmm.client.formats.http_versions import HttpVersion
 
-class FileStatus(NamedTuple):
+
+@dataclass(frozen=True, slots=True)
+class FileStatus:
     location: "Location"
     size_bytes: int
     version: tuple[object, ...]
     """Differs after any write: the mtime and ctime of a local file in nanoseconds, or an object's ETag."""
+    modified_at: int | None = field(default=None, compare=False)
+    """An S3 object's LastModified in whole seconds. Unlike its ETag, it shows a rewrite of the same bytes."""
+    http_version: "HttpVersion | None" = field(default=None, compare=False)
 
 
 class Location(ABC):

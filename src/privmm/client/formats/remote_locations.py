@@ -13,6 +13,7 @@ import fsspec
 import fsspec.asyn
 
 from privmm.client.formats.http_dates import wait_for_next_second
+from privmm.client.formats.http_versions import HttpVersion
 from privmm.client.formats.locations import FileStatus, Location, create_temporary_name
 from privmm.client.formats.parallel import map_in_threads, replace_default_executor
 from privmm.errors import InvalidInputError
@@ -122,7 +123,7 @@ class RemoteLocation(Location):
         if (status := status or self.get_status()) is None:
             raise FileNotFoundError(f"{self} does not exist")
         if status.size_bytes <= 2 * REQUEST_SIZE_BYTES:
-            if len(data := self.read_bytes()) != status.size_bytes:
+            if len(data := self.fetch_bytes(status.http_version)) != status.size_bytes:
                 raise OSError(
                     f"{self} changed while it was read, or its transfer ended early: "
                     f"received {len(data)} of {status.size_bytes} bytes"
@@ -130,7 +131,7 @@ class RemoteLocation(Location):
             return io.BytesIO(data)
         self.wait_for_stable_version(status)  # Only the version's final check shows a write between ranges.
         cache = {"cache_type": "background", "cache_options": {"maxblocks": 4}} if reads_ahead else {}
-        return cast(BinaryIO, _InputFile(self, status.size_bytes, **cache))
+        return cast(BinaryIO, _InputFile(self, status, **cache))
 
     def wait_for_stable_version(self, status: FileStatus) -> None:
         if self._url.startswith("http"):
@@ -139,8 +140,15 @@ class RemoteLocation(Location):
                 fsspec.asyn.sync(self.file_system.loop, wait_for_next_second, *arguments)
 
     def read_bytes(self) -> bytes:
+        return self.fetch_bytes(None)
+
+    def fetch_bytes(self, http_version: HttpVersion | None, **bounds: int) -> bytes:
+        """`bounds` are the `start` and `end` of a range. The response must have `http_version`, if given."""
         with self.make_request():
-            return bytes(self.file_system.cat_file(self.path))
+            if http_version is None:
+                return bytes(self.file_system.cat_file(self.path, **bounds))
+            arguments = http_version.fetch_bytes, self.file_system, self.path
+            return bytes(fsspec.asyn.sync(self.file_system.loop, *arguments, **bounds))
 
     @contextmanager
     def open_output(self) -> Iterator[BinaryIO]:
@@ -249,13 +257,15 @@ class RemoteLocation(Location):
 class _InputFile(fsspec.spec.AbstractBufferedFile):  # type: ignore[misc]
     """Unlike a file system's own class, it makes no request to open, and its errors hold no signature."""
 
-    def __init__(self, location: RemoteLocation, size: int, cache_type: Any = "none", **options: Any) -> None:
-        self._location = location
+    def __init__(
+        self, location: RemoteLocation, status: FileStatus, cache_type: Any = "none", **options: Any
+    ) -> None:
+        self._location, self._http_version = location, status.http_version
         super().__init__(
             location.file_system,
             location.path,
             block_size=4 * REQUEST_SIZE_BYTES,
-            size=size,
+            size=status.size_bytes,
             cache_type=cache_type,
             **options,
         )
@@ -271,8 +281,7 @@ class _InputFile(fsspec.spec.AbstractBufferedFile):  # type: ignore[misc]
         return b"".join(map_in_threads(self._fetch_piece, map(range, offsets, stops)))
 
     def _fetch_piece(self, piece: range) -> bytes:
-        with self._location.make_request():
-            data: bytes = self.fs.cat_file(self.path, start=piece.start, end=piece.stop)
+        data = self._location.fetch_bytes(self._http_version, start=piece.start, end=piece.stop)
         if len(data) != len(piece):
             raise OSError(f"{self._location} changed while it was read, or its server ignores range requests")
         return data
@@ -281,7 +290,10 @@ class _InputFile(fsspec.spec.AbstractBufferedFile):  # type: ignore[misc]
 def _create_status(location: Location, info: dict[str, Any]) -> FileStatus:
     if info.get("size") is None:
         raise OSError("its server does not state its size")
-    return FileStatus(location, info["size"], (get_version(info),))
+    version, date = get_version(info), info.get("LastModified")
+    modified_at = int(date.timestamp()) if isinstance(date, datetime) else None  # A HEAD has no fraction.
+    http_version = HttpVersion(version, info) if str(location).startswith("http") else None
+    return FileStatus(location, info["size"], (version,), modified_at, http_version)
 
 
 def get_version(info: dict[str, Any]) -> str:

@@ -1,5 +1,6 @@
 """Requests to a Zarr store about the chunks of an array."""
 
+import copy
 import json
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager
@@ -93,6 +94,7 @@ def read_chunk_versions(array: Any) -> list[object]:
         return [status and status.version for status in statuses]
     if not isinstance(store, FsspecStore):
         return []
+    from privmm.client.formats.http_versions import HttpVersion
     from privmm.client.formats.remote_locations import get_version
 
     root = store.path.rstrip("/")
@@ -111,7 +113,7 @@ def read_chunk_versions(array: Any) -> list[object]:
         if dates := {info["Last-Modified"] for info in responses if info and "Last-Modified" in info}:
             metadata_key = array.store_path / ("zarr.json" if array.metadata.zarr_format > 2 else ".zarray")
             sync(wait_for_next_second(store.fs, f"{root}/{metadata_key.path}", dates))
-        return [info and get_version(info) for info in responses]
+        return [info and HttpVersion(get_version(info), info) for info in responses]
     infos = {}
     clear_listings(store)
     with allow_unlisted():
@@ -119,3 +121,48 @@ def read_chunk_versions(array: Any) -> list[object]:
     clear_listings(store)
     chunk_infos = [infos.get(f"{root}/{key.path}") for key in _get_chunk_keys(array, indexes)]
     return [info and get_version(info) for info in chunk_infos] if any(chunk_infos) else []
+
+
+def add_chunk_checks(array: Any, chunk_versions: list[object]) -> Any:
+    """Return a copy of a remote `array` whose reads fail if a chunk in `chunk_versions` is absent or stale.
+
+    Zarr reads an absent chunk as the fill value, and a chunk that is written again may have its old ETag.
+    """
+    if not any(chunk_versions) or not hasattr(array.store, "fs"):
+        return array
+    import zarr
+
+    store = copy.copy(array.store)
+    keys = _get_chunk_keys(array, np.ndindex(*get_grid_shape(array.shape, array.shards or array.chunks)))
+    paths = (f"{store.path.rstrip('/')}/{key.path}" for key in keys)
+    store.fs = _CheckedFileSystem(store.fs, dict(zip(paths, chunk_versions, strict=True)), array.name)
+    store_path = zarr.storage.StorePath(store, array.path)
+    return zarr.Array(zarr.AsyncArray(array.metadata, store_path, getattr(array, "config", None)))
+
+
+class _CheckedFileSystem:
+    """A proxy of the file system of an FsspecStore, which reads each chunk with `_cat_file`."""
+
+    def __init__(self, file_system: Any, versions_by_path: dict[str, object], array_name: str) -> None:
+        self._file_system, self._versions_by_path = file_system, versions_by_path
+        self._array_name = array_name
+
+    def __getattr__(self, name: str) -> Any:
+        # pickle looks up attributes before it has restored `_file_system`.
+        return getattr(object.__getattribute__(self, "_file_system"), name)
+
+    async def _cat_file(self, path: str, **options: Any) -> Any:
+        from privmm.client.formats.http_versions import HttpVersion
+
+        version = self._versions_by_path.get(path)
+        try:
+            if isinstance(version, HttpVersion):
+                return await version.fetch_bytes(self._file_system, path, **options)
+            return await self._file_system._cat_file(path, **options)
+        except FileNotFoundError as error:
+            if version is None:
+                raise
+            raise OSError(
+                f"the Zarr array {self._array_name!r} changed while it was read, or its server failed: "
+                "a listed chunk was not found. Wait for its writer, and try again."
+            ) from error

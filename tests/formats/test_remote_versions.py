@@ -1,0 +1,258 @@
+"""Each response must have the version that a HEAD or a listing reported before the read."""
+
+import gzip
+import hashlib
+import http.server
+import pickle
+import re
+import threading
+import time
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import s3fs
+import xarray as xr
+import zarr
+
+from privmm.client.batch.inputs import FileInput
+from privmm.client.formats import parse_location, remote_locations, zarr_stores
+from privmm.errors import InvalidInputError
+from tests.formats.reading import read_matrix
+
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
+
+VALUES = np.arange(1, 161).reshape(40, 4)
+OLD_DATE, NEW_DATE = ({"Last-Modified": f"{day} Jan 2026 00:00:00 GMT"} for day in ("Mon, 05", "Tue, 06"))
+OLD_ETAG, NEW_ETAG = {"ETag": '"old"'}, {"ETag": '"new"'}
+ZARR_OPENERS = {
+    "url": lambda url: url,
+    "array": lambda url: zarr.open_group(url, mode="r")["x"],
+    "xarray": lambda url: xr.open_zarr(url, chunks=None)["x"],
+    "dask": lambda url: xr.open_zarr(url)["x"],
+}
+
+
+@pytest.fixture
+def server(tmp_path):
+    """Serve `tmp_path`. `get_headers` returns the extra headers of a response, or None for status 404."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            path = tmp_path / self.path.partition("?")[0].removeprefix("/store").lstrip("/")
+            if not path.is_file() or (headers := state.get_headers(self)) is None:
+                return self.send_error(404)
+            status, body = 200, path.read_bytes()
+            if "Location" in headers:
+                status, body = 302, b""
+            elif match := re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers.get("Range", "")):
+                status, body = 206, body[int(match[1]) : int(match[2]) + 1]
+            body = gzip.compress(body) if "Content-Encoding" in headers else body
+            self.send_response(status)
+            for name, value in (headers | {"Content-Length": len(body)}).items():
+                self.send_header(name, value)
+            self.end_headers()
+            return self.wfile.write(body if self.command == "GET" else b"")
+
+        def do_HEAD(self):
+            self.do_GET()
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as listener:
+        listener.socket.listen(64)
+        state = SimpleNamespace(url=f"http://127.0.0.1:{listener.server_port}", get_headers=lambda _: {})
+        threading.Thread(target=listener.serve_forever, args=(0.01,), daemon=True).start()
+        yield state
+        listener.shutdown()
+
+
+@pytest.fixture(params=["whole", "ranges"])
+def file_url(request, server, tmp_path, monkeypatch):
+    np.save(tmp_path / "a.npy", VALUES)
+    if request.param == "ranges":
+        monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 512)
+    return f"{server.url}/a.npy"
+
+
+def is_first_range(request):
+    return request.command == "GET" and request.headers.get("Range", "bytes=0-").startswith("bytes=0-")
+
+
+def write_zarr(store, zarr_format=3, **encoding):
+    dataset = xr.Dataset({"x": (("patient_id", "feature"), VALUES)}, {"patient_id": np.arange(40) + 100})
+    encodings = {"x": {"chunks": (10, 4), **encoding}, "patient_id": {"chunks": (39,)}}
+    dataset.to_zarr(store, mode="w", zarr_format=zarr_format, encoding=encodings)
+
+
+def assert_refused(source):
+    with pytest.raises(InvalidInputError, match="changed while it was read"):
+        read_matrix(source)
+
+
+@pytest.mark.parametrize(
+    ("current", "stale"),
+    [
+        (NEW_ETAG | NEW_DATE, OLD_ETAG | OLD_DATE),
+        (NEW_ETAG, OLD_ETAG),
+        (NEW_DATE, OLD_DATE),
+        (NEW_ETAG | NEW_DATE, OLD_DATE),
+        ({"ETag": 'W/"new"'} | NEW_DATE, {"ETag": 'W/"old"'} | OLD_DATE),
+        pytest.param(
+            NEW_ETAG | NEW_DATE,
+            OLD_ETAG | NEW_DATE,
+            marks=pytest.mark.xfail(strict=True, reason="A cluster sends these headers for one version."),
+        ),
+    ],
+)
+def test_stale_response_is_refused(server, file_url, current, stale):
+    server.get_headers = lambda request: stale if is_first_range(request) else current
+    assert_refused(file_url)
+
+
+@pytest.mark.parametrize(
+    ("head_headers", "get_headers"),
+    [
+        ({}, {}),
+        ({}, NEW_ETAG | NEW_DATE),
+        (NEW_ETAG | NEW_DATE, {}),
+        (NEW_DATE, NEW_ETAG),
+        (NEW_ETAG, {"ETag": 'W/"new"'}),
+        ({"ETag": 'W/"new"'}, {"ETag": "new"}),
+        (NEW_ETAG, {"ETag": '"new-gzip"', "Content-Encoding": "gzip"}),
+        ({"ETag": '"inode1"'} | NEW_DATE, {"ETag": '"inode2"'} | NEW_DATE),
+        (NEW_ETAG | OLD_DATE, NEW_ETAG | NEW_DATE),
+        (NEW_DATE, {"Last-Modified": "Tuesday, 06-Jan-26 00:00:00 GMT"}),
+        ({"ETag": f'"{hashlib.sha1().hexdigest()}"'}, NEW_ETAG),
+    ],
+)
+def test_unchanged_file_with_differing_validators_is_read(server, file_url, head_headers, get_headers):
+    server.get_headers = lambda request: head_headers if request.command == "HEAD" else get_headers
+    assert read_matrix(file_url)[0] == VALUES.tolist()
+
+
+def test_weak_etag_of_each_range_is_ignored(server, file_url):
+    server.get_headers = lambda request: {"ETag": f'W/"{request.headers["Range"]}"'}
+    assert read_matrix(file_url)[0] == VALUES.tolist()
+
+
+def test_get_has_the_request_headers_of_head(server, file_url, monkeypatch):
+    monkeypatch.setitem(parse_location(file_url).file_system.kwargs, "headers", {"X-Token": "a"})
+    server.get_headers = lambda request: (
+        request.headers["X-Token"] and {"ETag": f'"{request.headers["Accept-Encoding"]}"'}
+    )
+    assert read_matrix(file_url)[0] == VALUES.tolist()
+
+
+def create_redirect(get_store_headers, methods):
+    def get_headers(request):
+        if request.path.startswith("/store"):
+            return get_store_headers(request)
+        location = f"/store{request.path}?signature={time.time_ns()}"
+        return {"Location": location} if request.command in methods else {"ETag": '"portal"'}
+
+    return get_headers
+
+
+@pytest.mark.parametrize("methods", [["GET"], ["GET", "HEAD"]])
+def test_redirect_to_a_signed_url_is_read(server, file_url, methods):
+    server.get_headers = create_redirect(lambda _: NEW_ETAG, methods)
+    assert read_matrix(file_url.replace("//", "//user:password@") + "?token=1")[0] == VALUES.tolist()
+
+
+@pytest.mark.parametrize(
+    ("file_url", "methods"), [("ranges", ["GET"]), ("whole", ["GET", "HEAD"])], indirect=["file_url"]
+)
+def test_stale_response_after_a_redirect_is_refused(server, file_url, methods):
+    server.get_headers = create_redirect(
+        lambda request: OLD_ETAG if is_first_range(request) else NEW_ETAG, methods
+    )
+    assert_refused(file_url)
+
+
+@pytest.mark.parametrize("headers", [None, OLD_ETAG], ids=["absent", "stale"])
+@pytest.mark.parametrize(
+    ("opener", "key", "options"),
+    [
+        *((opener, "x/c/2/0", {}) for opener in ZARR_OPENERS),
+        ("url", "x/2.0", {"zarr_format": 2}),
+        ("url", "x/c/1/0", {"shards": (20, 4)}),
+        ("url", "patient_id/c/1", {}),
+    ],
+)
+def test_http_chunk_that_differs_from_its_head_is_refused(server, tmp_path, opener, key, options, headers):
+    write_zarr(tmp_path / "a.zarr", **options)
+    source = ZARR_OPENERS[opener](f"{server.url}/a.zarr")
+    server.get_headers = lambda request: (
+        headers if request.command == "GET" and request.path.endswith(key) else NEW_ETAG
+    )
+    assert_refused(source)
+    server.get_headers = lambda _: NEW_ETAG
+    assert read_matrix(source)[0] == VALUES.tolist()
+
+
+def test_checked_array_can_be_pickled_for_dask(server, tmp_path):
+    write_zarr(tmp_path / "a.zarr")
+    array = ZARR_OPENERS["array"](f"{server.url}/a.zarr")
+    checked_array = zarr_stores.add_chunk_checks(array, zarr_stores.read_chunk_versions(array))
+    restored_array = pickle.loads(pickle.dumps(checked_array))
+    assert restored_array[:].tolist() == VALUES.tolist()
+    (tmp_path / "a.zarr/x/c/2/0").unlink()
+    with pytest.raises(OSError, match="a listed chunk was not found"):
+        restored_array[20]
+
+
+@pytest.mark.parametrize("opener", ZARR_OPENERS)
+def test_s3_chunk_that_is_rewritten_during_its_read_is_refused(bucket_url, monkeypatch, opener):
+    async def read_during_rewrite(file_system, path, **options):
+        data = await cat_file(file_system, path, **options)
+        if not path.endswith("x/c/2/0"):
+            return data
+        await file_system._rm_file(path)
+        try:
+            return await cat_file(file_system, path, **options)
+        finally:
+            await file_system._pipe_file(path, data)
+
+    write_zarr(f"{bucket_url}/a.zarr")
+    source, cat_file = ZARR_OPENERS[opener](f"{bucket_url}/a.zarr"), s3fs.S3FileSystem._cat_file
+    with monkeypatch.context() as patch:
+        patch.setattr(s3fs.S3FileSystem, "_cat_file", read_during_rewrite)
+        assert_refused(source)
+    assert read_matrix(source)[0] == VALUES.tolist()
+
+
+def test_batch_detects_an_identical_rewrite_of_a_directory_and_keeps_its_key(bucket_url):
+    """The batch may have read the directory while it was incomplete."""
+    location = parse_location(f"{bucket_url}/a.zarr")
+    write_zarr(str(location))
+    item = FileInput("a", location, "features", {})
+    keys = item.get_keys()
+    item.verify_key()
+    time.sleep(1.1)  # LastModified counts whole seconds.
+    write_zarr(str(location))
+    with pytest.raises(InvalidInputError, match="changed while the batch ran"):
+        item.verify_key()
+    assert FileInput("a", location, "features", {}).get_keys() == keys
+
+
+def test_batch_accepts_an_identical_rewrite_of_a_file(bucket_url):
+    location = parse_location(f"{bucket_url}/a.csv")
+    location.write_bytes(b"a,b\n1,2\n")
+    item = FileInput("a", location, "features", {})
+    time.sleep(1.1)  # LastModified counts whole seconds.
+    location.write_bytes(b"a,b\n1,2\n")
+    item.verify_key()
+
+
+def test_s3_file_that_is_replaced_and_restored_during_its_read_is_refused(s3, bucket_url, monkeypatch):
+    def read_other_version(path):
+        s3.pipe_file(path, b"a,b\n3,4\n")
+        data = cat_file(path)
+        s3.pipe_file(path, b"a,b\n1,2\n")
+        return data
+
+    location = parse_location(f"{bucket_url}/a.csv")
+    s3.pipe_file(location.path, b"a,b\n1,2\n")
+    time.sleep(1.1)  # LastModified counts whole seconds.
+    cat_file = location.file_system.cat_file
+    monkeypatch.setattr(location.file_system, "cat_file", read_other_version)
+    assert_refused(str(location))
