@@ -1,6 +1,7 @@
 """The keys of inputs and outputs cover everything that the scores depend on."""
 
 import contextlib
+import dataclasses
 import errno
 import http.server
 import json
@@ -338,7 +339,7 @@ def test_rerun_adopts_a_matrix_with_a_plus_in_its_name(client, monkeypatch):
 def test_swapped_outputs_of_one_size_and_mtime_are_computed_again(client, monkeypatch):
     read_status = LocalLocation._read_status
     monkeypatch.setattr(
-        LocalLocation, "_read_status", lambda path: read_status(path)._replace(version=(1, 1))
+        LocalLocation, "_read_status", lambda path: dataclasses.replace(read_status(path), version=(1, 1))
     )
     features = dict(zip("ab", VERSIONS, strict=True))
     client.run_batch(features, MODEL, "scores")
