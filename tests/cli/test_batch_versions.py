@@ -487,3 +487,15 @@ def test_output_that_cannot_be_replaced_fails_only_its_pair(client, monkeypatch,
     assert (summary.computed_count, list(summary.failures)) == (1, [output_name])
     assert [Path(path).name for path in summary.stale_paths] == [output_name]
     assert run_batch(2).computed_count == 1
+
+
+@pytest.mark.parametrize("options", [{}, {"fractional_bits": 4}], ids=["integers", "fixed_point"])
+def test_stored_cohort_is_not_adopted_after_a_model_adds_a_code(client, monkeypatch, options):
+    codes, values = np.array([4265453, 3038553]), np.vstack(VERSIONS)
+    np.savez("a.npz", X=values, feature_names=["age", "bmi"], concept_id=codes)
+    model = pd.DataFrame(MODEL["m"], pd.Index(codes, name="concept_id"), ["risk"])
+    options = {**options, "missing_weights": "zero"}
+    interrupt_batch(client, monkeypatch, {"a": "a.npz"}, {"m": model[:1]}, **options)
+    assert not client.run_batch({"a": "a.npz"}, {"m": model}, "scores", **options).failures
+    scale = 1 << options.get("fractional_bits", 0)
+    np.testing.assert_array_equal(np.load("scores/a__m.npy"), scale * values @ MODEL["m"])

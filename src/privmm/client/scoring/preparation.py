@@ -16,7 +16,10 @@ from numpy.typing import NDArray
 
 from privmm.client.connection import Connection
 from privmm.client.formats import MatrixSource
+from privmm.client.formats.columns import find_unused_names
+from privmm.client.formats.feature_coordinates import resolve_used_columns
 from privmm.client.formats.names import Coordinate
+from privmm.client.formats.options import ReadSettings
 from privmm.client.job import Job
 from privmm.client.labels import Labels
 from privmm.client.scoring.conversion import ScoreSettings
@@ -108,7 +111,10 @@ class Preparer:
             scale_id = compute_scale_id(self._get_factors(layout))
             fields = [layout, scale_id, self.mode.is_scaled, self._scoring.describe_model()]
             if (used_columns := features.used_columns) is not None:  # The stored features are 0 elsewhere.
-                fields.append([name in used_columns for name in layout.column_names or ()])
+                names, coordinates = layout.column_names or (), layout.column_coordinates
+                options: ReadSettings = {"used_columns": used_columns}
+                options = resolve_used_columns(options, names, coordinates if names else None)
+                fields.append(sorted(find_unused_names(names, options)))
             return hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:12]
 
         return self._memoize(("variant", layout), compute_variant)
