@@ -1,6 +1,7 @@
 """The division of a text table's first records into titles, a header and data."""
 
 import re
+from collections.abc import Container
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -44,7 +45,12 @@ def split_header(
     has_header = options.get("header")
     all_records = records
     if has_header is not False and options.get("skip_rows") is None:
-        records = records[_count_title_records(records, bool(has_header)) :]
+        records = records[_count_title_records(records, delimiter, options) :]
+        if not records[0].cells:
+            raise InvalidInputError(
+                f"{description}, line {records[0].line_number} is blank and follows a comment. Remove it, or "
+                f"set skip_rows={records[0].line_number} if the comment holds no column names."
+            )
     first, rows = records[0], [row for row in records[1:] if any(row.cells)]
     omits_id_name = bool(rows) and _omits_id_name(first.cells, rows, delimiter)
     if has_header is None:
@@ -79,7 +85,55 @@ def split_header(
         )
     elif rows and not all(row.cells[-1] for row in rows):
         omits_id_name = _detect_row_names(description, first, rows, delimiter, options)
-    return [""] * omits_id_name + [first.cells[0].removeprefix("#").strip(), *first.cells[1:]], records[1:]
+    first_name = _parse_first_name(first, omits_id_name, options)
+    return [""] * omits_id_name + [first_name, *first.cells[1:]], records[1:]
+
+
+def _get_weight_ids(options: ReadSettings) -> Container[object]:
+    """Return the row IDs of the call's weights, if known. Those of an array contain every name."""
+    return options.get("used_columns") or options.get("listed_columns") or ()
+
+
+def _parse_first_name(header: Record, omits_id_name: bool, options: ReadSettings) -> str:
+    """Remove the `#` that NumPy writes before a header, unless it belongs to a name such as `# meds`."""
+    cell, weight_ids = header.cells[0], _get_weight_ids(options)
+    name = cell.removeprefix("#").strip()
+    if name == cell or (omits_id_name and (not name or header.first_line.startswith('"# '))):
+        return cell
+    return cell if name not in weight_ids and cell in weight_ids else name
+
+
+def _is_table_record(record: Record, records: list[Record], delimiter: str, options: ReadSettings) -> bool:
+    """Return whether `record`, which starts with `#`, has a cell for each value of the `records` below it.
+
+    The rows may also have a row name and final delimiters.
+    """
+    rows = [row for row in records if any(row.cells)]
+    if not rows or not _is_data_row(rows[0], rows[1:]):
+        return False
+    if not rows[0].cells[0] and any(_is_id(row.cells[0]) for row in rows[1:2]):
+        return False  # A header such as `,0,1` follows.
+    cell_count = max(index + 1 for index, cell in enumerate(record.cells) if cell)
+    is_quoted = record.first_line.startswith('"')
+    is_split_by_spaces = delimiter == " " and not is_quoted
+    max_cell_count = cell_count + 1 + is_split_by_spaces  # The parser joins the name `#` to the next one.
+    if len(rows[0].cells) < cell_count or any(rows[0].cells[max_cell_count:]):
+        return False
+    may_be_prose = (
+        is_split_by_spaces
+        or (f"{delimiter} " in record.first_line and f"{delimiter} " not in rows[0].first_line)
+        or re.search("[:=]", record.cells[0])
+    )
+    if cell_count > 1 and (is_quoted or not may_be_prose):
+        return True
+    if is_quoted and options.get("header") and re.fullmatch(r'"[^"]+".[^"]+', rows[0].first_line):
+        return True  # R's table of one column, whose first row would otherwise become the header.
+    weight_ids = _get_weight_ids(options)
+    names = [record.cells[0].removeprefix("#").strip(), *record.cells[1:cell_count]]
+    is_listed = any(name in weight_ids for name in (record.cells[0], "#")) or (
+        cell_count > 1 and all(_is_name(name) and name in weight_ids for name in names)
+    )
+    return is_listed and "" not in weight_ids  # Only an array's IDs contain the empty name.
 
 
 def _check_titles(description: str, records: list[Record], first: Record, options: ReadSettings) -> None:
@@ -172,9 +226,9 @@ def _is_data_row(record: Record, rows: list[Record]) -> bool:
     )
 
 
-def _count_title_records(records: list[Record], has_header: bool) -> int:
+def _count_title_records(records: list[Record], delimiter: str, options: ReadSettings) -> int:
     """Count the leading comments, and the titles (at most one filled cell) above a row of names."""
-    comment_count = 0
+    comment_count, has_header = 0, options.get("header")
     for index, (record, following) in enumerate(pairwise([*records, Record(0, [], "")])):
         filled_cells = [cell for cell in record.cells if cell]
         precedes_data = len(following.cells) == len(record.cells) and any(
@@ -183,8 +237,13 @@ def _count_title_records(records: list[Record], has_header: bool) -> int:
         # NumPy writes its header as a comment.
         if _COMMENT_PATTERN.match(record.get_cell(0)):
             is_table_row = len(following.cells) == len(record.cells) and (has_header or len(record.cells) > 1)
-            if is_table_row and (precedes_data or _is_data_row(following, records[index + 2 :])):
-                return index
+            is_table_row = is_table_row and (precedes_data or _is_data_row(following, records[index + 2 :]))
+            if is_table_row or _is_table_record(record, records[index + 1 :], delimiter, options):
+                # In `risk` above `# meds,10`, the first line is R's header of one column.
+                is_named_row = len(record.cells) == 2 and not _is_name(record.cells[1])
+                is_named_row &= _is_id(following.get_cell(0)) and not _is_id_header(record.cells[0])
+                has_r_header = index == comment_count + 1 and len(records[comment_count].cells) == 1
+                return index - (is_named_row and has_r_header)
             comment_count = index + 1
         elif filled_cells and (precedes_data or any(record.cells[1:]) or not is_label(filled_cells[0])):
             has_names = _is_name(filled_cells[-1]) or _is_id_header(filled_cells[0])
