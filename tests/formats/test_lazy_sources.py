@@ -301,3 +301,80 @@ def test_labels_from_a_column_are_read_from_an_unchanged_zarr_store(tmp_path, ro
     dataset.to_zarr(tmp_path / "a", zarr_format=2)
     array = relabel_rows(xr.open_zarr(tmp_path / "a", chunks=None))
     assert read_table(array) == read_table(relabel_rows(dataset))
+
+
+PATIENT_NUMBERS = np.array([3, 1, 6, 2, 5, 4])
+DURATIONS = (PATIENT_NUMBERS - 6).astype("m8[D]").astype("m8[ns]")
+DATES = np.datetime64("2026-01-10", "ns") + DURATIONS
+ENCODED_LABELS = {
+    "consecutive": (PATIENT_NUMBERS, {}),
+    "characters": ([f"P{number}" for number in PATIENT_NUMBERS], {"dtype": "S1"}),
+    "dates": (DATES, {}),
+    "julian_epoch": (DATES, {"units": "days since 0001-01-01", "calendar": "standard"}),
+    "durations": (DURATIONS, {}),
+    "packed": (PATIENT_NUMBERS + 60.5, {"dtype": "int16", "scale_factor": 0.5, "_FillValue": -1}),
+}
+
+
+@pytest.mark.parametrize("label_type", ENCODED_LABELS)
+@pytest.mark.parametrize("name", ["renamed", "renamed_row", "assigned"])
+def test_encoded_or_consecutive_labels_show_a_sorted_zarr_store(tmp_path, name, label_type):
+    labels, encoding = ENCODED_LABELS[label_type]
+    cohort = ARRAY.drop_vars("p").assign_coords(mrn=xr.Variable("p", labels, encoding=encoding))
+    (store := Store(tmp_path / "a", "zarr")).save_array(cohort)
+    array = RELABELLINGS[name](store.open_array())
+    assert read_table(array) == read_table(RELABELLINGS[name](cohort))
+    store.save_array(cohort.sortby("mrn"))
+    with pytest.raises(InvalidInputError, match="Open it again"):
+        read_matrix(array)
+
+
+def test_dates_with_equal_offsets_from_another_epoch_are_refused(store):
+    store.save_array(ARRAY.assign_coords(p=pd.date_range("2026-01-01", periods=6)))
+    array = store.open_array()
+    store.save_array(ARRAY.assign_coords(p=pd.date_range("2026-01-02", periods=6)))
+    with pytest.raises(InvalidInputError, match="Open it again"):
+        read_matrix(array)
+
+
+def test_dates_decoded_with_assigned_units_are_read(store):
+    store.save_array(ARRAY)
+    dataset = store.open_array(chunks={}).to_dataset()
+    dataset.p.attrs["units"] = "days since 2026-01-01"
+    array = xr.decode_cf(dataset).x
+    assert read_table(array) == read_table(array.compute())
+
+
+def merge_patient_numbers(directory, **vectors):
+    cohort = ARRAY.drop_vars(["p", "mrn"]).to_dataset().assign(vectors)
+    datasets = {"cohort": cohort, "ids": xr.Dataset({"patient_id": ("p", PATIENT_NUMBERS)})}
+    for name, dataset in datasets.items():
+        dataset.to_zarr(directory / name, zarr_format=2)
+    return xr.merge([xr.open_zarr(directory / name) for name in datasets]).swap_dims(p="patient_id").x
+
+
+AMBIGUOUS_SOURCE = pytest.mark.xfail(
+    strict=True, raises=InvalidInputError, reason="It equals a renamed vector of a reordered store."
+)
+
+
+@pytest.mark.parametrize(
+    "vectors",
+    [
+        pytest.param({"p": np.arange(6)}, id="dimension_counter"),
+        pytest.param({"visit": np.arange(6)}, id="other_dimension"),
+        pytest.param({"age": ("p", [9, 3, 3, 7, 9, 8])}, id="age", marks=AMBIGUOUS_SOURCE),
+        pytest.param({"rank": ("p", np.arange(6))}, id="other_counter", marks=AMBIGUOUS_SOURCE),
+    ],
+)
+def test_label_of_another_store_is_read_if_an_unrelated_vector_contains_it(tmp_path, vectors):
+    assert read_table(merge_patient_numbers(tmp_path, **vectors)[:1])[1] == ["3"]
+
+
+def test_repeated_ids_in_a_data_variable_of_any_name_show_a_reordered_zarr_store(tmp_path):
+    visits = ARRAY.drop_vars(["p", "mrn"]).to_dataset().assign(pid=("p", [3, 9, 3, 7, 9, 8]))
+    (store := Store(tmp_path / "a", "zarr")).save_array(visits)
+    array = xr.open_zarr(store.path).swap_dims(p="pid").rename(pid="patient_id").x[:1]
+    store.save_array(visits.isel(p=[1, 0, 2, 3, 4, 5]))
+    with pytest.raises(InvalidInputError, match="Open it again"):
+        read_matrix(array)
