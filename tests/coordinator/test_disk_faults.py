@@ -6,6 +6,7 @@ import os
 import shutil
 import stat
 import threading
+from functools import partial
 
 import pytest
 
@@ -239,3 +240,48 @@ async def test_operator_releases_preserved_chunks(tmp_path, monkeypatch):
         await wait_until_async(path.exists)
         path.unlink()
         await wait_until_async(lambda: not list_owners(cluster))
+
+
+async def test_disk_that_fails_only_reads_loses_its_chunks_and_takes_no_others(cluster, monkeypatch):
+    await create_matrix(cluster)
+    await wait_for_copies(cluster, cluster.nodes)
+
+    def fail_on_first_disk(read_file, file, *arguments):
+        path = os.path.realpath(f"/proc/self/fd/{file}" if isinstance(file, int) else file)
+        if os.path.dirname(path) == os.path.realpath(cluster.nodes[0].chunk_directory):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return read_file(file, *arguments)
+
+    with monkeypatch.context() as patch:
+        for module, name in ((os, "read"), (chunk_store, "_read_frame")):
+            patch.setattr(module, name, partial(fail_on_first_disk, getattr(module, name)))
+        await wait_for_copies(cluster, cluster.nodes[1:])
+        assert os.strerror(errno.EIO) in cluster.catalog.get(InventoryRecord, "c0").disk_error
+        assert "c0" not in (await write_chunks(cluster, "during"))[0].holders
+    await wait_until_async(lambda: not cluster.catalog.get(InventoryRecord, "c0").disk_error)
+    await cluster.nodes[1].stop()
+    await wait_for_copies(cluster, cluster.nodes[::2])
+
+
+async def test_file_with_a_bad_inode_blocks_neither_repair_nor_collection(tmp_path, monkeypatch):
+    monkeypatch.setattr(repair_inventory, "SCRUB_PASS_DELAY_S", 0.1)
+    async with ChunkCluster(tmp_path, with_maintenance=True) as cluster:
+        chunk = (await create_matrix(cluster))[0]
+        await wait_for_copies(cluster, cluster.nodes)
+        node = cluster.get_node(chunk.holders[0])
+        bad_path = str(node.chunk_directory / chunk.id)
+
+        def fail_for_bad_path(function, *arguments, **options):
+            if bad_path in map(str, arguments):
+                raise OSError(errno.EUCLEAN, os.strerror(errno.EUCLEAN))
+            return function(*arguments, **options)
+
+        for module, name in ((os, "stat"), (os, "rename"), (chunk_store, "_read_frame")):
+            monkeypatch.setattr(module, name, partial(fail_for_bad_path, getattr(module, name)))
+        await wait_until_async(
+            lambda: node.name not in cluster.catalog.get(MatrixRecord, "m").chunks[0].holders
+        )
+        await cluster.write_record(MatrixRecord, "m", None)
+        await wait_until_async(
+            lambda: [name for name in os.listdir(node.chunk_directory) if name.startswith("m.")] == [chunk.id]
+        )

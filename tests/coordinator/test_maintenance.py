@@ -554,3 +554,51 @@ async def test_one_holder_repairs_each_chunk_of_a_stalled_drain(cluster, monkeyp
     holders = [repairers[name] for name in chunk.holders]
     await wait_until_async(lambda: all(holder._stalled_holders for holder in holders))
     assert sum(holder._get_repairable_chunk(chunk.id) is not None for holder in holders) == 1
+
+
+async def test_stalled_drain_returns_to_the_first_holder(cluster, monkeypatch):
+    """The retiring holder is each chunk's last and cannot send. Its peers can only after the first stall."""
+    request_repair, update_stalled_holders = Repairer._request_repair, Repairer._update_stalled_holders
+    recovered_names = set()
+
+    def recover_after_stall(repairer, now):
+        update_stalled_holders(repairer, now)
+        if repairer._stalled_holders and repairer._name != "c0":
+            recovered_names.add(repairer._name)
+
+    async def fail_until_recovered(repairer, chunk):
+        return await request_repair(repairer, chunk) if repairer._name in recovered_names else None
+
+    chunks = [
+        msgspec.structs.replace(chunk, holders=tuple(sorted(chunk.holders, reverse=True)))
+        for chunk in await start_upload(cluster, "m")
+    ]
+    await commit_upload(cluster, "m", chunks)
+    monkeypatch.setattr("privmm.chunks.repair.DRAIN_TIMEOUT_S", 0.5)
+    monkeypatch.setattr("privmm.chunks.repair.STALL_RESET_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(Repairer, "_update_stalled_holders", recover_after_stall)
+    monkeypatch.setattr(Repairer, "_request_repair", fail_until_recovered)
+    await cluster.write_record(RetirementRecord, "c0", RetirementRecord())
+    await wait_for_copies(cluster, cluster.nodes[1:])
+
+
+async def test_slow_repairs_commit_before_their_batch_ends(cluster, monkeypatch):
+    """Peers see a drain's progress only in its commits, and repeat the repairs of one that shows none."""
+    request_repair, remaining_counts = Repairer._request_repair, []
+
+    async def repair_slowly(repairer, chunk):
+        remaining_counts.append(len(repairer._index.chunk_ids_by_holder["c0"]))
+        await asyncio.sleep(0.1)
+        return await request_repair(repairer, chunk)
+
+    chunks = [
+        msgspec.structs.replace(chunk, holders=tuple(sorted(chunk.holders)))
+        for chunk in await start_upload(cluster, "m")
+    ]
+    await commit_upload(cluster, "m", chunks)
+    monkeypatch.setattr("privmm.chunks.repair.BATCH_DURATION_S", 0.05)
+    monkeypatch.setattr("privmm.chunks.repair.CONCURRENT_REPAIR_COUNT", 1)
+    monkeypatch.setattr(Repairer, "_request_repair", repair_slowly)
+    await cluster.write_record(RetirementRecord, "c0", RetirementRecord())
+    await wait_for_copies(cluster, cluster.nodes[1:])
+    assert set(remaining_counts) == set(range(1, 1 + sum("c0" in chunk.holders for chunk in chunks)))

@@ -2,7 +2,7 @@
 
 A holder repairs its own missing files, and hands on all its chunks if its disk has failed. When a holder is
 absent or retiring, the first live holder copies the chunk to another coordinator. If a retiring holder's
-drain stalls, the last live holder of each of its chunks does so instead.
+drain stalls, the task alternates between the first and the last live holder of each of its chunks.
 """
 
 import asyncio
@@ -21,10 +21,14 @@ from privmm.metadata.catalog import RecordKey
 from privmm.metadata.records import Chunk, CoordinatorRecord
 
 BATCH_SIZE = 64
+BATCH_DURATION_S = 5.0
+"""A batch starts no repair after this long, since only its commit shows progress to the peers."""
 MIN_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 8.0
 DRAIN_TIMEOUT_S = 30.0
 """A drain has stalled once the retiring holder's chunk count has not changed for this long."""
+STALL_RESET_TIMEOUT_S = 30.0
+"""A stalled drain returns to the first holders after this long without a change."""
 
 logger = logging.getLogger(__name__)
 
@@ -49,8 +53,8 @@ class Repairer:
         self._absent_since: dict[str, float] = {}
         self._unusable_holders: set[str] = set()
         self._drain_progress: dict[str, tuple[int, float]] = {}
-        """By retiring holder: its chunk count, and when that last changed."""
-        self._stalled_holders: set[str] = set()
+        """By retiring holder: its chunk count, and when that last changed or timed out."""
+        self._stalled_holders = frozenset[str]()
         self._cluster_state: object = None
         self._live_names = set(self._coordinators)
         # Ordered sets. Failed chunks wait in the second, so they never delay a first attempt.
@@ -70,7 +74,8 @@ class Repairer:
             batch = _pop_batch(self._retry_queue if is_retry else self._queue)
             self._retry_queue.update(dict.fromkeys(batch))
             chunks = [chunk for chunk_id in batch if (chunk := self._get_repairable_chunk(chunk_id))]
-            outcomes = await map_concurrently(self._request_repair, chunks, CONCURRENT_REPAIR_COUNT)
+            outcomes = await self._repair_batch(chunks)
+            self._update_cluster_state()  # The commit would hide a stall that the peers have observed.
             changes = {chunk.id: change for chunk, change in zip(chunks, outcomes, strict=True) if change}
             await self._commit_changes(changes)
             failed_ids = {chunk.id for chunk in chunks} - changes.keys()
@@ -89,6 +94,17 @@ class Repairer:
         previous_names, self._live_names = self._live_names, set(self._coordinators)
         if previous_names - self._live_names:
             await restore_open_uploads(self._context, includes_peers=False)
+
+    async def _repair_batch(self, chunks: list[Chunk]) -> list[HolderChange | None]:
+        deadline = time.monotonic() + BATCH_DURATION_S
+
+        async def repair_or_enqueue(chunk: Chunk) -> HolderChange | None:
+            if time.monotonic() < deadline:
+                return await self._request_repair(chunk)
+            self._queue[chunk.id] = None
+            return None
+
+        return await map_concurrently(repair_or_enqueue, chunks, CONCURRENT_REPAIR_COUNT)
 
     def _update_cluster_state(self) -> None:
         """Reconsider the chunks of unusable holders, but only after a change of membership or a stall."""
@@ -115,20 +131,17 @@ class Repairer:
             self._enqueue_chunks(self._index.single_holder_ids)
 
     def _update_stalled_holders(self, now: float) -> None:
-        """A holder stays stalled until its drain ends, since further progress may be that of its peers."""
+        """Each timeout without progress toggles a holder, since either repairer may be failing."""
         previous, self._drain_progress = self._drain_progress, {}
         for name, chunk_ids in self._index.chunk_ids_by_holder.items():
             if name in self._coordinators and self._coordinators[name].is_retiring:
                 chunk_count, changed_at = previous.get(name, (0, now))
-                self._drain_progress[name] = (
-                    len(chunk_ids),
-                    changed_at if chunk_count == len(chunk_ids) else now,
-                )
-        self._stalled_holders = {
-            name
-            for name, (_, changed_at) in self._drain_progress.items()
-            if name in self._stalled_holders or now - changed_at >= DRAIN_TIMEOUT_S
-        }
+                timeout_s = STALL_RESET_TIMEOUT_S if name in self._stalled_holders else DRAIN_TIMEOUT_S
+                duration_s = now - changed_at if chunk_count == len(chunk_ids) else 0
+                self._drain_progress[name] = (len(chunk_ids), now - duration_s % timeout_s)
+                if duration_s >= timeout_s:
+                    self._stalled_holders ^= {name}
+        self._stalled_holders = self._stalled_holders.intersection(self._drain_progress)
 
     def _enqueue_chunks(self, chunk_ids: Iterable[str]) -> None:
         self._queue.update(dict.fromkeys(filter(self._get_repairable_chunk, chunk_ids)))

@@ -88,8 +88,24 @@ def _open_descriptor(path: Path, flags: int) -> Iterator[int]:
         os.close(descriptor)
 
 
+@contextlib.contextmanager
+def _suppress_file_error(name: str) -> Iterator[None]:
+    """Treat the file `name` as absent after an error, so that one bad inode affects no other file."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno in _RESOURCE_ERRORS:
+            raise
+        if error.errno != errno.ENOENT:
+            logger.warning("chunk_unreadable", extra={"chunk_id": name, "cause": str(error)})
+
+
 def _get_version(status: os.stat_result) -> FileVersion:
     return status.st_ino, status.st_mtime_ns
+
+
+def _get_size(status: os.stat_result) -> int:
+    return status.st_size
 
 
 def _stat_files(
@@ -97,7 +113,7 @@ def _stat_files(
 ) -> dict[str, T]:
     values = {}
     for chunk_id in filter(is_chunk_id, chunk_ids):
-        with contextlib.suppress(FileNotFoundError):
+        with _suppress_file_error(chunk_id):
             values[chunk_id] = get_value(os.stat(directory / chunk_id))
     return values
 
@@ -120,6 +136,7 @@ class ChunkStore:
         self._quarantine_directory = self.directory / "quarantine"
         self._corrupt_ids: set[str] = set()
         """Those that this process could not report through the disk."""
+        self._has_read_error = False
         self._start_times: dict[int, float] = {}
         """Of the running operations on one file, by thread."""
         for directory in (data_directory, self.directory, self._corrupt_directory):
@@ -149,6 +166,9 @@ class ChunkStore:
 
     async def write(self, chunk_id: str, frame: Frame) -> None:
         """Store `frame`, which comes from `allocate_frame`, durably, or raise OSError."""
+        if self._has_read_error:  # A disk may accept writes and fail every read.
+            await self.probe_disk()
+            self._has_read_error = False
         await self._run_with_timeout(self._write_file, self.get_path(chunk_id), frame)
 
     async def read(self, chunk_id: str, use_page_cache: bool = False) -> Frame | None:
@@ -161,10 +181,9 @@ class ChunkStore:
 
     async def get_size(self, chunk_id: str) -> int:
         """Return the file's size in bytes, or 0 if there is no file."""
-        try:
-            return await self._run_with_timeout(os.path.getsize, self.get_path(chunk_id))
-        except FileNotFoundError:
-            return 0
+        name = self.get_path(chunk_id).name
+        sizes: dict[str, int] = await self._run_with_timeout(_stat_files, self.directory, [name], _get_size)
+        return sizes.get(name, 0)
 
     async def delete(self, versions: Mapping[str, FileVersion]) -> None:
         """Delete the file of each chunk in `versions`, unless it was written again since `get_versions`."""
@@ -176,7 +195,7 @@ class ChunkStore:
                 path = directory / self.get_path(chunk_id).name
                 # The open file delays the release of its blocks, which is slow, until the lock is free.
                 with (
-                    contextlib.suppress(FileNotFoundError),
+                    _suppress_file_error(chunk_id),
                     _open_descriptor(path, os.O_PATH),
                     self._lock_directory(fcntl.LOCK_EX),
                 ):
@@ -194,7 +213,7 @@ class ChunkStore:
 
     async def get_sizes(self, chunk_ids: Iterable[str]) -> dict[str, int]:
         """Return the size in bytes of each chunk that has a file."""
-        return await self._run(_stat_files, self.directory, chunk_ids, lambda status: status.st_size)
+        return await self._run(_stat_files, self.directory, chunk_ids, _get_size)
 
     async def list_chunks(self) -> set[str]:
         """Return the ID of every chunk file, and delete the temporary files of crashed writers."""
@@ -218,6 +237,9 @@ class ChunkStore:
             with tempfile.TemporaryFile(buffering=0, suffix=".tmp", dir=self.directory) as file:
                 file.write(b"probe")
                 os.fsync(file.fileno())
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                file.seek(0)
+                os.read(file.fileno(), 1)
 
         try:
             await self._run_with_timeout(write_file)
@@ -288,6 +310,7 @@ class ChunkStore:
         except OSError as error:
             if error.errno in _RESOURCE_ERRORS:
                 raise
+            self._has_read_error = True
             logger.warning("chunk_unreadable", extra={"chunk_id": path.name, "cause": str(error)})
         self._report_copy(path.name)
         return None
@@ -316,7 +339,7 @@ class ChunkStore:
         chunk_ids = set(filter(is_chunk_id, names))
         for name in names - chunk_ids:
             path = self.directory / name
-            with contextlib.suppress(FileNotFoundError):
+            with _suppress_file_error(name):
                 if name.endswith(".tmp") and path.stat().st_mtime < time.time() - TEMPORARY_FILE_LIFETIME_S:
                     path.unlink()
         return chunk_ids
