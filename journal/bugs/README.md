@@ -513,6 +513,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 ## Found in 0.3.3 before its release
 
 - [argsorts_named_sort_key_reorder_weights](argsorts_named_sort_key_reorder_weights.md) (see above)
+- [bad_inode_stops_collection](bad_inode_stops_collection.md)
 - [cli_numeric_column_name_is_index](cli_numeric_column_name_is_index.md)
 - [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) (see above)
 - [http_batch_sleeps_for_each_model](http_batch_sleeps_for_each_model.md)
@@ -531,17 +532,23 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [repeated_restore_after_lost_disk_fills_disks](repeated_restore_after_lost_disk_fills_disks.md)
 - [repeated_restore_fills_disks](repeated_restore_fills_disks.md)
 - [restarted_part_aborts_other_part](restarted_part_aborts_other_part.md) (see above)
+- [restore_fails_on_healthy_cluster](restore_fails_on_healthy_cluster.md)
 - [restore_finishes_before_inventory](restore_finishes_before_inventory.md)
 - [restore_finishes_with_single_copies](restore_finishes_with_single_copies.md)
 - [restore_misses_replaced_disks](restore_misses_replaced_disks.md)
 - [restore_succeeds_without_chunks](restore_succeeds_without_chunks.md)
+- [restore_trusts_stale_status](restore_trusts_stale_status.md)
 - [retire_hangs_without_data_links](retire_hangs_without_data_links.md) (see above)
 - [retire_last_profile_address](retire_last_profile_address.md)
+- [slow_drain_makes_third_copies](slow_drain_makes_third_copies.md)
 - [small_http_input_keeps_stale_output](small_http_input_keeps_stale_output.md)
 - [stale_follower_serves_restore](stale_follower_serves_restore.md)
 - [stalled_drain_fills_disks](stalled_drain_fills_disks.md)
+- [stalled_drain_hangs_after_reboot](stalled_drain_hangs_after_reboot.md)
+- [stalled_restore_drops_renewals](stalled_restore_drops_renewals.md)
 - [unchanged_zarr_with_column_labels_refused](unchanged_zarr_with_column_labels_refused.md)
 - [unchanged_zarr_with_repeated_ids_refused](unchanged_zarr_with_repeated_ids_refused.md)
+- [unreadable_disk_never_repaired](unreadable_disk_never_repaired.md)
 - [unreadable_metadata_scores_fixed_point](unreadable_metadata_scores_fixed_point.md) (see above)
 - [unreplaceable_output_ends_batch](unreplaceable_output_ends_batch.md)
 - [unset_device_keeps_masks](unset_device_keeps_masks.md)

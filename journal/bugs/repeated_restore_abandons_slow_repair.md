@@ -8,4 +8,4 @@
 
 **Fix.** Each new file on a disk counts as progress too.
 
-**Test.** `test_restore_waits_for_copies_that_the_status_does_not_show[uncommitted_repair]` in `tests/deploy/test_restore_copies.py`, with simulated replies. The finder's script was lost, and not run again.
+**Test.** `test_restore_waits_for_copies_that_the_status_does_not_show[uncommitted_repair]` in `tests/deploy/test_restore_copies.py`, with simulated replies. The finder's script was lost, and another tester rebuilt it.

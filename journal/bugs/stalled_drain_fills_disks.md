@@ -9,6 +9,6 @@
 **Fix.** A stall moves the task to the other holder, so one is responsible at a time. The tester's script then left no third copy in four runs, and passed three.
 In the fourth, the only disk with space already held the remaining chunks. That happened in one of three runs at 68faa7e too.
 
-**Limit.** By the code, a drain that has stalled once waits again if that other holder cannot reach its peers. A holder that restarts during the drain forgets the stall, so both may repair.
+**Limit.** By the code, a holder that restarts during the drain forgets the stall, so both may repair.
 
 **Test.** `test_one_holder_repairs_each_chunk_of_a_stalled_drain` in `tests/coordinator/test_maintenance.py`.

@@ -9,6 +9,7 @@ import pytest
 
 import privmm
 from privmm.client import backup, chunk_copies
+from privmm.deploy import fleet
 from tests.cluster.support import start_cluster
 from tests.deploy.test_backup import list_chunk_files, wipe_coordinators
 from tests.waiting import wait_until
@@ -101,36 +102,51 @@ def test_repeated_restore_repairs_single_copies_before_it_finishes(cluster, tmp_
     check_matrices(client)
 
 
-@pytest.mark.parametrize("is_counted", [True, False], ids=["uncommitted_repair", "pending_inventory"])
-def test_restore_waits_for_copies_that_the_status_does_not_show(monkeypatch, is_counted):
-    """Each poll takes 10 s of simulated time, in which repair copies one of eight chunks."""
+def simulate_repair(monkeypatch, count_missing_copies, holders=("a", "b"), is_silent=False):
+    """Return the counts of polls and of missing copies. In each listing's 10 s, b gains one of 8 chunks."""
     chunk_ids, poll_count = [f"chunk{index}" for index in range(8)], 0
 
     async def get_status(*arguments):
-        nonlocal poll_count
-        poll_count += 1
-        replication = SimpleNamespace(chunk_count=8, under_replicated_count=8 * is_counted * (poll_count < 8))
-        coordinators = [SimpleNamespace(name=name, is_retiring=False) for name in "ab"]
-        return SimpleNamespace(replication=replication, coordinators=coordinators)
+        replication = SimpleNamespace(chunk_count=8, under_replicated_count=count_missing_copies(poll_count))
+        return SimpleNamespace(replication=replication)
 
     def list_copies(*arguments):
-        return {"a": set(chunk_ids), "b": set(chunk_ids[:poll_count])}
+        nonlocal poll_count
+        poll_count += 1
+        return {"a": set(chunk_ids), "b": None if is_silent else set(chunk_ids[:poll_count])}
 
     monkeypatch.setattr(backup, "list_copies", AsyncMock(side_effect=list_copies))
     monkeypatch.setattr(backup, "time", SimpleNamespace(monotonic=lambda: 10 * poll_count))
     monkeypatch.setattr(backup, "_REPAIR_POLL_INTERVAL_S", 0)
-    asyncio.run(backup._wait_for_repair(Mock(request=get_status), dict.fromkeys(chunk_ids, ("a", "b"))))
-    assert poll_count == 8
+    _, count = asyncio.run(
+        backup._wait_for_repair(Mock(request=get_status), dict.fromkeys(chunk_ids, holders))
+    )
+    return poll_count, count
 
 
-def test_restore_reports_a_stalled_repair_and_resumes_the_cluster(cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("count", [8, 0], ids=["uncommitted_repair", "pending_inventory"])
+def test_restore_waits_for_copies_that_the_status_does_not_show(monkeypatch, count):
+    assert simulate_repair(monkeypatch, lambda poll_count: count * (poll_count < 8)) == (8, 0)
+
+
+def test_restore_waits_if_a_holder_leaves_during_the_listing(monkeypatch):
+    assert simulate_repair(monkeypatch, lambda poll_count: 8 * (poll_count == 1), is_silent=True) == (2, 0)
+
+
+def test_restore_accepts_repaired_copies_on_a_silent_coordinator(monkeypatch):
+    assert simulate_repair(monkeypatch, lambda poll_count: 0, ("a",), is_silent=True)[1] == 0
+
+
+def test_restore_reports_a_stalled_repair_and_resumes_the_cluster(cluster, tmp_path, monkeypatch, run_cli):
     async def omit_second_copies(transport, chunk_ids):
         copies = await chunk_copies.list_copies(transport, chunk_ids)
         return {name: set(chunk_ids if name == min(copies) else ()) for name in copies}
 
     monkeypatch.setattr(backup, "list_copies", omit_second_copies)
     monkeypatch.setattr(backup, "_REPAIR_STALL_TIMEOUT_S", 0)
-    client = cluster.connect()
-    with pytest.raises(privmm.ClusterUnavailableError, match=f"{MATRIX_COUNT} chunks lack a second copy"):
-        client.restore_backup(tmp_path / "backup")
-    check_matrices(client)
+    monkeypatch.setattr(fleet, "restore_renewals", restore_renewals := Mock(wraps=fleet.restore_renewals))
+    monkeypatch.setenv("PRIVMM_DIRECTORY", str(cluster.data_directory))
+    result = run_cli("cluster", "restore", tmp_path / "backup", exit_code=1)
+    assert f"{MATRIX_COUNT} chunks lack a second copy" in result.output
+    restore_renewals.assert_called_once()
+    check_matrices(cluster.connect())

@@ -223,15 +223,23 @@ def create_backup(client: "Client", output_directory: Path) -> None:
 @pass_target
 def restore_backup(target: Target, backup_directory: Path) -> None:
     """Load a backup into a running, empty cluster. Revocations since the backup stay in force."""
+    from privmm.client.backup import UnderReplicatedError
     from privmm.deploy.fleet import restore_renewals, send_revocations
+
+    def synchronize_deployment() -> None:
+        if deployment:
+            deployment.save_policy(client.get_policy())
+            restore_renewals(deployment, client)
 
     with target.connect() as client:
         if deployment := target.find_deployment(client):
             send_revocations(deployment, client)
-        summary = client.restore_backup(backup_directory)
-        if deployment:
-            deployment.save_policy(client.get_policy())
-            restore_renewals(deployment, client)
+        try:
+            summary = client.restore_backup(backup_directory)
+        except UnderReplicatedError:
+            synchronize_deployment()
+            raise
+        synchronize_deployment()
     print_line(f"Restored {_describe_backup(summary)}.")
 
 

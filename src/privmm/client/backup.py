@@ -62,6 +62,10 @@ _REPAIR_POLL_INTERVAL_S = 0.25
 _REPAIR_STALL_TIMEOUT_S = 30.0
 
 
+class UnderReplicatedError(ClusterUnavailableError):
+    """A restore has finished, and some of its chunks have one copy."""
+
+
 class BackupSummary(msgspec.Struct, frozen=True):
     created_at: float
     matrix_count: int
@@ -199,7 +203,7 @@ async def restore_backup(transport: Transport, directory: Path) -> BackupSummary
             if not chunks:
                 await transport.request("POST", f"{path}/finish", None)
                 if under_replicated_count:
-                    raise ClusterUnavailableError(
+                    raise UnderReplicatedError(
                         f"the cluster serves the restored data, but {under_replicated_count} chunks lack a "
                         f"second copy, and repair has added none for {_REPAIR_STALL_TIMEOUT_S:g} s: keep the "
                         "backup until `privmm cluster status` shows no missing copies"
@@ -239,8 +243,8 @@ async def _wait_for_repair(
     seen_copies: set[tuple[str, str]] = set()
     max_progress, min_recorded_count, deadline = -math.inf, math.inf, math.inf
     while True:
+        copies = await list_copies(transport, list(holders))  # A silent holder may leave meanwhile.
         status: ClusterStatus = await transport.request("GET", create_path("cluster"), ClusterStatus)
-        copies = await list_copies(transport, list(holders))
         copy_counts, required_count = _count_copies(copies, holders), min(2, len(copies))
         lost_ids = [chunk_id for chunk_id in holders if not copy_counts[chunk_id]]
         if lost_ids and deadline == math.inf:  # Later, a holder may merely be restarting.
@@ -253,7 +257,8 @@ async def _wait_for_repair(
         if (progress := len(seen_copies) - min_recorded_count) > max_progress:
             max_progress, deadline = progress, time.monotonic() + _REPAIR_STALL_TIMEOUT_S
         if not count or time.monotonic() >= deadline:
-            return lost_ids, count
+            # Only the status counts the copies that repair has given to a silent coordinator.
+            return lost_ids, recorded_count if None in copies.values() else count
         await asyncio.sleep(_REPAIR_POLL_INTERVAL_S)
 
 
