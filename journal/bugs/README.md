@@ -68,9 +68,13 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [reboot_fills_disks](reboot_fills_disks.md) | Open. No fix was tried. |
 | [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) | Open in part: the stalled cells fill a shard's memory. |
 | [retire_hangs_without_data_links](retire_hangs_without_data_links.md) | Open in part: a chunk's only live holder, or an open upload. |
-| [refused_duplicate_leaves_dead_voter](refused_duplicate_leaves_dead_voter.md) | Open, with no expected failure. No fix was tried. |
-| [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) | Open in part, with no expected failure: it needs an edit of `cluster.json`. |
-| [restarted_part_aborts_other_part](restarted_part_aborts_other_part.md) | Open in part, by the code and with no expected failure: the takeover skips its aborts beside another part. |
+| [refused_duplicate_leaves_dead_voter](refused_duplicate_leaves_dead_voter.md) | Open. No fix was tried. |
+| [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) | Open in part: it needs an edit of `cluster.json`. |
+| [stale_lease_disables_aborts](stale_lease_disables_aborts.md) | Open in part: the output moves to another part. No fix was tried for that. |
+| [hash_header_dropped_as_comment](hash_header_dropped_as_comment.md) | Open in part: unquoted names with spaces, if the weights' names are unknown. |
+| [http_response_version_unchecked](http_response_version_unchecked.md) | Open in part: the same Last-Modified, or no validator. |
+| [unchanged_zarr_patient_number_equals_age](unchanged_zarr_patient_number_equals_age.md) | Open. A fix caused this refusal, and an attempt gave wrong scores. |
+| [sorted_zarr_with_consecutive_ids_missed](sorted_zarr_with_consecutive_ids_missed.md) | Fixed, but labels of another store are refused beside another counter. |
 
 ## Loss of confirmed data
 
@@ -516,8 +520,10 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [bad_inode_stops_collection](bad_inode_stops_collection.md)
 - [cli_numeric_column_name_is_index](cli_numeric_column_name_is_index.md)
 - [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) (see above)
+- [hash_header_dropped_as_comment](hash_header_dropped_as_comment.md) (see above)
 - [http_batch_sleeps_for_each_model](http_batch_sleeps_for_each_model.md)
 - [http_ranges_mix_two_versions](http_ranges_mix_two_versions.md) (see above)
+- [http_response_version_unchecked](http_response_version_unchecked.md) (see above)
 - [large_job_with_stored_masks_freezes_leaders](large_job_with_stored_masks_freezes_leaders.md)
 - [lazy_zarr_rewrite_missed_after_swap_or_rename](lazy_zarr_rewrite_missed_after_swap_or_rename.md) (see above)
 - [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) (see above)
@@ -527,25 +533,31 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) (see above)
 - [reboot_fills_disks](reboot_fills_disks.md) (see above)
 - [refused_duplicate_leaves_dead_voter](refused_duplicate_leaves_dead_voter.md) (see above)
+- [reordered_zarr_with_encoded_ids_missed](reordered_zarr_with_encoded_ids_missed.md)
 - [reordered_zarr_with_repeated_ids_missed](reordered_zarr_with_repeated_ids_missed.md)
 - [repeated_restore_abandons_slow_repair](repeated_restore_abandons_slow_repair.md)
 - [repeated_restore_after_lost_disk_fills_disks](repeated_restore_after_lost_disk_fills_disks.md)
 - [repeated_restore_fills_disks](repeated_restore_fills_disks.md)
-- [restarted_part_aborts_other_part](restarted_part_aborts_other_part.md) (see above)
+- [restarted_part_aborts_other_part](restarted_part_aborts_other_part.md)
 - [restore_fails_on_healthy_cluster](restore_fails_on_healthy_cluster.md)
 - [restore_finishes_before_inventory](restore_finishes_before_inventory.md)
 - [restore_finishes_with_single_copies](restore_finishes_with_single_copies.md)
 - [restore_misses_replaced_disks](restore_misses_replaced_disks.md)
 - [restore_succeeds_without_chunks](restore_succeeds_without_chunks.md)
 - [restore_trusts_stale_status](restore_trusts_stale_status.md)
+- [resumed_batch_keeps_zeroed_columns](resumed_batch_keeps_zeroed_columns.md)
 - [retire_hangs_without_data_links](retire_hangs_without_data_links.md) (see above)
 - [retire_last_profile_address](retire_last_profile_address.md)
+- [s3_zarr_identical_rewrite_reads_zeros](s3_zarr_identical_rewrite_reads_zeros.md)
 - [slow_drain_makes_third_copies](slow_drain_makes_third_copies.md)
 - [small_http_input_keeps_stale_output](small_http_input_keeps_stale_output.md)
+- [sorted_zarr_with_consecutive_ids_missed](sorted_zarr_with_consecutive_ids_missed.md) (see above)
 - [stale_follower_serves_restore](stale_follower_serves_restore.md)
+- [stale_lease_disables_aborts](stale_lease_disables_aborts.md) (see above)
 - [stalled_drain_fills_disks](stalled_drain_fills_disks.md)
 - [stalled_drain_hangs_after_reboot](stalled_drain_hangs_after_reboot.md)
 - [stalled_restore_drops_renewals](stalled_restore_drops_renewals.md)
+- [unchanged_zarr_patient_number_equals_age](unchanged_zarr_patient_number_equals_age.md) (see above)
 - [unchanged_zarr_with_column_labels_refused](unchanged_zarr_with_column_labels_refused.md)
 - [unchanged_zarr_with_repeated_ids_refused](unchanged_zarr_with_repeated_ids_refused.md)
 - [unreadable_disk_never_repaired](unreadable_disk_never_repaired.md)

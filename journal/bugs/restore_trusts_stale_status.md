@@ -1,6 +1,6 @@
 # restore_trusts_stale_status
 
-**Found by** a tester, a model, at ad38b17. [A fix](restore_finishes_before_inventory.md) left it.
+**Found by** a tester, a model, at ad38b17. [A fix](restore_finishes_before_inventory.md) caused it.
 
 **Symptom.** A coordinator froze at the end of the upload. The restore exited with 0 while 14 of 40 chunks had one live copy.
 
