@@ -15,5 +15,6 @@ An S3 object that is replaced and restored during its read is refused by its Las
 So is an S3 object that is uploaded again during its read, even with the same bytes. Of 132 reads from nginx and Caddy, the 106 that succeeded before give the same values.
 
 **Open.** A stale response with another ETag and the same Last-Modified is accepted. A cluster of Apache or IIS servers can send those headers for one unchanged file.
+If a server sends no validator, only the size shows a change.
 
-**Test.** `tests/formats/test_remote_versions.py`, with an expected failure for the open case.
+**Test.** `tests/formats/test_remote_versions.py`, with expected failures for the open cases.

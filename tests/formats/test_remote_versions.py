@@ -256,3 +256,17 @@ def test_s3_file_that_is_replaced_and_restored_during_its_read_is_refused(s3, bu
     cat_file = location.file_system.cat_file
     monkeypatch.setattr(location.file_system, "cat_file", read_other_version)
     assert_refused(str(location))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only the size can show a change.")
+def test_replaced_file_without_validators_is_refused(server, tmp_path, monkeypatch):
+    def replace_file(request):
+        if request.command == "GET" and not is_first_range(request):
+            np.save(temporary_path := tmp_path / f"{threading.get_ident()}.npy", -VALUES)
+            temporary_path.replace(tmp_path / "a.npy")
+        return {}
+
+    np.save(tmp_path / "a.npy", VALUES)
+    monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 512)
+    server.get_headers = replace_file
+    assert_refused(f"{server.url}/a.npy")
