@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from privmm.chunks.manifests import Matrix
 from privmm.client.arguments import check_duration
+from privmm.client.connection import Connection
 from privmm.client.coordinate_matching import resolve_row_ids
 from privmm.client.formats import ReadOptions
 from privmm.client.formats.source import translate_read_errors
@@ -21,7 +22,7 @@ from privmm.client.scoring.models import remove_intercept
 from privmm.client.scoring.options import ScoringOptions
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.scoring.read_settings import apply_read_settings
-from privmm.client.scoring.selections import check_selections
+from privmm.client.scoring.selections import check_selections, needs_order_check
 from privmm.client.threads import ThreadPool
 from privmm.client.transport import create_path
 from privmm.client.upload import UploadSource, upload_source
@@ -66,11 +67,13 @@ def check_shapes(a: Matrix | UploadSource, b: Matrix | UploadSource) -> None:
         check_inner_dimension(a.shape[1] if isinstance(a, Matrix) else a.column_count, b_row_count)
 
 
-def _check_selection_order(features: Factor, weights: Factor, scoring: ScoringOptions) -> None:
-    """Both sources must have been opened. Their labels are read again only if both have a selection."""
-    if features.selections and weights.selections and not scoring.match_by_position:
+def _check_selection_order(
+    connection: Connection, features: Factor, weights: Factor, scoring: ScoringOptions
+) -> None:
+    """Both sources must have been opened. Their labels are read again only if their orders may differ."""
+    if needs_order_check(features, weights) and not scoring.match_by_position:
         (feature_labels, column_count), (labels, _) = (
-            factor.read_source_labels() for factor in (features, weights)
+            factor.read_labels(connection) for factor in (features, weights)
         )
         if scoring.intercept in (labels.row_ids or ()):
             labels = remove_intercept(labels, scoring.intercept)
@@ -130,7 +133,7 @@ def open_temporary_job(
             with explain_errors("features"):
                 check_shapes(*sources.values())
             with explain_errors("features", "weights"):
-                _check_selection_order(features, weights, scoring)
+                _check_selection_order(connection, features, weights, scoring)
             report_progress = resources.enter_context(open_progress(progress, "Uploading rows"))
             executor = resources.enter_context(ThreadPool(2))
             resources.callback(has_failed.set)

@@ -24,6 +24,7 @@ from privmm.client.batch.stream import BlockStream
 from privmm.client.batch.streamed_job import StreamedJob
 from privmm.client.connection import CLEANUP_TIMEOUT_S
 from privmm.client.job import Job
+from privmm.client.scoring.selections import needs_order_check
 from privmm.client.threads import ThreadPool, wait_for_futures
 from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, PrivmmError
@@ -231,7 +232,7 @@ class BatchRunner:
             features, weights = self._get_pair(product)
             # Two arrays have no names to compare, so their sources are not opened again.
             is_table = isinstance(product.features, FileInput) or hasattr(product.features.source, "columns")
-            has_labels = features.column_labels or weights.row_labels or product.weights.selections
+            has_labels = features.column_labels or weights.row_labels or needs_order_check(*product.inputs)
             if is_table or has_labels or matrices.preparer.is_active:
                 self._order_checker.check_pair(*product.inputs)
 

@@ -3,9 +3,10 @@
 import posixpath
 import zipfile
 from collections.abc import Container, Mapping
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from io import BufferedIOBase
+from itertools import product
 from pathlib import PurePosixPath
 from typing import Any, BinaryIO, cast
 
@@ -16,10 +17,10 @@ from privmm.client.formats.arrays import NpyStream, create_slice_reader
 from privmm.client.formats.columns import is_id_name, is_person_id_name
 from privmm.client.formats.datasets import open_dataset
 from privmm.client.formats.extras import import_extra
-from privmm.client.formats.feature_coordinates import is_label_name
+from privmm.client.formats.feature_coordinates import is_label_name, may_hold_features
 from privmm.client.formats.hdf5_index import Hdf5Index, build_index, flatten_text, get_index
 from privmm.client.formats.locations import Location
-from privmm.client.formats.names import format_label, format_names
+from privmm.client.formats.names import FEATURE_ID_NAME_PATTERN, format_label, format_names, is_counter
 from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.parallel import prepare_zarr_loop
 from privmm.client.formats.source import MatrixReader
@@ -27,11 +28,14 @@ from privmm.client.formats.vectors import (
     Axis,
     add_auxiliary_labels,
     add_labels,
+    add_selections,
     check_inherited_labels,
     find_other_vectors,
+    get_selection_axis,
     get_shape,
     select_scale,
 )
+from privmm.client.formats.zarr_members import ReadableMembers
 from privmm.client.formats.zarr_stores import allow_unlisted, check_metadata, clear_listings
 from privmm.errors import InvalidInputError
 
@@ -151,6 +155,13 @@ def _get_parent_store(store: Any) -> tuple[Any, str]:
     return None, ""
 
 
+def _open_zarr_group(store: Any, zarr_format: int) -> Any:
+    """Without the right to list, S3 denies the request for an absent `.zmetadata`."""
+    with allow_unlisted():
+        return open_zarr_node(store, zarr_format)
+    return open_zarr_node(store, zarr_format, use_consolidated=False)
+
+
 def _open_zarr_array(description: str, array: Any, options: ReadSettings) -> MatrixReader:
     """An array that was opened by its own path is its store's root. Its groups end at a `.zarr` path."""
     path, zarr_format, root = array.path, array.metadata.zarr_format, None
@@ -161,26 +172,57 @@ def _open_zarr_array(description: str, array: Any, options: ReadSettings) -> Mat
         else:
             store, name = _get_parent_store(array.store)
             while store is not None and not name.endswith(".zarr"):
-                root, path = open_zarr_node(store, zarr_format), f"{name}/{path}".rstrip("/")
+                root, path = _open_zarr_group(store, zarr_format), f"{name}/{path}".rstrip("/")
                 store, name = _get_parent_store(store)
     members = {}
     with allow_unlisted():
         members = {} if root is None else list_zarr_members(root)
-    if path not in members:
-        members |= _open_unlisted_coordinates(array, path, (array if root is None else root).store)
-    return _open_member(description, path, members | {path: array}, options)
+    if path in members or not path:
+        return _open_member(description, path, members | {path: array}, options)
+    readable = ReadableMembers((array if root is None else root).store, zarr_format, root)
+    readable.open_members(path)
+    readable.open_coordinates(path, [*filter(None, get_dimension_names(array)), *_get_auxiliary_names(array)])
+    reader = _open_member(description, path, readable.members | {path: array}, options)
+    _check_denied_labels(reader, array, path, readable, options)
+    return reader
 
 
-def _open_unlisted_coordinates(array: Any, path: str, store: Any) -> dict[str, Any]:
-    """Open the coordinates that the `array` at `path` names, in its own group and in each ancestor."""
-    zarr, members = import_extra("zarr", "zarr"), {}
-    names = [*filter(None, get_dimension_names(array)), *_get_auxiliary_names(array)]
-    for vector_path in (str(group / name) for group in PurePosixPath(path).parents for name in names):
-        with allow_unlisted():
-            members[vector_path] = zarr.open_array(
-                zarr.storage.StorePath(store, vector_path), mode="r", zarr_format=array.metadata.zarr_format
+def _check_denied_labels(
+    reader: MatrixReader, array: Any, path: str, readable: ReadableMembers, options: ReadSettings
+) -> None:
+    """Refuse a denied coordinate of an unlabelled axis, and set `reader.may_hide_feature_labels`."""
+    option_names, labels = ("row_ids", "column_names"), (reader.row_ids, reader.column_names)
+    unlabeled_axes = [
+        axis for axis in (0, 1) if is_counter(labels[axis] or ()) and options.get(option_names[axis]) is None
+    ]
+    dimensions, auxiliary_names = get_dimension_names(array), _get_auxiliary_names(array)
+    denied_names = [
+        member.name
+        for member in map(PurePosixPath, readable.find_denied_paths() if unlabeled_axes else ())
+        if member.name and member.parent in PurePosixPath(path).parents
+    ]
+    for axis, name in product(unlabeled_axes, denied_names):
+        if name == dimensions[axis] or (axis == 0 and name in auxiliary_names and is_person_id_name(name)):
+            raise InvalidInputError(
+                f"{reader.description} has the coordinate {name!r}, to which its store denies access. "
+                f"Get access, or set {option_names[axis]} to the labels or to False."
             )
-    return members
+    reader.may_hide_feature_labels = (0 if options.get("is_weights") else 1) in unlabeled_axes and (
+        readable.has_unlisted_group
+        or any(
+            FEATURE_ID_NAME_PATTERN.fullmatch(name.removesuffix("s"))
+            or (name in auxiliary_names and is_label_name(name) and not is_person_id_name(name))
+            for name in denied_names
+        )
+    )
+    # `upload` cannot tell whether the other side has labels. Labelled rows may be the features of weights.
+    has_feature_rows = reader.row_ids and may_hold_features(0, [dimensions[0], *auxiliary_names], options)
+    if reader.may_hide_feature_labels and "is_weights" not in options and not has_feature_rows:
+        raise InvalidInputError(
+            f"{reader.description} may have labels in its Zarr group, which cannot be listed or denies a "
+            "member. Consolidate its metadata or get access. Or set column_names (for weights, row_ids) to "
+            "the features' names, or column_names=False if it has none."
+        )
 
 
 def open_container_array(array: Any, options: ReadSettings) -> MatrixReader:
@@ -242,6 +284,9 @@ def _open_member(
         for axis, name in enumerate(get_dimension_names(array))
     ]
     add_auxiliary_labels(reader, axes, options)
+    if (index := get_selection_axis(options)) is not None:
+        candidates = _get_other_vectors(path, vectors, index, options, includes_ambiguous=True)
+        add_selections(reader, axes[index], candidates, options)
     for axis, dimension in enumerate(() if hasattr(array, "dims") else get_dimension_names(array)):
         group = posixpath.dirname(path)
         is_inherited = dimension in outer_names or posixpath.join(group, dimension) not in members
@@ -306,12 +351,12 @@ def _get_auxiliary_coordinates(path: str, members: Mapping[str, Any]) -> list[di
 
 
 def _get_other_vectors(
-    path: str, members: Mapping[str, Any], axis: int, options: ReadSettings
+    path: str, members: Mapping[str, Any], axis: int, options: ReadSettings, includes_ambiguous: bool = False
 ) -> dict[str, Any]:
     """Return the vectors along `axis`: those of its dimension in the array's group, and those of none."""
     array = members[path]
     dimension = get_dimension_names(array)[axis]
-    owned_vectors = find_other_vectors(path, array.shape, members, axis, options)
+    owned_vectors = find_other_vectors(path, array.shape, members, axis, options, includes_ambiguous)
     return {
         name: member
         for name, member in members.items()
@@ -372,7 +417,18 @@ def open_npz(description: str, file: BinaryIO, options: ReadSettings, resources:
     add_labels(reader, path, vectors | matrices, [None, None], options)
     shape = (reader.row_count or 0, reader.column_count)
     others = (find_other_vectors(path, shape, vectors | matrices, axis, options) for axis in (0, 1))
-    add_auxiliary_labels(reader, [Axis("", None, {}, vectors) for vectors in others], options)
+    axes = [Axis("", None, {}, vectors) for vectors in others]
+    add_auxiliary_labels(reader, axes, options)
+    if (index := get_selection_axis(options)) is not None:
+        components = () if path in matrices else (*_SPARSE_COMPONENTS, "shape")
+        for name in sorted(members.keys() - {*vectors, *components}):
+            if members[name].shape == (shape[index],) and members[name].dtype.kind in "iuf":
+                with suppress(Exception):  # A corrupt vector does not invalidate the matrix.
+                    vectors[name] = members[name].read_array()
+        candidates = find_other_vectors(
+            path, shape, vectors | matrices, index, options, includes_ambiguous=True
+        )
+        add_selections(reader, axes[index], candidates, options)
     return reader
 
 

@@ -4,7 +4,7 @@ import posixpath
 import sys
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from typing import Any
 
 import numpy as np
@@ -17,7 +17,13 @@ from privmm.client.formats.feature_coordinates import is_label_name
 from privmm.client.formats.hdf5_index import join_characters
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
-from privmm.client.formats.vectors import Axis, add_auxiliary_labels, add_labels
+from privmm.client.formats.vectors import (
+    Axis,
+    add_auxiliary_labels,
+    add_labels,
+    add_selections,
+    get_selection_axis,
+)
 from privmm.errors import InvalidInputError
 
 NETCDF_LOCK = threading.Lock()
@@ -76,7 +82,25 @@ def open_netcdf4_variable(variable: Any, options: ReadSettings) -> MatrixReader:
         for dimension, coordinate, axis in zip(dimensions, coordinates, axes, strict=True)
     ]
     add_auxiliary_labels(reader, listed_axes, options)
+    if (index := get_selection_axis(options)) is not None:
+        with _lock_netcdf4():
+            candidates = _read_numeric_vectors(variable, index, is_raw)
+        add_selections(reader, listed_axes[index], candidates, options)
     return reader
+
+
+def _read_numeric_vectors(variable: Any, axis: int, is_raw: bool) -> dict[str, NDArray[Any]]:
+    """Return its group's vectors along `axis` of `variable`, and the attributes of both with that length."""
+    group, vectors = variable.group(), {}
+    for owner in (group, variable):
+        for name in owner.ncattrs():
+            with suppress(KeyError, AttributeError):  # netCDF4 does not support each type of attribute.
+                vectors[posixpath.join(owner.name, name)] = np.asarray(owner.getncattr(name))
+    for name, member in group.variables.items():
+        if member.dimensions == (variable.dimensions[axis],) and np.dtype(member.dtype).kind in "iuf":
+            with suppress(Exception):  # A corrupt vector does not invalidate the matrix.
+                vectors[name] = _read_cells(member, slice(None), is_raw)
+    return {name: vector for name, vector in vectors.items() if vector.shape == (variable.shape[axis],)}
 
 
 def _read_cells(variable: Any, key: slice, is_raw: bool) -> NDArray[Any]:

@@ -55,6 +55,8 @@ class MatrixReader:
     column_coordinates: tuple[Coordinate, ...] | None = None
     selections: tuple[Coordinate, ...] = ()
     """Vectors such as `input_features`: codes, or indexes into a wider matrix. They are not uploaded."""
+    may_hide_feature_labels: bool = False
+    """Whether the features have no labels, but an unlisted or denied member of a Zarr group may hold them."""
     number_marks: set[str] = field(default_factory=set)
     """After the pass over text: "," if it has decimal commas, and "." if its dots may group thousands."""
 
@@ -111,6 +113,7 @@ class MatrixSource:
         self.row_coordinates = reader.row_coordinates
         self.column_coordinates = reader.column_coordinates
         self.selections = reader.selections
+        self.may_hide_feature_labels = reader.may_hide_feature_labels
         self.may_hide_ids = reader.may_hide_ids
         self.has_id_like_column = False
         """Whether a named column of values may hold row IDs that the default rules missed."""

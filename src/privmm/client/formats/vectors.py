@@ -3,10 +3,12 @@
 import posixpath
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import nullcontext
 from pathlib import PurePosixPath
 from typing import Any, NamedTuple
+
+import numpy as np
 
 from privmm.client.formats.columns import is_id_name, is_person_id_name
 from privmm.client.formats.datasets import read_vector
@@ -33,6 +35,7 @@ from privmm.client.formats.names import (
 )
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
+from privmm.client.formats.zarr_stores import allow_unlisted
 from privmm.errors import InvalidInputError
 
 _SELECTION_NAME_PATTERN = re.compile(
@@ -176,8 +179,6 @@ def add_auxiliary_labels(reader: MatrixReader, axes: Sequence[Axis], options: Re
         is_numbered = axis.coordinate is None or axis.coordinate.dtype.kind in "iuf"
         if is_numbered and may_hold_features(index, [axis.name, *axis.auxiliary, *axis.others], options):
             path, vectors = _add_feature_coordinates(reader, index, axis, options)
-            if "is_weights" in options:
-                reader.selections = tuple(_read_selections(reader.description, axis, options))
         if option_name != option_names[-1]:
             vectors = {
                 path: read_vector(vector, reader.description, options)
@@ -195,15 +196,54 @@ def add_auxiliary_labels(reader: MatrixReader, axes: Sequence[Axis], options: Re
             setattr(reader, option_name, labels)
 
 
-def _read_selections(description: str, axis: Axis, options: ReadSettings) -> Iterator[Coordinate]:
-    """Yield the unattached vectors with the name of a selection whose values exceed the feature count."""
-    for path, vector in axis.others.items():
-        is_selection = _SELECTION_NAME_PATTERN.fullmatch(posixpath.basename(path))
-        if is_selection and path not in axis.auxiliary and vector.dtype.kind in "iuf":
-            with suppress(InvalidInputError):  # An undecodable vector does not invalidate the matrix.
-                item = create_coordinate(path, read_vector(vector, description, options))
-                if item and not may_be_positions(item.labels, len(item.labels)):
-                    yield item._replace(labels=tuple(label.removesuffix(".0") for label in item.labels))
+def get_selection_axis(options: ReadSettings) -> int | None:
+    """Return the features' axis, or None if the side is unknown or an option discards that axis's labels."""
+    axis = 0 if options.get("is_weights") else 1
+    is_compared = "is_weights" in options and options.get(("row_ids", "column_names")[axis]) is not False
+    return axis if is_compared else None
+
+
+def add_selections(
+    reader: MatrixReader, axis: Axis, candidates: Mapping[str, Any], options: ReadSettings
+) -> None:
+    """Record the vectors of distinct whole numbers among `candidates` and those of the features' `axis`.
+
+    Numbers up to the feature count may be an argsort, so they need a name such as `feature_ids`.
+    """
+    vectors, selections = {**candidates, **axis.others, **axis.auxiliary}, []
+    if axis.coordinate is not None:
+        vectors.setdefault(axis.name.lstrip("/"), axis.coordinate)
+    for path, vector in vectors.items():
+        name = posixpath.basename(path)
+        is_required = path in axis.others and bool(_SELECTION_NAME_PATTERN.fullmatch(name))
+        numbers = _read_whole_numbers(vector, reader.description, options, is_required)
+        item = create_coordinate(path, numbers) if numbers else None
+        has_id_name = FEATURE_ID_NAME_PATTERN.fullmatch(name.removesuffix("s"))
+        if item and (has_id_name or not may_be_positions(item.labels, len(numbers))):
+            selections.append(item)
+    reader.selections = tuple(selections)
+
+
+def _read_whole_numbers(vector: Any, description: str, options: ReadSettings, is_required: bool) -> list[int]:
+    """Return no numbers for a vector that is undecodable or, unless `is_required`, corrupt or denied."""
+    if vector.dtype.kind not in ("iufO" if isinstance(vector, np.ndarray) else "iuf"):
+        return []
+    values = []
+    with nullcontext() if is_required else allow_unlisted():
+        try:
+            values = read_vector(vector, description, options)
+        except Exception as error:  # Each codec has its own error type.
+            if not isinstance(error, InvalidInputError) and (is_required or _is_request_error(error)):
+                raise
+    is_whole = all(type(value) in (int, float) and value % 1 == 0 for value in values)
+    return list(map(int, values)) if is_whole else []
+
+
+def _is_request_error(error: Exception) -> bool:
+    """s3fs raises an OSError from the error of botocore."""
+    packages = {type(item).__module__.partition(".")[0] for item in (error, error.__cause__)}
+    is_remote = not packages.isdisjoint({"aiohttp", "aiobotocore", "botocore"})
+    return is_remote or isinstance(error, ConnectionError | TimeoutError)
 
 
 def _add_feature_coordinates(
@@ -251,11 +291,19 @@ def _add_feature_coordinates(
 
 
 def find_other_vectors(
-    path: str, shape: tuple[int, ...], members: Mapping[str, Any], axis: int, options: ReadSettings
+    path: str,
+    shape: tuple[int, ...],
+    members: Mapping[str, Any],
+    axis: int,
+    options: ReadSettings,
+    includes_ambiguous: bool = False,
 ) -> dict[str, Any]:
-    """Return the vectors that only their length and their group assign to `axis` of the matrix at `path`."""
+    """Return the vectors that only their length and their group assign to `axis` of the matrix at `path`.
+
+    `includes_ambiguous` adds those that may belong to either axis of a square matrix.
+    """
     names = [name for name, member in members.items() if get_shape(member) == (shape[axis],)]
-    if shape[0] == shape[1]:  # Only its name then shows that a vector is the features'.
+    if shape[0] == shape[1] and not includes_ambiguous:  # Only its name then assigns a vector to an axis.
         is_feature_axis = axis == (0 if options.get("is_weights") else 1)
         pattern = FEATURE_ID_NAME_PATTERN
         names = [

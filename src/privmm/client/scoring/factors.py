@@ -39,6 +39,8 @@ class Factor:
         self.listed_columns: Container[str] | None = None
         self.selections: tuple[Coordinate, ...] = ()
         """Those of MatrixReader, once the source has been opened."""
+        self.may_hide_feature_labels = False
+        """That of MatrixReader, once the source has been opened."""
         self.read_error: str | None = None
         """Once set, every read fails with it."""
         self.is_cancelled = False
@@ -65,6 +67,7 @@ class Factor:
         opened.converter.advises_as_float = not self.has_as_float
         opened.check_pass = self._check_pass
         self.selections = opened.selections
+        self.may_hide_feature_labels = opened.may_hide_feature_labels
         try:
             # Refuse an oversized matrix before any pass over it. Scaling may narrow its entries.
             min_bits = self.declared_bits or (1 if as_float or self.has_as_float else opened.value_bits)

@@ -1,0 +1,165 @@
+"""An open Zarr array keeps its labels, or is refused, if its server denies listings or members."""
+
+import asyncio
+import contextlib
+import gc
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+import zarr
+from zarr.core.sync import sync
+
+from privmm import InvalidInputError
+from tests.client.test_coordinate_matching import NAMES, ORDER, VALUES, WEIGHTS
+from tests.client.test_matching import client  # noqa: F401
+from tests.formats.http_server import serve_directory
+from tests.formats.reading import read_matrix
+
+# ruff: noqa: F811
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWarning")
+NAMED_WEIGHTS = pd.DataFrame(WEIGHTS, NAMES, ["risk"]).iloc[ORDER]
+EXPECTED_SCORES = (VALUES @ WEIGHTS).tolist()
+
+
+@pytest.fixture(params=[2, 3])
+def group(request, tmp_path):
+    return zarr.open_group(tmp_path / "a.zarr", mode="w", zarr_format=request.param)
+
+
+@pytest.fixture
+def open_served_array(tmp_path, group):
+    def open_array(path="x", listing_status=None, denied_name=None, denies_absent_keys=False):
+        def get_error_status(request):
+            is_absent = not (tmp_path / request.path.lstrip("/")).exists()
+            if f"/{denied_name}/" in request.path or (denies_absent_keys and is_absent):
+                return 403
+            return request.path.endswith("/") and listing_status
+
+        url = resources.enter_context(serve_directory(tmp_path, get_error_status))
+        return zarr.open_array(f"{url}/a.zarr", path=path, mode="r", zarr_format=group.metadata.zarr_format)
+
+    with contextlib.ExitStack() as resources:
+        yield open_array
+        sync(wait_for_pending_tasks())
+    # A failed task logs its traceback when it is collected. In Python 3.11, that breaks pytest's ast.parse.
+    gc.collect()
+
+
+async def wait_for_pending_tasks():
+    """Zarr leaves the other requests of a listing running when one fails."""
+    if tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+        await asyncio.wait(tasks, timeout=10)
+
+
+def save_dataset(group, coordinates, consolidated=False):
+    array = xr.DataArray(VALUES, coordinates, ("patient", "feature"), "x")
+    array.to_zarr(group.store, mode="w", zarr_format=group.metadata.zarr_format, consolidated=consolidated)
+
+
+@pytest.mark.parametrize("listing_status", [403, 404])
+@pytest.mark.parametrize("path", ["x", "site/x"])
+def test_attribute_of_an_unlisted_group_labels_the_features(
+    client, group, open_served_array, listing_status, path
+):
+    group[path] = VALUES
+    (group if path == "x" else group["site"]).attrs["feature_names"] = list(NAMES)
+    assert client.multiply(open_served_array(path, listing_status), NAMED_WEIGHTS).tolist() == EXPECTED_SCORES
+
+
+@pytest.mark.parametrize("listing_status", [403, 404])
+def test_unlisted_features_are_refused_beside_named_weights(
+    client, group, open_served_array, tmp_path, listing_status
+):
+    group["x"], group["feature_names"] = VALUES, NAMES.astype(str)
+    features = open_served_array(listing_status=listing_status)
+    for weights in (NAMED_WEIGHTS, client.upload(NAMED_WEIGHTS)):
+        with pytest.raises(InvalidInputError, match=r"cannot be listed.*column_names"):
+            client.multiply(features, weights)
+    with pytest.raises(InvalidInputError, match=r"cannot be listed.*column_names"):
+        client.upload(features)
+    failures = client.run_batch({"a": features}, {"b": NAMED_WEIGHTS}, tmp_path / "scores").failures
+    assert "cannot be listed" in failures["a__b.npy"]
+    scores = client.multiply(features, NAMED_WEIGHTS, features_options={"column_names": NAMES})
+    assert scores.tolist() == EXPECTED_SCORES
+    zarr.consolidate_metadata(group.store)
+    assert client.multiply(features, NAMED_WEIGHTS).tolist() == EXPECTED_SCORES
+
+
+def test_unlisted_weights_are_refused_beside_named_or_unlisted_features(client, group, open_served_array):
+    group["x"], group["model/w"], group["model/names"] = VALUES, WEIGHTS[ORDER], NAMES[ORDER].astype(str)
+    for features in (pd.DataFrame(VALUES, columns=NAMES), open_served_array("x", 403)):
+        with pytest.raises(InvalidInputError, match="cannot be listed"):
+            client.multiply(features, open_served_array("model/w", 403))
+
+
+@pytest.mark.parametrize("denies_absent_keys", [False, True])
+@pytest.mark.parametrize("consolidated", [False, True])
+def test_unlisted_array_without_labels_is_matched_by_position(
+    client, group, open_served_array, tmp_path, consolidated, denies_absent_keys
+):
+    save_dataset(group, {}, consolidated)
+    features = open_served_array(listing_status=403, denies_absent_keys=denies_absent_keys)
+    for weights in (WEIGHTS, pd.DataFrame(WEIGHTS), client.upload(WEIGHTS)):
+        assert client.multiply(features, weights).tolist() == EXPECTED_SCORES
+    assert not client.run_batch({"a": features}, {"b": WEIGHTS}, tmp_path / "scores").failures
+    weights = pd.DataFrame(WEIGHTS, NAMES)
+    assert client.multiply(features, weights, match_by_position=not consolidated).tolist() == EXPECTED_SCORES
+    matrix = client.upload(features, column_names=None if consolidated else False)
+    assert client.multiply(matrix, weights).tolist() == EXPECTED_SCORES
+
+
+@pytest.mark.parametrize(
+    ("consolidated", "listing_status", "denies_absent_keys"),
+    [(False, None, False), (False, 403, False), (True, None, False), (True, 403, True)],
+)
+@pytest.mark.parametrize(("name", "option_name"), [("patient", "row_ids"), ("feature", "column_names")])
+def test_denied_coordinate_is_refused(
+    group, open_served_array, name, option_name, consolidated, listing_status, denies_absent_keys
+):
+    save_dataset(group, {"patient": [9, 7, 8], "feature": NAMES}, consolidated)
+    array = open_served_array("x", listing_status, name, denies_absent_keys)
+    with pytest.raises(InvalidInputError, match=f"'{name}'.*denies access.*{option_name}"):
+        read_matrix(array)
+    source = read_matrix(array, **{option_name: False})[1]
+    expected = {"row_ids": ["9", "7", "8"], "column_names": list(NAMES), option_name: None}
+    assert {"row_ids": source.row_ids, "column_names": source.column_names} == expected
+
+
+def test_array_opened_by_its_url_has_its_coordinate_if_absent_keys_are_denied(group, open_served_array):
+    save_dataset(group, {"feature": NAMES})
+    url = open_served_array(listing_status=403, denies_absent_keys=True).store.path
+    array = zarr.open_array(f"{url}/x", mode="r", zarr_format=group.metadata.zarr_format)
+    assert read_matrix(array)[1].column_names == list(NAMES)
+
+
+def test_denied_member_matters_only_if_it_names_the_features(client, group, open_served_array):
+    group["x"], group["labels"] = VALUES, np.array([0, 1, 1])
+    features = open_served_array(denied_name="labels")
+    assert client.multiply(features, pd.DataFrame(WEIGHTS, NAMES)).tolist() == EXPECTED_SCORES
+    group["feature_names"] = NAMES.astype(str)
+    assert client.multiply(features, NAMED_WEIGHTS).tolist() == EXPECTED_SCORES
+    with pytest.raises(InvalidInputError, match="denies a member"):
+        client.multiply(open_served_array(denied_name="feature_names"), NAMED_WEIGHTS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An unrelated member gets the same responses.")
+def test_denied_vector_of_an_arbitrary_name_gives_no_wrong_scores(client, group, open_served_array):
+    group["x"], group["analytes"] = VALUES, NAMES.astype(str)
+    with contextlib.suppress(InvalidInputError):
+        assert (
+            client.multiply(open_served_array(denied_name="analytes"), NAMED_WEIGHTS).tolist()
+            == EXPECTED_SCORES
+        )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Features without row IDs have the same labels."
+)
+def test_uploaded_unlisted_weights_with_model_names_give_no_wrong_scores(client, group, open_served_array):
+    group["x"], group["feature_names"] = WEIGHTS[ORDER], NAMES[ORDER].astype(str)
+    group.attrs["model_names"] = ["risk"]
+    with contextlib.suppress(InvalidInputError):
+        weights = client.upload(open_served_array(listing_status=403))
+        assert client.multiply(pd.DataFrame(VALUES, columns=NAMES), weights).tolist() == EXPECTED_SCORES
