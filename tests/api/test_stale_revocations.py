@@ -18,3 +18,21 @@ def test_revoked_client_writes_nothing_through_a_lagging_coordinator(replicated_
     status, body = harness.send_request(method, path, credential_directory=directory)
     assert status == 403 and b"is revoked" in body
     assert list(harness.get_records(MatrixNameRecord)) == ["m"] and not harness.get_records(UploadRecord)
+
+
+POLL = {"session_id": "session", "delivered_rows": {}, "reading_run_ids": []}
+
+
+@pytest.mark.parametrize("has_quorum", [True, False], ids=["lagging", "partitioned"])
+@pytest.mark.parametrize("arguments", [("POST", "/v1/consumers/x", POLL), ("GET", "/v1/runs/x/counters")])
+def test_stale_coordinator_serves_no_consumer_route_to_a_revoked_client(
+    replicated_harness, arguments, has_quorum
+):
+    harness = replicated_harness
+    stale, current, _ = harness.nodes
+    directory = harness.issue_credential("client", "revoked")
+    assert harness.send_request(*arguments, credential_directory=directory)[0] == 200
+    stale.store.watch_delay_s, stale.store.has_quorum = 1.0, has_quorum
+    revocation = {(RevocationRecord, load_identity(directory).serial): RevocationRecord(revoked_at=0.0)}
+    harness.run(current.catalog.transact({}, revocation))
+    assert harness.send_request(*arguments, credential_directory=directory)[0] in (403, 503)

@@ -22,6 +22,12 @@ _FORWARDING_TIMEOUT_S = MAX_POLL_WAIT_S + 3
 routes = RouteTable()
 
 
+async def _check_client_revocation(call: Call) -> None:
+    """A forwarded request has the follower's certificate, so only the first coordinator knows the client."""
+    if not call.is_from_coordinator:
+        await call.check_revocation()
+
+
 async def _ask_leader(
     call: Call,
     answer: Callable[[StreamDirectory], Awaitable[ReplyT]],
@@ -83,6 +89,7 @@ async def poll_blocks(call: Call, consumer_id: str, body: StreamPoll) -> StreamR
             await call.api.catalog.synchronize()
         return reply
 
+    await _check_client_revocation(call)
     reply = await _ask_leader(call, answer, StreamReply, "POST", call.request.rel_url.raw_path)
     if any(reply.blocks.values()) and not call.is_from_coordinator:
         await record_read(call, BatchStream(consumer_id.rpartition("-")[0] or consumer_id))
@@ -92,4 +99,5 @@ async def poll_blocks(call: Call, consumer_id: str, body: StreamPoll) -> StreamR
 @routes.add("GET", "/v1/runs/{run_id}/counters", role="analyst")
 async def get_uncommitted_counters(call: Call, run_id: str) -> Counters:
     """Report the traffic of a running job that the metadata store does not hold yet."""
+    await _check_client_revocation(call)
     return await fetch_uncommitted_counters(call, run_id)
