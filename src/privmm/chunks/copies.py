@@ -25,7 +25,15 @@ from privmm.chunks.routing import BUSY_HEDGE_DELAY_S, HEDGE_DELAY_S
 from privmm.chunks.server import RepairRequest
 from privmm.chunks.store import OPERATION_TIMEOUT_S, ChunkStore
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
-from privmm.metadata.records import Chunk, CoordinatorRecord, InventoryRecord, UploadRecord
+from privmm.metadata.access_records import PolicyRecord
+from privmm.metadata.records import (
+    Chunk,
+    CoordinatorRecord,
+    InventoryRecord,
+    JobRecord,
+    RetirementRecord,
+    UploadRecord,
+)
 from privmm.protocol.api import MAX_CHUNK_COUNT, MAX_UPLOAD_COUNT, Request
 
 COPIES_PATH = "/v1/copies"
@@ -70,7 +78,7 @@ class _Survey:
     """The answers of the live coordinators to one query."""
 
     def __init__(self, context: MaintenanceContext) -> None:
-        self._replicator = context.chunks
+        self._replicator, self._catalog = context.chunks, context.catalog
         self._peers = dict(context.catalog.get_all(CoordinatorRecord))
         self._peers.pop(context.config.name, None)
         self.sizes: defaultdict[str, dict[str, int]] = defaultdict(dict)
@@ -97,6 +105,15 @@ class _Survey:
             for task in tasks:
                 asyncio.get_running_loop().call_later(HEDGE_DELAY_S, task.cancel)
 
+    def list_confirmed_holders(self, chunk: Chunk) -> list[str]:
+        sizes = self.sizes[chunk.id]
+        return [name for name in sizes if sizes[name] == get_frame_size(chunk)]
+
+    def list_unresponsive_holders(self, chunk: Chunk) -> list[str]:
+        """Return the `chunk.holders` that have not answered, and are still members of the cluster."""
+        known_names = {*self._catalog.get_all(InventoryRecord), *self._catalog.get_all(CoordinatorRecord)}
+        return sorted(known_names.intersection(chunk.holders) - self.answered_names)
+
     async def _query_disk(self, query: CopyQuery) -> None:
         with contextlib.suppress(OSError):
             self._add_answer(self._replicator.name, await list_local_copies(self._replicator.store, query))
@@ -122,14 +139,12 @@ async def confirm_copies(context: MaintenanceContext, chunks: Sequence[Chunk]) -
     await survey.collect_answers(CopyQuery(tuple(chunk.id for chunk in chunks)))
 
     def find_holders(chunk: Chunk) -> Chunk:
-        sizes = survey.sizes[chunk.id]
-        if holders := [name for name in sizes if sizes[name] == get_frame_size(chunk)]:
+        if holders := survey.list_confirmed_holders(chunk):
             return msgspec.structs.replace(chunk, holders=tuple(holders[:copy_count]))
-        if sizes:
+        if survey.sizes[chunk.id]:
             raise InvalidInputError(f"chunk {chunk.id} was not uploaded with this range and item_size")
-        known_names = {*context.catalog.get_all(InventoryRecord), *context.catalog.get_all(CoordinatorRecord)}
-        if names := known_names.intersection(chunk.holders) - survey.answered_names:
-            raise ClusterUnavailableError(f"chunk {chunk.id} is on {sorted(names)}, and none answers")
+        if names := survey.list_unresponsive_holders(chunk):
+            raise ClusterUnavailableError(f"chunk {chunk.id} is on {names}, and none answers")
         raise ChunkLostError(f"no coordinator has chunk {chunk.id}: its holders have lost their disks")
 
     async def restore_copies(chunk: Chunk) -> Chunk:
@@ -142,14 +157,38 @@ async def confirm_copies(context: MaintenanceContext, chunks: Sequence[Chunk]) -
     return await map_concurrently(restore_copies, list(map(find_holders, chunks)), CONCURRENT_REPAIR_COUNT)
 
 
+async def has_lost_chunk(context: MaintenanceContext, chunks: Sequence[Chunk]) -> bool:
+    """Whether one of `chunks` is on no disk. An unresponsive holder counts until it is retired."""
+    survey = _Survey(context)
+    await survey.collect_answers(CopyQuery(tuple(chunk.id for chunk in chunks)))
+    retired_names = context.catalog.get_all(RetirementRecord).keys()
+    return any(
+        set(survey.list_unresponsive_holders(chunk)) <= retired_names
+        for chunk in chunks
+        if not survey.list_confirmed_holders(chunk)
+    )
+
+
 async def restore_open_uploads(context: MaintenanceContext, *, includes_peers: bool) -> None:
     """Copy each uncommitted chunk whose only copy is on this disk or, with `includes_peers`, on any disk.
 
-    A failure here loses nothing that was acknowledged, because the commit confirms the copies again.
+    That includes stored masks. A failure here loses nothing that was acknowledged, because an upload's commit
+    confirms the copies again, and a sharing set with lost masks is replaced.
     """
-    owner_ids = tuple(context.catalog.get_all(UploadRecord))
-    if not owner_ids or context.chunks.copy_count == 1:
+    if context.chunks.copy_count == 1:
         return
+    catalog = context.catalog
+    owner_ids = tuple(catalog.get_all(UploadRecord))
+    if any(record.policy.entropy_device for record in catalog.get_all(PolicyRecord).values()):
+        jobs = catalog.get_all(JobRecord).values()
+        owner_ids += tuple(job.mask_owner_id for job in jobs if not job.is_terminal)
+    for start in range(0, len(owner_ids), MAX_UPLOAD_COUNT):
+        await _restore_owned_chunks(context, owner_ids[start : start + MAX_UPLOAD_COUNT], includes_peers)
+
+
+async def _restore_owned_chunks(
+    context: MaintenanceContext, owner_ids: tuple[str, ...], includes_peers: bool
+) -> None:
     survey = _Survey(context)
     await survey.collect_answers(CopyQuery(owner_ids=owner_ids))
     chunks = [

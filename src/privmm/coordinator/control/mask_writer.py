@@ -1,6 +1,7 @@
 """Stores the masks of one plan at a time from the entropy device, while other jobs start."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
@@ -8,6 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from privmm.chunks.copies import has_lost_chunk
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.disk_space import DiskSpace
 from privmm.coordinator.control.job_table import ActiveJob, JobTable, count_unstored_bytes
@@ -16,8 +18,20 @@ from privmm.metadata.access_records import POLICY_KEY, get_policy
 from privmm.metadata.records import Plan, SharingSetRecord
 
 _HOLD_KEY = "/masks"  # No consumer's ID has a slash.
+_logger = logging.getLogger(__name__)
 
 PlanWithSets = tuple[Plan, list[SharingSetRecord]]
+
+
+async def delete_set_if_masks_lost(context: Context, set_id: str) -> None:
+    """Delete the set if a chunk of its stored masks is lost, so that its jobs are planned with a new one.
+
+    A set is never refilled: workers hold shares of its polynomials, and all shares must match.
+    """
+    record = context.catalog.get(SharingSetRecord, set_id)
+    if record and record.chunks and await has_lost_chunk(context, record.chunks):
+        _logger.warning("masks_lost", extra={"matrix_id": record.matrix_id})
+        await context.catalog.transact({}, {(SharingSetRecord, set_id): None})
 
 
 @dataclass

@@ -18,6 +18,7 @@ from privmm.coordinator.control.children import Child
 from privmm.coordinator.control.dispatcher import Dispatcher
 from privmm.coordinator.control.exclusions import exclude_worker
 from privmm.coordinator.control.holders import add_holders
+from privmm.coordinator.control.mask_writer import delete_set_if_masks_lost
 from privmm.coordinator.control.membership import find_leader
 from privmm.coordinator.control.streams import Streams
 from privmm.coordinator.reports import fetch_leader_report, fetch_report
@@ -264,6 +265,9 @@ class Supervisor:
             leader_report = await fetch_leader_report(self._context)
             counters = leader_report.telemetry.uncommitted.get(run.run_id) if leader_report else None
         await job_records.record_plan_failure(self._catalog, report, counters)
+        if report.outcome == "retry":
+            for set_id in (run.a_set_id, run.b_set_id):
+                await delete_set_if_masks_lost(self._context, set_id)
 
     def _dispatch_report(self, report: messages.ReplicaMerged | messages.SchedulerReport) -> None:
         if isinstance(report, messages.ReplicaMerged):
