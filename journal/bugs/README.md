@@ -75,6 +75,8 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [http_response_version_unchecked](http_response_version_unchecked.md) | Open in part: the same Last-Modified, or no validator. |
 | [unchanged_zarr_patient_number_equals_age](unchanged_zarr_patient_number_equals_age.md) | Open. A fix caused this refusal, and an attempt gave wrong scores. |
 | [sorted_zarr_with_consecutive_ids_missed](sorted_zarr_with_consecutive_ids_missed.md) | Fixed, but labels of another store are refused beside another counter. |
+| [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md) | Open in part: after `upload`, or codes up to the count of features. |
+| [open_zarr_array_denied_labels_dropped](open_zarr_array_denied_labels_dropped.md) | Open in part: a denied vector of an unknown name, or uploaded weights with model names. |
 
 ## Loss of confirmed data
 
@@ -520,6 +522,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [bad_inode_stops_collection](bad_inode_stops_collection.md)
 - [cli_numeric_column_name_is_index](cli_numeric_column_name_is_index.md)
 - [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) (see above)
+- [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md) (see above)
 - [hash_header_dropped_as_comment](hash_header_dropped_as_comment.md) (see above)
 - [http_batch_sleeps_for_each_model](http_batch_sleeps_for_each_model.md)
 - [http_ranges_mix_two_versions](http_ranges_mix_two_versions.md) (see above)
@@ -529,6 +532,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) (see above)
 - [numpy_import_race_fails_read](numpy_import_race_fails_read.md)
 - [one_column_csv_loses_first_rows](one_column_csv_loses_first_rows.md) (see above)
+- [open_zarr_array_denied_labels_dropped](open_zarr_array_denied_labels_dropped.md) (see above)
 - [outgoing_mtu_black_hole_stops_jobs](outgoing_mtu_black_hole_stops_jobs.md) (see above)
 - [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) (see above)
 - [reboot_fills_disks](reboot_fills_disks.md) (see above)
