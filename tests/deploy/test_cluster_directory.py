@@ -1,6 +1,9 @@
 """Commands that use one cluster directory at the same time."""
 
+import errno
+import os
 import resource
+import stat
 
 import pytest
 
@@ -59,3 +62,36 @@ def test_failed_update_leaves_a_configuration_whole(tmp_path):
     assert path.read_bytes() == content
     update_config(path, {"collusion_threshold": 5})
     assert path.stat().st_mode == mode
+
+
+def test_enrollments_fsync_every_file_and_directory_of_a_node(tmp_path, monkeypatch):
+    directory, synchronized_versions = tmp_path / "cluster", set()
+
+    def get_version(target):
+        status = os.stat(target)
+        return status.st_ino, frozenset(os.listdir(target)) if stat.S_ISDIR(
+            status.st_mode
+        ) else status.st_size
+
+    def list_unsynchronized_paths(root):
+        return [path for path in (root, *root.rglob("*")) if get_version(path) not in synchronized_versions]
+
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synchronized_versions.add(get_version(descriptor)))
+    deployment = Deployment.create(directory, create_settings())
+    deployment.add_coordinator("added", Endpoint("127.0.0.1", 8000), hosts_etcd=False)
+    deployment.enroll_nodes("worker", {"a": None, "b": tmp_path / "output/b"})
+    for name in ("cluster/coordinators", "cluster/clients", "cluster/workers", "output"):
+        assert not list_unsynchronized_paths(tmp_path / name)
+
+
+@pytest.mark.parametrize(("error_number", "exit_code"), [(errno.EINVAL, 0), (errno.EIO, 1)])
+def test_enrollment_ignores_an_unsupported_directory_fsync_but_not_a_failed_one(
+    run_cli, tmp_path, monkeypatch, error_number, exit_code
+):
+    def fail_directory_fsync(descriptor):
+        if stat.S_ISDIR(os.fstat(descriptor).st_mode):
+            raise OSError(error_number, os.strerror(error_number))
+
+    Deployment.create(tmp_path / "cluster", create_settings())
+    monkeypatch.setattr(os, "fsync", fail_directory_fsync)
+    run_cli("client", "enroll", "alice", "-d", tmp_path / "cluster", exit_code=exit_code)

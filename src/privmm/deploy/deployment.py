@@ -9,6 +9,7 @@ A node's directory refers to nothing outside it, so it can be copied to any mach
 """
 
 import contextlib
+import errno
 import os
 import re
 import shutil
@@ -43,7 +44,12 @@ from privmm.deploy.credentials.tokens import JoinToken
 from privmm.deploy.ports import LOOPBACK_HOST
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_state import load_latest_policy, load_revocations
-from privmm.private_files import create_private_directory, lock_directory, write_private_file
+from privmm.private_files import (
+    create_private_directory,
+    lock_directory,
+    synchronize_path,
+    write_private_file,
+)
 from privmm.protocol.certificates import is_signed_by
 from privmm.protocol.identity import (
     CA_FILE_NAME,
@@ -62,6 +68,8 @@ CREDENTIAL_DIRECTORY = Path("credential")
 ETCD_CREDENTIAL_DIRECTORY = Path("etcd-credential")
 DEFAULT_CLIENT_NAME = "operator"
 _SETTINGS_LOCK_TIMEOUT_S = 120.0
+_UNSUPPORTED_FSYNC_ERRNOS = (errno.EACCES, errno.EPERM, errno.EINVAL, errno.ENOTSUP, errno.EROFS)
+"""An output directory may have an unreadable parent, or a file system that cannot fsync directories."""
 _INCOMPLETE_SUFFIX = ".incomplete"
 """authority/<name>.incomplete exists until that coordinator is added. Another addition may take the name."""
 
@@ -291,6 +299,8 @@ class Deployment:
         self.authority.issue_batch(
             credentials, role, lifetime_days, client_role, requires_free_names=requires_free_names
         )
+        for path in paths.values():  # After the commit, so that no revocation waits for these fsyncs.
+            _synchronize_node(path, role)
         return paths
 
     def register_identities(
@@ -430,7 +440,24 @@ class Deployment:
             etcd_authority.issue(directory / ETCD_CREDENTIAL_DIRECTORY, "etcd", name, hosts)
         self.write_config("coordinator", name, directory)
         self.write_revocations([name])
+        _synchronize_node(directory, "coordinator")
         return directory
+
+
+def _synchronize_node(directory: Path, role: Role) -> None:
+    """Fsync a node's configuration and credential, `directory`, and two levels of its parents."""
+    credential_directory = directory.absolute() / CREDENTIAL_DIRECTORY
+    for path in (
+        get_config_path(directory, role),
+        *(credential_directory / name for name in (CA_FILE_NAME, KEY_FILE_NAME, CERTIFICATE_FILE_NAME)),
+        credential_directory,
+        *credential_directory.parents[:3],
+    ):
+        try:
+            synchronize_path(path)
+        except OSError as error:
+            if error.errno not in _UNSUPPORTED_FSYNC_ERRNOS:
+                raise
 
 
 def _copy_credential(source: Path, destination: Path) -> None:

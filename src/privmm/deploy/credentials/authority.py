@@ -140,7 +140,7 @@ class CertificateAuthority:
         *,
         requires_free_names: bool = False,
     ) -> list[IssuedCertificate]:
-        """Write a credential for each name. Only the registry is fsynced: a lost credential loses no data.
+        """Write a credential for each name. Only the registry is fsynced: the caller fsyncs the files.
 
         The files precede the commit, so a full disk uses up no name. A certificate gets its name after it.
         """
