@@ -13,6 +13,6 @@ The error cannot decide, because damage and a local fault both end the learner.
 **Cost.** If the new leader's database is damaged too, the join takes up to 60 s longer. A failed transfer does not count, and a restart of the coordinator resets the interval.
 
 **Second find.** A tester, a model, read that `replace_leader` also returned normally without a transfer: with no leader, a changed one, or no other voter that answers. That started the interval.
-It now returns whether it transferred, and only then does the interval start. A request that times out does not count either, although etcd may still complete it.
+It now returns whether it transferred, and only then does the interval start. A request that times out [counts too](slow_transfers_bypass_limit.md).
 
 **Tests.** `test_repeated_verification_failures_move_the_leadership_once` and the two that follow it in `tests/metadata/test_etcd_damage.py`.

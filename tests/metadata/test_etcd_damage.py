@@ -22,7 +22,15 @@ from privmm.deploy.etcd.recovery import Seed
 from privmm.deploy.etcd.verification import verify_database
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.checksums import CorruptRecordError, encode_record
-from privmm.metadata.etcd.gateway import EtcdError, Member, Quorum, RangeReply, Reply, cancel_tasks
+from privmm.metadata.etcd.gateway import (
+    EtcdError,
+    Member,
+    Quorum,
+    RangeReply,
+    Reply,
+    cancel_tasks,
+    translate_errors,
+)
 from privmm.metadata.etcd.history import HISTORY_PREFIX
 from privmm.metadata.records import ExclusionRecord, RetirementRecord
 from privmm.metadata.store import Write
@@ -256,6 +264,26 @@ async def test_replace_leader_returns_whether_it_transferred(leader_ids, quorum,
     gateway.find_quorum.return_value = quorum
     assert await Reconfigurator(gateway, "url-2").replace_leader() is is_transferred
     assert (gateway.post.await_args.args[1] == "maintenance/transfer-leadership") is is_transferred
+
+
+@pytest.mark.parametrize("is_timeout", [True, False])
+async def test_transfer_request_counts_if_it_times_out_but_not_if_it_is_refused(is_timeout):
+    """etcd completes a transfer whose request has timed out."""
+
+    def post_request(url, path, *_):
+        with translate_errors(url):
+            if path == "maintenance/transfer-leadership":
+                raise TimeoutError if is_timeout else ConnectionRefusedError
+        return Mock(leader="1", header=Mock(member_id="1"))
+
+    gateway = AsyncMock()
+    gateway.post.side_effect = post_request
+    gateway.list_members.return_value = [Member(index, client_urls=[f"url-{index}"]) for index in "12"]
+    gateway.find_quorum.return_value = Quorum("url-2", RangeReply())
+    with contextlib.nullcontext() if is_timeout else pytest.raises(EtcdError):
+        assert await Reconfigurator(gateway, "url-2").replace_leader()
+    with pytest.raises(EtcdError):
+        await Reconfigurator(gateway, "url-1").transfer_leadership(set())
 
 
 async def diverge_member(cluster, node):

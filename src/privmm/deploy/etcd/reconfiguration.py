@@ -34,6 +34,10 @@ WRITE_TIMEOUT_S = 4.0
 TRANSFER_TIMEOUT_S = 0.5
 
 
+class _TransferTimeoutError(EtcdError):
+    """A `transfer-leadership` request exceeded TRANSFER_TIMEOUT_S. etcd may still complete it."""
+
+
 def get_retired_names(retirements: RangeReply) -> set[str]:
     return {item.key.decode().removeprefix(RetirementRecord.PREFIX) for item in retirements.kvs}
 
@@ -168,17 +172,29 @@ class Reconfigurator:
         }
         if quorum := await self._gateway.find_quorum(member_ids, RETIREMENTS_READ, TRANSFER_TIMEOUT_S):
             request = {"targetID": member_ids[quorum.url]}
-            await self._gateway.post(
-                self._url, "maintenance/transfer-leadership", request, Reply, TRANSFER_TIMEOUT_S
-            )
+            try:
+                await self._gateway.post(
+                    self._url, "maintenance/transfer-leadership", request, Reply, TRANSFER_TIMEOUT_S
+                )
+            except EtcdError as error:
+                if isinstance(error.__cause__, TimeoutError):
+                    raise _TransferTimeoutError(str(error)) from error
+                raise
         return quorum is not None
 
     async def replace_leader(self) -> bool:
-        """Have the leader pass its leadership to another voter, if one answers. Return whether it did."""
+        """Have the leader pass its leadership to another voter, if one answers.
+
+        Return whether it did, or may still do so after the request's timeout.
+        """
         status = await self._gateway.post(self._url, "maintenance/status", {}, StatusReply)
         for member in await self._gateway.list_members(self._url):
             if member.id == status.leader:
-                return await Reconfigurator(self._gateway, member.client_urls[0]).transfer_leadership(set())
+                leader = Reconfigurator(self._gateway, member.client_urls[0])
+                try:
+                    return await leader.transfer_leadership(set())
+                except _TransferTimeoutError:
+                    return True
         return False
 
     async def _try_lock(self, holder: bytes, lease_id: int) -> bool:
