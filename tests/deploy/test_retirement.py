@@ -7,16 +7,19 @@ import itertools
 import json
 import shutil
 import ssl
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 import privmm
+from privmm.cli import coordinator as coordinator_commands
 from privmm.coordinator.api import retirements
 from privmm.metadata.records import MatrixRecord, RetirementRecord, SeenCoordinatorRecord
 from privmm.protocol.identity import create_client_context
 from tests.api.harness import Harness
+from tests.cluster.support import list_events, patch_nodes
 from tests.deploy.helpers import create_factors, send_request
 from tests.waiting import wait_until
 
@@ -111,6 +114,45 @@ def test_retire_names_the_data_whose_holders_are_all_dead(run_cli, tmp_path, mon
         assert result.stdout == "unavailable: matrix 'cohort'\n"
         client.delete(matrix)
         wait_until(lambda: get_status(client, "dead").can_stop)
+
+
+@pytest.mark.parametrize(("poll_count", "expected_line_count"), [(1, 0), (100, 1)])
+def test_retire_explains_a_long_evacuation_once(monkeypatch, capsys, poll_count, expected_line_count):
+    clock, client, finished = Mock(), Mock(), Mock(erasure_state="finished")
+    clock.monotonic.side_effect = lambda: clock.sleep.call_count  # Each poll takes 1 s.
+    monkeypatch.setattr(coordinator_commands, "time", clock)
+    evacuating = Mock(erasure_state="requested", can_stop=False)
+    client.get_retirement_status.side_effect = [evacuating] * poll_count + [finished]
+    assert coordinator_commands._wait_until_erased(client, "c2") is finished
+    output = capsys.readouterr()
+    assert (output.out, output.err.count("privmm cluster abort-upload")) == ("", expected_line_count)
+
+
+FAIL_EVACUATION = """
+from privmm.coordinator.control.evacuation import Evacuator
+from privmm.errors import ClusterUnavailableError
+
+async def copy_files(self):
+    raise ClusterUnavailableError("no coordinator has free disk space")
+
+Evacuator.copy_files = copy_files
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/evacuation_waits_silently.md"
+)
+def test_retirement_can_be_cancelled_while_its_evacuation_fails(tmp_path, monkeypatch):
+    patch_nodes(monkeypatch, tmp_path, FAIL_EVACUATION)
+    with privmm.LocalCluster(0, 1, 4, shards_per_coordinator=1) as cluster:
+        client, node = cluster.connect(), cluster.coordinators[3]
+        client.retire_coordinator(node.name)
+        coordinator_commands._request_erasure(client, node.name)
+        wait_until(lambda: list_events(node, "evacuation_delayed"))
+        try:
+            client.cancel_retirement(node.name)
+        except privmm.InvalidInputError as error:
+            pytest.fail(str(error))
 
 
 def test_erasure_loses_no_chunk_of_an_open_upload_or_under_a_hold():

@@ -31,6 +31,7 @@ _UNAVAILABLE_TIMEOUT_S = 30.0
 """How long the leader may look for other copies, and a holder may take to restart."""
 _MAX_ERASURE_REQUEST_COUNT = 30
 _ERASURE_POLL_INTERVAL_S = 0.1
+_EVACUATION_MESSAGE_DELAY_S = 5.0
 _ERASURE_TIMEOUTS_S: dict[str | None, float] = {"requested": 15.0, "started": 600.0}
 
 group = click.Group("coordinator", help="Run, add, retire and recover coordinators.")
@@ -138,10 +139,19 @@ def _request_erasure(client: "Client", name: str) -> None:
 def _wait_until_erased(client: "Client", name: str) -> "RetirementStatus":
     """Give up on a coordinator that does not start, or does not finish, its erasure."""
     started_at = time.monotonic()
+    message_due_at, is_reported = started_at + _EVACUATION_MESSAGE_DELAY_S, False
     while True:
         status = client.get_retirement_status(name)
         if status.erasure_state == "requested" and not status.can_stop:  # It copies its last files.
             started_at = time.monotonic()
+            if started_at >= message_due_at and not is_reported:
+                is_reported = True
+                print_line(
+                    f"{name} still copies the chunks of open uploads, backups and restores, which needs a "
+                    "reachable coordinator with free disk space. See `privmm cluster status` and "
+                    "`privmm cluster uploads`, and end an abandoned one with `privmm cluster abort-upload`.",
+                    is_diagnostic=True,
+                )
         if time.monotonic() - started_at >= _ERASURE_TIMEOUTS_S.get(status.erasure_state, 0):
             return status
         time.sleep(_ERASURE_POLL_INTERVAL_S)
