@@ -1,3 +1,4 @@
+import gc
 import os
 
 import psutil
@@ -34,7 +35,12 @@ def disable_hedging(monkeypatch):
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport():
     """In CI, a test that cannot run on this machine fails. pytest also reports an xfail as skipped."""
-    report = yield
+    # A failed task formats its traceback when collected. In Python 3.11, that breaks pytest's ast.parse.
+    gc.disable()
+    try:
+        report = yield
+    finally:
+        gc.enable()
     if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("CI"):
         report.outcome, report.longrepr = "failed", f"CI forbids skips: {report.longrepr}"
     return report

@@ -25,3 +25,6 @@ status reads while a peer takes over 0.75 s.
 
 The whole suite of bde823f passed on two cores, in 59 minutes. The 215 test functions added up to 09e12f9 ran three times on two busy cores. The one failure, of
 `test_suspended_run_stops_after_a_takeover`, came from the loop: its shell exited while the test's child was stopped, and the child got SIGHUP. That was reproduced, and 192 other runs passed.
+
+A fixer saw pytest crash with `AST constructor recursion depth mismatch`: a failed Zarr task was collected while pytest parsed the source of an expected failure.
+`tests/conftest.py` now disables the collector during each report. A temporary test whose finalizer parses source crashed without that, and not with it.
