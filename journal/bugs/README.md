@@ -529,6 +529,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [http_response_version_unchecked](http_response_version_unchecked.md) (see above)
 - [large_job_with_stored_masks_freezes_leaders](large_job_with_stored_masks_freezes_leaders.md)
 - [lazy_zarr_rewrite_missed_after_swap_or_rename](lazy_zarr_rewrite_missed_after_swap_or_rename.md) (see above)
+- [lost_masks_block_matrix](lost_masks_block_matrix.md)
 - [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) (see above)
 - [numpy_import_race_fails_read](numpy_import_race_fails_read.md)
 - [one_column_csv_loses_first_rows](one_column_csv_loses_first_rows.md) (see above)
@@ -552,6 +553,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [resumed_batch_keeps_zeroed_columns](resumed_batch_keeps_zeroed_columns.md)
 - [retire_hangs_without_data_links](retire_hangs_without_data_links.md) (see above)
 - [retire_last_profile_address](retire_last_profile_address.md)
+- [revoked_client_polls_through_follower](revoked_client_polls_through_follower.md)
 - [s3_zarr_identical_rewrite_reads_zeros](s3_zarr_identical_rewrite_reads_zeros.md)
 - [slow_drain_makes_third_copies](slow_drain_makes_third_copies.md)
 - [small_http_input_keeps_stale_output](small_http_input_keeps_stale_output.md)
