@@ -163,3 +163,26 @@ def test_uploaded_unlisted_weights_with_model_names_give_no_wrong_scores(client,
     with contextlib.suppress(InvalidInputError):
         weights = client.upload(open_served_array(listing_status=403))
         assert client.multiply(pd.DataFrame(VALUES, columns=NAMES), weights).tolist() == EXPECTED_SCORES
+
+
+@pytest.mark.parametrize("path", ["x", "site/x"])
+def test_group_below_a_plain_directory_labels_the_features(client, group, tmp_path, path):
+    group[path], group[path.replace("x", "feature_names")] = VALUES, NAMES.astype(str)
+    features = zarr.open_group(tmp_path.parent, path=f"{tmp_path.name}/a.zarr", mode="r")[path]
+    assert client.multiply(features, NAMED_WEIGHTS).tolist() == EXPECTED_SCORES
+
+
+@pytest.mark.parametrize("column_names", [list(NAMES), None])
+def test_unlisted_group_below_a_plain_directory_uses_its_consolidated_metadata(group, tmp_path, column_names):
+    group["x"] = VALUES
+    if column_names:
+        group["feature_names"] = np.array(column_names)
+    zarr.consolidate_metadata(group.store)
+    with serve_directory(tmp_path, lambda request: request.path.endswith("/") and 403) as url:
+        assert read_matrix(zarr.open_array(url, path="a.zarr/x", mode="r"))[1].column_names == column_names
+
+
+def test_vector_in_a_plain_directory_is_no_label(tmp_path):
+    zarr.save_array(tmp_path / "x", VALUES)
+    zarr.save_array(tmp_path / "feature_names", NAMES.astype(str))
+    assert read_matrix(zarr.open_array(tmp_path, path="x", mode="r"))[1].column_names is None

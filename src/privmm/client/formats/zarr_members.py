@@ -19,8 +19,7 @@ class ReadableMembers:
         self.has_unlisted_group = False
         """Whether a group that contains the array has neither a listing nor consolidated metadata."""
         self._zarr, self._store, self._zarr_format = import_extra("zarr", "zarr"), store, zarr_format
-        consolidated = None if root is None else root.metadata.consolidated_metadata
-        self._listed_paths = set[str](consolidated.flattened_metadata if consolidated else ())
+        self._listed_paths = set[str]() if root is None else _get_consolidated_paths(root)
         self._denied_paths = set[str]()
 
     def open_members(self, array_path: str, path: str = "") -> None:
@@ -29,11 +28,15 @@ class ReadableMembers:
         is_ancestor = PurePosixPath(path) in PurePosixPath(array_path).parents
         is_group = isinstance(self.members.get(path), self._zarr.Group)
         if not is_group and not (is_ancestor and path in self._denied_paths):
+            if is_ancestor:  # A plain directory is not listed: it may be a bucket of unrelated stores.
+                next_path = _get_next_path(path, array_path)
+                self._read_consolidated_paths(next_path)
+                self.open_members(array_path, next_path)
             return
         self._listed_paths.update(posixpath.join(path, name) for name in self._list_directory(path))
         child_paths = {item for item in self._listed_paths if posixpath.dirname(item) == path}
         if is_ancestor:
-            next_path = posixpath.join(path, PurePosixPath(array_path).relative_to(path).parts[0])
+            next_path = _get_next_path(path, array_path)
             self.has_unlisted_group |= next_path not in child_paths
             child_paths.add(next_path)
         for child_path in sorted(child_paths):
@@ -48,6 +51,12 @@ class ReadableMembers:
         """Return the denied members that exist. Without the right to list, S3 also denies an absent key."""
         paths = sorted(self._denied_paths - self.members.keys())
         return [path for path in paths if path in self._listed_paths or self._reports_absence(path)]
+
+    def _read_consolidated_paths(self, path: str) -> None:
+        with allow_unlisted(), suppress(ValueError):  # `path` need not be a group.
+            location = self._zarr.storage.StorePath(self._store, path)
+            group = self._zarr.open_group(location, mode="r", zarr_format=self._zarr_format)
+            self._listed_paths |= _get_consolidated_paths(group)
 
     def _reports_absence(self, path: str) -> bool:
         absent_path = posixpath.join(posixpath.dirname(path), "privmm-absent-member")
@@ -78,3 +87,12 @@ class ReadableMembers:
             names = (name.rstrip("/") for name in collect_aiterator(self._store.list_dir(path)))
             return [name for name in names if name and "/" not in name and not name.startswith((".", "?"))]
         return []
+
+
+def _get_next_path(ancestor_path: str, array_path: str) -> str:
+    return posixpath.join(ancestor_path, PurePosixPath(array_path).relative_to(ancestor_path).parts[0])
+
+
+def _get_consolidated_paths(group: Any) -> set[str]:
+    metadata = group.metadata.consolidated_metadata
+    return {posixpath.join(group.path, path) for path in (metadata.flattened_metadata if metadata else ())}
