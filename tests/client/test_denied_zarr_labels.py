@@ -29,7 +29,7 @@ def group(request, tmp_path):
 
 
 @pytest.fixture
-def open_served_array(tmp_path, group):
+def open_served_array(tmp_path, group, resources):
     def open_array(path="x", listing_status=None, denied_name=None, denies_absent_keys=False):
         def get_error_status(request):
             is_absent = not (tmp_path / request.path.lstrip("/")).exists()
@@ -40,8 +40,13 @@ def open_served_array(tmp_path, group):
         url = resources.enter_context(serve_directory(tmp_path, get_error_status))
         return zarr.open_array(f"{url}/a.zarr", path=path, mode="r", zarr_format=group.metadata.zarr_format)
 
-    with contextlib.ExitStack() as resources:
-        yield open_array
+    return open_array
+
+
+@pytest.fixture
+def resources():
+    with contextlib.ExitStack() as exit_stack:
+        yield exit_stack
         sync(wait_for_pending_tasks())
     # A failed task logs its traceback when it is collected. In Python 3.11, that breaks pytest's ast.parse.
     gc.collect()
@@ -173,16 +178,64 @@ def test_group_below_a_plain_directory_labels_the_features(client, group, tmp_pa
 
 
 @pytest.mark.parametrize("column_names", [list(NAMES), None])
-def test_unlisted_group_below_a_plain_directory_uses_its_consolidated_metadata(group, tmp_path, column_names):
+def test_unlisted_group_below_a_plain_directory_uses_its_consolidated_metadata(
+    group, tmp_path, resources, column_names
+):
     group["x"] = VALUES
     if column_names:
         group["feature_names"] = np.array(column_names)
     zarr.consolidate_metadata(group.store)
-    with serve_directory(tmp_path, lambda request: request.path.endswith("/") and 403) as url:
-        assert read_matrix(zarr.open_array(url, path="a.zarr/x", mode="r"))[1].column_names == column_names
+    url = resources.enter_context(
+        serve_directory(tmp_path, lambda request: request.path.endswith("/") and 403)
+    )
+    assert read_matrix(zarr.open_array(url, path="a.zarr/x", mode="r"))[1].column_names == column_names
 
 
 def test_vector_in_a_plain_directory_is_no_label(tmp_path):
     zarr.save_array(tmp_path / "x", VALUES)
     zarr.save_array(tmp_path / "feature_names", NAMES.astype(str))
     assert read_matrix(zarr.open_array(tmp_path, path="x", mode="r"))[1].column_names is None
+
+
+@pytest.fixture
+def open_by_own_url(tmp_path, group, resources):
+    def open_array(path, error_status=403):
+        """Each request outside the array at `path` fails with `error_status`."""
+
+        def get_error_status(request):
+            return not request.path.startswith(f"/{path}/") and error_status
+
+        url = resources.enter_context(serve_directory(tmp_path, get_error_status))
+        return zarr.open_array(f"{url}/{path}", mode="r", zarr_format=group.metadata.zarr_format)
+
+    return open_array
+
+
+@pytest.mark.parametrize("path", ["x", "site/x"])
+def test_array_opened_by_its_url_is_refused_if_its_group_is_denied(client, group, open_by_own_url, path):
+    group[path] = VALUES
+    features = open_by_own_url(f"a.zarr/{path}")
+    with pytest.raises(InvalidInputError, match="cannot be listed"):
+        client.multiply(features, NAMED_WEIGHTS)
+    assert client.multiply(features, WEIGHTS).tolist() == EXPECTED_SCORES
+    scores = client.multiply(features, NAMED_WEIGHTS, features_options={"column_names": NAMES})
+    assert scores.tolist() == EXPECTED_SCORES
+    group[path].attrs["feature_names"] = list(NAMES)
+    assert client.multiply(open_by_own_url(f"a.zarr/{path}"), NAMED_WEIGHTS).tolist() == EXPECTED_SCORES
+
+
+@pytest.mark.parametrize(
+    ("path", "error_status"),
+    [("data/x", 403), ("data/x.zarr", 403), ("b.zarr/x.zarr", 403), ("b.zarr/x", 404)],
+)
+def test_standalone_array_needs_no_access_to_its_parent(group, open_by_own_url, tmp_path, path, error_status):
+    zarr.save_array(tmp_path / path, VALUES, zarr_format=group.metadata.zarr_format)
+    assert read_matrix(open_by_own_url(path, error_status))[0] == VALUES.tolist()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A standalone array gets the same responses.")
+def test_denied_group_without_a_suffix_gives_no_wrong_scores(client, group, open_by_own_url, tmp_path):
+    save_dataset(group, {"feature": NAMES})
+    (tmp_path / "a.zarr").rename(tmp_path / "data")
+    with contextlib.suppress(InvalidInputError):
+        assert client.multiply(open_by_own_url("data/x"), NAMED_WEIGHTS).tolist() == EXPECTED_SCORES

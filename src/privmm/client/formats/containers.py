@@ -162,6 +162,23 @@ def _open_zarr_group(store: Any, zarr_format: int) -> Any:
     return open_zarr_node(store, zarr_format, use_consolidated=False)
 
 
+def _find_denied_container(array: Any) -> tuple[Any, str] | None:
+    """If the parent of `array` is denied, return the store of its `.zarr` ancestor, and its path there."""
+    store, path = _get_parent_store(array.store)
+    if store is None or path.endswith(".zarr"):
+        return None
+    with allow_unlisted():
+        with suppress(FileNotFoundError):
+            open_zarr_node(store, array.metadata.zarr_format, use_consolidated=False)
+        return None
+    while store is not None:
+        parent_store, name = _get_parent_store(store)
+        if name.endswith(".zarr"):
+            return store, path
+        store, path = parent_store, f"{name}/{path}"
+    return None
+
+
 def _open_zarr_array(description: str, array: Any, options: ReadSettings) -> MatrixReader:
     """An array that was opened by its own path is its store's root. Its groups end at a `.zarr` path."""
     path, zarr_format, root = array.path, array.metadata.zarr_format, None
@@ -177,9 +194,12 @@ def _open_zarr_array(description: str, array: Any, options: ReadSettings) -> Mat
     members = {}
     with allow_unlisted():
         members = {} if root is None else list_zarr_members(root)
+    store = (array if root is None else root).store
+    if not path and (container := _find_denied_container(array)):
+        store, path = container
     if path in members or not path:
         return _open_member(description, path, members | {path: array}, options)
-    readable = ReadableMembers((array if root is None else root).store, zarr_format, root)
+    readable = ReadableMembers(store, zarr_format, root)
     readable.open_members(path)
     readable.open_coordinates(path, [*filter(None, get_dimension_names(array)), *_get_auxiliary_names(array)])
     reader = _open_member(description, path, readable.members | {path: array}, options)
