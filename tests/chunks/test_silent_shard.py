@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from privmm.chunks.http import send_request
-from privmm.chunks.routing import HEDGE_DELAY_S, ChunkRouter
+from privmm.chunks.routing import HEDGE_DELAY_S, Attempt, ChunkRouter, Peer
 from privmm.config import Endpoint
 from privmm.metadata.records import CoordinatorRecord
 
@@ -87,3 +87,36 @@ async def test_upload_stays_on_a_shard_that_acknowledges_it_and_answers_no_probe
         ports = await router.run_hedged("write", router.order_peers(), fetch_port)
         receiver.cancel()
     assert ports == {"peer": ENDPOINT.get_data_port(expected_index)}
+
+
+@pytest.mark.parametrize(
+    ("behavior", "expected_index"),
+    [
+        ("blocked_after_probe", 1),
+        ("blocked_after_progress", 1),
+        ("answers_probes", None),
+        ("makes_progress", None),
+        ("loses_its_peers", None),
+    ],
+)
+async def test_request_leaves_a_shard_that_stops_responding(monkeypatch, behavior, expected_index):
+    monkeypatch.setattr("privmm.chunks.http.BUSY_HEDGE_DELAY_S", 2 * HEDGE_DELAY_S)
+    peer = Peer(CoordinatorRecord(name="peer", endpoint=ENDPOINT, shard_count=2), small_frame_shard=0)
+    attempt = Attempt(peer)
+
+    @contextlib.asynccontextmanager
+    async def open_probe(url, **_):
+        answers_probe = behavior in ("answers_probes", "loses_its_peers")
+        answers_probe |= behavior == "blocked_after_probe" and not attempt.probed_at
+        if url.port == ENDPOINT.get_data_port(0) and not answers_probe:
+            await asyncio.Event().wait()
+        if behavior == "makes_progress" or (behavior == "blocked_after_progress" and not peer.answered_at):
+            attempt.record_progress()
+        yield Mock(ok=behavior != "loses_its_peers" or not attempt.probed_at, headers={})
+
+    session = Mock(get=open_probe, request=lambda *_, **__: contextlib.nullcontext(Mock(ok=True)))
+    async with send_request(session, attempt, "PUT", "/chunks/chunk", 1, needs_peers=True):
+        for _ in range(6 if expected_index is None else 20):
+            if attempt.answering_shard_index is None:
+                await asyncio.sleep(HEDGE_DELAY_S)
+    assert attempt.answering_shard_index == expected_index

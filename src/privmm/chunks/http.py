@@ -140,27 +140,37 @@ async def _find_answering_shard(
 ) -> None:
     """Once the attempt's shard is silent, probe the peer's others. A firewall may block only one port."""
 
-    async def probe_shard(index: int) -> None:
-        if (url := attempt.peer.build_url("/ping", index)).port != own_url.port:
-            with contextlib.suppress(OSError, aiohttp.ClientError):
-                for _ in range(_COMPARISON_PROBE_COUNT):
-                    await asyncio.sleep(PROBE_INTERVAL_S)
-                    if attempt.probed_at:
+    async def probe_shard(index: int, url: URL, probed_at: float) -> None:
+        """Choose shard `index` if it answers, while the attempt's own answers no probe after `probed_at`."""
+        progressed_at = attempt.progressed_at
+        with contextlib.suppress(OSError, aiohttp.ClientError):
+            for _ in range(_COMPARISON_PROBE_COUNT):
+                await asyncio.sleep(PROBE_INTERVAL_S)
+                if attempt.probed_at != probed_at:
+                    return
+                async with session.get(url, timeout=_NO_TIMEOUT) as response:
+                    if probed_at and not response.ok:  # The attempt's shard may also answer with status 503.
                         return
-                    async with session.get(url, timeout=_NO_TIMEOUT):
-                        pass
-                while body and body.is_in_transit():
-                    await asyncio.sleep(PROBE_INTERVAL_S)
-                if not attempt.probed_at and attempt.progressed_at == progressed_at:
-                    attempt.answering_shard_index = index
+            while body and body.is_in_transit():
+                await asyncio.sleep(PROBE_INTERVAL_S)
+            if attempt.probed_at == probed_at and attempt.progressed_at == progressed_at:
+                attempt.answering_shard_index = index
+
+    async def watch_shard(index: int) -> None:
+        if (url := attempt.peer.build_url("/ping", index)).port != own_url.port:
+            await probe_shard(index, url, probed_at=0.0)
+            # A shard that has responded gets the longer timeout, since congestion also delays its responses.
+            while attempt.answering_shard_index is None:
+                await asyncio.sleep(HEDGE_DELAY_S)
+                if time.monotonic() - max(attempt.progressed_at, attempt.probed_at) > BUSY_HEDGE_DELAY_S:
+                    await probe_shard(index, url, attempt.probed_at)
 
     while not attempt.is_silent:
         await asyncio.sleep(PROBE_INTERVAL_S)
-    progressed_at = attempt.progressed_at
     if (
         attempt.shard_index is None
     ):  # On a congested link, repeated restarts could keep a frame from arriving.
-        await asyncio.gather(*map(probe_shard, range(attempt.peer.record.shard_count)))
+        await asyncio.gather(*map(watch_shard, range(attempt.peer.record.shard_count)))
 
 
 async def _probe_shard(session: aiohttp.ClientSession, attempt: Attempt, url: URL, needs_peers: bool) -> None:
