@@ -5,8 +5,10 @@ import types
 import numpy as np
 import pytest
 
+import privmm
 from privmm.client.batch import estimate
 from privmm.client.connection import Connection
+from privmm.field.primes import get_packed_size
 from privmm.planning.cost_model import FleetSummary, LinkRates
 from privmm.planning.factors import create_factor
 
@@ -62,3 +64,35 @@ def test_slow_first_block_is_not_extrapolated(monkeypatch, stated_row_count, max
 
 def test_planner_cannot_tell_scaled_decimals_from_whole_numbers():
     assert len({create_factor(100, value_bits, 3, 1) for value_bits in (24, 29, 64)}) == 1
+
+
+@pytest.fixture(scope="module")
+def oversized_batch():
+    """Return the estimate and the summary of a product whose shares of B are twice a worker's cache."""
+    generator = np.random.default_rng(0)
+    a, b = (generator.integers(-9, 9, shape, np.int16) for shape in ((30, 70000), (70000, 24)))
+
+    def check_product(product, blocks):
+        assert np.array_equal(np.concatenate(list(blocks)), a.astype(float) @ b.astype(float))
+
+    options = {"worker_memory_bytes": 6 << 20, "shard_memory_bytes": 256 << 20, "shards_per_coordinator": 1}
+    with (
+        privmm.LocalCluster(workers=3, collusion_threshold=1, **options) as cluster,
+        cluster.connect() as client,
+    ):
+        batch_estimate = client.estimate_batch({"a": a}, {"b": b}, consumer=check_product)
+        summary = client.run_batch({"a": a}, {"b": b}, consumer=check_product)
+    assert not summary.failures
+    return batch_estimate, summary
+
+
+def test_estimate_counts_resent_shares(oversized_batch):
+    batch_estimate, summary = oversized_batch
+    assert 1 / 3 < summary.sent_bytes / batch_estimate.sent_bytes < 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each stripe evicts the shares of the next")
+def test_oversized_weights_are_not_resent_for_each_stripe(oversized_batch):
+    worker_count, prime_count = 3, 4
+    share_bytes = worker_count * prime_count * get_packed_size((30 + 24) * 70000)
+    assert oversized_batch[1].sent_bytes < 3 * share_bytes

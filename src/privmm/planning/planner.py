@@ -122,6 +122,7 @@ class Choice(NamedTuple):
     interleave_count: int
     """How many jobs with the same side a advance together."""
     reason: str
+    workload: Workload
 
 
 class _Candidate(NamedTuple):
@@ -179,7 +180,7 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
         f"{estimate.swinging_s:.3g} s on a swinging fleet, and "
         f"{estimate.degraded_s:.3g} s with a tenth lying and half slowed 3x"
     )
-    return Choice(layout, estimate, _count_interleaved_jobs(layout, estimate, fleet), reason)
+    return Choice(layout, estimate, _count_interleaved_jobs(layout, estimate, fleet), reason, best.workload)
 
 
 def _estimate_candidates(

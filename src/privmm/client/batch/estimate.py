@@ -25,7 +25,7 @@ from privmm.coding.parameters import Layout, divide_up
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.field.primes import get_packed_size
 from privmm.planning import planner
-from privmm.planning.cost_model import JOB_LATENCY_S, Estimate, FleetSummary
+from privmm.planning.cost_model import JOB_LATENCY_S, Estimate, FleetSummary, estimate_workloads
 from privmm.planning.factors import create_factor
 from privmm.protocol.api import check_inner_dimension
 from privmm.scheduling.job_queue import get_size_class
@@ -95,6 +95,15 @@ def _count_express_bytes(problem: planner.Problem, layout: Layout, worker_count:
         holder_count = min(worker_count, code.recovery_threshold * factor.reuse_count)
         size_bytes += code.prime_count * get_packed_size(residue_count) * holder_count / factor.reuse_count
     return size_bytes
+
+
+def _estimate_job(choice: planner.Choice, fleet: FleetSummary) -> Estimate:
+    """Count side b once for each stripe if its shares exceed `worker_cache_bytes`. The planner does not."""
+    a, b = choice.layout.a, choice.layout.b
+    if b.resident_bytes <= fleet.worker_cache_bytes:
+        return choice.estimate
+    traffic = choice.workload.b._replace(residue_count=a.range_count * b.resident_bytes / 2, cell_count=1)
+    return estimate_workloads([choice.workload._replace(b=traffic)], fleet)[0]
 
 
 class _Estimator:
@@ -186,15 +195,17 @@ class _Estimator:
             return
         choice = planner.plan_product(problem, self._fleet)
         description = f"{' x '.join(map(str, shape))} with {problem.prime_count} primes: {choice.reason}"
+        if (job := _estimate_job(choice, self._fleet)) is not choice.estimate:
+            description += "; these omit the resent shares of a matrix that exceeds a worker's cache"
         estimate.plans[description] = estimate.plans.get(description, 0) + 1
         estimate.sent_bytes += round(
             _count_express_bytes(problem, choice.layout, self._fleet.usable_count)
             if get_size_class(shape) == 0
-            else choice.estimate.share_bytes
+            else job.share_bytes
         )
-        estimate.received_bytes += round(choice.estimate.piece_bytes)
+        estimate.received_bytes += round(job.piece_bytes)
         estimate.downloaded_bytes += get_result_size((shape[0], shape[2]))
-        self._jobs.append(choice.estimate)
+        self._jobs.append(job)
         self._mac_count += math.prod(shape)
 
 
