@@ -1,6 +1,7 @@
 """A first name such as `# meds` does not make a header a comment."""
 
 import csv
+import io
 
 import numpy as np
 import pandas as pd
@@ -80,3 +81,61 @@ def test_blank_line_below_comment_has_a_clear_error(read_text):
     with pytest.raises(InvalidInputError, match="skip_rows=2"):
         read_text(content)
     assert read_text(content, skip_rows=2)[0] == [[3, 54], [8, 61]]
+
+
+@pytest.mark.parametrize("delimiter", ",\t;| ")
+@pytest.mark.parametrize("number_format", ["%d", "%.2f", "%.18e"])
+@pytest.mark.parametrize("comment", ["Trained on 12,000 patients", "source,EHR", "alpha,0.01"])
+def test_comment_with_delimiter_keeps_first_column(read_text, comment, number_format, delimiter):
+    file = io.StringIO()
+    np.savetxt(file, ROWS, number_format, delimiter, header=comment.replace(",", delimiter))
+    for options in ({}, {"is_weights": True}, {"listed_columns": set(NAMES)}):
+        rows, matrix = read_text(file.getvalue(), **options)
+        assert (rows, matrix.column_names, matrix.row_ids) == (ROWS, None, None)
+
+
+@pytest.mark.parametrize("data", ["P0,3,54\nP1,8,61\n", "3,54,\n8,61,\n"])
+@pytest.mark.parametrize(
+    ("comment", "options"),
+    [
+        ("Trained on 12,000 patients", {}),
+        ("weights[feature,model]", {}),
+        ("alpha,0.01", {}),
+        ("source,EHR", {"is_weights": True}),
+        ("source,EHR", {"listed_columns": {"age", "bmi"}}),
+    ],
+)
+def test_comment_with_one_cell_per_value_is_skipped(read_text, comment, options, data):
+    rows, matrix = read_text(f"# {comment}\n{data}", **options)
+    assert (rows, matrix.column_names) == ([[3, 54], [8, 61]], None)
+
+
+def test_header_with_one_listed_name_in_another_case_is_read(read_text):
+    assert read_text(CONTENTS["no_index_label"], listed_columns={"BMI"})[1].column_names[1:] == NAMES[1:]
+
+
+def test_listed_header_above_integer_ids_is_read(read_text):
+    content = FRAME.set_axis([104, 101, 109]).to_csv(index_label=False, sep="\t")
+    rows, matrix = read_text(content, listed_columns=set(NAMES))
+    assert (rows, matrix.column_names) == (ROWS, NAMES)
+
+
+def test_comment_above_header_of_years_is_skipped(read_text):
+    assert read_text("# source,EHR\nwho,2019,2020\nP0,3,54\n", header=True)[0] == [[3, 54]]
+
+
+def test_two_possible_headers_are_refused(read_text):
+    content = "# source,EHR\nwho,30,60\nann,3,54\n"
+    with pytest.raises(InvalidInputError, match=r"skip_rows=0 .* skip_rows=1"):
+        read_text(content, header=True)
+    assert read_text(content, header=True, skip_rows=0)[0] == [[30, 60], [3, 54]]
+    assert read_text(content, header=True, skip_rows=1)[0] == [[3, 54]]
+
+
+@pytest.mark.parametrize("table", ["0,1,\n3,54,\n", "2019,2020,\n3,54,\n"])
+def test_comment_above_numeric_header_with_final_delimiter_is_skipped(read_text, table):
+    assert read_text(f"# source,EHR\n{table}", header=True)[0] == [[3, 54]]
+
+
+def test_comment_above_numeric_header_without_id_name_is_skipped(read_text):
+    assert read_text("# source,EHR\n0,1,2\n" + FRAME.to_csv(header=False))[0] == ROWS

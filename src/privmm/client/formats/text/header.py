@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Container
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import NamedTuple
 
 from privmm.client.formats.columns import find_unused_names, is_id_name
@@ -45,7 +45,7 @@ def split_header(
     has_header = options.get("header")
     all_records = records
     if has_header is not False and options.get("skip_rows") is None:
-        records = records[_count_title_records(records, delimiter, options) :]
+        records = records[_count_title_records(description, records, delimiter, options) :]
         if not records[0].cells:
             raise InvalidInputError(
                 f"{description}, line {records[0].line_number} is blank and follows a comment. Remove it, or "
@@ -103,10 +103,13 @@ def _parse_first_name(header: Record, omits_id_name: bool, options: ReadSettings
     return cell if name not in weight_ids and cell in weight_ids else name
 
 
-def _is_table_record(record: Record, records: list[Record], delimiter: str, options: ReadSettings) -> bool:
+def _is_table_record(
+    description: str, record: Record, records: list[Record], delimiter: str, options: ReadSettings
+) -> bool:
     """Return whether `record`, which starts with `#`, has a cell for each value of the `records` below it.
 
-    The rows may also have a row name and final delimiters.
+    The rows may also have a row name and final delimiters. A number counts as a row name only if `record`
+    is quoted or the weights list its names: otherwise a comment would remove a column of values.
     """
     rows = [row for row in records if any(row.cells)]
     if not rows or not _is_data_row(rows[0], rows[1:]):
@@ -124,7 +127,7 @@ def _is_table_record(record: Record, records: list[Record], delimiter: str, opti
         or (f"{delimiter} " in record.first_line and f"{delimiter} " not in rows[0].first_line)
         or re.search("[:=]", record.cells[0])
     )
-    if cell_count > 1 and (is_quoted or not may_be_prose):
+    if cell_count > 1 and is_quoted:
         return True
     if is_quoted and options.get("header") and re.fullmatch(r'"[^"]+".[^"]+', rows[0].first_line):
         return True  # R's table of one column, whose first row would otherwise become the header.
@@ -133,7 +136,41 @@ def _is_table_record(record: Record, records: list[Record], delimiter: str, opti
     is_listed = any(name in weight_ids for name in (record.cells[0], "#")) or (
         cell_count > 1 and all(_is_name(name) and name in weight_ids for name in names)
     )
-    return is_listed and "" not in weight_ids  # Only an array's IDs contain the empty name.
+    has_weight_ids = bool(weight_ids) and "" not in weight_ids  # Only an array's IDs contain the empty name.
+    if has_weight_ids and is_listed:
+        return True
+    has_extra_cell = any(any(row.cells[cell_count:]) for row in rows)
+    has_row_names = _is_id(rows[0].cells[0])
+    if cell_count == 1 or may_be_prose or (has_extra_cell and not has_row_names):
+        return False
+    if has_weight_ids:
+        spellings = ((name, name.lower(), name.upper(), name.title()) for name in names if _is_name(name))
+        return any(spelling in weight_ids for spelling in chain.from_iterable(spellings))
+    if options.get("is_weights") or not _has_header_form(names):  # Weights are aligned by their rows.
+        return False
+    if options.get("header") and _is_numeric_header([cell for cell in rows[0].cells if cell]):
+        return False
+    if has_extra_cell and not any(map(str.isdigit, rows[0].cells[0])):  # `who,30,60` may be the header.
+        if _is_numeric_header(rows[0].cells[1:]):
+            return False
+        raise InvalidInputError(
+            f"{description}, line {record.line_number} ({format_names(record.cells)}) is ambiguous. Set "
+            f"skip_rows={record.line_number - 1} if it holds column names, or "
+            f"skip_rows={record.line_number} if it is a comment."
+        )
+    return True
+
+
+def _is_numeric_header(cells: list[str]) -> bool:
+    """Return whether `cells` are years, or pandas' default names 0, 1, ..."""
+    return is_counter(cells, [0]) or all(map(_YEAR_PATTERN.fullmatch, cells))
+
+
+def _has_header_form(cells: list[str]) -> bool:
+    """Return whether most `cells` are names, and no delimiter splits `12,000` or `weights[row,column]`."""
+    splits_number = re.search(r"\b\d{1,3},\d{3}\b", ",".join(cells))
+    splits_brackets = re.search(r"[(\[{][^)\]}]*$", cells[0])
+    return 2 * sum(map(_is_name, cells)) > len(cells) and not splits_number and not splits_brackets
 
 
 def _check_titles(description: str, records: list[Record], first: Record, options: ReadSettings) -> None:
@@ -226,7 +263,9 @@ def _is_data_row(record: Record, rows: list[Record]) -> bool:
     )
 
 
-def _count_title_records(records: list[Record], delimiter: str, options: ReadSettings) -> int:
+def _count_title_records(
+    description: str, records: list[Record], delimiter: str, options: ReadSettings
+) -> int:
     """Count the leading comments, and the titles (at most one filled cell) above a row of names."""
     comment_count, has_header = 0, options.get("header")
     for index, (record, following) in enumerate(pairwise([*records, Record(0, [], "")])):
@@ -238,7 +277,9 @@ def _count_title_records(records: list[Record], delimiter: str, options: ReadSet
         if _COMMENT_PATTERN.match(record.get_cell(0)):
             is_table_row = len(following.cells) == len(record.cells) and (has_header or len(record.cells) > 1)
             is_table_row = is_table_row and (precedes_data or _is_data_row(following, records[index + 2 :]))
-            if is_table_row or _is_table_record(record, records[index + 1 :], delimiter, options):
+            if is_table_row or _is_table_record(
+                description, record, records[index + 1 :], delimiter, options
+            ):
                 # In `risk` above `# meds,10`, the first line is R's header of one column.
                 is_named_row = len(record.cells) == 2 and not _is_name(record.cells[1])
                 is_named_row &= _is_id(following.get_cell(0)) and not _is_id_header(record.cells[0])
@@ -347,7 +388,7 @@ def _may_be_weight(first: Record, options: ReadSettings) -> bool:
     if is_no_feature or _COMMENT_PATTERN.match(corner) or not all(map(QUANTITY_PATTERN.fullmatch, cells)):
         return False
     if options.get("is_weights"):
-        return not is_counter(cells, [0]) and not all(map(_YEAR_PATTERN.fullmatch, cells))
+        return not _is_numeric_header(cells)
     return any(map(_WEIGHT_PATTERN.fullmatch, cells))
 
 
