@@ -270,3 +270,53 @@ def test_replaced_file_without_validators_is_refused(server, tmp_path, monkeypat
     monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 512)
     server.get_headers = replace_file
     assert_refused(f"{server.url}/a.npy")
+
+
+@pytest.mark.parametrize(
+    ("opener", "key", "zarr_format"),
+    [
+        *((opener, "x/zarr.json", 3) for opener in ZARR_OPENERS),
+        ("url", "x/.zarray", 2),
+        ("url", "x/.zattrs", 2),
+        ("url", "patient_id/zarr.json", 3),
+    ],
+)
+def test_http_metadata_that_differs_from_its_head_is_refused(server, tmp_path, opener, key, zarr_format):
+    write_zarr(tmp_path / "a.zarr", zarr_format)
+    source = ZARR_OPENERS[opener](f"{server.url}/a.zarr")
+    server.get_headers = lambda request: (
+        OLD_ETAG if request.command == "GET" and request.path.endswith(key) else NEW_ETAG
+    )
+    assert_refused(source)
+    server.get_headers = lambda _: NEW_ETAG
+    assert read_matrix(source)[0] == VALUES.tolist()
+
+
+def test_stale_http_metadata_that_expires_before_its_head_is_refused(server, tmp_path):
+    def get_headers(request):
+        if request.command == "HEAD" and request.path.endswith("c/0/0"):
+            array.attrs["scale_factor"] = 3
+        return NEW_ETAG
+
+    array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, attributes={"scale_factor": 2})
+    server.get_headers = get_headers
+    with pytest.raises(InvalidInputError, match="was rewritten"):
+        read_matrix(f"{server.url}/a.zarr")
+
+
+def test_http_zarr_without_an_attribute_file_is_read(server, tmp_path):
+    zarr.create_array(tmp_path / "a.zarr", data=VALUES, zarr_format=2)
+    (tmp_path / "a.zarr/.zattrs").unlink()
+    server.get_headers = lambda _: NEW_ETAG
+    assert read_matrix(f"{server.url}/a.zarr")[0] == VALUES.tolist()
+
+
+@pytest.mark.xfail(strict=True, reason="Only the metadata of arrays is compared with a HEAD.")
+def test_http_group_labels_that_differ_from_their_head_are_refused(server, tmp_path):
+    group = zarr.create_group(tmp_path / "a.zarr", attributes={"feature_names": list("abcd")})
+    group["x"] = VALUES
+    zarr.consolidate_metadata(group.store)
+    server.get_headers = lambda request: (
+        OLD_ETAG if request.command == "GET" and request.path == "/a.zarr/zarr.json" else NEW_ETAG
+    )
+    assert_refused(f"{server.url}/a.zarr")

@@ -76,6 +76,15 @@ def get_grid_shape(shape: tuple[int, ...], chunk_shape: tuple[int, ...]) -> list
     return [-(-length // step) for length, step in zip(shape, chunk_shape, strict=True)]
 
 
+async def _request_info(key: Any) -> Any:
+    with allow_unlisted():
+        try:
+            return await key.store.fs._info(f"{key.store.path.rstrip('/')}/{key.path}")
+        except FileNotFoundError as error:  # fsspec raises it from any failure, such as status 503.
+            raise error.__cause__ or error from None
+    return None
+
+
 def read_chunk_versions(array: Any) -> list[object]:
     """Return the version of each chunk or shard, in row-major order, and None for an absent one.
 
@@ -98,18 +107,9 @@ def read_chunk_versions(array: Any) -> list[object]:
     from privmm.client.formats.remote_locations import get_version
 
     root = store.path.rstrip("/")
-
-    async def request_info(key: Any) -> Any:
-        with allow_unlisted():
-            try:
-                return await store.fs._info(f"{root}/{key.path}")
-            except FileNotFoundError as error:  # fsspec raises it from any failure, such as status 503.
-                raise error.__cause__ or error from None
-        return None
-
     # fsspec lists an HTTP directory with serial requests for each file.
     if root.startswith(("http://", "https://")):
-        responses = request_chunks(array, indexes, request_info)
+        responses = request_chunks(array, indexes, _request_info)
         if dates := {info["Last-Modified"] for info in responses if info and "Last-Modified" in info}:
             metadata_key = array.store_path / ("zarr.json" if array.metadata.zarr_format > 2 else ".zarray")
             sync(wait_for_next_second(store.fs, f"{root}/{metadata_key.path}", dates))
@@ -130,12 +130,33 @@ def add_chunk_checks(array: Any, chunk_versions: list[object]) -> Any:
     """
     if not any(chunk_versions) or not hasattr(array.store, "fs"):
         return array
+    keys = _get_chunk_keys(array, np.ndindex(*get_grid_shape(array.shape, array.shards or array.chunks)))
+    return _add_version_checks(array, keys, chunk_versions)
+
+
+def check_http_metadata(array: Any, chunk_versions: list[object]) -> None:
+    """Refuse an HTTP `array` whose metadata came from a cache that holds another version than its server."""
+    if not any(chunk_versions) or not hasattr(array.store, "fs"):
+        return
+    from zarr.core.sync import sync
+
+    from privmm.client.formats.http_versions import HttpVersion
+    from privmm.client.formats.remote_locations import get_version
+
+    if any(isinstance(version, HttpVersion) for version in chunk_versions):
+        names = ["zarr.json"] if array.metadata.zarr_format > 2 else [".zarray", ".zattrs"]
+        keys = [array.store_path / name for name in names]
+        infos = [sync(_request_info(key)) for key in keys]
+        versions: list[object] = [info and HttpVersion(get_version(info), info) for info in infos]
+        check_metadata(_add_version_checks(array, keys, versions))
+
+
+def _add_version_checks(array: Any, keys: list[Any], versions: list[object]) -> Any:
     import zarr
 
     store = copy.copy(array.store)
-    keys = _get_chunk_keys(array, np.ndindex(*get_grid_shape(array.shape, array.shards or array.chunks)))
     paths = (f"{store.path.rstrip('/')}/{key.path}" for key in keys)
-    store.fs = _CheckedFileSystem(store.fs, dict(zip(paths, chunk_versions, strict=True)), array.name)
+    store.fs = _CheckedFileSystem(store.fs, dict(zip(paths, versions, strict=True)), array.name)
     store_path = zarr.storage.StorePath(store, array.path)
     return zarr.Array(zarr.AsyncArray(array.metadata, store_path, getattr(array, "config", None)))
 
