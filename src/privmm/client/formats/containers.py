@@ -1,5 +1,6 @@
 """Readers of the formats that hold named arrays: HDF5, Zarr and .npz."""
 
+import os
 import posixpath
 import zipfile
 from collections.abc import Container, Mapping
@@ -40,6 +41,7 @@ from privmm.client.formats.zarr_stores import allow_unlisted, check_metadata, cl
 from privmm.errors import InvalidInputError
 
 _DIMENSION_ATTRIBUTES = ("_ARRAY_DIMENSIONS", "DIMENSION_LABELS", "DIMENSION_LIST")
+_LABEL_OPTION_NAMES = ("row_ids", "column_names")
 _SPARSE_COMPONENTS = ("data", "indices", "indptr", "offsets", "coords", "row", "col")
 NETCDF_PLACEHOLDER = "This is a netCDF dimension but not a netCDF variable"
 
@@ -102,24 +104,42 @@ def open_zarr(location: Location, options: ReadSettings) -> MatrixReader:
         return _open_zarr_array(description, node, options)
     members = list_zarr_members(node)
     path = _select_dataset(description, members, options)
-    outer_coordinates = _open_outer_coordinates(node.store, path, members)
-    return _open_member(description, path, members | outer_coordinates, options, outer_coordinates)
+    outer_coordinates, denied_names = _open_outer_coordinates(node.store, path, members)
+    reader = _open_member(description, path, members | outer_coordinates, options, outer_coordinates)
+    for axis in _find_unlabeled_axes(reader, options) if denied_names else ():
+        if (name := get_dimension_names(members[path])[axis]) in denied_names:
+            raise _create_denial_error(reader, name, axis)
+    return reader
 
 
-def _open_outer_coordinates(store: Any, path: str, members: Mapping[str, Any]) -> dict[str, Any]:
-    """Open the coordinates that the array at `path` inherits from above `store`, a link to a subgroup."""
+def _open_outer_coordinates(
+    store: Any, path: str, members: Mapping[str, Any]
+) -> tuple[dict[str, Any], set[str]]:
+    """Open the coordinates that the array at `path` inherits from above `store`, a link to a subgroup.
+
+    Also return the names of those that exist in a local directory, but are unreadable.
+    """
+    denied_names = set[str]()
     zarr, array, coordinates = import_extra("zarr", "zarr"), members[path], dict[str, Any]()
     store, name = _get_parent_store(store)
     with allow_unlisted():
         while store is not None and not name.endswith(".zarr"):
-            group = open_zarr_node(store, array.metadata.zarr_format, use_consolidated=False)
             for dimension, length in zip(get_dimension_names(array), array.shape, strict=True):
-                vector = None if dimension in members else group.get(dimension)
                 is_unlabeled = not _resolve_vector(path, dimension, length, members)
+                try:
+                    group = open_zarr_node(store, array.metadata.zarr_format, use_consolidated=False)
+                    vector = None if dimension in members else group.get(dimension)
+                except PermissionError:
+                    if not isinstance(store, zarr.storage.LocalStore):  # S3 may deny an absent key.
+                        raise
+                    is_needed = dimension and is_unlabeled and dimension not in coordinates
+                    if is_needed and os.path.isdir(store.root / dimension):
+                        denied_names.add(dimension)
+                    continue
                 if is_unlabeled and isinstance(vector, zarr.Array) and get_shape(vector) == (length,):
                     coordinates.setdefault(dimension, vector)
             store, name = _get_parent_store(store)
-    return coordinates
+    return coordinates, denied_names
 
 
 def open_zarr_node(store: Any, zarr_format: int, path: str | None = None, **arguments: Any) -> Any:
@@ -207,14 +227,26 @@ def _open_zarr_array(description: str, array: Any, options: ReadSettings) -> Mat
     return reader
 
 
+def _find_unlabeled_axes(reader: MatrixReader, options: ReadSettings) -> list[int]:
+    return [
+        axis
+        for axis, name in enumerate(_LABEL_OPTION_NAMES)
+        if is_counter(getattr(reader, name) or ()) and options.get(name) is None
+    ]
+
+
+def _create_denial_error(reader: MatrixReader, name: str, axis: int) -> InvalidInputError:
+    return InvalidInputError(
+        f"{reader.description} has the coordinate {name!r}, to which its store denies access. "
+        f"Get access, or set {_LABEL_OPTION_NAMES[axis]} to the labels or to False."
+    )
+
+
 def _check_denied_labels(
     reader: MatrixReader, array: Any, path: str, readable: ReadableMembers, options: ReadSettings
 ) -> None:
     """Refuse a denied coordinate of an unlabelled axis, and set `reader.may_hide_feature_labels`."""
-    option_names, labels = ("row_ids", "column_names"), (reader.row_ids, reader.column_names)
-    unlabeled_axes = [
-        axis for axis in (0, 1) if is_counter(labels[axis] or ()) and options.get(option_names[axis]) is None
-    ]
+    unlabeled_axes = _find_unlabeled_axes(reader, options)
     dimensions, auxiliary_names = get_dimension_names(array), _get_auxiliary_names(array)
     denied_names = [
         member.name
@@ -223,10 +255,7 @@ def _check_denied_labels(
     ]
     for axis, name in product(unlabeled_axes, denied_names):
         if name == dimensions[axis] or (axis == 0 and name in auxiliary_names and is_person_id_name(name)):
-            raise InvalidInputError(
-                f"{reader.description} has the coordinate {name!r}, to which its store denies access. "
-                f"Get access, or set {option_names[axis]} to the labels or to False."
-            )
+            raise _create_denial_error(reader, name, axis)
     reader.may_hide_feature_labels = (0 if options.get("is_weights") else 1) in unlabeled_axes and (
         readable.has_unlisted_group
         or any(
