@@ -13,8 +13,9 @@ from numpy.typing import NDArray
 from privmm.client.formats.arrays import create_slice_reader
 from privmm.client.formats.columns import is_person_id_name
 from privmm.client.formats.containers import get_vector_names, open_container_array
-from privmm.client.formats.feature_coordinates import is_label_name
+from privmm.client.formats.feature_coordinates import are_distinct_text, is_label_name
 from privmm.client.formats.hdf5_index import join_characters
+from privmm.client.formats.names import FEATURE_ID_NAME_PATTERN
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.vectors import (
@@ -22,6 +23,7 @@ from privmm.client.formats.vectors import (
     add_auxiliary_labels,
     add_labels,
     add_selections,
+    format_axis_labels,
     get_selection_axis,
 )
 from privmm.errors import InvalidInputError
@@ -82,6 +84,8 @@ def open_netcdf4_variable(variable: Any, options: ReadSettings) -> MatrixReader:
         for dimension, coordinate, axis in zip(dimensions, coordinates, axes, strict=True)
     ]
     add_auxiliary_labels(reader, listed_axes, options)
+    with _lock_netcdf4():
+        _add_attribute_labels(reader, variable, options)
     if (index := get_selection_axis(options)) is not None:
         with _lock_netcdf4():
             candidates = _read_numeric_vectors(variable, index, is_raw)
@@ -89,13 +93,36 @@ def open_netcdf4_variable(variable: Any, options: ReadSettings) -> MatrixReader:
     return reader
 
 
+def _add_attribute_labels(reader: MatrixReader, variable: Any, options: ReadSettings) -> None:
+    """Name unlabelled features by the innermost text attribute such as `feature_names`."""
+    axes = [0 if options["is_weights"] else 1] if "is_weights" in options else [1, 0]
+    owners = [variable, variable.group()]
+    while owners[-1].parent is not None:
+        owners.append(owners[-1].parent)
+    for name, vector in (item for owner in owners for item in _read_attributes(owner).items()):
+        axis = next((axis for axis in axes if vector.shape == (variable.shape[axis],)), None)
+        if axis is None or not FEATURE_ID_NAME_PATTERN.fullmatch(name.removesuffix("s")):
+            continue
+        option_name, values = ("row_ids", "column_names")[axis], vector.tolist()
+        is_unlabeled = getattr(reader, option_name) is None and options.get(option_name) is None
+        if is_unlabeled and are_distinct_text(values):
+            setattr(reader, option_name, format_axis_labels(reader.description, option_name, values, options))
+
+
+def _read_attributes(owner: Any) -> dict[str, NDArray[Any]]:
+    attributes = {}
+    for name in owner.ncattrs():
+        with suppress(KeyError, AttributeError):  # netCDF4 does not support each type of attribute.
+            attributes[name] = np.asarray(owner.getncattr(name))
+    return attributes
+
+
 def _read_numeric_vectors(variable: Any, axis: int, is_raw: bool) -> dict[str, NDArray[Any]]:
     """Return its group's vectors along `axis` of `variable`, and the attributes of both with that length."""
     group, vectors = variable.group(), {}
     for owner in (group, variable):
-        for name in owner.ncattrs():
-            with suppress(KeyError, AttributeError):  # netCDF4 does not support each type of attribute.
-                vectors[posixpath.join(owner.name, name)] = np.asarray(owner.getncattr(name))
+        for name, vector in _read_attributes(owner).items():
+            vectors[posixpath.join(owner.name, name)] = vector
     for name, member in group.variables.items():
         if member.dimensions == (variable.dimensions[axis],) and np.dtype(member.dtype).kind in "iuf":
             with suppress(Exception):  # A corrupt vector does not invalidate the matrix.

@@ -1,0 +1,44 @@
+"""An open netCDF4 variable takes the names of its features from a text attribute, as its file does."""
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+
+from tests.formats.test_container_labels import NAMES, VALUES, read_labels
+
+
+@pytest.mark.parametrize("is_transposed", [False, True])
+@pytest.mark.parametrize("is_global", [False, True])
+def test_attribute_labels_the_features(tmp_path, is_global, is_transposed):
+    dataset = xr.Dataset({"x": (("i", "j"), np.transpose(VALUES) if is_transposed else VALUES)})
+    (dataset if is_global else dataset["x"]).attrs["feature_names"] = NAMES
+    dataset.to_netcdf(tmp_path / "a.h5", engine="netcdf4")
+    expected = (NAMES, None) if is_transposed else (None, NAMES)
+    assert read_labels(tmp_path / "a.h5") == expected
+    with netCDF4.Dataset(tmp_path / "a.h5") as file:
+        assert read_labels(file["x"]) == expected
+        assert read_labels(file["x"], row_ids=False, column_names=False) == (None, None)
+
+
+@pytest.mark.parametrize(
+    ("attributes", "column_names"),
+    [
+        ({"feature_names": NAMES[::-1]}, NAMES),
+        ({"authors": NAMES}, None),
+        ({"feature_names": "age and bmi"}, None),
+        ({"feature_names": list("abcde")}, None),
+    ],
+)
+def test_other_attribute_changes_no_label(tmp_path, attributes, column_names):
+    array = xr.DataArray(VALUES, column_names and {"j": column_names}, ("i", "j"), "x", attributes)
+    array.to_netcdf(tmp_path / "a.h5", engine="netcdf4")
+    with netCDF4.Dataset(tmp_path / "a.h5") as file:
+        assert read_labels(file["x"]) == (None, column_names)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A list such as `authors` has the same form.")
+def test_attribute_of_an_arbitrary_name_labels_the_features(tmp_path):
+    xr.DataArray(VALUES, name="x", attrs={"analytes": NAMES}).to_netcdf(tmp_path / "a.h5", engine="netcdf4")
+    with netCDF4.Dataset(tmp_path / "a.h5") as file:
+        assert read_labels(file["x"]) == (None, NAMES)
