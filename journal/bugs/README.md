@@ -77,6 +77,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [sorted_zarr_with_consecutive_ids_missed](sorted_zarr_with_consecutive_ids_missed.md) | Fixed, but labels of another store are refused beside another counter. |
 | [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md) | Open in part: after `upload`, or codes up to the count of features. |
 | [open_zarr_array_denied_labels_dropped](open_zarr_array_denied_labels_dropped.md) | Open in part: a denied vector of an unknown name, or uploaded weights with model names. |
+| [evacuation_waits_silently](evacuation_waits_silently.md) | Open in part: the wait cannot be cancelled. |
 
 ## Loss of confirmed data
 
@@ -522,6 +523,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [bad_inode_stops_collection](bad_inode_stops_collection.md)
 - [cli_numeric_column_name_is_index](cli_numeric_column_name_is_index.md)
 - [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) (see above)
+- [evacuation_waits_silently](evacuation_waits_silently.md) (see above)
 - [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md) (see above)
 - [hash_header_dropped_as_comment](hash_header_dropped_as_comment.md) (see above)
 - [http_batch_sleeps_for_each_model](http_batch_sleeps_for_each_model.md)
@@ -535,6 +537,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [one_column_csv_loses_first_rows](one_column_csv_loses_first_rows.md) (see above)
 - [open_zarr_array_denied_labels_dropped](open_zarr_array_denied_labels_dropped.md) (see above)
 - [outgoing_mtu_black_hole_stops_jobs](outgoing_mtu_black_hole_stops_jobs.md) (see above)
+- [power_loss_empties_node_configs](power_loss_empties_node_configs.md)
 - [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) (see above)
 - [reboot_fills_disks](reboot_fills_disks.md) (see above)
 - [refused_duplicate_leaves_dead_voter](refused_duplicate_leaves_dead_voter.md) (see above)
@@ -556,6 +559,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [revoked_client_polls_through_follower](revoked_client_polls_through_follower.md)
 - [s3_zarr_identical_rewrite_reads_zeros](s3_zarr_identical_rewrite_reads_zeros.md)
 - [slow_drain_makes_third_copies](slow_drain_makes_third_copies.md)
+- [slow_transfers_bypass_limit](slow_transfers_bypass_limit.md)
 - [small_http_input_keeps_stale_output](small_http_input_keeps_stale_output.md)
 - [sorted_zarr_with_consecutive_ids_missed](sorted_zarr_with_consecutive_ids_missed.md) (see above)
 - [stale_follower_serves_restore](stale_follower_serves_restore.md)
