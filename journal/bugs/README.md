@@ -78,6 +78,11 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md) | Open in part: after `upload`, or codes up to the count of features. |
 | [open_zarr_array_denied_labels_dropped](open_zarr_array_denied_labels_dropped.md) | Open in part: a denied vector of an unknown name, or uploaded weights with model names. |
 | [evacuation_waits_silently](evacuation_waits_silently.md) | Open in part: the wait cannot be cancelled. |
+| [unreadable_masks_block_matrix](unreadable_masks_block_matrix.md) | Open. No fix was tried. |
+| [oversized_weights_resent_for_each_stripe](oversized_weights_resent_for_each_stripe.md) | Open, except the dry run's bytes. No fix of the plans was tried. |
+| [zarr_array_by_own_url_denied_group](zarr_array_by_own_url_denied_group.md) | Open in part: a group not named `.zarr`, or, with no expected failure, a denied outer group. |
+| [http_zarr_stale_metadata](http_zarr_stale_metadata.md) | Open in part: a group's metadata. |
+| [netcdf4_variable_ignores_attribute_labels](netcdf4_variable_ignores_attribute_labels.md) | Open in part: an attribute of another name. |
 
 ## Loss of confirmed data
 
@@ -522,6 +527,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [argsorts_named_sort_key_reorder_weights](argsorts_named_sort_key_reorder_weights.md) (see above)
 - [bad_inode_stops_collection](bad_inode_stops_collection.md)
 - [cli_numeric_column_name_is_index](cli_numeric_column_name_is_index.md)
+- [comment_with_comma_drops_first_model](comment_with_comma_drops_first_model.md)
 - [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) (see above)
 - [evacuation_waits_silently](evacuation_waits_silently.md) (see above)
 - [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md) (see above)
@@ -529,14 +535,18 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [http_batch_sleeps_for_each_model](http_batch_sleeps_for_each_model.md)
 - [http_ranges_mix_two_versions](http_ranges_mix_two_versions.md) (see above)
 - [http_response_version_unchecked](http_response_version_unchecked.md) (see above)
+- [http_zarr_stale_metadata](http_zarr_stale_metadata.md) (see above)
 - [large_job_with_stored_masks_freezes_leaders](large_job_with_stored_masks_freezes_leaders.md)
 - [lazy_zarr_rewrite_missed_after_swap_or_rename](lazy_zarr_rewrite_missed_after_swap_or_rename.md) (see above)
+- [linked_zarr_subgroup_unreadable_coordinate](linked_zarr_subgroup_unreadable_coordinate.md)
 - [lost_masks_block_matrix](lost_masks_block_matrix.md)
 - [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) (see above)
+- [netcdf4_variable_ignores_attribute_labels](netcdf4_variable_ignores_attribute_labels.md) (see above)
 - [numpy_import_race_fails_read](numpy_import_race_fails_read.md)
 - [one_column_csv_loses_first_rows](one_column_csv_loses_first_rows.md) (see above)
 - [open_zarr_array_denied_labels_dropped](open_zarr_array_denied_labels_dropped.md) (see above)
 - [outgoing_mtu_black_hole_stops_jobs](outgoing_mtu_black_hole_stops_jobs.md) (see above)
+- [oversized_weights_resent_for_each_stripe](oversized_weights_resent_for_each_stripe.md) (see above)
 - [power_loss_empties_node_configs](power_loss_empties_node_configs.md)
 - [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) (see above)
 - [reboot_fills_disks](reboot_fills_disks.md) (see above)
@@ -546,6 +556,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [repeated_restore_abandons_slow_repair](repeated_restore_abandons_slow_repair.md)
 - [repeated_restore_after_lost_disk_fills_disks](repeated_restore_after_lost_disk_fills_disks.md)
 - [repeated_restore_fills_disks](repeated_restore_fills_disks.md)
+- [restart_during_mask_write_blocks_jobs](restart_during_mask_write_blocks_jobs.md)
 - [restarted_part_aborts_other_part](restarted_part_aborts_other_part.md)
 - [restore_fails_on_healthy_cluster](restore_fails_on_healthy_cluster.md)
 - [restore_finishes_before_inventory](restore_finishes_before_inventory.md)
@@ -571,11 +582,15 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [unchanged_zarr_with_column_labels_refused](unchanged_zarr_with_column_labels_refused.md)
 - [unchanged_zarr_with_repeated_ids_refused](unchanged_zarr_with_repeated_ids_refused.md)
 - [unreadable_disk_never_repaired](unreadable_disk_never_repaired.md)
+- [unreadable_masks_block_matrix](unreadable_masks_block_matrix.md) (see above)
 - [unreadable_metadata_scores_fixed_point](unreadable_metadata_scores_fixed_point.md) (see above)
 - [unreplaceable_output_ends_batch](unreplaceable_output_ends_batch.md)
 - [unset_device_keeps_masks](unset_device_keeps_masks.md)
 - [upgrade_keeps_wrong_outputs_of_68faa7e](upgrade_keeps_wrong_outputs_of_68faa7e.md)
+- [upload_stays_on_blocked_shard](upload_stays_on_blocked_shard.md)
 - [whole_rerun_leaves_part_unresolved](whole_rerun_leaves_part_unresolved.md)
+- [zarr_array_by_own_url_denied_group](zarr_array_by_own_url_denied_group.md) (see above)
+- [zarr_group_below_plain_directory_loses_labels](zarr_group_below_plain_directory_loses_labels.md)
 
 ## Leads that were tried
 

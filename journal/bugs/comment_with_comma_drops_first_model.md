@@ -12,4 +12,4 @@
 
 **Not changed.** A comment with exactly as many cells as the next row of numbers is NumPy's header. A header of numbers below it is then read as data (280 reads), and so is `# 1,2` above `P0,3` (24).
 
-**Test.** `tests/formats/test_hash_headers.py`.
+**Test.** `tests/formats/test_hash_headers.py`, with expected failures for a numeric header below a comment, and for numeric row names.

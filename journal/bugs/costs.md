@@ -73,3 +73,4 @@ Each bug's file has the details.
 - A batch makes one HEAD request for each HTTP input, and waits up to 1 s for its version. A restore lists its copies, and waits for their repair.
 - Enrolling 100 workers takes 0.41 to 0.50 s, against 0.10 to 0.12 s.
 - HTTP inputs are downloaded without compression.
+- Each Zarr array behind HTTP takes one more HEAD and GET, or two of each in Zarr 2.

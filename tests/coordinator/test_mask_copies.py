@@ -1,5 +1,8 @@
 """The copies of stored masks, before and after their sharing set is committed."""
 
+import errno
+from unittest.mock import Mock
+
 import pytest
 
 from privmm.chunks import copies
@@ -27,18 +30,26 @@ async def cluster(tmp_path, monkeypatch, unresponsive_names):
         yield cluster
 
 
-async def test_uncommitted_masks_regain_their_second_copy(cluster, monkeypatch):
-    monkeypatch.setattr(copies, "MAX_UPLOAD_COUNT", 2)  # The three owners need two queries.
+async def test_uncommitted_masks_gain_no_copy_while_a_holder_restarts(cluster, unresponsive_names):
+    """A third copy would take the disk space that the job has reserved for its other masks."""
     policy = Policy(collusion_threshold=1, entropy_device="/dev/urandom")
     await cluster.write_record(*POLICY_KEY, PolicyRecord(policy=policy))
-    node, chunks = cluster.nodes[0], []
-    for run_id in ("r0", "r1", "r2"):
-        await write_job(cluster, run_id, "queued")
-        chunks += await write_chunks(cluster, f"{run_id}-masks")
-        (node.chunk_directory / chunks[-1].id).unlink()
+    await write_job(cluster, "r0", "queued")
+    node, [chunk] = cluster.nodes[0], await write_chunks(cluster, "r0-masks")
+    unresponsive_names.update(set(chunk.holders) - {node.name})
+    await cluster.get_node(*unresponsive_names).stop()
     await node.context.catalog.synchronize()
-    await copies.restore_open_uploads(node.context, includes_peers=True)
-    assert [sum(chunk.id in item.list_files() for item in cluster.nodes) for chunk in chunks] == [2, 2, 2]
+    await copies.restore_open_uploads(node.context, includes_peers=False)
+    assert sum(chunk.id in item.list_files() for item in cluster.nodes) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the sizes of the files are compared.")
+async def test_chunk_with_only_unreadable_copies_is_lost(cluster, monkeypatch):
+    [chunk] = await write_chunks(cluster, "unreadable")
+    monkeypatch.setattr("privmm.chunks.store._read_frame", Mock(side_effect=OSError(errno.EIO, "EIO")))
+    for name in chunk.holders:
+        await cluster.get_node(name).replicator.store.read(chunk.id)
+    assert await copies.has_lost_chunk(cluster.nodes[0].context, [chunk])
 
 
 async def test_chunk_is_lost_only_if_each_holder_lacks_it_or_is_retired(cluster, unresponsive_names):

@@ -139,3 +139,14 @@ def test_comment_above_numeric_header_with_final_delimiter_is_skipped(read_text,
 
 def test_comment_above_numeric_header_without_id_name_is_skipped(read_text):
     assert read_text("# source,EHR\n0,1,2\n" + FRAME.to_csv(header=False))[0] == ROWS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A comment above four columns has these bytes.")
+def test_header_above_integer_ids_is_read_without_weights(read_text):
+    content = FRAME.set_axis([4, 1, 9]).to_csv(index_label=False)
+    assert read_text(content)[0] == ROWS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NumPy's header has the form of this comment.")
+def test_comment_with_one_cell_per_numeric_name_is_skipped(read_text):
+    assert read_text("# source,EHR\n2019,2020\n3,54\n", header=True)[0] == [[3, 54]]

@@ -25,12 +25,10 @@ from privmm.chunks.routing import BUSY_HEDGE_DELAY_S, HEDGE_DELAY_S
 from privmm.chunks.server import RepairRequest
 from privmm.chunks.store import OPERATION_TIMEOUT_S, ChunkStore
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
-from privmm.metadata.access_records import PolicyRecord
 from privmm.metadata.records import (
     Chunk,
     CoordinatorRecord,
     InventoryRecord,
-    JobRecord,
     RetirementRecord,
     UploadRecord,
 )
@@ -172,23 +170,11 @@ async def has_lost_chunk(context: MaintenanceContext, chunks: Sequence[Chunk]) -
 async def restore_open_uploads(context: MaintenanceContext, *, includes_peers: bool) -> None:
     """Copy each uncommitted chunk whose only copy is on this disk or, with `includes_peers`, on any disk.
 
-    That includes stored masks. A failure here loses nothing that was acknowledged, because an upload's commit
-    confirms the copies again, and a sharing set with lost masks is replaced.
+    A failure here loses nothing that was acknowledged, because the commit confirms the copies again.
     """
-    if context.chunks.copy_count == 1:
+    owner_ids = tuple(context.catalog.get_all(UploadRecord))
+    if not owner_ids or context.chunks.copy_count == 1:
         return
-    catalog = context.catalog
-    owner_ids = tuple(catalog.get_all(UploadRecord))
-    if any(record.policy.entropy_device for record in catalog.get_all(PolicyRecord).values()):
-        jobs = catalog.get_all(JobRecord).values()
-        owner_ids += tuple(job.mask_owner_id for job in jobs if not job.is_terminal)
-    for start in range(0, len(owner_ids), MAX_UPLOAD_COUNT):
-        await _restore_owned_chunks(context, owner_ids[start : start + MAX_UPLOAD_COUNT], includes_peers)
-
-
-async def _restore_owned_chunks(
-    context: MaintenanceContext, owner_ids: tuple[str, ...], includes_peers: bool
-) -> None:
     survey = _Survey(context)
     await survey.collect_answers(CopyQuery(owner_ids=owner_ids))
     chunks = [
