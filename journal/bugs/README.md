@@ -83,6 +83,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [zarr_array_by_own_url_denied_group](zarr_array_by_own_url_denied_group.md) | Open in part: a group not named `.zarr`, or, with no expected failure, a denied outer group. |
 | [http_zarr_stale_metadata](http_zarr_stale_metadata.md) | Open in part: a group's metadata. |
 | [netcdf4_variable_ignores_attribute_labels](netcdf4_variable_ignores_attribute_labels.md) | Open in part: an attribute of another name. |
+| [restarted_drain_makes_third_copies](restarted_drain_makes_third_copies.md) | Open. A fix of a hang caused this, and no fix was tried. |
 
 ## Loss of confirmed data
 
@@ -541,6 +542,8 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [linked_zarr_subgroup_unreadable_coordinate](linked_zarr_subgroup_unreadable_coordinate.md)
 - [lost_masks_block_matrix](lost_masks_block_matrix.md)
 - [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) (see above)
+- [netcdf4_square_weights_label_wrong_axis](netcdf4_square_weights_label_wrong_axis.md)
+- [netcdf4_subgroup_takes_root_attribute](netcdf4_subgroup_takes_root_attribute.md)
 - [netcdf4_variable_ignores_attribute_labels](netcdf4_variable_ignores_attribute_labels.md) (see above)
 - [numpy_import_race_fails_read](numpy_import_race_fails_read.md)
 - [one_column_csv_loses_first_rows](one_column_csv_loses_first_rows.md) (see above)
@@ -548,6 +551,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [outgoing_mtu_black_hole_stops_jobs](outgoing_mtu_black_hole_stops_jobs.md) (see above)
 - [oversized_weights_resent_for_each_stripe](oversized_weights_resent_for_each_stripe.md) (see above)
 - [power_loss_empties_node_configs](power_loss_empties_node_configs.md)
+- [quoted_comment_drops_first_model](quoted_comment_drops_first_model.md)
 - [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) (see above)
 - [reboot_fills_disks](reboot_fills_disks.md) (see above)
 - [refused_duplicate_leaves_dead_voter](refused_duplicate_leaves_dead_voter.md) (see above)
@@ -557,6 +561,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [repeated_restore_after_lost_disk_fills_disks](repeated_restore_after_lost_disk_fills_disks.md)
 - [repeated_restore_fills_disks](repeated_restore_fills_disks.md)
 - [restart_during_mask_write_blocks_jobs](restart_during_mask_write_blocks_jobs.md)
+- [restarted_drain_makes_third_copies](restarted_drain_makes_third_copies.md) (see above)
 - [restarted_part_aborts_other_part](restarted_part_aborts_other_part.md)
 - [restore_fails_on_healthy_cluster](restore_fails_on_healthy_cluster.md)
 - [restore_finishes_before_inventory](restore_finishes_before_inventory.md)
@@ -578,6 +583,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [stalled_drain_fills_disks](stalled_drain_fills_disks.md)
 - [stalled_drain_hangs_after_reboot](stalled_drain_hangs_after_reboot.md)
 - [stalled_restore_drops_renewals](stalled_restore_drops_renewals.md)
+- [transient_stat_error_fails_upload](transient_stat_error_fails_upload.md)
 - [unchanged_zarr_patient_number_equals_age](unchanged_zarr_patient_number_equals_age.md) (see above)
 - [unchanged_zarr_with_column_labels_refused](unchanged_zarr_with_column_labels_refused.md)
 - [unchanged_zarr_with_repeated_ids_refused](unchanged_zarr_with_repeated_ids_refused.md)

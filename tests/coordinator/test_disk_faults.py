@@ -13,6 +13,7 @@ import pytest
 from privmm.chunks import copies, repair_inventory, replication
 from privmm.chunks import store as chunk_store
 from privmm.chunks.format import CorruptChunkError
+from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import InventoryRecord, MatrixRecord, UploadRecord
 from privmm.metadata.sqlite import SqliteStore
@@ -285,3 +286,18 @@ async def test_file_with_a_bad_inode_blocks_neither_repair_nor_collection(tmp_pa
         await wait_until_async(
             lambda: [name for name in os.listdir(node.chunk_directory) if name.startswith("m.")] == [chunk.id]
         )
+
+
+async def test_commit_does_not_take_a_stat_error_for_a_loss(tmp_path, monkeypatch):
+    async with ChunkCluster(tmp_path, 1) as cluster:
+        [chunk], stat_file = await write_chunks(cluster, "m"), os.stat
+
+        def fail_for_chunk(path, **options):
+            if str(path).endswith(chunk.id):
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+            return stat_file(path, **options)
+
+        with monkeypatch.context() as patch, pytest.raises(ClusterUnavailableError):
+            patch.setattr(os, "stat", fail_for_chunk)
+            await copies.confirm_copies(cluster.nodes[0].context, [chunk])
+        assert await copies.confirm_copies(cluster.nodes[0].context, [chunk]) == [chunk]

@@ -602,3 +602,27 @@ async def test_slow_repairs_commit_before_their_batch_ends(cluster, monkeypatch)
     await cluster.write_record(RetirementRecord, "c0", RetirementRecord())
     await wait_for_copies(cluster, cluster.nodes[1:])
     assert set(remaining_counts) == set(range(1, 1 + sum("c0" in chunk.holders for chunk in chunks)))
+
+
+@pytest.mark.parametrize(
+    "started_at",
+    [
+        0,
+        pytest.param(
+            28, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each has its own timer.")
+        ),
+    ],
+)
+async def test_holders_agree_on_a_stalled_drain_after_a_restart(tmp_path, started_at):
+    async with ChunkCluster(tmp_path) as cluster:
+        await create_matrix(cluster)
+        record = msgspec.structs.replace(
+            cluster.nodes[0].catalog.get(CoordinatorRecord, "c0"), is_retiring=True
+        )
+        repairers = [Repairer(node.context) for node in cluster.nodes[:2]]
+        for repairer, start in zip(repairers, (0, started_at), strict=True):
+            await repairer._context.catalog.synchronize()
+            repairer._coordinators = {"c0": record}
+            for now in range(start, 75):
+                repairer._update_stalled_holders(now)
+        assert repairers[0]._stalled_holders == repairers[1]._stalled_holders

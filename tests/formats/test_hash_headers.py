@@ -150,3 +150,15 @@ def test_header_above_integer_ids_is_read_without_weights(read_text):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="NumPy's header has the form of this comment.")
 def test_comment_with_one_cell_per_numeric_name_is_skipped(read_text):
     assert read_text("# source,EHR\n2019,2020\n3,54\n", header=True)[0] == [[3, 54]]
+
+
+@pytest.mark.parametrize("comment", ['"# model","ridge"', '"# On 12,000 patients",ridge', '"# alpha",0.01'])
+@pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
+def test_quoted_comment_keeps_first_column(read_text, comment, quoting):
+    content = f"{comment}\n{FRAME.to_csv(header=False, index=False, quoting=quoting)}"
+    assert read_text(content, is_weights=True)[0] == read_text(content)[0] == ROWS
+
+
+def test_quoted_header_above_quoted_row_numbers_is_read(read_text):
+    rows, matrix = read_text(FRAME.set_axis(["1", "2", "3"]).to_csv(**R_OPTIONS))
+    assert (rows, matrix.column_names) == (ROWS, NAMES)

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
+from privmm.errors import InvalidInputError
 from tests.formats.test_container_labels import NAMES, VALUES, read_labels
 
 
@@ -42,3 +43,27 @@ def test_attribute_of_an_arbitrary_name_labels_the_features(tmp_path):
     xr.DataArray(VALUES, name="x", attrs={"analytes": NAMES}).to_netcdf(tmp_path / "a.h5", engine="netcdf4")
     with netCDF4.Dataset(tmp_path / "a.h5") as file:
         assert read_labels(file["x"]) == (None, NAMES)
+
+
+@pytest.mark.parametrize("has_own_names", [False, True], ids=["outer_matrix", "own_names"])
+def test_outer_attribute_of_other_columns_is_ignored(tmp_path, has_own_names):
+    dataset, path = xr.Dataset({"x": (("i", "j"), VALUES)}), tmp_path / "a.h5"
+    (xr.Dataset() if has_own_names else dataset).assign_attrs(feature_names=NAMES).to_netcdf(
+        path, engine="netcdf4"
+    )
+    if has_own_names:
+        dataset["x"].attrs["columns"] = NAMES[::-1]
+    dataset.to_netcdf(path, mode="a", group="south", engine="netcdf4")
+    with netCDF4.Dataset(path) as file:
+        assert read_labels(file["south/x"])[1] != NAMES
+
+
+def test_attribute_of_a_square_variable_needs_its_side(tmp_path):
+    array = xr.DataArray(np.eye(len(NAMES), dtype=int), None, ("i", "j"), "x", {"feature_names": NAMES})
+    array.to_netcdf(tmp_path / "a.h5", engine="netcdf4")
+    with netCDF4.Dataset(tmp_path / "a.h5") as file:
+        with pytest.raises(InvalidInputError, match="row_ids or column_names"):
+            read_labels(file["x"])
+        assert (
+            read_labels(file["x"], is_weights=True) == read_labels(file["x"], row_ids=NAMES) == (NAMES, None)
+        )

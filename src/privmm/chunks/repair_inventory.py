@@ -105,7 +105,7 @@ class Inventory:
         self._unchecked_ids |= corrupt_ids
         if self._unchecked_ids:
             chunk_ids, self._unchecked_ids = self._unchecked_ids, set()
-            absent_ids = chunk_ids - (await self._store.get_sizes(chunk_ids)).keys()
+            absent_ids = chunk_ids - (await self._store.get_sizes(chunk_ids, skips_errors=True)).keys()
             missing_ids = (absent_ids | corrupt_ids) & self._get_held_ids()
             self.missing_ids -= chunk_ids
             self.missing_ids |= missing_ids

@@ -109,11 +109,14 @@ def _get_size(status: os.stat_result) -> int:
 
 
 def _stat_files(
-    directory: Path, chunk_ids: Iterable[str], get_value: Callable[[os.stat_result], T]
+    directory: Path,
+    chunk_ids: Iterable[str],
+    get_value: Callable[[os.stat_result], T],
+    skips_errors: bool = True,
 ) -> dict[str, T]:
     values = {}
     for chunk_id in filter(is_chunk_id, chunk_ids):
-        with _suppress_file_error(chunk_id):
+        with _suppress_file_error(chunk_id) if skips_errors else contextlib.suppress(FileNotFoundError):
             values[chunk_id] = get_value(os.stat(directory / chunk_id))
     return values
 
@@ -211,9 +214,9 @@ class ChunkStore:
         versions = await self._run(_stat_files, self._quarantine_directory, quarantined_ids, _get_version)
         return versions | await self._run(_stat_files, self.directory, chunk_ids, _get_version)
 
-    async def get_sizes(self, chunk_ids: Iterable[str]) -> dict[str, int]:
-        """Return the size in bytes of each chunk that has a file."""
-        return await self._run(_stat_files, self.directory, chunk_ids, _get_size)
+    async def get_sizes(self, chunk_ids: Iterable[str], skips_errors: bool = False) -> dict[str, int]:
+        """Return the size in bytes of each chunk's file. `skips_errors` omits one whose stat fails."""
+        return await self._run(_stat_files, self.directory, chunk_ids, _get_size, skips_errors)
 
     async def list_chunks(self) -> set[str]:
         """Return the ID of every chunk file, and delete the temporary files of crashed writers."""

@@ -96,17 +96,38 @@ def open_netcdf4_variable(variable: Any, options: ReadSettings) -> MatrixReader:
 def _add_attribute_labels(reader: MatrixReader, variable: Any, options: ReadSettings) -> None:
     """Name unlabelled features by the innermost text attribute such as `feature_names`."""
     axes = [0 if options["is_weights"] else 1] if "is_weights" in options else [1, 0]
-    owners = [variable, variable.group()]
-    while owners[-1].parent is not None:
-        owners.append(owners[-1].parent)
-    for name, vector in (item for owner in owners for item in _read_attributes(owner).items()):
-        axis = next((axis for axis in axes if vector.shape == (variable.shape[axis],)), None)
-        if axis is None or not FEATURE_ID_NAME_PATTERN.fullmatch(name.removesuffix("s")):
+    for length in {variable.shape[axis] for axis in axes}:
+        names = [("row_ids", "column_names")[axis] for axis in axes if variable.shape[axis] == length]
+        if any(getattr(reader, name) is not None or options.get(name) is not None for name in names):
             continue
-        option_name, values = ("row_ids", "column_names")[axis], vector.tolist()
-        is_unlabeled = getattr(reader, option_name) is None and options.get(option_name) is None
-        if is_unlabeled and are_distinct_text(values):
-            setattr(reader, option_name, format_axis_labels(reader.description, option_name, values, options))
+        if values := _find_feature_names(variable, length):
+            if len(names) > 1:
+                raise InvalidInputError(
+                    f"{reader.description} is square, so its attribute of feature names may label either "
+                    "axis. Pass those names in row_ids or column_names."
+                )
+            setattr(reader, names[0], format_axis_labels(reader.description, names[0], values, options))
+
+
+def _find_feature_names(variable: Any, length: int) -> list[str] | None:
+    """Stop at an owner with other labels of that `length`, or at an outer group with such a matrix."""
+    owners = [variable, variable.group()]
+    while (parent := owners[-1].parent) is not None and not any(
+        member.ndim == 2 and length in member.shape for member in parent.variables.values()
+    ):
+        owners.append(parent)
+    for owner in owners:
+        candidates: dict[str, list[str]] = {
+            name: vector.tolist()
+            for name, vector in _read_attributes(owner).items()
+            if vector.shape == (length,) and are_distinct_text(vector.tolist())
+        }
+        for name, values in candidates.items():
+            if FEATURE_ID_NAME_PATTERN.fullmatch(name.removesuffix("s")):
+                return values
+        if any(map(is_label_name, candidates)):
+            break
+    return None
 
 
 def _read_attributes(owner: Any) -> dict[str, NDArray[Any]]:

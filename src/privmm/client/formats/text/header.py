@@ -108,8 +108,8 @@ def _is_table_record(
 ) -> bool:
     """Return whether `record`, which starts with `#`, has a cell for each value of the `records` below it.
 
-    The rows may also have a row name and final delimiters. A number counts as a row name only if `record`
-    is quoted or the weights list its names: otherwise a comment would remove a column of values.
+    The rows may also have a row name and final delimiters. A number counts as a row name only in R's
+    quotes, or if the weights list the names: otherwise a comment would remove a column of values.
     """
     rows = [row for row in records if any(row.cells)]
     if not rows or not _is_data_row(rows[0], rows[1:]):
@@ -127,7 +127,11 @@ def _is_table_record(
         or (f"{delimiter} " in record.first_line and f"{delimiter} " not in rows[0].first_line)
         or re.search("[:=]", record.cells[0])
     )
-    if cell_count > 1 and is_quoted:
+    has_extra_cell = any(any(row.cells[cell_count:]) for row in rows)
+    has_row_names = _is_id(rows[0].cells[0])
+    line = rows[0].first_line  # R quotes the row names, and no numeric value.
+    has_r_quotes = line.startswith('"') and line.count('"') < 2 * len(rows[0].cells)
+    if cell_count > 1 and is_quoted and (not has_extra_cell or has_row_names or has_r_quotes):
         return True
     if is_quoted and options.get("header") and re.fullmatch(r'"[^"]+".[^"]+', rows[0].first_line):
         return True  # R's table of one column, whose first row would otherwise become the header.
@@ -139,8 +143,6 @@ def _is_table_record(
     has_weight_ids = bool(weight_ids) and "" not in weight_ids  # Only an array's IDs contain the empty name.
     if has_weight_ids and is_listed:
         return True
-    has_extra_cell = any(any(row.cells[cell_count:]) for row in rows)
-    has_row_names = _is_id(rows[0].cells[0])
     if cell_count == 1 or may_be_prose or (has_extra_cell and not has_row_names):
         return False
     if has_weight_ids:
