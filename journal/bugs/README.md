@@ -84,6 +84,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [http_zarr_stale_metadata](http_zarr_stale_metadata.md) | Open in part: a group's metadata. |
 | [netcdf4_variable_ignores_attribute_labels](netcdf4_variable_ignores_attribute_labels.md) | Open in part: an attribute of another name. |
 | [restarted_drain_makes_third_copies](restarted_drain_makes_third_copies.md) | Open. A fix of a hang caused this, and no fix was tried. |
+| [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md) | Open. No fix was tried. |
 
 ## Loss of confirmed data
 
@@ -529,6 +530,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [bad_inode_stops_collection](bad_inode_stops_collection.md)
 - [cli_numeric_column_name_is_index](cli_numeric_column_name_is_index.md)
 - [comment_with_comma_drops_first_model](comment_with_comma_drops_first_model.md)
+- [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md) (see above)
 - [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) (see above)
 - [evacuation_waits_silently](evacuation_waits_silently.md) (see above)
 - [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md) (see above)
@@ -536,6 +538,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [http_batch_sleeps_for_each_model](http_batch_sleeps_for_each_model.md)
 - [http_ranges_mix_two_versions](http_ranges_mix_two_versions.md) (see above)
 - [http_response_version_unchecked](http_response_version_unchecked.md) (see above)
+- [http_zarr_replaced_after_open_keeps_old_labels](http_zarr_replaced_after_open_keeps_old_labels.md)
 - [http_zarr_stale_metadata](http_zarr_stale_metadata.md) (see above)
 - [large_job_with_stored_masks_freezes_leaders](large_job_with_stored_masks_freezes_leaders.md)
 - [lazy_zarr_rewrite_missed_after_swap_or_rename](lazy_zarr_rewrite_missed_after_swap_or_rename.md) (see above)

@@ -67,3 +67,10 @@ def test_attribute_of_a_square_variable_needs_its_side(tmp_path):
         assert (
             read_labels(file["x"], is_weights=True) == read_labels(file["x"], row_ids=NAMES) == (NAMES, None)
         )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="xarray keeps attributes when it reorders columns."
+)
+def test_attribute_labels_the_features_of_a_data_array():
+    assert read_labels(xr.DataArray(VALUES, attrs={"feature_names": NAMES}))[1] == NAMES

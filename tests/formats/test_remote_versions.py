@@ -320,3 +320,15 @@ def test_http_group_labels_that_differ_from_their_head_are_refused(server, tmp_p
         OLD_ETAG if request.command == "GET" and request.path == "/a.zarr/zarr.json" else NEW_ETAG
     )
     assert_refused(f"{server.url}/a.zarr")
+
+
+def test_http_zarr_whose_labels_are_reordered_after_it_was_opened_is_refused(server, tmp_path):
+    def get_headers(request):
+        if request.command == "HEAD" and request.path.endswith("c/0/0"):
+            array.attrs["feature_names"] = list("dcba")
+        return NEW_ETAG
+
+    array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, attributes={"feature_names": list("abcd")})
+    server.get_headers = get_headers
+    with pytest.raises(InvalidInputError, match="was rewritten"):
+        read_matrix(f"{server.url}/a.zarr")

@@ -44,15 +44,23 @@ def check_metadata(array: Any) -> None:
             node.metadata.to_dict() | {"shape": None, "attributes": attributes}, sort_keys=True, default=str
         )
 
+    def may_be_labels(value: object) -> bool:
+        return isinstance(value, list) and len(value) in array.shape and set(map(type, value)) == {str}
+
     with allow_unlisted():
         current = zarr.open_array(array.store_path, mode="r", zarr_format=array.metadata.zarr_format)
         if (
             describe_encoding(current) != describe_encoding(array)
             or np.less(current.shape, array.shape).any()
+            or any(
+                may_be_labels(value) and may_be_labels(cached := array.attrs.get(name)) and cached != value
+                for name, value in current.attrs.items()
+            )
         ):
             raise InvalidInputError(
-                f"The Zarr array {array.name!r} was rewritten with another shape or encoding since it was "
-                "opened or its metadata was consolidated. Open it again, without consolidated metadata."
+                f"The Zarr array {array.name!r} was rewritten with another shape, encoding or labels since "
+                "it was opened or its metadata was consolidated. Open it again, without consolidated "
+                "metadata."
             )
 
 
