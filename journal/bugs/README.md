@@ -545,7 +545,9 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [linked_zarr_subgroup_unreadable_coordinate](linked_zarr_subgroup_unreadable_coordinate.md)
 - [lost_masks_block_matrix](lost_masks_block_matrix.md)
 - [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) (see above)
+- [netcdf4_group_attribute_labels_dropped](netcdf4_group_attribute_labels_dropped.md)
 - [netcdf4_square_weights_label_wrong_axis](netcdf4_square_weights_label_wrong_axis.md)
+- [netcdf4_square_weights_with_model_names](netcdf4_square_weights_with_model_names.md)
 - [netcdf4_subgroup_takes_root_attribute](netcdf4_subgroup_takes_root_attribute.md)
 - [netcdf4_variable_ignores_attribute_labels](netcdf4_variable_ignores_attribute_labels.md) (see above)
 - [numpy_import_race_fails_read](numpy_import_race_fails_read.md)
@@ -599,7 +601,9 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [upload_stays_on_blocked_shard](upload_stays_on_blocked_shard.md)
 - [whole_rerun_leaves_part_unresolved](whole_rerun_leaves_part_unresolved.md)
 - [zarr_array_by_own_url_denied_group](zarr_array_by_own_url_denied_group.md) (see above)
+- [zarr_edited_units_refused](zarr_edited_units_refused.md)
 - [zarr_group_below_plain_directory_loses_labels](zarr_group_below_plain_directory_loses_labels.md)
+- [zarr_rewritten_labels_missed_in_writer](zarr_rewritten_labels_missed_in_writer.md)
 
 ## Leads that were tried
 

@@ -6,6 +6,6 @@
 
 **Cause.** `upload` does not know the side, and the columns were tried first.
 
-**Fix.** It refuses such a variable unless one axis has labels.
+**Fix.** It refuses such a variable until an option labels an axis.
 
 **Test.** `test_attribute_of_a_square_variable_needs_its_side` in `tests/formats/test_netcdf4_attribute_labels.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The search passed through all outer groups.
 
-**Fix.** It stops at other labels of that length, and before an outer group with a matrix of that length. Such a variable has no labels, as in 0.3.2.
+**Fix.** The variable is refused if the search passes other labels of that length, or reaches an outer group with a matrix of that length. Ignoring the attribute [gave wrong scores](netcdf4_group_attribute_labels_dropped.md).
 
-**Test.** `test_outer_attribute_of_other_columns_is_ignored` in `tests/formats/test_netcdf4_attribute_labels.py`.
+**Test.** `test_outer_attribute_that_may_name_other_columns_is_refused` in `tests/formats/test_netcdf4_attribute_labels.py`.

@@ -46,7 +46,7 @@ def test_attribute_of_an_arbitrary_name_labels_the_features(tmp_path):
 
 
 @pytest.mark.parametrize("has_own_names", [False, True], ids=["outer_matrix", "own_names"])
-def test_outer_attribute_of_other_columns_is_ignored(tmp_path, has_own_names):
+def test_outer_attribute_that_may_name_other_columns_is_refused(tmp_path, has_own_names):
     dataset, path = xr.Dataset({"x": (("i", "j"), VALUES)}), tmp_path / "a.h5"
     (xr.Dataset() if has_own_names else dataset).assign_attrs(feature_names=NAMES).to_netcdf(
         path, engine="netcdf4"
@@ -55,7 +55,9 @@ def test_outer_attribute_of_other_columns_is_ignored(tmp_path, has_own_names):
         dataset["x"].attrs["columns"] = NAMES[::-1]
     dataset.to_netcdf(path, mode="a", group="south", engine="netcdf4")
     with netCDF4.Dataset(path) as file:
-        assert read_labels(file["south/x"])[1] != NAMES
+        with pytest.raises(InvalidInputError, match="row_ids or column_names"):
+            read_labels(file["south/x"])
+        assert read_labels(file["south/x"], column_names=False) == (None, None)
 
 
 def test_attribute_of_a_square_variable_needs_its_side(tmp_path):
@@ -74,3 +76,12 @@ def test_attribute_of_a_square_variable_needs_its_side(tmp_path):
 )
 def test_attribute_labels_the_features_of_a_data_array():
     assert read_labels(xr.DataArray(VALUES, attrs={"feature_names": NAMES}))[1] == NAMES
+
+
+def test_model_names_do_not_hide_the_attribute_of_square_weights(tmp_path):
+    array = xr.DataArray(np.eye(2, dtype=int), {"model": ["a", "b"]}, ("i", "model"), "x")
+    array.assign_attrs(feature_names=NAMES).to_netcdf(tmp_path / "a.h5", engine="netcdf4")
+    with netCDF4.Dataset(tmp_path / "a.h5") as file:
+        with pytest.raises(InvalidInputError, match="row_ids or column_names"):
+            read_labels(file["x"])
+        assert read_labels(file["x"], is_weights=True) == (NAMES, ["a", "b"])

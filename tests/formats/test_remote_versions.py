@@ -332,3 +332,18 @@ def test_http_zarr_whose_labels_are_reordered_after_it_was_opened_is_refused(ser
     server.get_headers = get_headers
     with pytest.raises(InvalidInputError, match="was rewritten"):
         read_matrix(f"{server.url}/a.zarr")
+
+
+@pytest.mark.parametrize("names", [tuple("abcd"), list(np.array([*"abcd"]))], ids=["tuple", "numpy"])
+def test_creator_of_an_array_detects_rewritten_labels(tmp_path, names):
+    array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, attributes={"feature_names": names})
+    assert read_matrix(array)[0] == VALUES.tolist()
+    zarr.open_array(tmp_path / "a.zarr").attrs["feature_names"] = list("dcba")
+    with pytest.raises(InvalidInputError, match="was rewritten"):
+        read_matrix(array)
+
+
+def test_array_with_edited_units_is_read(tmp_path):
+    array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, attributes={"units": ["mg"] * 4})
+    zarr.open_array(tmp_path / "a.zarr").attrs["units"] = ["g"] * 4
+    assert read_matrix(array, column_names=False)[0] == VALUES.tolist()

@@ -98,25 +98,28 @@ def _add_attribute_labels(reader: MatrixReader, variable: Any, options: ReadSett
     axes = [0 if options["is_weights"] else 1] if "is_weights" in options else [1, 0]
     for length in {variable.shape[axis] for axis in axes}:
         names = [("row_ids", "column_names")[axis] for axis in axes if variable.shape[axis] == length]
-        if any(getattr(reader, name) is not None or options.get(name) is not None for name in names):
+        labels = [getattr(reader, name) for name in names]
+        if all(item is not None for item in labels) or any(options.get(name) is not None for name in names):
             continue
-        if values := _find_feature_names(variable, length):
-            if len(names) > 1:
+        values, is_ambiguous = _find_feature_names(variable, length)
+        if values and not any(item is not None and list(item) == values for item in labels):
+            if is_ambiguous or len(names) > 1:
                 raise InvalidInputError(
-                    f"{reader.description} is square, so its attribute of feature names may label either "
-                    "axis. Pass those names in row_ids or column_names."
+                    f"{reader.description} has an attribute of feature names in its file that may belong to "
+                    "another axis or matrix. Set row_ids or column_names to its labels, or to False."
                 )
             setattr(reader, names[0], format_axis_labels(reader.description, names[0], values, options))
 
 
-def _find_feature_names(variable: Any, length: int) -> list[str] | None:
-    """Stop at an owner with other labels of that `length`, or at an outer group with such a matrix."""
-    owners = [variable, variable.group()]
-    while (parent := owners[-1].parent) is not None and not any(
-        member.ndim == 2 and length in member.shape for member in parent.variables.values()
-    ):
-        owners.append(parent)
-    for owner in owners:
+def _find_feature_names(variable: Any, length: int) -> tuple[list[str], bool]:
+    """Also return whether nearer labels differ, or an outer group on the way has a matrix with `length`."""
+    owners, nearer_labels, has_outer_matrix = [variable, variable.group()], list[list[str]](), False
+    while owners[-1].parent is not None:
+        owners.append(owners[-1].parent)
+    for index, owner in enumerate(owners):
+        has_outer_matrix |= index > 1 and any(
+            member.ndim == 2 and length in member.shape for member in owner.variables.values()
+        )
         candidates: dict[str, list[str]] = {
             name: vector.tolist()
             for name, vector in _read_attributes(owner).items()
@@ -124,10 +127,9 @@ def _find_feature_names(variable: Any, length: int) -> list[str] | None:
         }
         for name, values in candidates.items():
             if FEATURE_ID_NAME_PATTERN.fullmatch(name.removesuffix("s")):
-                return values
-        if any(map(is_label_name, candidates)):
-            break
-    return None
+                return values, has_outer_matrix or any(labels != values for labels in nearer_labels)
+        nearer_labels += [values for name, values in candidates.items() if is_label_name(name)]
+    return [], False
 
 
 def _read_attributes(owner: Any) -> dict[str, NDArray[Any]]:

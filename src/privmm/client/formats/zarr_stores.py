@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from privmm.client.formats.feature_coordinates import STATISTIC_NAME_PATTERN
 from privmm.client.formats.http_dates import wait_for_next_second
 from privmm.client.formats.locations import LocalLocation
 from privmm.errors import InvalidInputError
@@ -45,7 +46,11 @@ def check_metadata(array: Any) -> None:
         )
 
     def may_be_labels(value: object) -> bool:
-        return isinstance(value, list) and len(value) in array.shape and set(map(type, value)) == {str}
+        return (
+            isinstance(value, list | tuple)
+            and len(value) in array.shape
+            and all(isinstance(item, str) for item in value)
+        )
 
     with allow_unlisted():
         current = zarr.open_array(array.store_path, mode="r", zarr_format=array.metadata.zarr_format)
@@ -53,12 +58,15 @@ def check_metadata(array: Any) -> None:
             describe_encoding(current) != describe_encoding(array)
             or np.less(current.shape, array.shape).any()
             or any(
-                may_be_labels(value) and may_be_labels(cached := array.attrs.get(name)) and cached != value
+                may_be_labels(value)
+                and may_be_labels(cached := array.attrs.get(name))
+                and list(cached) != value
                 for name, value in current.attrs.items()
+                if not STATISTIC_NAME_PATTERN.fullmatch(name)
             )
         ):
             raise InvalidInputError(
-                f"The Zarr array {array.name!r} was rewritten with another shape, encoding or labels since "
+                f"The Zarr array {array.name!r} was rewritten with another shape, codec or attribute since "
                 "it was opened or its metadata was consolidated. Open it again, without consolidated "
                 "metadata."
             )
