@@ -85,6 +85,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [netcdf4_variable_ignores_attribute_labels](netcdf4_variable_ignores_attribute_labels.md) | Open in part: an attribute of another name. |
 | [restarted_drain_makes_third_copies](restarted_drain_makes_third_copies.md) | Open. A fix of a hang caused this, and no fix was tried. |
 | [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md) | Open. No fix was tried. |
+| [netcdf4_ordered_inputs_now_refused](netcdf4_ordered_inputs_now_refused.md) | Open. A fix of wrong scores caused this refusal. |
 
 ## Loss of confirmed data
 
@@ -546,7 +547,9 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [lost_masks_block_matrix](lost_masks_block_matrix.md)
 - [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) (see above)
 - [netcdf4_group_attribute_labels_dropped](netcdf4_group_attribute_labels_dropped.md)
+- [netcdf4_ordered_inputs_now_refused](netcdf4_ordered_inputs_now_refused.md) (see above)
 - [netcdf4_square_weights_label_wrong_axis](netcdf4_square_weights_label_wrong_axis.md)
+- [netcdf4_square_weights_with_column_names_option](netcdf4_square_weights_with_column_names_option.md)
 - [netcdf4_square_weights_with_model_names](netcdf4_square_weights_with_model_names.md)
 - [netcdf4_subgroup_takes_root_attribute](netcdf4_subgroup_takes_root_attribute.md)
 - [netcdf4_variable_ignores_attribute_labels](netcdf4_variable_ignores_attribute_labels.md) (see above)
@@ -604,6 +607,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [zarr_edited_units_refused](zarr_edited_units_refused.md)
 - [zarr_group_below_plain_directory_loses_labels](zarr_group_below_plain_directory_loses_labels.md)
 - [zarr_rewritten_labels_missed_in_writer](zarr_rewritten_labels_missed_in_writer.md)
+- [zarr_rewritten_labels_with_statistic_name](zarr_rewritten_labels_with_statistic_name.md)
 
 ## Leads that were tried
 
@@ -733,20 +737,25 @@ These have no script and no test. None lost data.
 - On an empty store, only one of two retired coordinators exited. `recover` on a removed member without a log exits with 0, and starts nothing.
 - Under faults and overload, concurrent batches in three parts with equal file names left a matrix behind, and one that had completed showed as `incomplete`.
 - With a holder down, `credential sync` exits with 1 for a revocation that is already in force.
+- On an overloaded machine, a backup took over 120 s after a short partition, and three new coordinators were not healthy after 150 s.
+- With lasting `stat` errors on a quarter of its files, a coordinator logged unhandled exceptions, and a restore reported missing copies.
+- While an etcd member restarts, `retire` advises another host, although waiting is enough.
+- A Zarr array that was opened before it gained `feature_names` was matched by position.
+- 0.3.3 refuses some comments above rows with IDs and no header, such as `## age,bmi,sbp` and `"# alpha",1,2`. `skip_rows` was not tried on them.
 
 ## Leads that nobody has tried
 
-- **Loss.** Stored masks may miss disks that are replaced while they are written, as a restore did.
-- **Wrong answers.** A quoted header `"# meds"` lost its `#` in a test of the reader. Codes under the name of a selection in HDF5 and Zarr, which share that code with `.npz`.
+- **Loss.** A restore counts a corrupt file as a copy, and trusts the status alone while a coordinator is silent.
+- **Wrong answers.** Zarr stores that are neither local nor of fsspec have no check for changes. Outside a batch, a part of a table in S3 may be replaced and restored during its read.
+  A resumed batch may read a `#` line differently after a model is added.
 - **Hangs.** The probe of the leader's API port reuses its connection, so it misses a port that drops only new ones.
   One stalled disk repeatedly delayed new jobs by 8 s. Repair slowed to 6 chunks a second under load. A recovered job may lend its disk space until its next block.
   Unused masks may be deleted while a pending plan reuses them. A small, needed worker may be paused for lost shares.
-  An HTTP server may stall on the `HEAD` request. A disk that fails only reads may pass the probe, which writes. The evacuation before an erasure retries without a limit.
-  A restore that is interrupted before its first record, and repeated at once, may fill nearly full disks.
-- **Others.** A power loss during an enrollment, the retirement of a duplicated name, and a consumer's polls by a revoked client through a cut-off follower. HTTP uploads refuse `.npy` versions 2 and 3.
+  A restore that is interrupted before its first record, and repeated at once, may fill nearly full disks. So may a restart during an open upload.
+  After a restore, a worker's half-open connection with a higher epoch may make it ignore the new scheduler.
+- **Others.** The retirement of a duplicated name. HTTP uploads refuse `.npy` versions 2 and 3.
 
 ## Fixes that no tester has tried to break
 
-- Read and not run: the discount for masks, the check of revocations before a write, uploads that stay on their shard, the express queue on long round trips, `waiting_job_keeps_matrix_position`,
-  the limit on leadership transfers, the import of NumPy's submodules, aborts of pending S3 uploads at a takeover, and the detection of a rewritten Zarr store or HTTP input.
-- Not covered: `stalled_drain_fills_disks`, which was only run with its finder's script.
+- Read and not run: the discount for masks, the express queue on long round trips, and `waiting_job_keeps_matrix_position`.
+- Run only with their finders' scripts: `netcdf4_square_weights_with_column_names_option` and `zarr_rewritten_labels_with_statistic_name`.

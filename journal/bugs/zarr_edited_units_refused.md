@@ -6,6 +6,6 @@
 
 **Cause.** Every list of text was compared.
 
-**Fix.** Units and ranks are omitted.
+**Fix.** `units` is omitted.
 
 **Test.** `test_array_with_edited_units_is_read` in `tests/formats/test_remote_versions.py`.

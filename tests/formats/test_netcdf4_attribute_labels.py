@@ -85,3 +85,20 @@ def test_model_names_do_not_hide_the_attribute_of_square_weights(tmp_path):
         with pytest.raises(InvalidInputError, match="row_ids or column_names"):
             read_labels(file["x"])
         assert read_labels(file["x"], is_weights=True) == (NAMES, ["a", "b"])
+
+
+def test_option_of_model_names_does_not_hide_the_attribute_of_square_weights(tmp_path):
+    array = xr.DataArray(np.eye(2, dtype=int), None, ("i", "j"), "x", {"feature_names": NAMES})
+    array.to_netcdf(tmp_path / "a.h5", engine="netcdf4")
+    with netCDF4.Dataset(tmp_path / "a.h5") as file:
+        with pytest.raises(InvalidInputError, match="row_ids or column_names"):
+            read_labels(file["x"], column_names=["a", "b"])
+        assert read_labels(file["x"], column_names=NAMES, row_ids=False) == (None, NAMES)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="Nearer labels may show another matrix.")
+def test_global_attribute_labels_a_variable_with_long_names(tmp_path):
+    dataset = xr.Dataset({"x": (("i", "j"), VALUES, {"long_name": ["Years", "Pressure"]})})
+    dataset.assign_attrs(feature_names=NAMES).to_netcdf(tmp_path / "a.h5", engine="netcdf4")
+    with netCDF4.Dataset(tmp_path / "a.h5") as file:
+        assert read_labels(file["x"]) == (None, NAMES)

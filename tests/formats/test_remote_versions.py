@@ -347,3 +347,10 @@ def test_array_with_edited_units_is_read(tmp_path):
     array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, attributes={"units": ["mg"] * 4})
     zarr.open_array(tmp_path / "a.zarr").attrs["units"] = ["g"] * 4
     assert read_matrix(array, column_names=False)[0] == VALUES.tolist()
+
+
+def test_rewritten_labels_under_the_name_of_a_statistic_are_refused(tmp_path):
+    array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, attributes={"feature_ranking": list("abcd")})
+    zarr.open_array(tmp_path / "a.zarr").attrs["feature_ranking"] = list("dcba")
+    with pytest.raises(InvalidInputError, match="was rewritten"):
+        read_matrix(array)

@@ -16,7 +16,7 @@ from privmm.client.formats.names import (
 )
 from privmm.client.formats.options import ReadSettings
 
-STATISTIC_NAME_PATTERN = re.compile(r"(.*[\W_])?(rank(ing)?s?|units?|uom)([\W_].*)?", re.IGNORECASE)
+_STATISTIC_NAME_PATTERN = re.compile(r"(.*[\W_])?(rank(ing)?s?|units?|uom)([\W_].*)?", re.IGNORECASE)
 
 
 def are_distinct(labels: list[Any]) -> bool:
@@ -52,7 +52,7 @@ def create_coordinate(path: str, values: list[Any], is_dimension: bool = False) 
     is_declared = is_id or is_label_name(name)
     types = (int, float) if is_declared else (int,) if len(values) > 1 else ()
     is_valid = are_distinct_text(values) or all(type(value) in types and value % 1 == 0 for value in values)
-    if not (is_id or (is_valid and not STATISTIC_NAME_PATTERN.fullmatch(name))) or not are_distinct(values):
+    if not (is_id or (is_valid and not _STATISTIC_NAME_PATTERN.fullmatch(name))) or not are_distinct(values):
         return None
     numbers = tuple(str(value).removesuffix(".0") for value in values)
     is_numbered = not are_distinct_text(values) and may_be_positions(numbers, len(values))

@@ -99,14 +99,15 @@ def _add_attribute_labels(reader: MatrixReader, variable: Any, options: ReadSett
     for length in {variable.shape[axis] for axis in axes}:
         names = [("row_ids", "column_names")[axis] for axis in axes if variable.shape[axis] == length]
         labels = [getattr(reader, name) for name in names]
-        if all(item is not None for item in labels) or any(options.get(name) is not None for name in names):
+        if all(item is not None for item in labels) or options.get(names[-1]) is not None:
             continue
         values, is_ambiguous = _find_feature_names(variable, length)
         if values and not any(item is not None and list(item) == values for item in labels):
             if is_ambiguous or len(names) > 1:
                 raise InvalidInputError(
                     f"{reader.description} has an attribute of feature names in its file that may belong to "
-                    "another axis or matrix. Set row_ids or column_names to its labels, or to False."
+                    "another axis or matrix. Set row_ids or column_names to its labels, or to False. "
+                    "If it is square, set both."
                 )
             setattr(reader, names[0], format_axis_labels(reader.description, names[0], values, options))
 

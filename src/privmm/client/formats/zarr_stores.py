@@ -8,7 +8,6 @@ from typing import Any
 
 import numpy as np
 
-from privmm.client.formats.feature_coordinates import STATISTIC_NAME_PATTERN
 from privmm.client.formats.http_dates import wait_for_next_second
 from privmm.client.formats.locations import LocalLocation
 from privmm.errors import InvalidInputError
@@ -62,7 +61,7 @@ def check_metadata(array: Any) -> None:
                 and may_be_labels(cached := array.attrs.get(name))
                 and list(cached) != value
                 for name, value in current.attrs.items()
-                if not STATISTIC_NAME_PATTERN.fullmatch(name)
+                if name != "units"
             )
         ):
             raise InvalidInputError(
