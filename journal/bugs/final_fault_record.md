@@ -1,8 +1,8 @@
-# The last record of requests under faults
+# The last records of requests under faults
 
 Testers, who were models and wrote no fix, wrote the recorder and its checker. A fixer ran them on 0.3.3 without its two last fixes, which are in the client.
 Six runs shared one machine at a load average of 200 to 300. They had 520 faults of nodes and disks, 185 of clients, and 101,365 requests, with 1, 3 and 5 coordinators, and once 300 workers with T = 30.
-**The checker found no lost data and no wrong answer, but three runs failed.** Nothing below was fixed, and the record was not repeated.
+**The checker found no lost data and no wrong answer, but three runs failed.**
 
 | Run | Violation | State |
 |---|---|---|
@@ -13,3 +13,20 @@ Six runs shared one machine at a load average of 200 to 300. They had 520 faults
 
 At 8e9fecd, every promise of the audit held in a run with five of each kind of coordinator fault, and 13,554 succeeded jobs. The suite passed on two cores in 61 minutes.
 `benchmarks.scoring` met the tolerance, and excluded exactly its 30 liars.
+
+## Later records
+
+Each has 1, 3 and 5 coordinators, and 300 workers with T = 30. **None shows lost data or a wrong answer, and none is free of violations.** Only the client's readers changed after 341b95e.
+
+| Commit | Faults of the cluster | Requests | Violations |
+|---|---|---|---|
+| 68faa7e | 495 | 75,750 | 15: seven under overload, six with dropped large packets, and two unexplained |
+| 81bf8f5 | 639 | 71,264 | 2: a missed deadline, probably of [oversized weights](oversized_weights_resent_for_each_stripe.md), and a refusal of `retire` that the promises allow |
+| 341b95e | 166 | 31,828 | 33: twelve of deadlines, availability and slow repair, two of an unexplained slow backup, and 19 from the harness's abort |
+| 341b95e, run by a fixer | 204 | 35,188 | 15: six missed deadlines, a cluster that was not healthy 90 s after an empty disk, and eight from the abort that followed |
+
+The last two fall short of 500 faults. Their load average exceeded 100, and the host took a third of the busy CPU time in one sample. Overload is the suspected cause, and is not proven.
+On an idle machine, three alternated runs of four such clusters for 75 s gave 2,936 products (2,893 to 3,057) at 81bf8f5, and 3,044 (2,518 to 3,225) at 8468534.
+
+At a41620e, 113 of the 114 scripts of the first six groups passed, all but `known_k1_numeric_labels`. One of them, `upgrade_revokes_token`, ran at 341b95e.
+The control of `known_k26_long_suspension_fails_batch` exceeded its 50 s under load, also at 81bf8f5. On an idle machine it passed three times, as fast as 0.3.2. The other controls passed.
