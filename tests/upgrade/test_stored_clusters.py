@@ -50,6 +50,7 @@ def cluster(snapshot, tmp_path_factory):
     snapshot.restore_directory(directory)
     with LocalCluster(data_directory=directory / "cluster") as opened:
         yield opened
+    shutil.rmtree(directory)
 
 
 @pytest.fixture
