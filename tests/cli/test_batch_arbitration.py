@@ -329,14 +329,7 @@ class StaleOutputError(Exception):
         pytest.param(None, "", id="no_lease"),
         pytest.param(b"held", "", id="held_lease"),
         pytest.param(b"revoked", "", id="revoked_lease"),
-        pytest.param(
-            None,
-            "l",
-            id="reassigned_output",
-            marks=pytest.mark.xfail(
-                strict=True, raises=StaleOutputError, reason="journal/bugs/stale_lease_disables_aborts.md"
-            ),
-        ),
+        pytest.param(None, "l", id="reassigned_output"),
     ],
 )
 def test_suspended_part_replaces_no_complete_output_that_its_takeover_lacked(
@@ -363,6 +356,34 @@ def test_suspended_part_replaces_no_complete_output_that_its_takeover_lacked(
     if (score := np.load(io.BytesIO(s3.cat(f"{url}/a__m.npy"))).item()) == 1:
         raise StaleOutputError("a__m.npy has the superseded run's score 1, expected 2")
     assert score == 2
+
+
+def run_reassigned_part(client, url, is_cluster_temporary=True):
+    """Model l moves model m from part 0 to part 1."""
+    plan = create_plan({"a": [[1]]}, {"l": [[2]], "m": [[2]]}, url, {"part": "1/2"})
+    return run_batch(plan, lambda _: contextlib.nullcontext(client), is_cluster_temporary)
+
+
+@pytest.mark.parametrize("is_cluster_temporary", [False, True])
+def test_reassigned_output_that_is_replaced_before_the_aborts_is_recomputed(
+    client, s3, bucket_url, monkeypatch, is_cluster_temporary
+):
+    run_with_weight(client, url := f"{bucket_url}/scores", 2, part="0/2")
+    intercept_once(monkeypatch, RemoteLocation, "abort_writes", lambda: s3.pipe(f"{url}/a__m.npy", b"old"))
+    assert run_reassigned_part(client, url, is_cluster_temporary).computed_count == 1
+    assert np.load(io.BytesIO(s3.cat(f"{url}/a__m.npy"))).item() == 2
+
+
+def test_complete_part_leaves_the_uploads_of_a_later_run(client, s3, bucket_url, monkeypatch):
+    def start_later_run():
+        s3.pipe(f"{url}/.privmm-batch-2.part-1-of-2/other.lease", b"held")
+        start_uploads(s3, url, ["a__m.npy"])
+
+    run_with_weight(client, url := f"{bucket_url}/scores", 2, part="0/2")
+    start_uploads(s3, url, ["a__l.npy"])
+    intercept_once(monkeypatch, RemoteLocation, "abort_writes", start_later_run)
+    assert run_reassigned_part(client, url).skipped_count == 1
+    assert list_uploads(s3, url) == {"a__l.npy", "a__m.npy"}
 
 
 def test_deferred_aborts_run_once_no_other_part_has_a_lease(client, s3, bucket_url):

@@ -173,9 +173,30 @@ class Ledger:
             _list_file_names(products), self._list_unplanned_files()
         )
         self._has_fenced = True
-        if had_other_lease and not all(list(map_in_threads(self.is_complete, list(self.records)))):
+        if (had_other_lease or self.has_other_stores) and not self._are_records_current():
             return False
         return not self.has_new_records(products)
+
+    def abort_reassigned_writes(self, products: Sequence[Product]) -> bool:
+        """Abort other parts' writes of `products`, which a change of the models may have moved to this part.
+
+        It needs no lease. Return whether the earlier results of `is_complete` still hold.
+        """
+
+        def verify_no_later_run() -> None:
+            if self.has_unfenced_leases():
+                raise TakeoverError("the pending write may belong to a later run of this part")
+
+        if self._has_fenced or not self.has_other_stores:
+            return True
+        assert self._directory
+        directory = self._directory.copy_with_write_check(verify_no_later_run)
+        with contextlib.suppress(TakeoverError):
+            directory.abort_writes(_list_file_names(products))
+        return self._are_records_current()
+
+    def _are_records_current(self) -> bool:
+        return all(list(map_in_threads(self.is_complete, list(self.records))))
 
     def _list_unplanned_files(self) -> set[str]:
         """Return the names of recorded outputs that no part of this batch has, with their metadata files."""

@@ -64,10 +64,11 @@ def _run_once(plan: BatchPlan, connect: Connector, is_cluster_temporary: bool) -
                 run.update_cluster_status(connect)
             if ledger.has_unfenced_leases():  # A suspended run must not replace the complete outputs.
                 ledger.create_lease(secrets.token_hex(8))
-                if not ledger.fence_other_runs(plan.products):
-                    raise OutdatedLedgerError(
-                        f"another privmm process runs this part in {plan.output_directory}"
-                    )
+                is_current = ledger.fence_other_runs(plan.products)
+            else:
+                is_current = ledger.abort_reassigned_writes(plan.products)
+            if not is_current:
+                raise OutdatedLedgerError(f"another privmm process runs this part in {plan.output_directory}")
             recover_spooled_products(ledger, [])  # Empties the spool, also without a cluster.
         return run.summarize_outputs()
 
