@@ -11,5 +11,7 @@
 **Cost.** That of `open_zarr_array_denied_labels_dropped`, for such an array without feature labels. The parent of a standalone array is probed twice.
 
 **Open.** A denied group with no `.zarr` in its path gets the same responses as the directory of a standalone array, and is ignored. So is a denied group above a readable one.
+Applying the fix to the outermost readable group was tried. With everything outside `a.zarr/site` denied, it refused `a.zarr/site/x` whose labels are in `a.zarr`.
+It also refused that array in a store without labels, beside named weights in the same order, which scores correctly. The two stores differ only in denied files.
 
-**Test.** `test_array_opened_by_its_url_is_refused_if_its_group_is_denied` in `tests/client/test_denied_zarr_labels.py`, with an expected failure for a group without the suffix.
+**Test.** `test_array_opened_by_its_url_is_refused_if_its_group_is_denied` in `tests/client/test_denied_zarr_labels.py`, with expected failures for a group without the suffix and for an outer group.

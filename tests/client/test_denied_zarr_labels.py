@@ -239,3 +239,17 @@ def test_denied_group_without_a_suffix_gives_no_wrong_scores(client, group, open
     (tmp_path / "a.zarr").rename(tmp_path / "data")
     with contextlib.suppress(InvalidInputError):
         assert client.multiply(open_by_own_url("data/x"), NAMED_WEIGHTS).tolist() == EXPECTED_SCORES
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="An outer group without labels gets the same responses."
+)
+def test_denied_outer_group_gives_no_wrong_scores(client, group, resources, tmp_path):
+    group["site/x"] = VALUES
+    group.attrs["feature_names"] = list(NAMES)
+    url = resources.enter_context(
+        serve_directory(tmp_path, lambda request: not request.path.startswith("/a.zarr/site") and 403)
+    )
+    features = zarr.open_array(f"{url}/a.zarr/site/x", mode="r", zarr_format=group.metadata.zarr_format)
+    with contextlib.suppress(InvalidInputError):
+        assert client.multiply(features, NAMED_WEIGHTS).tolist() == EXPECTED_SCORES

@@ -45,6 +45,13 @@ def test_attribute_of_an_arbitrary_name_labels_the_features(tmp_path):
         assert read_labels(file["x"]) == (None, NAMES)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Labels such as `analytes` have the same form.")
+def test_ranking_of_the_features_is_no_label_of_a_file(tmp_path):
+    array = xr.DataArray(VALUES, name="x", attrs={"by_importance": NAMES[::-1]})
+    array.to_netcdf(tmp_path / "a.h5", engine="netcdf4")
+    assert read_labels(tmp_path / "a.h5") == (None, None)
+
+
 @pytest.mark.parametrize("has_own_names", [False, True], ids=["outer_matrix", "own_names"])
 def test_outer_attribute_that_may_name_other_columns_is_refused(tmp_path, has_own_names):
     dataset, path = xr.Dataset({"x": (("i", "j"), VALUES)}), tmp_path / "a.h5"
