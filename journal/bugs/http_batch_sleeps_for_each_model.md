@@ -8,6 +8,6 @@
 
 **Fix.** Only the first computation of a key waits. The later checks compare the same version.
 
-**Cost.** The first waits remain, on several threads.
+**Cost.** The first wait remains. Since [a later fix](http_ranges_mix_two_versions.md), all files share it.
 
 **Test.** `test_batch_waits_once_for_the_version_of_a_small_http_input` in `tests/cli/test_batch_versions.py`.

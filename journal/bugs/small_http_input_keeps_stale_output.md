@@ -6,7 +6,6 @@
 
 **Cause.** The input's key holds Last-Modified, which counts whole seconds. Only a read in ranges waited for the end of that second.
 
-**Fix.** A batch waits for it when it computes the key, before any read. That costs one HEAD request for each HTTP file in each run, and up to 1.05 s if the file has just changed.
-If that request fails, the batch does not wait.
+**Fix.** A batch waits for it when it computes the key, before any read. Since [a later fix](http_ranges_mix_two_versions.md), that costs up to 1.05 s for all files together.
 
 **Test.** `test_small_http_input_that_is_replaced_within_its_second_is_not_stale` in `tests/cli/test_batch_versions.py`.

@@ -97,7 +97,7 @@ def test_zarr_array_without_a_listing_is_identified_by_its_values(client, site_u
 def test_small_http_input_that_is_replaced_within_its_second_is_not_stale(client, site_url, monkeypatch):
     """The server's date is constant, so only a write that precedes the end of the wait can be seen."""
 
-    async def replace_during_wait(file_system, url, http_dates):
+    def replace_during_wait(first_seen_at):
         np.save("a.npy", VERSIONS[1])
 
     np.save("a.npy", VERSIONS[0])
@@ -107,16 +107,11 @@ def test_small_http_input_that_is_replaced_within_its_second_is_not_stale(client
 
 
 def test_batch_waits_once_for_the_version_of_a_small_http_input(client, site_url, monkeypatch):
-    """Without a Date header, each wait takes a second."""
-    urls = []
-
-    async def record_wait(file_system, url, http_dates):
-        urls.append(url)
-
+    waits = []
     np.save("a.npy", VERSIONS[0])
-    monkeypatch.setattr("privmm.client.formats.remote_locations.wait_for_next_second", record_wait)
+    monkeypatch.setattr("privmm.client.formats.remote_locations.wait_for_next_second", waits.append)
     assert client.run_batch({"a": f"{site_url}/a.npy"}, MODEL, "scores").computed_count == 1
-    assert urls == [f"{site_url}/a.npy"]
+    assert len(waits) == 1
 
 
 def test_urls_that_differ_only_in_their_query_are_told_apart(client, site_url):

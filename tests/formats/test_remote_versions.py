@@ -311,11 +311,49 @@ def test_http_zarr_without_an_attribute_file_is_read(server, tmp_path):
     assert read_matrix(f"{server.url}/a.zarr")[0] == VALUES.tolist()
 
 
-@pytest.mark.xfail(strict=True, reason="Only the metadata of arrays is compared with a HEAD.")
-def test_http_group_labels_that_differ_from_their_head_are_refused(server, tmp_path):
-    group = zarr.create_group(tmp_path / "a.zarr", attributes={"feature_names": list("abcd")})
-    group["x"] = VALUES
+@pytest.mark.parametrize("opener", ["url", "array"])
+@pytest.mark.parametrize("owner", ["", "site/"])
+@pytest.mark.parametrize(("zarr_format", "key"), [(2, ".zattrs"), (3, "zarr.json")])
+def test_http_group_labels_that_differ_from_their_head_are_refused(
+    server, tmp_path, zarr_format, key, owner, opener
+):
+    group = zarr.create_group(tmp_path / "a.zarr", zarr_format=zarr_format)
+    group["site/x"] = VALUES
+    (group["site"] if owner else group).attrs.update(feature_names=list("abcd"), means=[np.nan] * 4)
     zarr.consolidate_metadata(group.store)
+    url = f"{server.url}/a.zarr"
+    source = url if opener == "url" else zarr.open_group(url, mode="r")["site/x"]
+    server.get_headers = lambda request: (
+        OLD_ETAG if request.command == "GET" and request.path == f"/a.zarr/{owner}{key}" else NEW_ETAG
+    )
+    assert_refused(source)
+    server.get_headers = lambda _: NEW_ETAG
+    assert read_matrix(source)[1].column_names == list("abcd")
+
+
+def write_group(path, **attributes):
+    group = zarr.create_group(path, attributes=attributes)
+    group["x"] = VALUES
+    return zarr.consolidate_metadata(group.store)
+
+
+def test_http_group_whose_labels_are_reordered_after_it_was_opened_is_refused(server, tmp_path):
+    def get_headers(request):
+        if request.command == "HEAD" and request.path.endswith("c/0/0"):
+            group.attrs["feature_names"] = list("dcba")
+        return NEW_ETAG
+
+    group = write_group(tmp_path / "a.zarr", feature_names=list("abcd"))
+    server.get_headers = get_headers
+    assert_refused(f"{server.url}/a.zarr")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="An edit of another attribute gives the same responses."
+)
+def test_stale_http_group_without_labels_is_refused(server, tmp_path):
+    """The version that HEAD reports may have `feature_names`."""
+    write_group(tmp_path / "a.zarr")
     server.get_headers = lambda request: (
         OLD_ETAG if request.command == "GET" and request.path == "/a.zarr/zarr.json" else NEW_ETAG
     )

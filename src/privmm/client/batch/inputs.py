@@ -202,8 +202,7 @@ class FileInput(Input):
         if not isinstance(self._location, LocalLocation):
             if self._keys is None:  # The key outlives the read, so it must show any later write.
                 for status in self._files.values():
-                    with contextlib.suppress(OSError):  # A server need not answer HEAD.
-                        status.location.wait_for_stable_version(status)
+                    status.location.wait_for_stable_version(status)
             key = self._compute_key((str(self._location), versions))
             return InputKeys(key, key)
         size_bytes = sum(status.size_bytes for status in self._files.values())

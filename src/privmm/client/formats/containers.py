@@ -37,7 +37,7 @@ from privmm.client.formats.vectors import (
     select_scale,
 )
 from privmm.client.formats.zarr_members import ReadableMembers
-from privmm.client.formats.zarr_stores import allow_unlisted, check_metadata, clear_listings
+from privmm.client.formats.zarr_stores import allow_unlisted, check_http_group, check_metadata, clear_listings
 from privmm.errors import InvalidInputError
 
 _DIMENSION_ATTRIBUTES = ("_ARRAY_DIMENSIONS", "DIMENSION_LABELS", "DIMENSION_LIST")
@@ -306,6 +306,9 @@ def _open_member(
     """
     array = members[path]
     reader = open_dataset(array, description, options)
+    for member in members.values():
+        if hasattr(member, "store_path") and not hasattr(member, "shape"):
+            check_http_group(member, array.shape)
     attributes = {
         posixpath.join(owner_path, name): np.array(value, object)
         for owner_path, owner in members.items()

@@ -22,6 +22,8 @@ class HttpVersion:
 
     version: str
     info: Mapping[str, Any] = field(compare=False, repr=False)
+    first_seen_at: float | None = field(default=None, compare=False, repr=False)
+    """The result of `record_date` for a file's Last-Modified, if it has one."""
     _headers_by_url: dict[str, Mapping[str, Any]] = field(default_factory=dict, compare=False, repr=False)
 
     async def fetch_bytes(self, file_system: Any, url: str, **options: Any) -> Any:

@@ -12,7 +12,7 @@ from typing import Any, BinaryIO, cast
 import fsspec
 import fsspec.asyn
 
-from privmm.client.formats.http_dates import wait_for_next_second
+from privmm.client.formats.http_dates import record_date, wait_for_next_second
 from privmm.client.formats.http_versions import HttpVersion
 from privmm.client.formats.locations import FileStatus, Location, create_temporary_name
 from privmm.client.formats.parallel import map_in_threads, replace_default_executor
@@ -134,10 +134,8 @@ class RemoteLocation(Location):
         return cast(BinaryIO, _InputFile(self, status, **cache))
 
     def wait_for_stable_version(self, status: FileStatus) -> None:
-        if self._url.startswith("http"):
-            arguments = self.file_system, self.path, status.version  # A server may refuse HEAD.
-            with self.make_request():
-                fsspec.asyn.sync(self.file_system.loop, wait_for_next_second, *arguments)
+        if status.http_version and status.http_version.first_seen_at is not None:
+            wait_for_next_second(status.http_version.first_seen_at)
 
     def read_bytes(self) -> bytes:
         return self.fetch_bytes(None)
@@ -292,7 +290,8 @@ def _create_status(location: Location, info: dict[str, Any]) -> FileStatus:
         raise OSError("its server does not state its size")
     version, date = get_version(info), info.get("LastModified")
     modified_at = int(date.timestamp()) if isinstance(date, datetime) else None  # A HEAD has no fraction.
-    http_version = HttpVersion(version, info) if str(location).startswith("http") else None
+    first_seen_at = record_date(str(location), info["Last-Modified"]) if "Last-Modified" in info else None
+    http_version = HttpVersion(version, info, first_seen_at) if str(location).startswith("http") else None
     return FileStatus(location, info["size"], (version,), modified_at, http_version)
 
 

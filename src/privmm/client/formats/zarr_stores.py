@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from privmm.client.formats.http_dates import wait_for_next_second
+from privmm.client.formats.http_dates import parse_date, record_date, wait_for_next_second
 from privmm.client.formats.locations import LocalLocation
 from privmm.errors import InvalidInputError
 
@@ -126,8 +126,7 @@ def read_chunk_versions(array: Any) -> list[object]:
     if root.startswith(("http://", "https://")):
         responses = request_chunks(array, indexes, _request_info)
         if dates := {info["Last-Modified"] for info in responses if info and "Last-Modified" in info}:
-            metadata_key = array.store_path / ("zarr.json" if array.metadata.zarr_format > 2 else ".zarray")
-            sync(wait_for_next_second(store.fs, f"{root}/{metadata_key.path}", dates))
+            wait_for_next_second(record_date(root, max(dates, key=lambda date: parse_date(date) or 0)))
         return [info and HttpVersion(get_version(info), info) for info in responses]
     infos = {}
     clear_listings(store)
@@ -153,27 +152,64 @@ def check_http_metadata(array: Any, chunk_versions: list[object]) -> None:
     """Refuse an HTTP `array` whose metadata came from a cache that holds another version than its server."""
     if not any(chunk_versions) or not hasattr(array.store, "fs"):
         return
+    from privmm.client.formats.http_versions import HttpVersion
+
+    if any(isinstance(version, HttpVersion) for version in chunk_versions):
+        names = ["zarr.json"] if array.metadata.zarr_format > 2 else [".zarray", ".zattrs"]
+        keys = [array.store_path / name for name in names]
+        check_metadata(_add_version_checks(array, keys, list(map(_read_http_version, keys))))
+
+
+def check_http_group(group: Any, shape: tuple[int, ...]) -> None:
+    """Refuse an HTTP `group` that was opened with outdated attributes that may label an axis of `shape`."""
+    import zarr
+
+    def select_vectors(node: Any) -> dict[str, str]:
+        return {
+            name: json.dumps(value, sort_keys=True)  # NaN differs from itself.
+            for name, value in node.attrs.items()
+            if isinstance(value, list) and len(value) in shape
+        }
+
+    store, zarr_format = group.store, group.metadata.zarr_format
+    is_http = isinstance(store, zarr.storage.FsspecStore) and store.path.startswith(("http://", "https://"))
+    if not is_http or not (vectors := select_vectors(group)):
+        return
+    key = group.store_path / ("zarr.json" if zarr_format > 2 else ".zattrs")
+    store_path = _create_checked_path(group, [key], [_read_http_version(key)])
+    with allow_unlisted():
+        current = zarr.open_group(store_path, mode="r", zarr_format=zarr_format, use_consolidated=False)
+        if select_vectors(current) != vectors:
+            raise InvalidInputError(
+                f"The Zarr group {group.name!r} changed while it was read. Wait for its writer."
+            )
+
+
+def _read_http_version(key: Any) -> object:
     from zarr.core.sync import sync
 
     from privmm.client.formats.http_versions import HttpVersion
     from privmm.client.formats.remote_locations import get_version
 
-    if any(isinstance(version, HttpVersion) for version in chunk_versions):
-        names = ["zarr.json"] if array.metadata.zarr_format > 2 else [".zarray", ".zattrs"]
-        keys = [array.store_path / name for name in names]
-        infos = [sync(_request_info(key)) for key in keys]
-        versions: list[object] = [info and HttpVersion(get_version(info), info) for info in infos]
-        check_metadata(_add_version_checks(array, keys, versions))
+    info = sync(_request_info(key))
+    return info and HttpVersion(get_version(info), info)
 
 
 def _add_version_checks(array: Any, keys: list[Any], versions: list[object]) -> Any:
     import zarr
 
-    store = copy.copy(array.store)
-    paths = (f"{store.path.rstrip('/')}/{key.path}" for key in keys)
-    store.fs = _CheckedFileSystem(store.fs, dict(zip(paths, versions, strict=True)), array.name)
-    store_path = zarr.storage.StorePath(store, array.path)
+    store_path = _create_checked_path(array, keys, versions)
     return zarr.Array(zarr.AsyncArray(array.metadata, store_path, getattr(array, "config", None)))
+
+
+def _create_checked_path(node: Any, keys: list[Any], versions: list[object]) -> Any:
+    """Return a StorePath of `node` whose reads of `keys` must have `versions`."""
+    import zarr
+
+    store = copy.copy(node.store)
+    paths = (f"{store.path.rstrip('/')}/{key.path}" for key in keys)
+    store.fs = _CheckedFileSystem(store.fs, dict(zip(paths, versions, strict=True)), node.name)
+    return zarr.storage.StorePath(store, node.path)
 
 
 class _CheckedFileSystem:
