@@ -159,3 +159,28 @@ def test_job_that_makes_no_progress_does_not_keep_a_stream_ahead_of_an_older_job
         add_jobs(queue, [f"ax{index}"], SMALL, index)
         queue.remove_job(f"ax{index - 1}")
     assert queue.get_position("by") < queue.get_position("ax2")
+
+
+def test_grids_with_waiting_large_jobs_do_not_keep_a_stream_ahead_of_an_older_job():
+    queue = JobQueue()
+
+    def add_grid(index):
+        add_jobs(queue, [f"ax{index}"], SMALL, index)
+        add_jobs(queue, [f"aw{index}"], LARGE, index)
+
+    add_grid(0)
+    add_jobs(queue, ["by"], SMALL, "older")
+    for index in range(1, 5):
+        add_grid(index)
+        queue.remove_job(f"ax{index - 1}")
+    assert queue.get_position("by") < queue.get_position("ax4")
+
+
+def test_grid_that_ends_one_job_before_an_older_grid_keeps_their_position_shared():
+    queue = JobQueue()
+    add_jobs(queue, ["ax", "ay"], request="first")
+    add_jobs(queue, ["au", "av"], request="second")
+    add_jobs(queue, ["by"], request="other")
+    queue.remove_job("au")
+    add_jobs(queue, ["aw"], request="third")
+    assert queue.get_position("aw") < queue.get_position("by")

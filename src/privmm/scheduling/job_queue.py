@@ -62,13 +62,15 @@ class _Request:
     """The request that drew its `matrix_sequence`, if that is another."""
     lender_job_count: int = 0
     """When this request arrived."""
+    class_job_counts: Counter[int] = field(default_factory=Counter)
+    """`job_count` by size class."""
 
 
 @dataclass
 class _Matrix:
     lender: _Request | None = None
-    """The request whose position new ones share, until it ends or one of them ends before any of its jobs.
-    So no stream of requests keeps its position ahead of older jobs."""
+    """The request whose position new ones share, until it ends or one of them ends its jobs of a size class
+    before any of the lender's. So no stream of requests keeps its position ahead of older jobs."""
     sequence: int = -1
     """Of the last lender."""
     first_index: int = 0
@@ -135,6 +137,7 @@ class JobQueue:
             matrix.requests[request] = jobs
         jobs = matrix.requests[request]
         jobs.job_count += 1
+        jobs.class_job_counts[size_class] += 1
         position = Position(
             size_class,
             jobs.matrix_sequence if size_class else jobs.sequence,
@@ -151,12 +154,16 @@ class JobQueue:
             matrix = self._matrices[entry.matrix_id]
             jobs = matrix.requests[entry.request]
             jobs.job_count -= 1
+            jobs.class_job_counts[entry.lane.size_class] -= 1
             if jobs.matrix_sequence == matrix.sequence:
                 matrix.first_index = max(matrix.first_index, entry.position.job_index + 1)
+            if not jobs.class_job_counts[entry.lane.size_class]:
+                has_overtaken = jobs.lender is not None and jobs.lender.job_count == jobs.lender_job_count
+                if has_overtaken and matrix.lender is jobs.lender:
+                    matrix.lender = None
             if not jobs.job_count:
                 del matrix.requests[entry.request]
-                has_overtaken = jobs.lender is not None and jobs.lender.job_count == jobs.lender_job_count
-                if matrix.lender is (jobs.lender if has_overtaken else jobs):
+                if matrix.lender is jobs:
                     matrix.lender = None
             if not matrix.requests:
                 del self._matrices[entry.matrix_id]
