@@ -392,3 +392,29 @@ def test_rewritten_labels_under_the_name_of_a_statistic_are_refused(tmp_path):
     zarr.open_array(tmp_path / "a.zarr").attrs["feature_ranking"] = list("dcba")
     with pytest.raises(InvalidInputError, match="was rewritten"):
         read_matrix(array)
+
+
+@pytest.mark.parametrize("name", ["patient_ids", "feature_names"])
+def test_labels_of_a_grown_array_must_start_with_the_earlier_ones(tmp_path, name):
+    def write_array(labels):
+        values = np.arange(1, 2 * len(labels) + 1).reshape(-1, 2)
+        data = values if name == "patient_ids" else values.T
+        options = {"chunks": (8, 8), "attributes": {name: list(labels)}, "overwrite": True}
+        return zarr.create_array(tmp_path / "a.zarr", data=data, **options)
+
+    array = write_array("abc")
+    expected = read_matrix(array)[0]
+    write_array("abcd")
+    assert read_matrix(array)[0] == expected
+    write_array("dabc")
+    with pytest.raises(InvalidInputError, match="was rewritten"):
+        read_matrix(array)
+
+
+def test_rewritten_integers_are_refused_only_if_an_option_selects_them(tmp_path):
+    codes = [250, 401, 428, 585]
+    array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, attributes={"numbers": codes})
+    zarr.open_array(tmp_path / "a.zarr").attrs["numbers"] = codes[::-1]
+    assert read_matrix(array)[0] == VALUES.tolist()
+    with pytest.raises(InvalidInputError, match="was rewritten"):
+        read_matrix(array, column_names="numbers")

@@ -279,7 +279,7 @@ def open_container_array(array: Any, options: ReadSettings) -> MatrixReader:
     path = (array.name or "").strip("/")
     if not hasattr(array, "file"):
         prepare_zarr_loop()
-        check_metadata(array)
+        check_metadata(array, set(map(posixpath.basename, get_vector_names(options))))
     if options.get("row_ids") is False and options.get("column_names") is False:
         return open_dataset(array, "The array", options)
     if hasattr(array, "file"):

@@ -2,7 +2,7 @@
 
 import copy
 import json
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Container, Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
@@ -34,8 +34,11 @@ def clear_listings(store: Any) -> None:
         store.fs.invalidate_cache()
 
 
-def check_metadata(array: Any) -> None:
-    """Refuse an open `array` whose cached metadata would misread its store. Appended cells do not."""
+def check_metadata(array: Any, label_names: Container[str] = ()) -> None:
+    """Refuse an open `array` whose cached metadata would misread its store. Appended cells do not.
+
+    The attributes in `label_names` are labels even if they hold numbers.
+    """
     import zarr
 
     def describe_encoding(node: Any) -> str:
@@ -44,24 +47,24 @@ def check_metadata(array: Any) -> None:
             node.metadata.to_dict() | {"shape": None, "attributes": attributes}, sort_keys=True, default=str
         )
 
-    def may_be_labels(value: object) -> bool:
+    def may_be_labels(name: str, value: object, lengths: tuple[int, ...]) -> bool:
         return (
             isinstance(value, list | tuple)
-            and len(value) in array.shape
-            and all(isinstance(item, str) for item in value)
+            and len(value) in lengths
+            and (name in label_names or (name != "units" and all(isinstance(item, str) for item in value)))
         )
 
     with allow_unlisted():
         current = zarr.open_array(array.store_path, mode="r", zarr_format=array.metadata.zarr_format)
+        attributes: dict[str, Any] = current.attrs.asdict()
         if (
             describe_encoding(current) != describe_encoding(array)
             or np.less(current.shape, array.shape).any()
             or any(
-                may_be_labels(value)
-                and may_be_labels(cached := array.attrs.get(name))
-                and list(cached) != value
-                for name, value in current.attrs.items()
-                if name != "units"
+                may_be_labels(name, value, (*array.shape, *current.shape))
+                and may_be_labels(name, cached := array.attrs.get(name), array.shape)
+                and list(cached) != value[: len(cached)]
+                for name, value in attributes.items()
             )
         ):
             raise InvalidInputError(
