@@ -62,7 +62,6 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [lazy_zarr_rewrite_missed_after_swap_or_rename](lazy_zarr_rewrite_missed_after_swap_or_rename.md) | Open in part: the rewrite removes a renamed label. |
 | [one_column_csv_loses_first_rows](one_column_csv_loses_first_rows.md) | Open in part: without `fill_missing`. |
 | [unreadable_metadata_scores_fixed_point](unreadable_metadata_scores_fixed_point.md) | Open in part: over HTTP, or without permission to list. |
-| [http_ranges_mix_two_versions](http_ranges_mix_two_versions.md) | Open in part: the storage's clock differs. No fix was tried for that. |
 | [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) | Open. No fix was tried. |
 | [outgoing_mtu_black_hole_stops_jobs](outgoing_mtu_black_hole_stops_jobs.md) | Open. No fix was tried. |
 | [reboot_fills_disks](reboot_fills_disks.md) | Open. No fix was tried. |
@@ -70,7 +69,6 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [retire_hangs_without_data_links](retire_hangs_without_data_links.md) | Open in part: a chunk's only live holder, or an open upload. |
 | [refused_duplicate_leaves_dead_voter](refused_duplicate_leaves_dead_voter.md) | Open. No fix was tried. |
 | [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) | Open in part: it needs an edit of `cluster.json`. |
-| [stale_lease_disables_aborts](stale_lease_disables_aborts.md) | Open in part: the output moves to another part. No fix was tried for that. |
 | [hash_header_dropped_as_comment](hash_header_dropped_as_comment.md) | Open in part: unquoted names with spaces, if the weights' names are unknown. |
 | [http_response_version_unchecked](http_response_version_unchecked.md) | Open in part: the same Last-Modified, or no validator. |
 | [unchanged_zarr_patient_number_equals_age](unchanged_zarr_patient_number_equals_age.md) | Open. A fix caused this refusal, and an attempt gave wrong scores. |
@@ -80,12 +78,13 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [evacuation_waits_silently](evacuation_waits_silently.md) | Open in part: the wait cannot be cancelled. |
 | [unreadable_masks_block_matrix](unreadable_masks_block_matrix.md) | Open. No fix was tried. |
 | [oversized_weights_resent_for_each_stripe](oversized_weights_resent_for_each_stripe.md) | Open, except the dry run's bytes. No fix of the plans was tried. |
-| [zarr_array_by_own_url_denied_group](zarr_array_by_own_url_denied_group.md) | Open in part: a group not named `.zarr`, or, with no expected failure, a denied outer group. |
-| [http_zarr_stale_metadata](http_zarr_stale_metadata.md) | Open in part: a group's metadata. |
-| [netcdf4_variable_ignores_attribute_labels](netcdf4_variable_ignores_attribute_labels.md) | Open in part: an attribute of another name. |
+| [zarr_array_by_own_url_denied_group](zarr_array_by_own_url_denied_group.md) | Open in part: a group not named `.zarr`, or a denied outer group. An attempt refused ordinary stores. |
+| [http_zarr_stale_metadata](http_zarr_stale_metadata.md) | Open in part: a group's stale copy without labels. |
+| [netcdf4_variable_ignores_attribute_labels](netcdf4_variable_ignores_attribute_labels.md) | Open in part: an attribute of another name, and a ranking that is taken for labels. Two attempts failed. |
 | [restarted_drain_makes_third_copies](restarted_drain_makes_third_copies.md) | Open. A fix of a hang caused this, and no fix was tried. |
-| [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md) | Open. No fix was tried. |
+| [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md) | Open. An attempt gave wrong scores: a reordered array is an identical object. |
 | [netcdf4_ordered_inputs_now_refused](netcdf4_ordered_inputs_now_refused.md) | Open. A fix of wrong scores caused this refusal. |
+| [zarr_edited_feature_units_refused](zarr_edited_feature_units_refused.md) | Open. A fix of wrong scores caused this refusal. |
 
 ## Loss of confirmed data
 
@@ -537,7 +536,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md) (see above)
 - [hash_header_dropped_as_comment](hash_header_dropped_as_comment.md) (see above)
 - [http_batch_sleeps_for_each_model](http_batch_sleeps_for_each_model.md)
-- [http_ranges_mix_two_versions](http_ranges_mix_two_versions.md) (see above)
+- [http_ranges_mix_two_versions](http_ranges_mix_two_versions.md)
 - [http_response_version_unchecked](http_response_version_unchecked.md) (see above)
 - [http_zarr_replaced_after_open_keeps_old_labels](http_zarr_replaced_after_open_keeps_old_labels.md)
 - [http_zarr_stale_metadata](http_zarr_stale_metadata.md) (see above)
@@ -587,14 +586,16 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [small_http_input_keeps_stale_output](small_http_input_keeps_stale_output.md)
 - [sorted_zarr_with_consecutive_ids_missed](sorted_zarr_with_consecutive_ids_missed.md) (see above)
 - [stale_follower_serves_restore](stale_follower_serves_restore.md)
-- [stale_lease_disables_aborts](stale_lease_disables_aborts.md) (see above)
+- [stale_lease_disables_aborts](stale_lease_disables_aborts.md)
 - [stalled_drain_fills_disks](stalled_drain_fills_disks.md)
 - [stalled_drain_hangs_after_reboot](stalled_drain_hangs_after_reboot.md)
 - [stalled_restore_drops_renewals](stalled_restore_drops_renewals.md)
+- [tests_fill_the_disk](tests_fill_the_disk.md)
 - [transient_stat_error_fails_upload](transient_stat_error_fails_upload.md)
 - [unchanged_zarr_patient_number_equals_age](unchanged_zarr_patient_number_equals_age.md) (see above)
 - [unchanged_zarr_with_column_labels_refused](unchanged_zarr_with_column_labels_refused.md)
 - [unchanged_zarr_with_repeated_ids_refused](unchanged_zarr_with_repeated_ids_refused.md)
+- [unfinished_grids_keep_matrix_position](unfinished_grids_keep_matrix_position.md)
 - [unreadable_disk_never_repaired](unreadable_disk_never_repaired.md)
 - [unreadable_masks_block_matrix](unreadable_masks_block_matrix.md) (see above)
 - [unreadable_metadata_scores_fixed_point](unreadable_metadata_scores_fixed_point.md) (see above)
@@ -604,8 +605,10 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [upload_stays_on_blocked_shard](upload_stays_on_blocked_shard.md)
 - [whole_rerun_leaves_part_unresolved](whole_rerun_leaves_part_unresolved.md)
 - [zarr_array_by_own_url_denied_group](zarr_array_by_own_url_denied_group.md) (see above)
+- [zarr_edited_feature_units_refused](zarr_edited_feature_units_refused.md) (see above)
 - [zarr_edited_units_refused](zarr_edited_units_refused.md)
 - [zarr_group_below_plain_directory_loses_labels](zarr_group_below_plain_directory_loses_labels.md)
+- [zarr_rewritten_labels_longer_or_integer](zarr_rewritten_labels_longer_or_integer.md)
 - [zarr_rewritten_labels_missed_in_writer](zarr_rewritten_labels_missed_in_writer.md)
 - [zarr_rewritten_labels_with_statistic_name](zarr_rewritten_labels_with_statistic_name.md)
 

@@ -70,7 +70,8 @@ Each bug's file has the details.
 - `worker reconcile` and `worker forget` wait up to 10 s after a failover.
 - A batch with outputs in S3 lists the pending uploads of each output and metadata file, in place of one listing.
 - If two leaders in turn have damaged databases, a join takes up to 60 s longer.
-- A batch makes one HEAD request for each HTTP input, and waits up to 1 s for its version. A restore lists its copies, and waits for their repair.
+- A batch waits about 1 s for the versions of all its HTTP files together. A read in ranges and each Zarr store wait too: in one run, a batch with 40 Zarr models took 20 s, against 11.
+- A part checks its complete outputs twice. If all are complete, it lists their uploads. A restore lists its copies, and waits for their repair.
 - Enrolling 100 workers takes 0.41 to 0.50 s, against 0.10 to 0.12 s.
 - HTTP inputs are downloaded without compression.
 - Each Zarr array behind HTTP takes one more HEAD and GET, or two of each in Zarr 2.

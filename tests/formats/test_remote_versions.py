@@ -381,9 +381,21 @@ def test_creator_of_an_array_detects_rewritten_labels(tmp_path, names):
         read_matrix(array)
 
 
-def test_array_with_edited_units_is_read(tmp_path):
-    array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, attributes={"units": ["mg"] * 4})
-    zarr.open_array(tmp_path / "a.zarr").attrs["units"] = ["g"] * 4
+@pytest.mark.parametrize(
+    "name",
+    [
+        "units",
+        pytest.param(
+            "feature_units",
+            marks=pytest.mark.xfail(
+                strict=True, raises=InvalidInputError, reason="zarr_edited_feature_units_refused"
+            ),
+        ),
+    ],
+)
+def test_array_with_edited_units_is_read(tmp_path, name):
+    array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, attributes={name: ["mg"] * 4})
+    zarr.open_array(tmp_path / "a.zarr").attrs[name] = ["g"] * 4
     assert read_matrix(array, column_names=False)[0] == VALUES.tolist()
 
 
