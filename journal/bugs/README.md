@@ -85,6 +85,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md) | Open. An attempt gave wrong scores: a reordered array is an identical object. |
 | [netcdf4_ordered_inputs_now_refused](netcdf4_ordered_inputs_now_refused.md) | Open. A fix of wrong scores caused this refusal. |
 | [zarr_edited_feature_units_refused](zarr_edited_feature_units_refused.md) | Open. A fix of wrong scores caused this refusal. |
+| [changed_batch_in_parts_leaves_cohorts](changed_batch_in_parts_leaves_cohorts.md) | Open. No fix was tried. |
 
 ## Loss of confirmed data
 
@@ -528,6 +529,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 
 - [argsorts_named_sort_key_reorder_weights](argsorts_named_sort_key_reorder_weights.md) (see above)
 - [bad_inode_stops_collection](bad_inode_stops_collection.md)
+- [changed_batch_in_parts_leaves_cohorts](changed_batch_in_parts_leaves_cohorts.md) (see above)
 - [cli_numeric_column_name_is_index](cli_numeric_column_name_is_index.md)
 - [comment_with_comma_drops_first_model](comment_with_comma_drops_first_model.md)
 - [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md) (see above)
@@ -540,6 +542,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [http_response_version_unchecked](http_response_version_unchecked.md) (see above)
 - [http_zarr_replaced_after_open_keeps_old_labels](http_zarr_replaced_after_open_keeps_old_labels.md)
 - [http_zarr_stale_metadata](http_zarr_stale_metadata.md) (see above)
+- [interrupted_thread_start](interrupted_thread_start.md)
 - [large_job_with_stored_masks_freezes_leaders](large_job_with_stored_masks_freezes_leaders.md)
 - [lazy_zarr_rewrite_missed_after_swap_or_rename](lazy_zarr_rewrite_missed_after_swap_or_rename.md) (see above)
 - [linked_zarr_subgroup_unreadable_coordinate](linked_zarr_subgroup_unreadable_coordinate.md)
@@ -750,7 +753,8 @@ These have no script and no test. None lost data.
 
 - **Loss.** A restore counts a corrupt file as a copy, and trusts the status alone while a coordinator is silent.
 - **Wrong answers.** Zarr stores that are neither local nor of fsspec have no check for changes. Outside a batch, a part of a table in S3 may be replaced and restored during its read.
-  A resumed batch may read a `#` line differently after a model is added.
+  A resumed batch may read a `#` line differently after a model is added. `column_names` that reorder a table's own names are ignored.
+  With `missing_weights="zero"`, pandas' row numbers may replace a numeric ID column in the output. An unnamed index of two levels may give its sites as IDs.
 - **Hangs.** The probe of the leader's API port reuses its connection, so it misses a port that drops only new ones.
   One stalled disk repeatedly delayed new jobs by 8 s. Repair slowed to 6 chunks a second under load. A recovered job may lend its disk space until its next block.
   Unused masks may be deleted while a pending plan reuses them. A small, needed worker may be paused for lost shares.

@@ -326,3 +326,14 @@ def test_scaled_parts_survive_a_liar_a_lost_coordinator_and_a_killed_part(start_
         np.testing.assert_allclose(
             np.load(f"scores/{a}__{b}.npy"), features[a] @ weights[b], rtol=0, atol=1e-4
         )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="changed_batch_in_parts_leaves_cohorts")
+def test_rerun_with_another_model_deletes_the_matrices_of_the_unfinished_run():
+    features, weights = save_inputs("inputs")
+    with LocalCluster(4, 1) as cluster, cluster.connect() as client:
+        client.run_batch(features, weights, "scores", part="0/2")
+        np.save(f"{weights}/added.npy", WEIGHTS["w0"])
+        for part in ("0/2", "1/2"):
+            client.run_batch(features, weights, "scores", part=part)
+        assert client.list_matrices() == []

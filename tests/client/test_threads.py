@@ -1,6 +1,7 @@
 import subprocess
 import sys
 import threading
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -61,3 +62,25 @@ def test_pool_runs_as_many_calls_at_once_as_it_has_threads():
     assert queued.cancelled() and all(future.result(0) for future in futures)
     with pytest.raises(RuntimeError, match="after shutdown"):
         pool.submit(int)
+
+
+@pytest.mark.filterwarnings("error::pytest.PytestUnhandledThreadExceptionWarning")
+def test_shutdown_joins_a_thread_whose_start_was_interrupted(monkeypatch):
+    pool, threads, start_thread = ThreadPool(1), [], threading.Thread.start
+    has_run = threading.Event()
+
+    class InterruptedThread(threading.Thread):
+        def start(self):
+            start_thread(self)
+            threads.append(self)
+            raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(
+            "privmm.client.threads.threading",
+            SimpleNamespace(**vars(threading) | {"Thread": InterruptedThread}),
+        )
+        pool.submit(has_run.set)
+    assert has_run.wait(60)
+    pool.shutdown()
+    assert [thread.is_alive() for thread in threads] == [False]

@@ -64,6 +64,8 @@ class ThreadPool(Executor):
             thread.join()
 
     def _run_calls(self) -> None:
+        with self._condition:  # A signal may interrupt `submit` before it adds this thread.
+            self._threads.add(threading.current_thread())
         while call := self._wait_for_call():
             _run_call(*call)
             del call  # Its arguments may be large.

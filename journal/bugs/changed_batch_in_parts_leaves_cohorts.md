@@ -1,0 +1,11 @@
+# changed_batch_in_parts_leaves_cohorts
+
+**Found by** a tester, a model, at 1cb4d04. **Open.**
+
+**Symptom.** A model was added to an unfinished batch in parts. The rerun gave the right scores, but the first run's matrices stayed on the coordinators, and that batch stayed `incomplete`.
+
+**Cause.** The batch's ID covers its file names and options, so the first run counts as abandoned. Its data expires in 7 days.
+
+**Fix.** None was tried.
+
+**Test.** `test_rerun_with_another_model_deletes_*` in `tests/cli/test_batch_parts.py`, a strict xfail.
