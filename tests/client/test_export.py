@@ -286,3 +286,10 @@ def test_ill_conditioned_kernel_is_refused():
     features = normal[:, :4] * [1, 10, 75_000, 0.01] + [5, 130, 250_000, 0.1]
     with pytest.raises(privmm.InvalidInputError, match=r"ill-conditioned|no weights reproduce"):
         privmm.export_weights(KernelRidge(alpha=0.01).fit(features, normal @ [3, 5, 7, 11, 1]))
+
+
+@pytest.mark.parametrize("names", [{"b": 1, "a": 0}, {"a", "b"}], ids=["mapping", "set"])
+def test_feature_names_must_be_ordered(names):
+    model = linear_model.LinearRegression().fit(np.eye(2), [1, 2])
+    with pytest.raises(privmm.InvalidInputError, match="feature_names must be a sequence"):
+        privmm.export_weights(model, feature_names=names)

@@ -186,3 +186,56 @@ def test_row_numbers_do_not_replace_a_column_of_codes(score):
     with pytest.raises(InvalidInputError, match="may hold row IDs"):
         score(features, ",concept,risk\n1,2,5\n2,3,7\n3,1,5\n")
     assert score(features, ",risk,cost\n1,2,5\n2,3,7\n3,1,5\n") == [132, 575]
+
+
+@pytest.mark.parametrize(
+    ("features", "weights", "message", "expected"),
+    [
+        ("p1,1,10\np2,2,20\n", "x1,3\nx0,5", "positions in another order", [53, 106]),
+        ("mrn_sha256,48,50\np1,61,70\np2,2,20\n", "50,1\n48,0", "may be a header", [48, 61, 2]),
+        (
+            "md5,48,50\n" + "9fa3c1,61,70\nb07e2d,2,20\n" * 10,
+            "50,1\n48,0",
+            "may be a header",
+            [48] + [61, 2] * 10,
+        ),
+    ],
+    ids=["positions", "header", "header_above_hashes"],
+)
+def test_id_column_does_not_skip_the_checks_of_headerless_text(score, features, weights, message, expected):
+    weights = f"feature,risk\n{weights}\n"
+    with pytest.raises(InvalidInputError, match=message):
+        score(features, weights)
+    assert score(features, weights, match_by_position=True) == expected
+
+
+@pytest.mark.parametrize("names", [("1", "2"), ("50", "48"), ("x0", "x1")], ids=str)
+@pytest.mark.parametrize("ids", [("pat9", "pat10"), ("9fa3c1", "b07e2d"), ("north-1", "east-2")], ids=str)
+def test_headerless_text_with_uniform_ids_is_matched_by_position(score, ids, names):
+    assert score("{},1,10\n{},2,20\n".format(*ids), "feature,risk\n{},3\n{},5\n".format(*names)) == [53, 106]
+
+
+@pytest.mark.parametrize(("content", "id_column"), [("p1,1,10\n", None), ("7,1,10\n", 0), ("1,10\n", False)])
+def test_headerless_parts_do_not_meet_unsorted_positions(client, tmp_path, content, id_column):
+    (tmp_path / "part-0.csv").write_text(content)
+    with pytest.raises(InvalidInputError, match="positions in another order"):
+        client.multiply(tmp_path, pd.Series({"x1": 3, "x0": 5}), features_options={"id_column": id_column})
+
+
+def test_coordinator_refuses_unsorted_positions_beside_headerless_text(client, create_source, monkeypatch):
+    monkeypatch.setattr("privmm.client.pairing.get_row_order", lambda *arguments: None)
+    features = client.upload(create_source("p1,1,10\np2,2,20\n", "features"))
+    with pytest.raises(InvalidInputError, match="submit with the Python client"):
+        client.submit(features, client.upload(pd.Series({"x1": 3, "x0": 5})))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A row of data has the same form.")
+@pytest.mark.parametrize(
+    ("content", "id_column"),
+    [("id2,48,50\nid7,61,70\nid8,2,20\n", None), ("48,50\n61,70\n2,20\n", False)],
+    ids=["name_like_ids", "no_id_column"],
+)
+def test_numeric_header_in_the_form_of_a_row_is_refused(client, create_source, content, id_column):
+    features, weights = create_source(content, "features"), pd.Series({50: 1, 48: 0})
+    with pytest.raises(InvalidInputError, match="may be a header"):
+        client.multiply(features, weights, features_options={"id_column": id_column})

@@ -109,3 +109,14 @@ def test_global_attribute_labels_a_variable_with_long_names(tmp_path):
     dataset.assign_attrs(feature_names=NAMES).to_netcdf(tmp_path / "a.h5", engine="netcdf4")
     with netCDF4.Dataset(tmp_path / "a.h5") as file:
         assert read_labels(file["x"]) == (None, NAMES)
+
+
+@pytest.mark.parametrize("row_ids", [["p1", "p2"], False], ids=str)
+def test_row_ids_do_not_hide_the_attribute_of_a_square_cohort(tmp_path, row_ids):
+    array = xr.DataArray(np.eye(2, dtype=int), None, ("i", "j"), "x", {"feature_names": NAMES})
+    array.to_netcdf(tmp_path / "a.h5", engine="netcdf4")
+    with netCDF4.Dataset(tmp_path / "a.h5") as file:
+        with pytest.raises(InvalidInputError, match="set both"):
+            read_labels(file["x"], row_ids=row_ids)
+        for options in ({"column_names": NAMES}, {"is_weights": False}):
+            assert read_labels(file["x"], row_ids=row_ids, **options) == (row_ids or None, NAMES)

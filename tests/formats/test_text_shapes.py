@@ -405,3 +405,31 @@ def test_increasing_numbers_beside_a_category_are_data(tmp_path):
 def test_first_row_whose_only_value_is_missing_is_data(tmp_path):
     (tmp_path / "a.csv").write_text("p0,south,NA\np1,NA,12\np2,south,58\n")
     assert read_matrix(tmp_path / "a.csv", ignore_columns=[1], fill_missing=9)[0] == [[9], [12], [58]]
+
+
+@pytest.mark.parametrize("row_count", [2, 250])
+@pytest.mark.parametrize("header", ["250,401,428", '"250","401"', "0,1,2,3,4,5,6,7"])
+def test_repeated_numeric_header_is_refused(read_text, header, row_count):
+    chunk = f"{header}\n" + ("1," * header.count(",") + "0\n") * row_count
+    with pytest.raises(InvalidInputError, match=f"line {row_count + 2}: the line repeats the header"):
+        read_text(chunk * 3, header=True)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "0,1,2\n1,0,0\n0,1,2\n",
+        "250,401\n250,7\n250,401\n",
+        "0,1,2,3,4,5\n0,1,2,3,4,5\n6,7,8,9,10,11\n",
+    ],
+    ids=["short_names", "value_of_another_row", "arange"],
+)
+def test_row_may_equal_a_numeric_header(tmp_path, content):
+    (tmp_path / "a.csv").write_text(content)
+    assert read_matrix(tmp_path / "a.csv", header=True)[0] == pd.read_csv(tmp_path / "a.csv").values.tolist()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A row may equal it by chance.")
+def test_repeated_header_of_short_numbers_is_refused(read_text):
+    with pytest.raises(InvalidInputError, match="repeats the header"):
+        read_text("7,3\n1,0\n2,5\n" * 2, header=True)

@@ -16,6 +16,7 @@ class Labels(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     row_ids: list[str] | None = None
     row_id_name: str | None = None
+    """Empty if the source was text without a header."""
     column_names: list[str] | None = None
     may_hide_ids: bool = False
     """Whether the source was a table that may have labels which the reader took for values."""

@@ -91,13 +91,14 @@ def _find_position_problem(features: Labels, weights: Labels) -> str | None:
                 f"differ from the features' ({format_names(features.default_column_names)}). "
                 "Use the same labels in both"
             )
-        is_headerless = features.may_hide_ids and not features.has_default_column_names
+        may_hide_header = features.may_hide_ids and not features.has_default_column_names
         has_numeric_ids = row_ids and all(map(_NUMBER_PATTERN.fullmatch, row_ids))
-        if is_headerless and has_numeric_ids and not is_counter(row_ids or [], [0]):
+        if may_hide_header and has_numeric_ids and not is_counter(row_ids or [], [0]):
             return (
                 "The weights' row IDs are numbers, so the first row of the features may be a header. "
                 "If it is, set header=True for the features"
             )
+        is_headerless = may_hide_header or features.row_id_name == ""
         if is_headerless and row_ids and _are_unsorted_positions(row_ids):
             return (
                 f"The weights' row IDs ({format_names(row_ids)}) are positions in another order, and the "

@@ -132,7 +132,7 @@ class UploadSource:
         source = self.source
         return Labels(
             row_ids=source.row_ids,
-            row_id_name=source.row_id_name,
+            row_id_name="" if source.is_headerless else source.row_id_name,
             column_names=source.column_names,
             row_coordinates=source.row_coordinates,
             column_coordinates=source.column_coordinates,

@@ -4,7 +4,6 @@ import math
 import os
 import shutil
 import tempfile
-from collections.abc import Mapping
 from contextlib import ExitStack, suppress
 from io import BufferedIOBase
 from typing import Any, BinaryIO, Unpack, cast
@@ -20,7 +19,7 @@ from privmm.client.formats.extras import import_extra
 from privmm.client.formats.feature_coordinates import resolve_used_columns
 from privmm.client.formats.locations import FileStatus, Location, parse_location
 from privmm.client.formats.missing import parse_fill_value
-from privmm.client.formats.names import DefaultNames, check_label_count
+from privmm.client.formats.names import DefaultNames, check_label_count, check_ordered_labels
 from privmm.client.formats.netcdf_variables import open_h5netcdf_variable, open_netcdf4_variable
 from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.partitions import PartitionedTable
@@ -97,10 +96,7 @@ def _apply_label_options(reader: MatrixReader, options: ReadSettings) -> None:
         with translate_read_errors(f"{name}, which must be a sequence, a vector's name or a file"):
             if isinstance(value, str | os.PathLike):
                 value = parse_location(value).read_bytes().decode("utf-8-sig").strip().splitlines()
-            elif isinstance(value, set | frozenset):
-                raise TypeError("a set has no order.")
-            elif isinstance(value, Mapping):
-                raise TypeError("the order of a mapping's keys need not be that of the matrix.")
+            check_ordered_labels(name, value)
             is_vector, value = len(getattr(value, "shape", (0,))) == 1, list(value)
             if not is_vector or any(isinstance(label, list | np.ndarray) for label in value):
                 raise TypeError("it does not have 1 dimension.")

@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from privmm.client.formats.options import ReadSettings
@@ -89,6 +89,15 @@ def check_text_ids(
         f"{locate(row)}: missing row ID ({ids[row]!r}). Fill it in or remove the row, "
         "or set raw_values=True if that text is the ID."
     )
+
+
+def check_ordered_labels(option_name: str, labels: object) -> None:
+    if isinstance(labels, set | frozenset):
+        raise InvalidInputError(f"{option_name} must be a sequence: a set has no order.")
+    if isinstance(labels, Mapping):
+        raise InvalidInputError(
+            f"{option_name} must be a sequence: the order of a mapping's keys need not be that of the matrix."
+        )
 
 
 def check_label_count(description: str, option_name: str, labels: Sequence[str], count: int) -> None:

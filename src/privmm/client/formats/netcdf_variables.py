@@ -5,6 +5,7 @@ import sys
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext, suppress
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -99,17 +100,30 @@ def _add_attribute_labels(reader: MatrixReader, variable: Any, options: ReadSett
     for length in {variable.shape[axis] for axis in axes}:
         names = [("row_ids", "column_names")[axis] for axis in axes if variable.shape[axis] == length]
         labels = [getattr(reader, name) for name in names]
-        if all(item is not None for item in labels) or options.get(names[-1]) is not None:
+        if all(item is not None for item in labels) or all(options.get(name) is not None for name in names):
             continue
         values, is_ambiguous = _find_feature_names(variable, length)
-        if values and not any(item is not None and list(item) == values for item in labels):
-            if is_ambiguous or len(names) > 1:
-                raise InvalidInputError(
-                    f"{reader.description} has an attribute of feature names in its file that may belong to "
-                    "another axis or matrix. Set row_ids or column_names to its labels, or to False. "
-                    "If it is square, set both."
-                )
+        if not values or any(item is not None and list(item) == values for item in labels):
+            continue
+        if options.get(names[-1]) is not None:  # open_source applies the option later.
+            reader.add_final_check(partial(_check_square_labels, reader, values))
+        elif is_ambiguous or len(names) > 1:
+            raise _create_attribute_error(reader)
+        else:
             setattr(reader, names[0], format_axis_labels(reader.description, names[0], values, options))
+
+
+def _check_square_labels(reader: MatrixReader, feature_names: list[str]) -> None:
+    """Unless row_ids holds `feature_names`, they may belong to the unlabelled columns."""
+    if reader.column_names is None and set(feature_names).isdisjoint(reader.row_ids or ()):
+        raise _create_attribute_error(reader)
+
+
+def _create_attribute_error(reader: MatrixReader) -> InvalidInputError:
+    return InvalidInputError(
+        f"{reader.description} has an attribute of feature names in its file that may belong to another axis "
+        "or matrix. Set row_ids or column_names to its labels, or to False. If it is square, set both."
+    )
 
 
 def _find_feature_names(variable: Any, length: int) -> tuple[list[str], bool]:

@@ -47,6 +47,8 @@ class MatrixReader:
     row_id_name: str | None = None
     may_hide_ids: bool = False
     """Whether the source is a table that may have row IDs which the default rules did not recognize."""
+    is_headerless: bool = False
+    """Whether the source is text without a header."""
     fill_value: FillValue = None
     unused_names: Collection[str] = ()
     vector_names: Collection[str] = ()
@@ -115,6 +117,7 @@ class MatrixSource:
         self.selections = reader.selections
         self.may_hide_feature_labels = reader.may_hide_feature_labels
         self.may_hide_ids = reader.may_hide_ids
+        self.is_headerless = reader.is_headerless
         self.has_id_like_column = False
         """Whether a named column of values may hold row IDs that the default rules missed."""
         self.value_bits = converter.value_bits

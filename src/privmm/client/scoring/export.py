@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 
 from privmm.client.formats.extras import import_extra
+from privmm.client.formats.names import check_ordered_labels
 from privmm.client.scoring.affine_steps import (
     Step,
     check_affine,
@@ -129,6 +130,7 @@ def _find_dropped_names(steps: Sequence[Step]) -> set[str]:
 
 
 def _get_feature_names(count: int, fitted_names: Any, given_names: Sequence[str] | None) -> list[str]:
+    check_ordered_labels("feature_names", given_names)
     default_names = [f"x{index}" for index in range(count)] if fitted_names is None else list(fitted_names)
     names = default_names if given_names is None else list(given_names)
     if len(names) != count or (fitted_names is not None and names != default_names):

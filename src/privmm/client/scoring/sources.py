@@ -65,7 +65,8 @@ class FixedFeatures(UploadSource):
             yield block
 
     def get_labels(self) -> Labels:
-        labels = msgspec.structs.replace(super().get_labels(), may_hide_ids=False)
+        labels = super().get_labels()
+        labels = msgspec.structs.replace(labels, may_hide_ids=False, row_id_name=labels.row_id_name or None)
         if self._intercept is None or labels.column_names is None:
             return labels
         return msgspec.structs.replace(labels, column_names=[*labels.column_names, self._intercept])

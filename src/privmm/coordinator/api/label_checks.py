@@ -24,6 +24,7 @@ _POSITION_PATTERN = re.compile(r"[xXV]?([0-9]{1,10})")
 class _Labels(msgspec.Struct, frozen=True):
     row_ids: msgspec.Raw = msgspec.Raw(msgspec.msgpack.encode(None))
     """There may be millions, and most checks need none."""
+    row_id_name: str | None = None
     column_names: list[str] | None = None
     may_hide_ids: bool = False
     has_id_like_column: bool = False
@@ -58,7 +59,9 @@ class _Summary(NamedTuple):
     max_default_name: int
     names_hash: int
     """Of the weights' row IDs, or of the features' default_column_names."""
-    has_numeric_or_unsorted_ids: bool
+    has_numeric_ids: bool
+    has_unsorted_ids: bool
+    is_headerless: bool
 
 
 def _summarize_labels(labels: _Labels, column_count: int, needs_row_ids: bool) -> _Summary:
@@ -83,7 +86,9 @@ def _summarize_labels(labels: _Labels, column_count: int, needs_row_ids: bool) -
         min((int(item) for item in row_ids if _DEFAULT_NAME_PATTERN.fullmatch(item)), default=math.inf),
         max(map(int, filter(_DEFAULT_NAME_PATTERN.fullmatch, default_names)), default=column_count - 1),
         hash(tuple(row_ids if needs_row_ids else default_names)),
-        has_numeric_ids or _are_unsorted_positions(row_ids),
+        has_numeric_ids,
+        _are_unsorted_positions(row_ids),
+        labels.column_names is None and (labels.may_hide_ids or labels.row_id_name == ""),
     )
 
 
@@ -100,7 +105,9 @@ def _may_misalign(features: _Summary, weights: _Summary, match_by_position: bool
             return not match_by_position
         is_same_order = weights.row_counter_start is not None or weights.names_hash == features.names_hash
         return not is_same_order and weights.min_position <= features.max_default_name
-    return features.may_hide_ids and weights.has_numeric_or_unsorted_ids and not match_by_position
+    may_have_header = features.may_hide_ids and weights.has_numeric_ids
+    has_other_order = features.is_headerless and weights.has_unsorted_ids
+    return (may_have_header or has_other_order) and not match_by_position
 
 
 async def check_one_sided_labels(
@@ -133,7 +140,7 @@ async def check_one_sided_labels(
             continue
         features = await read_summary(a, False)
         needs_row_ids = features.column_name_count is None and (
-            features.has_default_column_names or features.may_hide_ids
+            features.has_default_column_names or features.is_headerless
         )
         if _may_misalign(features, await read_summary(b, needs_row_ids), match_by_position):
             raise InvalidInputError(

@@ -18,7 +18,12 @@ from privmm.client.formats.text.numbers import (
     detect_number_format,
     is_label,
 )
-from privmm.client.formats.text.numeric_labels import check_first_column, check_first_row, check_short_labels
+from privmm.client.formats.text.numeric_labels import (
+    check_first_column,
+    check_first_row,
+    check_short_labels,
+    may_be_header,
+)
 from privmm.client.formats.text.quoting import convert_escapes, create_parser
 from privmm.errors import InvalidInputError
 
@@ -42,6 +47,8 @@ class TextLayout:
     """Whether blank lines at either end are rows, as the missing values of a single column are."""
     allows_extra_delimiters: bool
     """False if the last column has empty cells, so that an extra one may mean that a row is shifted."""
+    may_hide_header: bool
+    """Whether a first row with an ID may be a header of numbers, such as `mrn_sha256,48,50`."""
 
 
 def detect_layout(
@@ -104,6 +111,9 @@ def detect_layout(
     first_data_line = rows[0].line_number if rows else first_line + len(lines)
     if keeps_blank_lines and len(rows) == len(records):  # Neither a header nor a title precedes the rows.
         first_data_line = first_line
+    may_hide_header = False
+    if not names and values and selection.id_index is not None and options.get("header") is None:
+        may_hide_header = may_be_header([row.get_cell(selection.id_index) for row in filled_rows], values[0])
     return TextLayout(
         delimiter,
         first_data_line,
@@ -118,6 +128,7 @@ def detect_layout(
         not is_regular
         or field_count - 1 in empty_columns
         or all(row.get_cell(field_count - 1) for row in filled_rows),
+        may_hide_header,
     )
 
 

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from privmm.client.formats.columns import is_id_name
 from privmm.errors import InvalidInputError
 
 _MIN_CONSECUTIVE_COUNT = 5
@@ -71,6 +72,20 @@ def check_short_labels(description: str, line_number: int, values: list[list[str
             f"{description}: the numbers of line {line_number} differ in kind from the others, as a header "
             "does. Set header=True if they are the column names, or header=False if they are data."
         )
+
+
+def may_be_header(row_ids: Sequence[str], first_values: Sequence[str]) -> bool:
+    """Return whether the first line has distinct values, and an ID that differs in form from the others."""
+    if len(row_ids) < 2 or len(set(first_values)) < len(first_values):
+        return False
+    form, *other_forms = (re.sub(r"\d", "", row_id) for row_id in row_ids)
+    if form in other_forms or sum(map(str.isalpha, form)) < 2:
+        return False
+    if len(other_forms) < _MIN_COMPARED_COUNT and not any(map(is_id_name, re.split(r"[\W_]", form))):
+        return False  # A few IDs may each have the prefix of another site.
+    if len(other_forms) > 1 and len(set(other_forms)) == 1:
+        return True
+    return len(row_ids[0]) not in map(len, row_ids[1:])  # Hashes share only their length.
 
 
 def _parse_number(cell: str) -> float:

@@ -41,6 +41,8 @@ _SEGMENT_LENGTH = 1 << 20
 _TOTAL_ROW_IDS = ("total", "totals", "total:", "grand total", "sum")
 _MIN_SAMPLE_LINE_COUNT = 12
 _MAX_SAMPLE_LINE_COUNT = 200
+_MIN_REPEATED_HEADER_LENGTH = 6
+"""A row may equal numeric names with fewer characters in total by chance."""
 
 
 def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:
@@ -97,6 +99,8 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
         reader.number_marks.add(",")
     if layout.names is None:
         reader.column_names = reader.row_id_name = None
+        reader.is_headerless = True
+        reader.may_hide_ids |= layout.may_hide_header
     return reader
 
 
@@ -173,6 +177,8 @@ class _SegmentParser:
             for index, name in zip(layout.selection.value_indexes, layout.selection.value_names, strict=True)
             if name not in reader.unused_names
         ]
+        names = layout.names
+        self._has_numeric_header = bool(names and not any(is_label(names[i]) for i in self._used_indexes))
 
     def parse_segment(self, segment: tuple[int, str]) -> tuple[IntegerBlock, list[str]]:
         layout, selection = self._layout, self._layout.selection
@@ -186,6 +192,8 @@ class _SegmentParser:
         locate = partial(self._locate_cell, line_numbers, row_ids)
         if selection.id_index is not None:
             self._check_row_ids(cells, row_ids, partial(locate, index=selection.id_index))
+        elif self._has_numeric_header:
+            self._check_repeated_header(get_column, line_numbers)
         for index in layout.empty_columns:
             if (row := pc.index(pc.equal(get_column(index), ""), False).as_py()) >= 0:
                 raise InvalidInputError(f"{locate(row, index)}: the column has no name. Name or clear it.")
@@ -220,6 +228,25 @@ class _SegmentParser:
             row = row_ids.index(id_name)
             if [cell.strip() for cell in cells.slice(row * len(names), len(names)).to_pylist()] == names:
                 raise InvalidInputError(f"{locate(row)}: the line repeats the header. Remove it.")
+
+    def _check_repeated_header(self, get_column: Callable[[int], Any], line_numbers: Sequence[int]) -> None:
+        """Refuse a line that equals a header of numbers, unless other rows also hold those numbers."""
+        # The first row of np.arange equals pandas' default names.
+        is_header = np.asarray(line_numbers) != self._layout.first_data_line
+        match_counts = {}
+        for index, name in enumerate(self._layout.names or ()):
+            is_name = pc.equal(get_column(index), name).to_numpy(zero_copy_only=False)
+            is_header &= is_name
+            if not is_header.any():
+                return
+            match_counts[name] = is_name.sum()
+        header_count = is_header.sum()
+        unique_names = [name for name, count in match_counts.items() if count == header_count]
+        if sum(map(len, unique_names)) >= _MIN_REPEATED_HEADER_LENGTH:
+            raise InvalidInputError(
+                f"{self._description}, line {line_numbers[is_header.argmax()]}: the line repeats the header. "
+                "Remove it, or add a column of row IDs if it is data."
+            )
 
     def _locate_cell(self, line_numbers: Sequence[int], row_ids: list[str], row: int, index: int) -> str:
         names = self._layout.names
