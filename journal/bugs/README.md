@@ -86,6 +86,8 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [netcdf4_ordered_inputs_now_refused](netcdf4_ordered_inputs_now_refused.md) | Open. A fix of wrong scores caused this refusal. |
 | [zarr_edited_feature_units_refused](zarr_edited_feature_units_refused.md) | Open. A fix of wrong scores caused this refusal. |
 | [changed_batch_in_parts_leaves_cohorts](changed_batch_in_parts_leaves_cohorts.md) | Open. No fix was tried. |
+| [id_column_skips_headerless_checks](id_column_skips_headerless_checks.md) | Open in part: a numeric header in the form of a row. A wider check refused ordinary files. |
+| [repeated_numeric_header_scored](repeated_numeric_header_scored.md) | Open in part: a header that a row may equal by chance. |
 
 ## Loss of confirmed data
 
@@ -535,6 +537,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md) (see above)
 - [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) (see above)
 - [evacuation_waits_silently](evacuation_waits_silently.md) (see above)
+- [export_vocabulary_mapping_as_feature_names](export_vocabulary_mapping_as_feature_names.md)
 - [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md) (see above)
 - [hash_header_dropped_as_comment](hash_header_dropped_as_comment.md) (see above)
 - [http_batch_sleeps_for_each_model](http_batch_sleeps_for_each_model.md)
@@ -542,6 +545,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [http_response_version_unchecked](http_response_version_unchecked.md) (see above)
 - [http_zarr_replaced_after_open_keeps_old_labels](http_zarr_replaced_after_open_keeps_old_labels.md)
 - [http_zarr_stale_metadata](http_zarr_stale_metadata.md) (see above)
+- [id_column_skips_headerless_checks](id_column_skips_headerless_checks.md) (see above)
 - [interrupted_thread_start](interrupted_thread_start.md)
 - [large_job_with_stored_masks_freezes_leaders](large_job_with_stored_masks_freezes_leaders.md)
 - [lazy_zarr_rewrite_missed_after_swap_or_rename](lazy_zarr_rewrite_missed_after_swap_or_rename.md) (see above)
@@ -550,6 +554,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) (see above)
 - [netcdf4_group_attribute_labels_dropped](netcdf4_group_attribute_labels_dropped.md)
 - [netcdf4_ordered_inputs_now_refused](netcdf4_ordered_inputs_now_refused.md) (see above)
+- [netcdf4_square_cohort_with_row_ids_option](netcdf4_square_cohort_with_row_ids_option.md)
 - [netcdf4_square_weights_label_wrong_axis](netcdf4_square_weights_label_wrong_axis.md)
 - [netcdf4_square_weights_with_column_names_option](netcdf4_square_weights_with_column_names_option.md)
 - [netcdf4_square_weights_with_model_names](netcdf4_square_weights_with_model_names.md)
@@ -567,6 +572,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [refused_duplicate_leaves_dead_voter](refused_duplicate_leaves_dead_voter.md) (see above)
 - [reordered_zarr_with_encoded_ids_missed](reordered_zarr_with_encoded_ids_missed.md)
 - [reordered_zarr_with_repeated_ids_missed](reordered_zarr_with_repeated_ids_missed.md)
+- [repeated_numeric_header_scored](repeated_numeric_header_scored.md) (see above)
 - [repeated_restore_abandons_slow_repair](repeated_restore_abandons_slow_repair.md)
 - [repeated_restore_after_lost_disk_fills_disks](repeated_restore_after_lost_disk_fills_disks.md)
 - [repeated_restore_fills_disks](repeated_restore_fills_disks.md)
