@@ -88,6 +88,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [changed_batch_in_parts_leaves_cohorts](changed_batch_in_parts_leaves_cohorts.md) | Open. No fix was tried. |
 | [id_column_skips_headerless_checks](id_column_skips_headerless_checks.md) | Open in part: a numeric header in the form of a row. A wider check refused ordinary files. |
 | [repeated_numeric_header_scored](repeated_numeric_header_scored.md) | Open in part: a header that a row may equal by chance. |
+| [busy_shard_accept_queue_stalls_transfers](busy_shard_accept_queue_stalls_transfers.md) | Open. An attempt made it worse. |
 
 ## Loss of confirmed data
 
@@ -531,6 +532,8 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 
 - [argsorts_named_sort_key_reorder_weights](argsorts_named_sort_key_reorder_weights.md) (see above)
 - [bad_inode_stops_collection](bad_inode_stops_collection.md)
+- [busy_shard_accept_queue_stalls_transfers](busy_shard_accept_queue_stalls_transfers.md) (see above)
+- [cancel_of_unknown_retirement_succeeds](cancel_of_unknown_retirement_succeeds.md)
 - [changed_batch_in_parts_leaves_cohorts](changed_batch_in_parts_leaves_cohorts.md) (see above)
 - [cli_numeric_column_name_is_index](cli_numeric_column_name_is_index.md)
 - [comment_with_comma_drops_first_model](comment_with_comma_drops_first_model.md)
@@ -588,6 +591,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [resumed_batch_keeps_zeroed_columns](resumed_batch_keeps_zeroed_columns.md)
 - [retire_hangs_without_data_links](retire_hangs_without_data_links.md) (see above)
 - [retire_last_profile_address](retire_last_profile_address.md)
+- [revocation_views_crash_shards](revocation_views_crash_shards.md)
 - [revoked_client_polls_through_follower](revoked_client_polls_through_follower.md)
 - [s3_zarr_identical_rewrite_reads_zeros](s3_zarr_identical_rewrite_reads_zeros.md)
 - [slow_drain_makes_third_copies](slow_drain_makes_third_copies.md)
@@ -751,6 +755,8 @@ These have no script and no test. None lost data.
 - With a holder down, `credential sync` exits with 1 for a revocation that is already in force.
 - On an overloaded machine, a backup took over 120 s after a short partition, and three new coordinators were not healthy after 150 s.
 - With lasting `stat` errors on a quarter of its files, a coordinator logged unhandled exceptions, and a restore reported missing copies.
+- One corrupt chunk failed a whole backup on SQLite, and the error named only its ID. A restore over 10 Mbit/s left third copies.
+- After a restore that followed the leader's power loss, a job waited 46 s.
 - While an etcd member restarts, `retire` advises another host, although waiting is enough.
 - A Zarr array that was opened before it gained `feature_names` was matched by position.
 - 0.3.3 refuses some comments above rows with IDs and no header, such as `## age,bmi,sbp` and `"# alpha",1,2`. `skip_rows` was not tried on them.

@@ -141,6 +141,9 @@ def test_retirement_leaves_two_coordinators(replicated_harness):
     for name, message in (("c1", "must remain"), ("c9", "no live coordinator")):
         with pytest.raises(InvalidInputError, match=message):
             client.retire_coordinator(name)
+    with pytest.raises(InvalidInputError, match="no live coordinator is named 'c9'"):
+        client.cancel_retirement("c9")
+    client.cancel_retirement("c2")
     client.cancel_retirement("c2")
     wait_until(lambda: not any(get_retiring_flags()))
 

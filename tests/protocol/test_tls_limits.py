@@ -6,6 +6,7 @@ import socket
 
 import aiohttp
 import pytest
+import uvloop
 from aiohttp import web
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM, ChaCha20Poly1305
 from cryptography.hazmat.primitives.hashes import SHA256, SHA384
@@ -100,6 +101,20 @@ async def test_oldest_unfinished_handshake_of_an_address_is_closed(credentials, 
         await wait_until_async(lambda: [reader.at_eof() for reader, _ in streams] == [True] * 2 + [False] * 3)
         for _, writer in streams:
             writer.close()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="busy_shard_accept_queue_stalls_transfers")
+def test_uvloop_accepts_several_pending_connections_in_one_iteration(credentials, limits):
+    async def count_first_handshakes():
+        async with listen(credentials) as port:
+            with contextlib.ExitStack() as stack:
+                for _ in range(100):
+                    stack.enter_context(socket.create_connection((HOST, port)))
+                while HOST not in limits._handshakes:
+                    await asyncio.sleep(0)
+                return len(limits._handshakes[HOST])
+
+    assert 8 <= uvloop.run(count_first_handshakes()) < 100
 
 
 async def test_idle_connections_of_a_worker_are_bounded_and_those_of_a_client_are_not(credentials):

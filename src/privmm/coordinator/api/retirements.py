@@ -71,6 +71,13 @@ def _check_no_preserved_chunks(catalog: Catalog, name: str) -> None:
         )
 
 
+def _check_known_name(api: ApiState, name: str) -> None:
+    live_names, etcd = api.catalog.get_all(CoordinatorRecord).keys(), api.context.config.etcd
+    seen_names = {*api.catalog.get_all(SeenCoordinatorRecord), *api.catalog.get_all(InventoryRecord)}
+    if name not in live_names | seen_names and not (etcd and name in etcd.members):
+        raise NotFoundError(f"no live coordinator is named {name!r}: use one of {sorted(live_names)}")
+
+
 @routes.add("GET", "/v1/retirements/{name}")
 async def get_retirement_status(call: Call, name: str) -> RetirementStatus:
     """Report whether a retiring coordinator can be stopped for good."""
@@ -112,12 +119,8 @@ async def retire_coordinator(call: Call, name: str) -> None:
         if transaction.get(RetirementRecord, name):
             return
         live_names = call.api.catalog.get_all(CoordinatorRecord).keys()
-        seen_names = {
-            *call.api.catalog.get_all(SeenCoordinatorRecord),
-            *call.api.catalog.get_all(InventoryRecord),
-        }
-        if name not in live_names | host_names | seen_names:
-            raise NotFoundError(f"no live coordinator is named {name!r}: use one of {sorted(live_names)}")
+        if name not in host_names:
+            _check_known_name(call.api, name)
         if sum(transaction.get(RetirementRecord, other) is None for other in live_names - {name}) < 2:
             raise ConflictError(f"two other coordinators must remain to retire {name!r}: add one first")
         _check_no_preserved_chunks(call.api.catalog, name)
@@ -159,5 +162,7 @@ async def cancel_retirement(call: Call, name: str) -> None:
         if transaction.get(RetirementRecord, name):
             transaction.delete(RetirementRecord, name)
             exclusions.append_audit_record(transaction, "cancel_retirement", name, call.actor)
+        else:
+            _check_known_name(call.api, name)
 
     await call.commit(build)

@@ -68,6 +68,8 @@ class Supervisor:
         self._shards = [Child(config, "shard", index) for index in range(config.shard_count)]
         self._reports: dict[Child, messages.ShardReport] = {}
         self._deleted_set_ids: list[str] = []
+        self._sent_serials: set[str] = set()
+        """The revoked serials of the last view."""
         self._access_replicator = AccessReplicator(
             config, context.catalog, lambda: context.membership.is_leader
         )
@@ -159,6 +161,8 @@ class Supervisor:
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
         if self.dispatcher:
             self.dispatcher.observe_change(record_type, name, record)
+        if record_type is RevocationRecord and (name in self._sent_serials) == (record is not None):
+            return  # Each view holds all serials, so one for each record would overflow the send buffers.
         if record_type in (CoordinatorRecord, ExclusionRecord, RevocationRecord, RestoreRecord, PolicyRecord):
             self._send_view()
         elif record_type is SharingSetRecord and record is None:
@@ -191,6 +195,7 @@ class Supervisor:
         context.chunks.set_coordinators(view.coordinators)
         for child in (self._scheduler, *self._shards):
             child.send_message(view)
+        self._sent_serials = view.revoked_serials
         epoch = view.epoch if view.leader and view.leader.name == context.config.name else 0
         if epoch != self._epoch:
             _logger.info(
