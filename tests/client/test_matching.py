@@ -1,11 +1,16 @@
 """Weights meet features by name. A match by position needs a bare array, or match_by_position."""
 
+import msgspec
 import numpy as np
 import pandas as pd
 import polars as pl
 import pytest
 
 from privmm import InvalidInputError
+from privmm.client.batch.packs import MIN_MODEL_COUNT
+from privmm.client.batch.plan import create_plan
+from privmm.client.labels import Labels
+from privmm.client.scoring.preparation import Preparer
 from tests.api.harness import Harness
 
 NAMED = "patient_id,age,visits\np1,54,2\n"
@@ -239,3 +244,85 @@ def test_numeric_header_in_the_form_of_a_row_is_refused(client, create_source, c
     features, weights = create_source(content, "features"), pd.Series({50: 1, 48: 0})
     with pytest.raises(InvalidInputError, match="may be a header"):
         client.multiply(features, weights, features_options={"id_column": id_column})
+
+
+@pytest.mark.parametrize("first_id", ["BER-0417", "MRN-0417", "NA12878", "CTRL1"])
+def test_first_id_of_another_site_is_no_header(score, first_id):
+    row_ids = [first_id, *(f"MUC-{index:04d}" for index in range(30))]
+    features = "".join(f"{row_id},1,10\n" for row_id in row_ids)
+    assert score(features, ",risk\n1,3\n2,5\n") == [53] * 31
+
+
+@pytest.mark.parametrize(
+    ("content", "weights", "message"),
+    [
+        ("p1,1,10\np2,2,20\n", {"x1": 0.3, "x0": 5}, "positions in another order"),
+        ("mrn_sha256,48,50\np1,61,70\np2,2,20\n", {50: 0.3, 48: 5}, "may be a header"),
+    ],
+    ids=["positions", "header"],
+)
+def test_stored_headerless_text_is_checked(client, create_source, monkeypatch, content, weights, message):
+    features, weights = client.upload(create_source(content, "features"), value_bits=8), pd.Series(weights)
+    with pytest.raises(InvalidInputError, match=message):
+        client.multiply(features, weights, as_float=True)
+    monkeypatch.setattr("privmm.client.pairing.get_row_order", lambda *arguments: None)
+    with pytest.raises(InvalidInputError, match="submit with the Python client"):
+        client.submit(features, client.upload(weights.astype(int)))
+
+
+def test_partition_key_names_the_ids_of_headerless_parts(client, tmp_path):
+    for index in range(2):
+        (directory := tmp_path / f"cohort/patient_id=p{index}").mkdir(parents=True)
+        (directory / "part-0.csv").write_text("1,10\n")
+    job = client.submit(client.upload(tmp_path / "cohort"), client.upload(np.array([[3], [5]])))
+    job.save(tmp_path / "scores.csv")
+    assert pd.read_csv(tmp_path / "scores.csv").columns[0] == "patient_id"
+
+
+def test_labels_of_other_versions_are_decoded():
+    data = msgspec.msgpack.encode({"format_version": 1, "row_id_name": "", "unknown_field": True})
+    labels = msgspec.msgpack.decode(data, type=Labels)
+    assert (labels.row_id_name, labels.is_headerless, labels.may_hide_header) == ("", False, False)
+
+
+@pytest.fixture
+def partitioned_cohort(tmp_path):
+    (tmp_path / "a=1/b=2").mkdir(parents=True)
+    (tmp_path / "a=1/b=2/part-0.csv").write_text("id,age\np1,54\n")
+    return tmp_path
+
+
+def test_set_of_partition_columns_is_matched_by_name(client, partitioned_cohort):
+    weights, options = pd.Series({"b": 1000, "age": 1, "a": 100}), {"partition_columns": {"a", "b"}}
+    assert client.multiply(partitioned_cohort, weights, features_options=options).ravel().tolist() == [2154]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The reader does not know the weights.")
+def test_set_of_partition_columns_is_not_matched_by_position(client, partitioned_cohort):
+    weights, options = np.array([[1], [100], [1000]]), {"partition_columns": {"a", "b"}}
+    with pytest.raises(InvalidInputError, match="partition_columns"):
+        client.multiply(partitioned_cohort, weights, features_options=options)
+
+
+def test_headerless_text_shares_its_models_with_arrays(client, create_source):
+    sources = {"array": np.array([[1.5, 10], [2, 20]])}
+    for name, line in {"ids": "p0,48,50", "distinct": "mrn_v2,48,50", "equal": "mrn_v2,48,48"}.items():
+        sources[name] = create_source(f"{line}\np1,61,70\np2,2,20\n", name)
+    plan = create_plan(sources, {"w": np.array([[0.3], [5]])}, None, {"as_float": True, "consumer": print})
+    preparer = Preparer(client._connection, plan.scoring, plan.features, plan.weights)
+    assert preparer.is_active and len(set(map(preparer.get_variant, plan.features))) == 1
+
+
+@pytest.mark.parametrize("model_count", [1, MIN_MODEL_COUNT], ids=["single", "packed"])
+@pytest.mark.parametrize("options", [{}, {"as_float": True, "precision_bits": 24}], ids=["exact", "scaled"])
+def test_batch_checks_headerless_text_for_each_pair(client, create_source, tmp_path, options, model_count):
+    features = {
+        "array": np.array([[1, 10], [2, 20]]),
+        "header": create_source("mrn_sha256,48,50\np1,61,70\np2,2,20\n", "header"),
+        "text": create_source("p1,1,10\np2,2,20\n", "text"),
+    }
+    for row_ids, expected_names in ((["x1", "x0"], {"header", "text"}), ([50, 48], {"header"})):
+        weights = {f"w{index}": pd.Series([3, 5 + index], row_ids) for index in range(model_count)}
+        summary = client.run_batch(features, weights, tmp_path / str(row_ids[0]), **options)
+        assert {name.partition("__")[0] for name in summary.failures} == expected_names
+        assert summary.computed_count == (3 - len(expected_names)) * model_count

@@ -369,11 +369,3 @@ def test_unlisted_text_columns_may_be_empty_in_different_parts(tmp_path):
     for index, cells in enumerate(["seen,", ",north", ","]):
         (tmp_path / f"part-{index}.csv").write_text(f"patient_id,age,note,ward\np{index},5{index},{cells}\n")
     assert read_matrix(tmp_path, listed_columns={"age"})[0] == [[50], [51], [52]]
-
-
-def test_partition_columns_must_be_ordered(tmp_path):
-    (tmp_path / "a=1/b=2").mkdir(parents=True)
-    (tmp_path / "a=1/b=2/part-0.csv").write_text("id,age\np1,54\n")
-    with pytest.raises(InvalidInputError, match="partition_columns must be a sequence"):
-        read_matrix(tmp_path, partition_columns={"a", "b"})
-    assert read_matrix(tmp_path, partition_columns={"b"})[0] == [[54, 2]]

@@ -16,7 +16,6 @@ class Labels(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     row_ids: list[str] | None = None
     row_id_name: str | None = None
-    """Empty if the source was text without a header."""
     column_names: list[str] | None = None
     may_hide_ids: bool = False
     """Whether the source was a table that may have labels which the reader took for values."""
@@ -31,6 +30,10 @@ class Labels(msgspec.Struct, frozen=True, kw_only=True):
     """All that may identify the features of an array. With None, only row_ids or column_names do."""
     residuals: bytes | None = None
     """See Scales."""
+    is_headerless: bool = False
+    """Whether the source was text without a header."""
+    may_hide_header: bool = False
+    """Whether the first row of such text has an ID that may be the name of the ID column."""
 
     def __post_init__(self) -> None:
         if isinstance(self.column_names, DefaultNames):

@@ -63,8 +63,18 @@ def get_row_order(
             "to that column if it does, or to False if it is a model"
         )
     if problem and not match_by_position:
-        raise InvalidInputError(f"{problem}, or set match_by_position=True if both have the same order.")
+        raise _create_position_error(problem)
     return order_by_name(names, row_ids) if names and row_ids and is_by_name else None
+
+
+def check_headerless_features(features: Labels, row_ids: Sequence[str] | None) -> None:
+    """The part of `get_row_order` that can differ between features which share their aligned weights."""
+    if features.is_headerless and (problem := _find_header_problem(features, row_ids)):
+        raise _create_position_error(problem)
+
+
+def _create_position_error(problem: str) -> InvalidInputError:
+    return InvalidInputError(f"{problem}, or set match_by_position=True if both have the same order.")
 
 
 def _may_have_row_numbers(weights: Labels, column_count: int) -> bool:
@@ -81,6 +91,23 @@ def _are_unsorted_positions(labels: Sequence[str]) -> bool:
     return is_complete and positions != sorted(positions)
 
 
+def _find_header_problem(features: Labels, row_ids: Sequence[str] | None) -> str | None:
+    if not row_ids or features.column_names is not None or features.has_default_column_names:
+        return None
+    may_hide_header = features.may_hide_ids or features.may_hide_header
+    if may_hide_header and all(map(_NUMBER_PATTERN.fullmatch, row_ids)) and not is_counter(row_ids, [0]):
+        return (
+            "The weights' row IDs are numbers, so the first row of the features may be a header. "
+            "If it is, set header=True for the features"
+        )
+    if (may_hide_header or features.is_headerless) and _are_unsorted_positions(row_ids):
+        return (
+            f"The weights' row IDs ({format_names(row_ids)}) are positions in another order, and the "
+            "features have no names. Sort the weights by position"
+        )
+    return None
+
+
 def _find_position_problem(features: Labels, weights: Labels) -> str | None:
     """Return the evidence that a table has, or may hide, labels that a match by position would ignore."""
     names, row_ids, header = features.column_names, weights.row_ids, weights.column_names or []
@@ -91,20 +118,7 @@ def _find_position_problem(features: Labels, weights: Labels) -> str | None:
                 f"differ from the features' ({format_names(features.default_column_names)}). "
                 "Use the same labels in both"
             )
-        may_hide_header = features.may_hide_ids and not features.has_default_column_names
-        has_numeric_ids = row_ids and all(map(_NUMBER_PATTERN.fullmatch, row_ids))
-        if may_hide_header and has_numeric_ids and not is_counter(row_ids or [], [0]):
-            return (
-                "The weights' row IDs are numbers, so the first row of the features may be a header. "
-                "If it is, set header=True for the features"
-            )
-        is_headerless = may_hide_header or features.row_id_name == ""
-        if is_headerless and row_ids and _are_unsorted_positions(row_ids):
-            return (
-                f"The weights' row IDs ({format_names(row_ids)}) are positions in another order, and the "
-                "features have no names. Sort the weights by position"
-            )
-        return None
+        return _find_header_problem(features, row_ids)
     if row_ids is None and not weights.may_hide_ids:
         return None  # A bare array.
     if is_counter(names, [0]):  # pandas' default names, in a file.

@@ -15,7 +15,7 @@ from privmm.client.coordinate_matching import resolve_row_ids
 from privmm.client.formats import ReadOptions
 from privmm.client.formats.source import translate_read_errors
 from privmm.client.job import Job
-from privmm.client.matching import get_feature_names
+from privmm.client.matching import check_headerless_features, get_feature_names
 from privmm.client.progress import Progress, open_progress
 from privmm.client.scoring.factors import Factor
 from privmm.client.scoring.models import remove_intercept
@@ -70,14 +70,18 @@ def check_shapes(a: Matrix | UploadSource, b: Matrix | UploadSource) -> None:
 def _check_selection_order(
     connection: Connection, features: Factor, weights: Factor, scoring: ScoringOptions
 ) -> None:
-    """Both sources must have been opened. Their labels are read again only if their orders may differ."""
-    if needs_order_check(features, weights) and not scoring.match_by_position:
+    """Both sources must have been opened. Their labels are read again only if their orders may differ.
+
+    An active Preparer has set `features.is_headerless`. Otherwise `submit` checks the stored labels.
+    """
+    if (features.is_headerless or needs_order_check(features, weights)) and not scoring.match_by_position:
         (feature_labels, column_count), (labels, _) = (
             factor.read_labels(connection) for factor in (features, weights)
         )
         if scoring.intercept in (labels.row_ids or ()):
             labels = remove_intercept(labels, scoring.intercept)
         row_ids = resolve_row_ids(feature_labels, labels, column_count).row_ids
+        check_headerless_features(feature_labels, row_ids)
         check_selections(features, weights, get_feature_names(feature_labels, column_count), row_ids)
 
 

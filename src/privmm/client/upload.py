@@ -132,12 +132,14 @@ class UploadSource:
         source = self.source
         return Labels(
             row_ids=source.row_ids,
-            row_id_name="" if source.is_headerless else source.row_id_name,
+            row_id_name=source.row_id_name,
             column_names=source.column_names,
             row_coordinates=source.row_coordinates,
             column_coordinates=source.column_coordinates,
             may_hide_ids=source.may_hide_ids,
             has_id_like_column=source.has_id_like_column,
+            is_headerless=source.is_headerless,
+            may_hide_header=source.may_hide_header,
         )
 
     def get_fields(self) -> dict[str, Any]:

@@ -10,7 +10,7 @@ from privmm.client.connection import Connection
 from privmm.client.coordinate_matching import resolve_row_ids
 from privmm.client.formats.names import DefaultNames, is_counter
 from privmm.client.labels import Labels
-from privmm.client.matching import get_feature_names, is_matched_by_name
+from privmm.client.matching import check_headerless_features, get_feature_names, is_matched_by_name
 from privmm.client.scoring.factors import Factor
 from privmm.client.scoring.models import remove_intercept
 from privmm.client.scoring.selections import check_selections
@@ -37,6 +37,7 @@ class OrderChecker:
             labels = remove_intercept(labels, self._plan.scoring.intercept)
         row_ids = resolve_row_ids(feature_labels, labels, column_count).row_ids
         if not self._plan.scoring.match_by_position:
+            check_headerless_features(feature_labels, row_ids)
             check_selections(features, weights, names, row_ids)
         lists_only_intercept = row_ids == [] and names and self._plan.scoring.missing_weights
         if lists_only_intercept or is_matched_by_name(names, row_ids):

@@ -14,13 +14,7 @@ from privmm.client.formats.columns import is_id_name
 from privmm.client.formats.directories import Part, list_parts
 from privmm.client.formats.locations import FileStatus, Location
 from privmm.client.formats.missing import get_column_fill
-from privmm.client.formats.names import (
-    check_ordered_labels,
-    check_text_ids,
-    check_unique_names,
-    format_names,
-    format_row_ids,
-)
+from privmm.client.formats.names import check_text_ids, check_unique_names, format_names, format_row_ids
 from privmm.client.formats.options import PartitionKey, ReadSettings, convert_to_list
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.part_names import check_single_series
@@ -46,8 +40,6 @@ class PartitionedTable:
         self._parts = list_parts(directory)
         keys, id_column = list(self._parts[0].keys), options.get("id_column")
         value_keys = convert_to_list(options.get("partition_columns"))
-        if len(value_keys) > 1:
-            check_ordered_labels("partition_columns", options.get("partition_columns"))
         ignore_columns = convert_to_list(options.get("ignore_columns"))
         # Polars also stores each key as a column of the files, and `directory` may itself be a partition.
         own_key, separator, _ = directory.name.partition("=")
@@ -96,6 +88,7 @@ class PartitionedTable:
             self._id_key or first.row_id_name,
             first.may_hide_ids and not self._id_key,
             first.is_headerless,
+            first.may_hide_header,
         )
         return self._reader
 

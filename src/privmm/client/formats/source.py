@@ -49,6 +49,8 @@ class MatrixReader:
     """Whether the source is a table that may have row IDs which the default rules did not recognize."""
     is_headerless: bool = False
     """Whether the source is text without a header."""
+    may_hide_header: bool = False
+    """Whether the first row of such text has an ID that may be the name of the ID column."""
     fill_value: FillValue = None
     unused_names: Collection[str] = ()
     vector_names: Collection[str] = ()
@@ -118,6 +120,7 @@ class MatrixSource:
         self.may_hide_feature_labels = reader.may_hide_feature_labels
         self.may_hide_ids = reader.may_hide_ids
         self.is_headerless = reader.is_headerless
+        self.may_hide_header = reader.may_hide_header
         self.has_id_like_column = False
         """Whether a named column of values may hold row IDs that the default rules missed."""
         self.value_bits = converter.value_bits

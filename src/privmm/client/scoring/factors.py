@@ -41,6 +41,8 @@ class Factor:
         """Those of MatrixReader, once the source has been opened."""
         self.may_hide_feature_labels = False
         """That of MatrixReader, once the source has been opened."""
+        self.is_headerless = False
+        """That of Labels, once `read_labels` has returned."""
         self.read_error: str | None = None
         """Once set, every read fails with it."""
         self.is_cancelled = False
@@ -83,8 +85,11 @@ class Factor:
     def read_labels(self, connection: Connection) -> tuple[Labels, int]:
         """Return the labels and the column count. The row IDs are complete only for weights."""
         if isinstance(self.source, Matrix):
-            return read_manifest(connection, self.source.id)[1], self.source.shape[1]
-        return self.read_source_labels()
+            labels, column_count = read_manifest(connection, self.source.id)[1], self.source.shape[1]
+        else:
+            labels, column_count = self.read_source_labels()
+        self.is_headerless = labels.is_headerless
+        return labels, column_count
 
     def read_source_labels(self) -> tuple[Labels, int]:
         with self.open_source(as_float=True) as source:

@@ -59,8 +59,7 @@ class Layout(NamedTuple):
     column_count: int
     column_names: tuple[str, ...] | None
     has_default_column_names: bool
-    may_hide_header: bool | None
-    """None for other text without a header. A separate field would change the keys of stored matrices."""
+    may_hide_header: bool
     default_column_names: tuple[str, ...] = ()
     column_coordinates: tuple[Coordinate, ...] | None = None
 
@@ -70,8 +69,7 @@ class Layout(NamedTuple):
             has_default_column_names=self.has_default_column_names,
             default_column_names=list(self.default_column_names) or None,
             column_coordinates=self.column_coordinates,
-            may_hide_ids=bool(self.may_hide_header),
-            row_id_name="" if self.may_hide_header is None else None,
+            may_hide_ids=self.may_hide_header,
         )
 
 
@@ -209,12 +207,11 @@ class Preparer:
         names = labels.column_names
         if names is not None and self._scoring.intercept in names:
             raise InvalidInputError(f"the features have a column {self._scoring.intercept!r}: omit intercept")
-        may_hide_header = labels.may_hide_ids and names is None
         layout = Layout(
             column_count,
             None if names is None else tuple(names),
             labels.has_default_column_names,
-            None if labels.row_id_name == "" and not may_hide_header else may_hide_header,
+            labels.may_hide_ids and names is None,
             tuple(labels.default_column_names or ()),
             labels.column_coordinates,
         )

@@ -66,7 +66,9 @@ class FixedFeatures(UploadSource):
 
     def get_labels(self) -> Labels:
         labels = super().get_labels()
-        labels = msgspec.structs.replace(labels, may_hide_ids=False, row_id_name=labels.row_id_name or None)
+        labels = msgspec.structs.replace(
+            labels, may_hide_ids=False, is_headerless=False, may_hide_header=False
+        )
         if self._intercept is None or labels.column_names is None:
             return labels
         return msgspec.structs.replace(labels, column_names=[*labels.column_names, self._intercept])

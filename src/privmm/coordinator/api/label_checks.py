@@ -24,12 +24,13 @@ _POSITION_PATTERN = re.compile(r"[xXV]?([0-9]{1,10})")
 class _Labels(msgspec.Struct, frozen=True):
     row_ids: msgspec.Raw = msgspec.Raw(msgspec.msgpack.encode(None))
     """There may be millions, and most checks need none."""
-    row_id_name: str | None = None
     column_names: list[str] | None = None
     may_hide_ids: bool = False
     has_id_like_column: bool = False
     has_default_column_names: bool = False
     default_column_names: list[str] | None = None
+    is_headerless: bool = False
+    may_hide_header: bool = False
 
 
 def _is_counter(labels: list[str], starts: tuple[int, ...]) -> bool:
@@ -62,6 +63,7 @@ class _Summary(NamedTuple):
     has_numeric_ids: bool
     has_unsorted_ids: bool
     is_headerless: bool
+    may_hide_header: bool
 
 
 def _summarize_labels(labels: _Labels, column_count: int, needs_row_ids: bool) -> _Summary:
@@ -88,7 +90,8 @@ def _summarize_labels(labels: _Labels, column_count: int, needs_row_ids: bool) -
         hash(tuple(row_ids if needs_row_ids else default_names)),
         has_numeric_ids,
         _are_unsorted_positions(row_ids),
-        labels.column_names is None and (labels.may_hide_ids or labels.row_id_name == ""),
+        labels.column_names is None and (labels.may_hide_ids or labels.is_headerless),
+        labels.may_hide_ids or labels.may_hide_header,
     )
 
 
@@ -105,7 +108,7 @@ def _may_misalign(features: _Summary, weights: _Summary, match_by_position: bool
             return not match_by_position
         is_same_order = weights.row_counter_start is not None or weights.names_hash == features.names_hash
         return not is_same_order and weights.min_position <= features.max_default_name
-    may_have_header = features.may_hide_ids and weights.has_numeric_ids
+    may_have_header = features.may_hide_header and weights.has_numeric_ids
     has_other_order = features.is_headerless and weights.has_unsorted_ids
     return (may_have_header or has_other_order) and not match_by_position
 

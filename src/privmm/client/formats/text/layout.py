@@ -112,8 +112,8 @@ def detect_layout(
     if keeps_blank_lines and len(rows) == len(records):  # Neither a header nor a title precedes the rows.
         first_data_line = first_line
     may_hide_header = False
-    if not names and values and selection.id_index is not None and options.get("header") is None:
-        may_hide_header = may_be_header([row.get_cell(selection.id_index) for row in filled_rows], values[0])
+    if not names and selection.id_index is not None and options.get("header") is None:
+        may_hide_header = may_be_header([row.get_cell(selection.id_index) for row in filled_rows])
     return TextLayout(
         delimiter,
         first_data_line,

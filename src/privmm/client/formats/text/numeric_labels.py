@@ -22,6 +22,7 @@ _INTEGER_PATTERN = re.compile(r"[0-9]{1,40}")
 _PLAIN_NUMBER_PATTERN = re.compile(r"[-+]?[0-9]{1,40}([.,][0-9]*)?([eE][-+]?[0-9]{1,2})?")
 _CODE_PATTERN = re.compile(r"[0-9]{3,}([.,][0-9]+)?")
 _YEAR_PATTERN = re.compile(r"(19|20)[0-9]{2}")
+_HASH_NAME_PATTERN = re.compile(r"(md5|sha(1|224|256|384|512))(?![0-9])", re.IGNORECASE)
 _LONG_ID_PATTERN = re.compile(r"[0-9]{5,}")
 
 
@@ -74,16 +75,20 @@ def check_short_labels(description: str, line_number: int, values: list[list[str
         )
 
 
-def may_be_header(row_ids: Sequence[str], first_values: Sequence[str]) -> bool:
-    """Return whether the first line has distinct values, and an ID that differs in form from the others."""
-    if len(row_ids) < 2 or len(set(first_values)) < len(first_values):
+def may_be_header(row_ids: Sequence[str]) -> bool:
+    """Return whether the first ID has a word such as `mrn` or `md5`, and another form than the other IDs.
+
+    The result must not depend on the values, because workers can see which products are refused.
+    """
+    if len(row_ids) < 2:
         return False
-    form, *other_forms = (re.sub(r"\d", "", row_id) for row_id in row_ids)
-    if form in other_forms or sum(map(str.isalpha, form)) < 2:
+    letters, *other_letters = (re.sub(r"\d", "", row_id) for row_id in row_ids)
+    form, *other_forms = (re.sub(r"\d+", "0", re.sub(r"[^\W\d_]+", "a", row_id)) for row_id in row_ids)
+    # IDs such as patient_7 and control_12 differ only in their prefixes.
+    has_id_word = any(map(is_id_name, re.split(r"[\W_]", letters))) and form not in other_forms
+    if letters in other_letters or not (has_id_word or _HASH_NAME_PATTERN.search(row_ids[0])):
         return False
-    if len(other_forms) < _MIN_COMPARED_COUNT and not any(map(is_id_name, re.split(r"[\W_]", form))):
-        return False  # A few IDs may each have the prefix of another site.
-    if len(other_forms) > 1 and len(set(other_forms)) == 1:
+    if len(other_letters) > 1 and len(set(other_letters)) == 1:
         return True
     return len(row_ids[0]) not in map(len, row_ids[1:])  # Hashes share only their length.
 

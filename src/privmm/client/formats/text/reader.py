@@ -100,7 +100,7 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     if layout.names is None:
         reader.column_names = reader.row_id_name = None
         reader.is_headerless = True
-        reader.may_hide_ids |= layout.may_hide_header
+        reader.may_hide_header = layout.may_hide_header
     return reader
 
 
