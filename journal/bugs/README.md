@@ -621,6 +621,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [zarr_edited_feature_units_refused](zarr_edited_feature_units_refused.md) (see above)
 - [zarr_edited_units_refused](zarr_edited_units_refused.md)
 - [zarr_group_below_plain_directory_loses_labels](zarr_group_below_plain_directory_loses_labels.md)
+- [zarr_grown_array_drops_group_labels](zarr_grown_array_drops_group_labels.md)
 - [zarr_rewritten_labels_longer_or_integer](zarr_rewritten_labels_longer_or_integer.md)
 - [zarr_rewritten_labels_missed_in_writer](zarr_rewritten_labels_missed_in_writer.md)
 - [zarr_rewritten_labels_with_statistic_name](zarr_rewritten_labels_with_statistic_name.md)

@@ -430,3 +430,16 @@ def test_rewritten_integers_are_refused_only_if_an_option_selects_them(tmp_path)
     assert read_matrix(array)[0] == VALUES.tolist()
     with pytest.raises(InvalidInputError, match="was rewritten"):
         read_matrix(array, column_names="numbers")
+
+
+@pytest.mark.parametrize(("axis", "name"), [(0, "patient_ids"), (1, "feature_names")])
+def test_grown_array_is_refused_only_if_it_would_lose_the_labels_of_its_group(tmp_path, axis, name):
+    group = zarr.create_group(tmp_path / "a.zarr")
+    writer = group.create_array("x", data=VALUES)
+    array = zarr.open_group(tmp_path / "a.zarr", mode="r")["x"]
+    writer.append(VALUES.take([0], axis), axis)
+    assert read_matrix(array)[0] == VALUES.tolist()
+    group.attrs[name] = [f"label-{index}" for index in range(writer.shape[axis])]
+    with pytest.raises(InvalidInputError, match="has grown"):
+        read_matrix(array)
+    assert read_matrix(array, **{("row_ids", "column_names")[axis]: False})[0] == VALUES.tolist()

@@ -279,12 +279,30 @@ def open_container_array(array: Any, options: ReadSettings) -> MatrixReader:
     path = (array.name or "").strip("/")
     if not hasattr(array, "file"):
         prepare_zarr_loop()
-        check_metadata(array, set(map(posixpath.basename, get_vector_names(options))))
+        current = check_metadata(array, set(map(posixpath.basename, get_vector_names(options))))
     if options.get("row_ids") is False and options.get("column_names") is False:
         return open_dataset(array, "The array", options)
     if hasattr(array, "file"):
         return _open_hdf5_member("The array", path, array, get_index(array.file), options)
-    return _open_zarr_array("The array", array, options)
+    reader = _open_zarr_array("The array", array, options)
+    _check_grown_axes(reader, array, current, options)
+    return reader
+
+
+def _check_grown_axes(reader: MatrixReader, array: Any, current: Any, options: ReadSettings) -> None:
+    """Refuse an `array` that lacks labels because those in its store fit only the shape of `current`."""
+    axes = {axis for axis in _find_unlabeled_axes(reader, options) if array.shape[axis] < current.shape[axis]}
+    if not axes:
+        return
+    try:
+        current_reader = _open_zarr_array(reader.description, current, options)
+    except InvalidInputError:  # An append may be in progress.
+        return
+    if axes.difference(_find_unlabeled_axes(current_reader, options)):
+        raise InvalidInputError(
+            f"The Zarr array {array.name!r} has grown since it was opened, so its labels no longer fit. "
+            "Open it again, without consolidated metadata."
+        )
 
 
 def get_vector_names(options: ReadSettings) -> list[str]:

@@ -34,10 +34,11 @@ def clear_listings(store: Any) -> None:
         store.fs.invalidate_cache()
 
 
-def check_metadata(array: Any, label_names: Container[str] = ()) -> None:
+def check_metadata(array: Any, label_names: Container[str] = ()) -> Any:
     """Refuse an open `array` whose cached metadata would misread its store. Appended cells do not.
 
-    The attributes in `label_names` are labels even if they hold numbers.
+    The attributes in `label_names` are labels even if they hold numbers. Return the array with its current
+    metadata, or `array` if the store denies that.
     """
     import zarr
 
@@ -72,6 +73,8 @@ def check_metadata(array: Any, label_names: Container[str] = ()) -> None:
                 "it was opened or its metadata was consolidated. Open it again, without consolidated "
                 "metadata."
             )
+        return current
+    return array
 
 
 def _get_chunk_keys(array: Any, indexes: Iterable[Iterable[int]]) -> list[Any]:
