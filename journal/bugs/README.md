@@ -89,6 +89,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [id_column_skips_headerless_checks](id_column_skips_headerless_checks.md) | Open in part: a numeric header in the form of a row. A wider check refused ordinary files. |
 | [repeated_numeric_header_scored](repeated_numeric_header_scored.md) | Open in part: a header that a row may equal by chance. |
 | [busy_shard_accept_queue_stalls_transfers](busy_shard_accept_queue_stalls_transfers.md) | Open. An attempt made it worse. |
+| [export_vocabulary_mapping_as_feature_names](export_vocabulary_mapping_as_feature_names.md) | Open in part: a set as `partition_columns`. Its refusal also refused correct inputs. |
 
 ## Loss of confirmed data
 
@@ -540,9 +541,11 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md) (see above)
 - [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) (see above)
 - [evacuation_waits_silently](evacuation_waits_silently.md) (see above)
-- [export_vocabulary_mapping_as_feature_names](export_vocabulary_mapping_as_feature_names.md)
+- [export_vocabulary_mapping_as_feature_names](export_vocabulary_mapping_as_feature_names.md) (see above)
 - [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md) (see above)
+- [first_row_values_change_sharings](first_row_values_change_sharings.md)
 - [hash_header_dropped_as_comment](hash_header_dropped_as_comment.md) (see above)
+- [headerless_cohort_with_other_first_id_refused](headerless_cohort_with_other_first_id_refused.md)
 - [http_batch_sleeps_for_each_model](http_batch_sleeps_for_each_model.md)
 - [http_ranges_mix_two_versions](http_ranges_mix_two_versions.md)
 - [http_response_version_unchecked](http_response_version_unchecked.md) (see above)
@@ -555,6 +558,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [linked_zarr_subgroup_unreadable_coordinate](linked_zarr_subgroup_unreadable_coordinate.md)
 - [lost_masks_block_matrix](lost_masks_block_matrix.md)
 - [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) (see above)
+- [mixed_unnamed_cohorts_share_models_twice](mixed_unnamed_cohorts_share_models_twice.md)
 - [netcdf4_group_attribute_labels_dropped](netcdf4_group_attribute_labels_dropped.md)
 - [netcdf4_ordered_inputs_now_refused](netcdf4_ordered_inputs_now_refused.md) (see above)
 - [netcdf4_square_cohort_with_row_ids_option](netcdf4_square_cohort_with_row_ids_option.md)
@@ -568,6 +572,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [open_zarr_array_denied_labels_dropped](open_zarr_array_denied_labels_dropped.md) (see above)
 - [outgoing_mtu_black_hole_stops_jobs](outgoing_mtu_black_hole_stops_jobs.md) (see above)
 - [oversized_weights_resent_for_each_stripe](oversized_weights_resent_for_each_stripe.md) (see above)
+- [partition_key_loses_id_name](partition_key_loses_id_name.md)
 - [power_loss_empties_node_configs](power_loss_empties_node_configs.md)
 - [quoted_comment_drops_first_model](quoted_comment_drops_first_model.md)
 - [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) (see above)
@@ -766,13 +771,14 @@ These have no script and no test. None lost data.
 
 - **Loss.** A restore counts a corrupt file as a copy, and trusts the status alone while a coordinator is silent.
 - **Wrong answers.** Zarr stores that are neither local nor of fsspec have no check for changes. Outside a batch, a part of a table in S3 may be replaced and restored during its read.
-  A resumed batch may read a `#` line differently after a model is added. `column_names` that reorder a table's own names are ignored.
-  With `missing_weights="zero"`, pandas' row numbers may replace a numeric ID column in the output. An unnamed index of two levels may give its sites as IDs.
+  A resumed batch may read a `#` line differently after a model is added. A rewrite that removes an open Zarr array's attribute of labels is not compared.
+  The wait for Last-Modified may be skipped for a Zarr store with a chunk dated in the future, and is shared by URLs that differ only in their query.
 - **Hangs.** The probe of the leader's API port reuses its connection, so it misses a port that drops only new ones.
   One stalled disk repeatedly delayed new jobs by 8 s. Repair slowed to 6 chunks a second under load. A recovered job may lend its disk space until its next block.
   Unused masks may be deleted while a pending plan reuses them. A small, needed worker may be paused for lost shares.
   A restore that is interrupted before its first record, and repeated at once, may fill nearly full disks. So may a restart during an open upload.
   After a restore, a worker's half-open connection with a higher epoch may make it ignore the new scheduler.
+  A backup may wait 61 s for a silent coordinator before it asks another.
 - **Others.** The retirement of a duplicated name. HTTP uploads refuse `.npy` versions 2 and 3.
 
 ## Fixes that no tester has tried to break

@@ -75,3 +75,4 @@ Each bug's file has the details.
 - Enrolling 100 workers takes 0.41 to 0.50 s, against 0.10 to 0.12 s.
 - HTTP inputs are downloaded without compression.
 - Each Zarr array behind HTTP takes one more HEAD and GET, or two of each in Zarr 2.
+- By the code, a batch's estimate does not list the refusals of text that has row IDs and no header. The run reports them.

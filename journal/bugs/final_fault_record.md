@@ -16,7 +16,7 @@ At 8e9fecd, every promise of the audit held in a run with five of each kind of c
 
 ## Later records
 
-Each has 1, 3 and 5 coordinators, and 300 workers with T = 30. **None shows lost data or a wrong answer, and none is free of violations.** Only the client's readers changed after 341b95e.
+Each has 1, 3 and 5 coordinators, and 300 workers with T = 30. **None shows lost data or a wrong answer, and none is free of violations.**
 
 | Commit | Faults of the cluster | Requests | Violations |
 |---|---|---|---|
@@ -24,8 +24,10 @@ Each has 1, 3 and 5 coordinators, and 300 workers with T = 30. **None shows lost
 | 81bf8f5 | 639 | 71,264 | 2: a missed deadline, probably of [oversized weights](oversized_weights_resent_for_each_stripe.md), and a refusal of `retire` that the promises allow |
 | 341b95e | 166 | 31,828 | 33: twelve of deadlines, availability and slow repair, two of an unexplained slow backup, and 19 from the harness's abort |
 | 341b95e, run by a fixer | 204 | 35,188 | 15: six missed deadlines, a cluster that was not healthy 90 s after an empty disk, and eight from the abort that followed |
+| 1cb4d04 | 726 | 88,393 | 45: 43 during one fault with [dropped large packets](etcd_leader_drops_large_packets.md), a missed deadline that matches oversized weights, and a false alarm: the harness reinstated a liar 10 ms after its exclusion |
 
-The last two fall short of 500 faults. Their load average exceeded 100, and the host took a third of the busy CPU time in one sample. Overload is the suspected cause, and is not proven.
+The two at 341b95e fall short of 500 faults. Their load average exceeded 100, and the host took a third of the busy CPU time in one sample.
+A tester later repeated the slow repair in four of six runs on one shared core, and in none on 12: see [the accept queue](busy_shard_accept_queue_stalls_transfers.md). The slow backup probably has that cause too.
 On an idle machine, three alternated runs of four such clusters for 75 s gave 2,936 products (2,893 to 3,057) at 81bf8f5, and 3,044 (2,518 to 3,225) at 8468534.
 
 At a41620e, 113 of the 114 scripts of the first six groups passed, all but `known_k1_numeric_labels`. One of them, `upgrade_revokes_token`, ran at 341b95e.
