@@ -32,6 +32,10 @@ _PERSON_ID_NAME_PATTERN = re.compile(
     rf"(.?(id|ids|identifier))?|ids?|id.(patient|person|subject)|{_PERSON_NAME_PATTERN.pattern}",
     re.IGNORECASE,
 )
+_PATIENT_NAME_PATTERN = re.compile(
+    r"person|pseudonym|(patient|participant)(.?(no\.?|nbr|num|number|key))?", re.IGNORECASE
+)
+"""Unlike `sample` or `subject`, such a column has one value in all rows of a patient."""
 _PLINK_NAMES = ["FID", "IID", "PAT", "MAT", "SEX", "PHENOTYPE"]
 """The columns that precede the genotypes in the .raw format."""
 _INDEX_LEVEL_PATTERN = re.compile(r"__index_level_\d+__|__null_dask_index__")
@@ -51,6 +55,21 @@ class ColumnSelection:
     """Whether the row IDs are PLINK's IIDs, which need only be unique within a family."""
     other_id_names: list[str]
     """Unread columns that may identify the rows if the row IDs repeat, as those of `site_id` do."""
+    patient_columns: dict[int, str]
+    """Unused columns of patients by index, if the row IDs are an unnamed level that may hold sites."""
+
+    def check_index_level(
+        self, description: str, row_ids: Sequence[str], get_cells: Callable[[int], list[object]]
+    ) -> None:
+        """Refuse one of `row_ids` that has several values in one of `patient_columns`."""
+        for index, name in self.patient_columns.items():
+            cells_by_id: dict[str, object] = {}
+            for row_id, cell in zip(row_ids, get_cells(index), strict=True):
+                if isinstance(cell, str | int) and cell and cells_by_id.setdefault(row_id, cell) != cell:
+                    raise InvalidInputError(
+                        f"{description} has several values of {name!r} under {row_id!r} in its index. Set "
+                        "id_column to the column of row IDs, or name the index level if it holds them."
+                    )
 
     def create_reader(
         self, description: str, row_count: int | None, dtype_bits: int, read_blocks: BlockReader
@@ -97,6 +116,7 @@ def select_columns(
     index_columns: Sequence[int] = (),
     empty_columns: Sequence[int] = (),
     has_only_text: Callable[[int], bool] | None = None,
+    is_multi_index: bool = False,
 ) -> ColumnSelection:
     """Apply id_column and ignore_columns, or else the default rules of docs/formats.md.
 
@@ -105,6 +125,7 @@ def select_columns(
         index_columns: The levels of a pandas index, which are never values.
         empty_columns: Columns with no name and no content.
         has_only_text: Replaces has_text for a column that does not hold the row IDs.
+        is_multi_index: Whether the pandas index has several levels. Arrow stores no column for a range.
     """
     ignore_columns = convert_to_list(options.get("ignore_columns"))
     ignore_columns = [key for key in ignore_columns if not isinstance(key, PartitionKey) or key in names]
@@ -138,6 +159,10 @@ def select_columns(
         other_id_names = _find_other_id_names(description, id_name, other_names, set(value_names), options)
     unused_names, may_hide_ids = find_unused_names(value_names, options), id_column is None and not is_named
     has_family_ids = is_plink and id_name == "IID" and not options.get("allow_duplicate_ids")
+    patient_columns = {}
+    if is_multi_index and may_hide_ids and id_index is not None and has_text(id_index):
+        patient_names = set(filter(_PATIENT_NAME_PATTERN.fullmatch, unused_names))
+        patient_columns = {index: names[index] for index in value_indexes if names[index] in patient_names}
     return ColumnSelection(
         id_index,
         id_name,
@@ -147,6 +172,7 @@ def select_columns(
         may_hide_ids,
         has_family_ids,
         other_id_names,
+        patient_columns,
     )
 
 

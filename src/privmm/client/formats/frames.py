@@ -46,7 +46,12 @@ def open_frame(frame: Any, options: ReadSettings, array: Any = None) -> MatrixRe
     if has_default_names := _is_default_index(frame.columns):
         options = {**options, "used_columns": None}
     selection = select_columns(
-        description, names, lambda column: get_dtype(column) is None, options, range(column_count, len(names))
+        description,
+        names,
+        lambda column: get_dtype(column) is None,
+        options,
+        range(column_count, len(names)),
+        is_multi_index=index.nlevels > 1,
     )
     layout = TableLayout(description, names, selection, get_dtype)
 
@@ -88,6 +93,7 @@ def open_frame(frame: Any, options: ReadSettings, array: Any = None) -> MatrixRe
     if selection.id_index is not None:
         ids = get_column(selection.id_index)
         reader.row_ids = format_row_ids(description, ids.astype(object).where(ids.notna(), None).tolist())
+        selection.check_index_level(description, reader.row_ids, lambda column: get_column(column).tolist())
     return reader
 
 

@@ -102,6 +102,8 @@ def _apply_label_options(reader: MatrixReader, options: ReadSettings) -> None:
                 raise TypeError("it does not have 1 dimension.")
             labels = format_axis_labels(name, name, value, options)
         if has_labels and sorted(labels) == sorted(own_labels):
+            if name == ("row_ids" if options.get("is_weights") else "column_names"):
+                reader.has_reordered_labels = labels != own_labels
             continue
         if has_labels or count is None:
             raise InvalidInputError(

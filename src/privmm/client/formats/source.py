@@ -61,6 +61,8 @@ class MatrixReader:
     """Vectors such as `input_features`: codes, or indexes into a wider matrix. They are not uploaded."""
     may_hide_feature_labels: bool = False
     """Whether the features have no labels, but an unlisted or denied member of a Zarr group may hold them."""
+    has_reordered_labels: bool = False
+    """Whether the option that names the features lists the source's own labels in another order."""
     number_marks: set[str] = field(default_factory=set)
     """After the pass over text: "," if it has decimal commas, and "." if its dots may group thousands."""
 
@@ -118,6 +120,7 @@ class MatrixSource:
         self.column_coordinates = reader.column_coordinates
         self.selections = reader.selections
         self.may_hide_feature_labels = reader.may_hide_feature_labels
+        self.has_reordered_labels = reader.has_reordered_labels
         self.may_hide_ids = reader.may_hide_ids
         self.is_headerless = reader.is_headerless
         self.may_hide_header = reader.may_hide_header

@@ -107,7 +107,12 @@ class ArrowLayout(TableLayout):
         if options.get("id_column") is None and ID_COLUMN_KEY in metadata:
             options = {**options, "id_column": metadata[ID_COLUMN_KEY].decode() or False}
         selection = select_columns(
-            description, names, lambda index: get_arrow_dtype(types[index]) is None, options, index_columns
+            description,
+            names,
+            lambda index: get_arrow_dtype(types[index]) is None,
+            options,
+            index_columns,
+            is_multi_index=len(pandas_index) > 1,
         )
         has_lost_index = not is_default_index and row_count and (is_rewritten or row_count != len(range_ids))
         is_id_expected = range_index.get("name") is not None or selection.id_index is None
@@ -127,7 +132,9 @@ class ArrowLayout(TableLayout):
             ids = get_column(self.selection.id_index).to_pylist()
         else:
             ids = self._range_ids[rows.start : rows.stop]
-        reader.row_ids += format_row_ids(self.description, ids, rows.start)
+        row_ids = format_row_ids(self.description, ids, rows.start)
+        self.selection.check_index_level(self.description, row_ids, lambda i: get_column(i).to_pylist())
+        reader.row_ids += row_ids
 
     def convert_batches(
         self, reader: MatrixReader, converter: ValueConverter, batches: Iterable[Any], start: int = 0

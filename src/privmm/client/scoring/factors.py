@@ -41,6 +41,8 @@ class Factor:
         """Those of MatrixReader, once the source has been opened."""
         self.may_hide_feature_labels = False
         """That of MatrixReader, once the source has been opened."""
+        self.has_reordered_labels = False
+        """That of MatrixReader, once the source has been opened."""
         self.is_headerless = False
         """That of Labels, once `read_labels` has returned."""
         self.read_error: str | None = None
@@ -70,6 +72,7 @@ class Factor:
         opened.check_pass = self._check_pass
         self.selections = opened.selections
         self.may_hide_feature_labels = opened.may_hide_feature_labels
+        self.has_reordered_labels = opened.has_reordered_labels
         try:
             # Refuse an oversized matrix before any pass over it. Scaling may narrow its entries.
             min_bits = self.declared_bits or (1 if as_float or self.has_as_float else opened.value_bits)

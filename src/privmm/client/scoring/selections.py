@@ -12,7 +12,8 @@ from privmm.errors import InvalidInputError
 def needs_order_check(features: Factor, weights: Factor) -> bool:
     """Return whether `check_selections` can refuse the pair. Both sources must have been opened."""
     may_hide_labels = features.may_hide_feature_labels or weights.may_hide_feature_labels
-    return may_hide_labels or _find_reordered_name(features, weights) is not None
+    has_reordered_labels = features.has_reordered_labels or weights.has_reordered_labels
+    return may_hide_labels or has_reordered_labels or _find_reordered_name(features, weights) is not None
 
 
 def check_selections(
@@ -34,6 +35,13 @@ def check_selections(
         (features, weights, row_ids, "column_names"),
         (weights, features, names, "row_ids"),
     ):
+        # A model with only an intercept has no row IDs left, and no order.
+        if factor.has_reordered_labels and row_ids != [] and not is_matched_by_name(names, row_ids):
+            raise InvalidInputError(
+                f"{option_name} lists the labels of the {factor.side} in another order, but does not reorder "
+                f"them. Give the {other.side} those labels instead. "
+                "If both matrices have the same order, set match_by_position=True."
+            )
         may_have_labels = other.may_hide_feature_labels or not is_counter(other_labels or ())
         if factor.may_hide_feature_labels and may_have_labels:
             raise InvalidInputError(

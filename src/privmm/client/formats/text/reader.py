@@ -43,6 +43,19 @@ _MIN_SAMPLE_LINE_COUNT = 12
 _MAX_SAMPLE_LINE_COUNT = 200
 _MIN_REPEATED_HEADER_LENGTH = 6
 """A row may equal numeric names with fewer characters in total by chance."""
+_MIN_RARE_NAME_LENGTH = 3
+_MIN_RARE_NAME_COUNT = 4
+_MAX_EXPECTED_MATCH_COUNT = 1e-9
+
+
+def _is_match_improbable(matches: Sequence[Any]) -> bool:
+    """Return whether a row of data is unlikely to equal every name. `matches` has a row mask per name."""
+    if len(matches) < _MIN_RARE_NAME_COUNT:
+        return False
+    masks, row_count = np.array(matches), len(matches[0]) + 1
+    if 2 * masks.sum(axis=0).max(initial=0) >= len(masks):  # The columns may be correlated.
+        return False
+    return bool(row_count * np.prod((masks.sum(axis=1) + 1) / row_count) < _MAX_EXPECTED_MATCH_COUNT)
 
 
 def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:
@@ -230,19 +243,22 @@ class _SegmentParser:
                 raise InvalidInputError(f"{locate(row)}: the line repeats the header. Remove it.")
 
     def _check_repeated_header(self, get_column: Callable[[int], Any], line_numbers: Sequence[int]) -> None:
-        """Refuse a line that equals a header of numbers, unless other rows also hold those numbers."""
+        """Refuse a line that equals a header of numbers, unless other rows make that plausible as data."""
         # The first row of np.arange equals pandas' default names.
         is_header = np.asarray(line_numbers) != self._layout.first_data_line
-        match_counts = {}
+        match_counts, matches_by_name = {}, {}
         for index, name in enumerate(self._layout.names or ()):
             is_name = pc.equal(get_column(index), name).to_numpy(zero_copy_only=False)
             is_header &= is_name
             if not is_header.any():
                 return
             match_counts[name] = is_name.sum()
+            if len(name) >= _MIN_RARE_NAME_LENGTH:
+                matches_by_name[name] = is_name
         header_count = is_header.sum()
         unique_names = [name for name, count in match_counts.items() if count == header_count]
-        if sum(map(len, unique_names)) >= _MIN_REPEATED_HEADER_LENGTH:
+        matches = [is_name[~is_header] for is_name in matches_by_name.values()]
+        if sum(map(len, unique_names)) >= _MIN_REPEATED_HEADER_LENGTH or _is_match_improbable(matches):
             raise InvalidInputError(
                 f"{self._description}, line {line_numbers[is_header.argmax()]}: the line repeats the header. "
                 "Remove it, or add a column of row IDs if it is data."
