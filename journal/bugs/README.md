@@ -90,6 +90,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [repeated_numeric_header_scored](repeated_numeric_header_scored.md) | Open in part: a header that a row may equal by chance. |
 | [busy_shard_accept_queue_stalls_transfers](busy_shard_accept_queue_stalls_transfers.md) | Open. An attempt made it worse. |
 | [export_vocabulary_mapping_as_feature_names](export_vocabulary_mapping_as_feature_names.md) | Open in part: a set as `partition_columns`. Its refusal also refused correct inputs. |
+| [restore_killed_in_upload_fills_disks](restore_killed_in_upload_fills_disks.md) | Open. An attempt was not finished. |
 
 ## Loss of confirmed data
 
@@ -590,6 +591,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [restore_fails_on_healthy_cluster](restore_fails_on_healthy_cluster.md)
 - [restore_finishes_before_inventory](restore_finishes_before_inventory.md)
 - [restore_finishes_with_single_copies](restore_finishes_with_single_copies.md)
+- [restore_killed_in_upload_fills_disks](restore_killed_in_upload_fills_disks.md) (see above)
 - [restore_misses_replaced_disks](restore_misses_replaced_disks.md)
 - [restore_succeeds_without_chunks](restore_succeeds_without_chunks.md)
 - [restore_trusts_stale_status](restore_trusts_stale_status.md)
@@ -776,7 +778,7 @@ These have no script and no test. None lost data.
 - **Hangs.** The probe of the leader's API port reuses its connection, so it misses a port that drops only new ones.
   One stalled disk repeatedly delayed new jobs by 8 s. Repair slowed to 6 chunks a second under load. A recovered job may lend its disk space until its next block.
   Unused masks may be deleted while a pending plan reuses them. A small, needed worker may be paused for lost shares.
-  A restore that is interrupted before its first record, and repeated at once, may fill nearly full disks. So may a restart during an open upload.
+  A restart during an open upload may fill nearly full disks.
   After a restore, a worker's half-open connection with a higher epoch may make it ignore the new scheduler.
   A backup may wait 61 s for a silent coordinator before it asks another.
 - **Others.** The retirement of a duplicated name. HTTP uploads refuse `.npy` versions 2 and 3.

@@ -78,6 +78,33 @@ def test_repeated_restore_adds_only_the_missing_copies(cluster, tmp_path, monkey
     check_matrices(client)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/restore_killed_in_upload_fills_disks.md"
+)
+def test_restore_repeated_after_an_interrupted_upload_adds_no_third_copy(cluster, tmp_path, monkeypatch):
+    client, map_concurrently = cluster.connect(), backup.map_concurrently
+
+    async def upload_and_interrupt(*arguments):
+        await map_concurrently(*arguments)
+        raise privmm.PrivmmError("interrupted")
+
+    async def run_without_hold_release(transport, step):
+        """A killed process does not release its hold."""
+        hold_id = "0" * 32
+        await transport.request("PUT", backup.create_path("holds", hold_id), None)
+        await transport.refresh_coordinators()
+        await step(hold_id)
+
+    for _ in range(2):
+        with monkeypatch.context() as patch, pytest.raises(privmm.PrivmmError, match="interrupted"):
+            patch.setattr(backup, "map_concurrently", upload_and_interrupt)
+            patch.setattr(backup, "_run_with_hold", run_without_hold_release)
+            client.restore_backup(tmp_path / "backup")
+    client.restore_backup(tmp_path / "backup")
+    copy_counts = Counter(path.name for path in list_complete_files(cluster))
+    assert Counter(copy_counts.values()) == {2: MATRIX_COUNT}
+
+
 def test_restore_succeeds_if_no_coordinator_reports_its_copies(cluster, tmp_path, monkeypatch):
     monkeypatch.setattr(chunk_copies, "COPIES_PATH", "/v1/absent")
     client = cluster.connect()
