@@ -91,6 +91,11 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [busy_shard_accept_queue_stalls_transfers](busy_shard_accept_queue_stalls_transfers.md) | Open. An attempt made it worse. |
 | [export_vocabulary_mapping_as_feature_names](export_vocabulary_mapping_as_feature_names.md) | Open in part: a set as `partition_columns`. Its refusal also refused correct inputs. |
 | [restore_killed_in_upload_fills_disks](restore_killed_in_upload_fills_disks.md) | Open. An attempt was not finished. |
+| [complete_part_aborts_running_part](complete_part_aborts_running_part.md) | Open. A fix of wrong scores extended it to `--local`, and no fix was tried. |
+| [unnamed_index_levels_give_sites_as_ids](unnamed_index_levels_give_sites_as_ids.md) | Open in part: patient numbers in an unnamed level. An attempt refused ordinary tables. |
+| [row_numbers_replace_unused_id_column](row_numbers_replace_unused_id_column.md) | Open. An attempt refused ordinary tables. |
+| [reordered_column_names_ignored](reordered_column_names_ignored.md) | Open in part: `upload` and then `submit`. |
+| [partition_key_skips_numeric_header_check](partition_key_skips_numeric_header_check.md) | Open. An attempt refused ordinary directories. |
 
 ## Loss of confirmed data
 
@@ -539,11 +544,13 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [changed_batch_in_parts_leaves_cohorts](changed_batch_in_parts_leaves_cohorts.md) (see above)
 - [cli_numeric_column_name_is_index](cli_numeric_column_name_is_index.md)
 - [comment_with_comma_drops_first_model](comment_with_comma_drops_first_model.md)
+- [complete_part_aborts_running_part](complete_part_aborts_running_part.md) (see above)
 - [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md) (see above)
 - [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) (see above)
 - [evacuation_waits_silently](evacuation_waits_silently.md) (see above)
 - [export_vocabulary_mapping_as_feature_names](export_vocabulary_mapping_as_feature_names.md) (see above)
 - [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md) (see above)
+- [first_id_with_suffix_refused](first_id_with_suffix_refused.md)
 - [first_row_values_change_sharings](first_row_values_change_sharings.md)
 - [hash_header_dropped_as_comment](hash_header_dropped_as_comment.md) (see above)
 - [headerless_cohort_with_other_first_id_refused](headerless_cohort_with_other_first_id_refused.md)
@@ -560,6 +567,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [lost_masks_block_matrix](lost_masks_block_matrix.md)
 - [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) (see above)
 - [mixed_unnamed_cohorts_share_models_twice](mixed_unnamed_cohorts_share_models_twice.md)
+- [moved_outputs_fail_part_as_concurrent](moved_outputs_fail_part_as_concurrent.md)
 - [netcdf4_group_attribute_labels_dropped](netcdf4_group_attribute_labels_dropped.md)
 - [netcdf4_ordered_inputs_now_refused](netcdf4_ordered_inputs_now_refused.md) (see above)
 - [netcdf4_square_cohort_with_row_ids_option](netcdf4_square_cohort_with_row_ids_option.md)
@@ -574,13 +582,16 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [outgoing_mtu_black_hole_stops_jobs](outgoing_mtu_black_hole_stops_jobs.md) (see above)
 - [oversized_weights_resent_for_each_stripe](oversized_weights_resent_for_each_stripe.md) (see above)
 - [partition_key_loses_id_name](partition_key_loses_id_name.md)
+- [partition_key_skips_numeric_header_check](partition_key_skips_numeric_header_check.md) (see above)
 - [power_loss_empties_node_configs](power_loss_empties_node_configs.md)
 - [quoted_comment_drops_first_model](quoted_comment_drops_first_model.md)
 - [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) (see above)
 - [reboot_fills_disks](reboot_fills_disks.md) (see above)
 - [refused_duplicate_leaves_dead_voter](refused_duplicate_leaves_dead_voter.md) (see above)
+- [reordered_column_names_ignored](reordered_column_names_ignored.md) (see above)
 - [reordered_zarr_with_encoded_ids_missed](reordered_zarr_with_encoded_ids_missed.md)
 - [reordered_zarr_with_repeated_ids_missed](reordered_zarr_with_repeated_ids_missed.md)
+- [repeated_numeric_header_in_large_file](repeated_numeric_header_in_large_file.md)
 - [repeated_numeric_header_scored](repeated_numeric_header_scored.md) (see above)
 - [repeated_restore_abandons_slow_repair](repeated_restore_abandons_slow_repair.md)
 - [repeated_restore_after_lost_disk_fills_disks](repeated_restore_after_lost_disk_fills_disks.md)
@@ -600,6 +611,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [retire_last_profile_address](retire_last_profile_address.md)
 - [revocation_views_crash_shards](revocation_views_crash_shards.md)
 - [revoked_client_polls_through_follower](revoked_client_polls_through_follower.md)
+- [row_numbers_replace_unused_id_column](row_numbers_replace_unused_id_column.md) (see above)
 - [s3_zarr_identical_rewrite_reads_zeros](s3_zarr_identical_rewrite_reads_zeros.md)
 - [slow_drain_makes_third_copies](slow_drain_makes_third_copies.md)
 - [slow_transfers_bypass_limit](slow_transfers_bypass_limit.md)
@@ -616,6 +628,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [unchanged_zarr_with_column_labels_refused](unchanged_zarr_with_column_labels_refused.md)
 - [unchanged_zarr_with_repeated_ids_refused](unchanged_zarr_with_repeated_ids_refused.md)
 - [unfinished_grids_keep_matrix_position](unfinished_grids_keep_matrix_position.md)
+- [unnamed_index_levels_give_sites_as_ids](unnamed_index_levels_give_sites_as_ids.md) (see above)
 - [unreadable_disk_never_repaired](unreadable_disk_never_repaired.md)
 - [unreadable_masks_block_matrix](unreadable_masks_block_matrix.md) (see above)
 - [unreadable_metadata_scores_fixed_point](unreadable_metadata_scores_fixed_point.md) (see above)
@@ -624,10 +637,12 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [upgrade_keeps_wrong_outputs_of_68faa7e](upgrade_keeps_wrong_outputs_of_68faa7e.md)
 - [upload_stays_on_blocked_shard](upload_stays_on_blocked_shard.md)
 - [whole_rerun_leaves_part_unresolved](whole_rerun_leaves_part_unresolved.md)
+- [wrong_output_of_c15d9a6_stays_complete](wrong_output_of_c15d9a6_stays_complete.md)
 - [zarr_array_by_own_url_denied_group](zarr_array_by_own_url_denied_group.md) (see above)
 - [zarr_edited_feature_units_refused](zarr_edited_feature_units_refused.md) (see above)
 - [zarr_edited_units_refused](zarr_edited_units_refused.md)
 - [zarr_group_below_plain_directory_loses_labels](zarr_group_below_plain_directory_loses_labels.md)
+- [zarr_grown_array_check_has_gaps](zarr_grown_array_check_has_gaps.md)
 - [zarr_grown_array_drops_group_labels](zarr_grown_array_drops_group_labels.md)
 - [zarr_rewritten_labels_longer_or_integer](zarr_rewritten_labels_longer_or_integer.md)
 - [zarr_rewritten_labels_missed_in_writer](zarr_rewritten_labels_missed_in_writer.md)

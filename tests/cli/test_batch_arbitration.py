@@ -386,6 +386,30 @@ def test_complete_part_leaves_the_uploads_of_a_later_run(client, s3, bucket_url,
     assert list_uploads(s3, url) == {"a__l.npy", "a__m.npy"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="complete_part_aborts_running_part")
+def test_complete_part_leaves_the_upload_of_a_running_part_with_other_models(client, s3, bucket_url):
+    run_with_weight(client, url := f"{bucket_url}/scores", 2, part="0/2")
+    s3.pipe(f"{url}/.privmm-batch-2.part-0-of-2/other.lease", b"held")
+    start_uploads(s3, url, ["a__m.npy"])
+    run_reassigned_part(client, url)
+    assert list_uploads(s3, url) == {"a__m.npy"}
+
+
+def test_part_runs_while_its_earlier_outputs_are_moved_away(client, tmp_path, monkeypatch):
+    weights, directory = {name: [[2]] for name in "mnopqrst"}, tmp_path / "scores"
+    for part in ("0/2", "1/2"):
+        client.run_batch({"a": [[1]]}, weights, directory, part=part)
+    paths, fence_other_runs = [directory / f"a__{name}.npy" for name in "moqs"], Ledger.fence_other_runs
+
+    def delete_output_and_fence(*arguments):
+        paths.pop().unlink()
+        return fence_other_runs(*arguments)
+
+    monkeypatch.setattr(Ledger, "fence_other_runs", delete_output_and_fence)
+    assert client.run_batch({"a": [[1]], "b": [[3]]}, weights, directory, part="0/2").computed_count == 4
+    assert [np.load(path).item() for path in directory.glob("b__*")] == [6] * 4
+
+
 def test_deferred_aborts_run_once_no_other_part_has_a_lease(client, s3, bucket_url):
     url = f"{bucket_url}/scores"
     client.run_batch({"a": [[1]]}, {"z": [[1]]}, url)

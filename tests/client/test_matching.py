@@ -253,6 +253,12 @@ def test_first_id_of_another_site_is_no_header(score, first_id):
     assert score(features, ",risk\n1,3\n2,5\n") == [53] * 31
 
 
+@pytest.mark.parametrize(("prefix", "suffix"), [("patient_", "a"), ("MRN-", "-B"), ("sample_", "_rerun")])
+def test_first_id_with_a_suffix_is_no_header(score, prefix, suffix):
+    features = "".join(f"{prefix}{index:03d}{suffix * (index == 0)},1,10\n" for index in range(30))
+    assert score(features, ",risk\n1,3\n2,5\n") == [53] * 30
+
+
 @pytest.mark.parametrize(
     ("content", "weights", "message"),
     [

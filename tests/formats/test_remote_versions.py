@@ -443,3 +443,14 @@ def test_grown_array_is_refused_only_if_it_would_lose_the_labels_of_its_group(tm
     with pytest.raises(InvalidInputError, match="has grown"):
         read_matrix(array)
     assert read_matrix(array, **{("row_ids", "column_names")[axis]: False})[0] == VALUES.tolist()
+
+
+def test_grown_array_is_refused_during_an_incomplete_append(tmp_path):
+    group = zarr.create_group(tmp_path / "a.zarr", attributes={"feature_names": list("abcde")})
+    writer = group.create_array("x", data=VALUES, dimension_names=["patient", "feature"])
+    group.create_array("patient", data=VALUES[:, 0] + 7000, dimension_names=["patient"])
+    array = zarr.open_group(tmp_path / "a.zarr", mode="r")["x"]
+    writer.append(VALUES[:, :1], 1)
+    writer.append(writer[:1], 0)
+    with pytest.raises(InvalidInputError, match="has grown"):
+        read_matrix(array)

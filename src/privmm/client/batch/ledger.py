@@ -173,7 +173,7 @@ class Ledger:
             _list_file_names(products), self._list_unplanned_files()
         )
         self._has_fenced = True
-        if (had_other_lease or self.has_other_stores) and not self._are_records_current():
+        if (had_other_lease or self.has_other_stores) and not self._are_records_current(not had_other_lease):
             return False
         return not self.has_new_records(products)
 
@@ -193,10 +193,15 @@ class Ledger:
         directory = self._directory.copy_with_write_check(verify_no_later_run)
         with contextlib.suppress(TakeoverError):
             directory.abort_writes(_list_file_names(products))
-        return self._are_records_current()
+        return self._are_records_current(allows_absent=True)
 
-    def _are_records_current(self) -> bool:
-        return all(list(map_in_threads(self.is_complete, list(self.records))))
+    def _are_records_current(self, allows_absent: bool) -> bool:
+        """`allows_absent` detects only replaced outputs, since another program may be moving them away."""
+
+        def is_current(product: Product) -> bool:
+            return self.is_complete(product) or (allows_absent and not self._get_status(product))
+
+        return all(list(map_in_threads(is_current, list(self.records))))
 
     def _list_unplanned_files(self) -> set[str]:
         """Return the names of recorded outputs that no part of this batch has, with their metadata files."""

@@ -294,15 +294,14 @@ def _check_grown_axes(reader: MatrixReader, array: Any, current: Any, options: R
     axes = {axis for axis in _find_unlabeled_axes(reader, options) if array.shape[axis] < current.shape[axis]}
     if not axes:
         return
-    try:
+    with suppress(InvalidInputError):  # The current labels may be ambiguous, or appended only in part.
         current_reader = _open_zarr_array(reader.description, current, options)
-    except InvalidInputError:  # An append may be in progress.
-        return
-    if axes.difference(_find_unlabeled_axes(current_reader, options)):
-        raise InvalidInputError(
-            f"The Zarr array {array.name!r} has grown since it was opened, so its labels no longer fit. "
-            "Open it again, without consolidated metadata."
-        )
+        if axes.issubset(_find_unlabeled_axes(current_reader, options)):
+            return
+    raise InvalidInputError(
+        f"The Zarr array {array.name!r} has grown since it was opened, so its labels no longer fit. "
+        "Open it again, without consolidated metadata."
+    )
 
 
 def get_vector_names(options: ReadSettings) -> list[str]:
