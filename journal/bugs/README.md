@@ -96,6 +96,12 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [row_numbers_replace_unused_id_column](row_numbers_replace_unused_id_column.md) | Open. An attempt refused ordinary tables. |
 | [reordered_column_names_ignored](reordered_column_names_ignored.md) | Open in part: `upload` and then `submit`. |
 | [partition_key_skips_numeric_header_check](partition_key_skips_numeric_header_check.md) | Open. An attempt refused ordinary directories. |
+| [label_option_renames_container](label_option_renames_container.md) | Open in part: other labels, or a vector of an unusual name or another group. A ranking has the same bytes. |
+| [site_check_misses_patient_types](site_check_misses_patient_types.md) | Open in part: other column names. |
+| [site_check_refuses_correct_inputs](site_check_refuses_correct_inputs.md) | Open in part: `multiply`. A fix caused this refusal. |
+| [stored_matrix_ignores_reordered_option](stored_matrix_ignores_reordered_option.md) | Open. No fix was tried. |
+| [moved_intercept_label_refused](moved_intercept_label_refused.md) | Open. A fix of wrong scores caused this refusal, and no fix was tried. |
+| [large_models_delay_older_job](large_models_delay_older_job.md) | Open. No fix was tried. |
 
 ## Loss of confirmed data
 
@@ -548,11 +554,13 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md) (see above)
 - [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) (see above)
 - [evacuation_waits_silently](evacuation_waits_silently.md) (see above)
+- [exclusion_views_stall_coordinator](exclusion_views_stall_coordinator.md)
 - [export_vocabulary_mapping_as_feature_names](export_vocabulary_mapping_as_feature_names.md) (see above)
 - [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md) (see above)
 - [first_id_with_suffix_refused](first_id_with_suffix_refused.md)
 - [first_row_values_change_sharings](first_row_values_change_sharings.md)
 - [hash_header_dropped_as_comment](hash_header_dropped_as_comment.md) (see above)
+- [header_with_id_prefix_scored](header_with_id_prefix_scored.md)
 - [headerless_cohort_with_other_first_id_refused](headerless_cohort_with_other_first_id_refused.md)
 - [http_batch_sleeps_for_each_model](http_batch_sleeps_for_each_model.md)
 - [http_ranges_mix_two_versions](http_ranges_mix_two_versions.md)
@@ -561,12 +569,16 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [http_zarr_stale_metadata](http_zarr_stale_metadata.md) (see above)
 - [id_column_skips_headerless_checks](id_column_skips_headerless_checks.md) (see above)
 - [interrupted_thread_start](interrupted_thread_start.md)
+- [label_option_renames_container](label_option_renames_container.md) (see above)
 - [large_job_with_stored_masks_freezes_leaders](large_job_with_stored_masks_freezes_leaders.md)
+- [large_models_delay_older_job](large_models_delay_older_job.md) (see above)
 - [lazy_zarr_rewrite_missed_after_swap_or_rename](lazy_zarr_rewrite_missed_after_swap_or_rename.md) (see above)
 - [linked_zarr_subgroup_unreadable_coordinate](linked_zarr_subgroup_unreadable_coordinate.md)
 - [lost_masks_block_matrix](lost_masks_block_matrix.md)
 - [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) (see above)
 - [mixed_unnamed_cohorts_share_models_twice](mixed_unnamed_cohorts_share_models_twice.md)
+- [moved_csv_outputs_fail_part_as_concurrent](moved_csv_outputs_fail_part_as_concurrent.md)
+- [moved_intercept_label_refused](moved_intercept_label_refused.md) (see above)
 - [moved_outputs_fail_part_as_concurrent](moved_outputs_fail_part_as_concurrent.md)
 - [netcdf4_group_attribute_labels_dropped](netcdf4_group_attribute_labels_dropped.md)
 - [netcdf4_ordered_inputs_now_refused](netcdf4_ordered_inputs_now_refused.md) (see above)
@@ -613,6 +625,8 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [revoked_client_polls_through_follower](revoked_client_polls_through_follower.md)
 - [row_numbers_replace_unused_id_column](row_numbers_replace_unused_id_column.md) (see above)
 - [s3_zarr_identical_rewrite_reads_zeros](s3_zarr_identical_rewrite_reads_zeros.md)
+- [site_check_misses_patient_types](site_check_misses_patient_types.md) (see above)
+- [site_check_refuses_correct_inputs](site_check_refuses_correct_inputs.md) (see above)
 - [slow_drain_makes_third_copies](slow_drain_makes_third_copies.md)
 - [slow_transfers_bypass_limit](slow_transfers_bypass_limit.md)
 - [small_http_input_keeps_stale_output](small_http_input_keeps_stale_output.md)
@@ -622,6 +636,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [stalled_drain_fills_disks](stalled_drain_fills_disks.md)
 - [stalled_drain_hangs_after_reboot](stalled_drain_hangs_after_reboot.md)
 - [stalled_restore_drops_renewals](stalled_restore_drops_renewals.md)
+- [stored_matrix_ignores_reordered_option](stored_matrix_ignores_reordered_option.md) (see above)
 - [tests_fill_the_disk](tests_fill_the_disk.md)
 - [transient_stat_error_fails_upload](transient_stat_error_fails_upload.md)
 - [unchanged_zarr_patient_number_equals_age](unchanged_zarr_patient_number_equals_age.md) (see above)
@@ -647,6 +662,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [zarr_rewritten_labels_longer_or_integer](zarr_rewritten_labels_longer_or_integer.md)
 - [zarr_rewritten_labels_missed_in_writer](zarr_rewritten_labels_missed_in_writer.md)
 - [zarr_rewritten_labels_with_statistic_name](zarr_rewritten_labels_with_statistic_name.md)
+- [zarr_unlabeled_array_refused_during_append](zarr_unlabeled_array_refused_during_append.md)
 
 ## Leads that were tried
 
@@ -796,9 +812,8 @@ These have no script and no test. None lost data.
   A restart during an open upload may fill nearly full disks.
   After a restore, a worker's half-open connection with a higher epoch may make it ignore the new scheduler.
   A backup may wait 61 s for a silent coordinator before it asks another.
-- **Others.** The retirement of a duplicated name. HTTP uploads refuse `.npy` versions 2 and 3.
+- **Others.** A part may report success after a suspended run deleted an output that it had replaced. The retirement of a duplicated name. HTTP uploads refuse `.npy` versions 2 and 3.
 
 ## Fixes that no tester has tried to break
 
-- Read and not run: the discount for masks, the express queue on long round trips, and `waiting_job_keeps_matrix_position`.
-- Run only with their finders' scripts: `netcdf4_square_weights_with_column_names_option` and `zarr_rewritten_labels_with_statistic_name`.
+- Read and not run: the discount for masks, and the express queue on long round trips.

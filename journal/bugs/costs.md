@@ -45,6 +45,7 @@ The causes were not timed apart. A writing request now makes a linearizable read
 
 6515fbe against 6a58a7a, alternated five times: the small night's whole command took 13.0 s (12.5 to 13.2) and 13.7 s (13.0 to 14.2), with the same CPU time.
 6515fbe against 81bf8f5, alternated three times: the batch of `benchmarks.scoring` on 300 workers took 3.85 s (3.76 to 5.60) and 4.74 s (4.70 to 4.86). Each run of 81bf8f5 met the tolerance, and excluded exactly its 30 liars.
+Against 262540e, it took 3.68 s (3.47 to 6.32) and 4.40 s (4.34 to 4.94), and the same held.
 6515fbe against becae1e, alternated three times: the small night with three coordinators took 13.9 s (13.4 to 14.8) and 14.7 s (14.2 to 15.0).
 
 ## Not timed against the release

@@ -25,6 +25,7 @@ Each has 1, 3 and 5 coordinators, and 300 workers with T = 30. **None shows lost
 | 341b95e | 166 | 31,828 | 33: twelve of deadlines, availability and slow repair, two of an unexplained slow backup, and 19 from the harness's abort |
 | 341b95e, run by a fixer | 204 | 35,188 | 15: six missed deadlines, a cluster that was not healthy 90 s after an empty disk, and eight from the abort that followed |
 | 1cb4d04 | 726 | 88,393 | 45: 43 during one fault with [dropped large packets](etcd_leader_drops_large_packets.md), a missed deadline that matches oversized weights, and a false alarm: the harness reinstated a liar 10 ms after its exclusion |
+| 1d95867 | 524, of which 277 were short and under a lighter load | 46,107 | 37, while the host took 20 to 54% of the CPU time: 21 missed time limits, and 16 from a repair of over 90 s and the abort that followed. The run with five coordinators thus had no final read, and that with 300 workers had only 4 faults |
 
 The two at 341b95e fall short of 500 faults. Their load average exceeded 100, and the host took a third of the busy CPU time in one sample.
 A tester later repeated the slow repair in four of six runs on one shared core, and in none on 12: see [the accept queue](busy_shard_accept_queue_stalls_transfers.md). The slow backup probably has that cause too.

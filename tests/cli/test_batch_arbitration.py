@@ -410,6 +410,24 @@ def test_part_runs_while_its_earlier_outputs_are_moved_away(client, tmp_path, mo
     assert [np.load(path).item() for path in directory.glob("b__*")] == [6] * 4
 
 
+def test_part_runs_while_the_metadata_of_its_earlier_outputs_is_moved_away(client, tmp_path, monkeypatch):
+    def run_part(features, part):
+        options = {"part": part, "format": "csv", "weights_fractional_bits": 2}
+        return client.run_batch(
+            features, {name: [[2]] for name in "mnopqrst"}, tmp_path / "scores", **options
+        )
+
+    def delete_metadata_and_fence(*arguments):
+        (tmp_path / f"scores/a__{names.pop()}.csv-metadata.json").unlink()
+        return fence_other_runs(*arguments)
+
+    for part in ("0/2", "1/2"):
+        run_part({"a": [[1]]}, part)
+    names, fence_other_runs = list("moqs"), Ledger.fence_other_runs
+    monkeypatch.setattr(Ledger, "fence_other_runs", delete_metadata_and_fence)
+    assert run_part({"a": [[1]], "b": [[3]]}, "0/2").computed_count == 4
+
+
 def test_deferred_aborts_run_once_no_other_part_has_a_lease(client, s3, bucket_url):
     url = f"{bucket_url}/scores"
     client.run_batch({"a": [[1]]}, {"z": [[1]]}, url)

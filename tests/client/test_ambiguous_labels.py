@@ -1,5 +1,6 @@
 """Index levels, row numbers, label options and numeric headers that have two interpretations."""
 
+import h5py
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -129,3 +130,84 @@ def test_row_of_correlated_columns_may_equal_the_header(tmp_path):
     rows[500, :4], rows[600, 4:], rows[700] = names[:4], names[4:], names
     pd.DataFrame(rows, columns=names).to_csv(tmp_path / "a.csv", index=False)
     assert read_matrix(tmp_path / "a.csv", header=True)[0] == rows.tolist()
+
+
+@pytest.mark.parametrize("suffix", ["npz", "h5"])
+@pytest.mark.parametrize(
+    ("option_name", "labels"), [("column_names", ["age", "visits"]), ("row_ids", list("abcd"))]
+)
+def test_option_does_not_permute_the_labels_of_a_container(tmp_path, suffix, option_name, labels):
+    path, name = (
+        tmp_path / f"a.{suffix}",
+        {"column_names": "feature_names", "row_ids": "patient_id"}[option_name],
+    )
+    if suffix == "npz":
+        np.savez(path, X=COHORT.values, **{name: labels})
+    else:
+        with h5py.File(path, "w") as file:
+            file["X"], file[name] = COHORT.values, labels
+    assert getattr(read_matrix(path, **{option_name: labels})[1], option_name) == labels
+    with pytest.raises(InvalidInputError, match="in another order"):
+        read_matrix(path, **{option_name: labels[::-1]})
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="label_option_renames_container")
+def test_option_does_not_permute_labels_of_an_unusual_name(tmp_path):
+    np.savez(tmp_path / "a.npz", X=COHORT.values, analytes=["age", "visits"])
+    with pytest.raises(InvalidInputError):
+        read_matrix(tmp_path / "a.npz", column_names=["visits", "age"])
+
+
+def test_option_may_differ_from_a_ranking_in_the_container(tmp_path):
+    np.savez(
+        tmp_path / "a.npz", X=COHORT.values, by_importance=["visits", "age"], top_features=["visits", "age"]
+    )
+    assert read_matrix(tmp_path / "a.npz", column_names=list(COHORT))[1].column_names == list(COHORT)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="stored_matrix_ignores_reordered_option")
+def test_reordered_labels_of_a_stored_matrix_are_refused(client):
+    with pytest.raises(InvalidInputError):
+        client.multiply(
+            client.upload(COHORT), WEIGHTS.values, features_options={"column_names": ["visits", "age"]}
+        )
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="moved_intercept_label_refused")
+def test_row_ids_may_move_the_intercept(client):
+    weights, options = pd.Series({"const": 0, "age": 1, "visits": 100}), {"row_ids": [*COHORT, "const"]}
+    scores = client.multiply(COHORT.values, weights, intercept="const", weights_options=options)
+    assert scores.ravel().tolist() == SCORES
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="site_check_refuses_correct_inputs")
+def test_multiply_needs_no_row_ids_of_patients(client):
+    frame = concatenate_halves(COHORT.assign(patient=[17, 5, 9, 12]))
+    assert client.multiply(frame, WEIGHTS, missing_weights="zero").ravel().tolist() == SCORES
+
+
+def test_surrogate_key_may_vary_within_a_patient(read_row_ids):
+    frame = concatenate_halves(COHORT.assign(patient_key=[101, 102, 103, 103]), ["p1", "p2"])
+    assert read_row_ids(frame) == ["p1", "p1", "p2", "p2"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="site_check_misses_patient_types")
+def test_sites_do_not_replace_a_column_of_another_name():
+    with pytest.raises(InvalidInputError):
+        read_matrix(concatenate_halves(COHORT.assign(member_no=[17, 5, 9, 12])), used_columns=set(COHORT))
+
+
+@pytest.mark.parametrize("patients", [[17, 5, 9, None], [b"p1", b"p2", b"p3", b"p4"]], ids=["float", "bytes"])
+def test_sites_do_not_replace_patients_of_other_types(read_row_ids, patients):
+    with pytest.raises(InvalidInputError, match="'patient' under 'north'"):
+        read_row_ids(concatenate_halves(COHORT.assign(patient=patients)))
+    frame = concatenate_halves(COHORT.assign(patient=[patients[0], None, None, None]), ["p1", "p2"])
+    assert read_row_ids(frame) == ["p1", "p1", "p2", "p2"]
+
+
+def test_header_that_starts_like_a_row_id_is_refused(client, tmp_path):
+    (tmp_path / "a.csv").write_text(
+        "S1_patient,48,50\n" + "".join(f"S{index:03d},61,70\n" for index in range(30))
+    )
+    with pytest.raises(InvalidInputError, match="may be a header"):
+        client.multiply(tmp_path / "a.csv", pd.Series({50: 1, 48: 0}))

@@ -3,11 +3,17 @@
 from collections import defaultdict
 from unittest.mock import Mock
 
+import pytest
+
 from privmm.coordinator.control import supervisor
-from privmm.metadata.records import RevocationRecord
+from privmm.metadata.records import ExclusionRecord, RevocationRecord
 
 
-def test_transaction_of_revocations_sends_one_view_at_once(monkeypatch):
+@pytest.mark.parametrize(
+    ("record_type", "field_name"),
+    [(RevocationRecord, "revoked_serials"), (ExclusionRecord, "excluded_workers")],
+)
+def test_transaction_sends_one_view_at_once(monkeypatch, record_type, field_name):
     for name in ("Child", "AccessReplicator", "ApiProbe"):
         monkeypatch.setattr(supervisor, name, Mock())
     monkeypatch.setattr(supervisor, "find_leader", lambda _: (None, 0))
@@ -18,13 +24,13 @@ def test_transaction_of_revocations_sends_one_view_at_once(monkeypatch):
     send_message = supervisor.Child.return_value.send_message
 
     def apply_transaction(changes):
-        """Return the revoked serials of each view that `changes` cause."""
-        records = tables[RevocationRecord] | changes
-        tables[RevocationRecord] = {serial: record for serial, record in records.items() if record}
+        """Return `field_name` of each view that `changes` cause."""
+        records = tables[record_type] | changes
+        tables[record_type] = {serial: record for serial, record in records.items() if record}
         send_message.reset_mock()
         for serial, record in changes.items():
-            observe_change(RevocationRecord, serial, record)
-        return [call.args[0].revoked_serials for call in send_message.call_args_list]
+            observe_change(record_type, serial, record)
+        return [getattr(call.args[0], field_name) for call in send_message.call_args_list]
 
     assert apply_transaction(dict.fromkeys("abc", Mock())) == [set("abc")]
     assert apply_transaction(dict.fromkeys("abc", Mock())) == []

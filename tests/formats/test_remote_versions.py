@@ -454,3 +454,10 @@ def test_grown_array_is_refused_during_an_incomplete_append(tmp_path):
     writer.append(writer[:1], 0)
     with pytest.raises(InvalidInputError, match="has grown"):
         read_matrix(array)
+
+
+def test_open_array_is_read_after_rows_are_preallocated(tmp_path):
+    writer = zarr.create_array(tmp_path / "a.zarr", data=VALUES, chunks=(10, 4))
+    array = zarr.open_array(tmp_path / "a.zarr", mode="r")
+    writer.resize((80, 4))
+    assert read_matrix(array)[0] == VALUES.tolist()

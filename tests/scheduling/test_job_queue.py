@@ -184,3 +184,16 @@ def test_grid_that_ends_one_job_before_an_older_grid_keeps_their_position_shared
     queue.remove_job("au")
     add_jobs(queue, ["aw"], request="third")
     assert queue.get_position("aw") < queue.get_position("by")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="large_models_delay_older_job")
+def test_large_jobs_between_small_ones_do_not_keep_a_stream_ahead_of_an_older_job():
+    queue = JobQueue()
+    for index in range(10):
+        for model_index, shape in enumerate([SMALL, *[LARGE] * 18, SMALL]):
+            add_jobs(queue, [f"ax{index}-{model_index}"], shape, index)
+        if index:
+            queue.remove_job(f"ax{index - 1}-0")
+        else:
+            add_jobs(queue, ["by"], SMALL, "older")
+    assert queue.get_position("by") < queue.get_position("ax9-0")

@@ -199,7 +199,17 @@ class Ledger:
         """`allows_absent` detects only replaced outputs, since another program may be moving them away."""
 
         def is_current(product: Product) -> bool:
-            return self.is_complete(product) or (allows_absent and not self._get_status(product))
+            if not allows_absent:
+                return self.is_complete(product)
+            if self.is_complete(product) or not (status := self._get_status(product)):
+                return True
+            record = self.records[product]  # Only its metadata file may have been moved.
+            return (
+                record.version == _compute_version(product.output_keys.local, status)
+                and record.digest == _hash_output(status, [record])[1]
+                and status.location.name.endswith(TEXT_SUFFIXES)
+                and not read_metadata(status.location)
+            )
 
         return all(list(map_in_threads(is_current, list(self.records))))
 

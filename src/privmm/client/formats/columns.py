@@ -3,7 +3,8 @@
 import re
 from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass
-from numbers import Integral
+from numbers import Integral, Number
+from uuid import UUID
 
 from privmm.client.formats.names import find_duplicates, format_names
 from privmm.client.formats.options import PartitionKey, ReadSettings, UntypedColumn, convert_to_list
@@ -33,7 +34,7 @@ _PERSON_ID_NAME_PATTERN = re.compile(
     re.IGNORECASE,
 )
 _PATIENT_NAME_PATTERN = re.compile(
-    r"person|pseudonym|(patient|participant)(.?(no\.?|nbr|num|number|key))?", re.IGNORECASE
+    r"person|pseudonym|(patient|participant)(.?(no\.?|nbr|num|number))?", re.IGNORECASE
 )
 """Unlike `sample` or `subject`, such a column has one value in all rows of a patient."""
 _PLINK_NAMES = ["FID", "IID", "PAT", "MAT", "SEX", "PHENOTYPE"]
@@ -65,7 +66,9 @@ class ColumnSelection:
         for index, name in self.patient_columns.items():
             cells_by_id: dict[str, object] = {}
             for row_id, cell in zip(row_ids, get_cells(index), strict=True):
-                if isinstance(cell, str | int) and cell and cells_by_id.setdefault(row_id, cell) != cell:
+                # NaN differs from itself.
+                is_present = isinstance(cell, str | bytes | Number | UUID) and cell and cell == cell
+                if is_present and cells_by_id.setdefault(row_id, cell) != cell:
                     raise InvalidInputError(
                         f"{description} has several values of {name!r} under {row_id!r} in its index. Set "
                         "id_column to the column of row IDs, or name the index level if it holds them."

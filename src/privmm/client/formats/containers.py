@@ -295,7 +295,8 @@ def _check_grown_axes(reader: MatrixReader, array: Any, current: Any, options: R
     if not axes:
         return
     with suppress(InvalidInputError):  # The current labels may be ambiguous, or appended only in part.
-        current_reader = _open_zarr_array(reader.description, current, options)
+        # The new cells need no chunks yet.
+        current_reader = _open_zarr_array(reader.description, current, {**options, "raw_values": True})
         if axes.issubset(_find_unlabeled_axes(current_reader, options)):
             return
     raise InvalidInputError(

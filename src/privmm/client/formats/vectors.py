@@ -4,7 +4,7 @@ import posixpath
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from pathlib import PurePosixPath
 from typing import Any, NamedTuple
 
@@ -167,6 +167,38 @@ def add_labels(
             labels = format_axis_labels(reader.description, option_name, values, options)
             check_label_count(reader.description, option_name, labels, shapes[path][axis])
             setattr(reader, option_name, labels)
+        elif choices[option_name] is not None:
+            is_own_name = FEATURE_ID_NAME_PATTERN.fullmatch if axis else _is_row_label_name
+            names = [
+                name
+                for name, member in free_vectors.items()
+                if get_shape(member) == (shapes[path][axis],)
+                and posixpath.dirname(name) in (path, posixpath.dirname(path))
+                and is_own_name(posixpath.basename(name).removesuffix("s"))
+            ]
+            own_vectors = [coordinates[axis], *map(vectors.get, names)]
+            reader.replaced_vectors[option_name] = [item for item in own_vectors if item is not None]
+
+
+def _is_row_label_name(name: str) -> bool:
+    return is_person_id_name(name) or bool(FEATURE_ID_NAME_PATTERN.fullmatch(name))
+
+
+def check_replaced_vectors(
+    reader: MatrixReader, option_name: str, labels: list[str], options: ReadSettings
+) -> None:
+    """Refuse an option's `labels` if the container has them, but only in another order."""
+    orders = []
+    for vector in reader.replaced_vectors.get(option_name, ()):
+        with suppress(Exception):  # The option may replace a vector that is corrupt or denied.
+            orders.append(list(map(format_label, read_vector(vector, reader.description, options))))
+    if labels not in orders and any(
+        sorted(order) == sorted(labels) and not is_counter(order) for order in orders
+    ):
+        raise InvalidInputError(
+            f"{option_name} lists the labels of {reader.description} in another order, but cannot rename. "
+            "Omit it for this input, or set it to the name of their vector."
+        )
 
 
 def add_auxiliary_labels(reader: MatrixReader, axes: Sequence[Axis], options: ReadSettings) -> None:

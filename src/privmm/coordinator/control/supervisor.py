@@ -68,8 +68,8 @@ class Supervisor:
         self._shards = [Child(config, "shard", index) for index in range(config.shard_count)]
         self._reports: dict[Child, messages.ShardReport] = {}
         self._deleted_set_ids: list[str] = []
-        self._sent_serials: set[str] = set()
-        """The revoked serials of the last view."""
+        self._sent_names: dict[type[Record], set[str]] = {}
+        """The revocations and exclusions of the last view."""
         self._access_replicator = AccessReplicator(
             config, context.catalog, lambda: context.membership.is_leader
         )
@@ -161,7 +161,8 @@ class Supervisor:
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
         if self.dispatcher:
             self.dispatcher.observe_change(record_type, name, record)
-        if record_type is RevocationRecord and (name in self._sent_serials) == (record is not None):
+        sent_names = self._sent_names.get(record_type)
+        if sent_names is not None and (name in sent_names) == (record is not None):
             return  # Each view holds all serials, so one for each record would overflow the send buffers.
         if record_type in (CoordinatorRecord, ExclusionRecord, RevocationRecord, RestoreRecord, PolicyRecord):
             self._send_view()
@@ -195,7 +196,7 @@ class Supervisor:
         context.chunks.set_coordinators(view.coordinators)
         for child in (self._scheduler, *self._shards):
             child.send_message(view)
-        self._sent_serials = view.revoked_serials
+        self._sent_names = {RevocationRecord: view.revoked_serials, ExclusionRecord: view.excluded_workers}
         epoch = view.epoch if view.leader and view.leader.name == context.config.name else 0
         if epoch != self._epoch:
             _logger.info(

@@ -84,7 +84,9 @@ def may_be_header(row_ids: Sequence[str]) -> bool:
         return False
     first_pattern, second_pattern = (re.sub(r"\d+", "0", row_id) for row_id in row_ids[:2])
     if second_pattern.endswith("0") and first_pattern.startswith(second_pattern):
-        return False  # The first ID only has a suffix, as patient_001a does above patient_002.
+        suffix_words = re.split(r"[\W_]", first_pattern.removeprefix(second_pattern))
+        if not any(map(is_id_name, suffix_words)) and not _HASH_NAME_PATTERN.search(row_ids[0]):
+            return False  # The first ID only has a suffix, as patient_001a does above patient_002.
     letters, *other_letters = (re.sub(r"\d", "", row_id) for row_id in row_ids)
     form, *other_forms = (re.sub(r"\d+", "0", re.sub(r"[^\W\d_]+", "a", row_id)) for row_id in row_ids)
     # IDs such as patient_7 and control_12 differ only in their prefixes.
