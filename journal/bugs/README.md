@@ -96,12 +96,16 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [row_numbers_replace_unused_id_column](row_numbers_replace_unused_id_column.md) | Open. An attempt refused ordinary tables. |
 | [reordered_column_names_ignored](reordered_column_names_ignored.md) | Open in part: `upload` and then `submit`. |
 | [partition_key_skips_numeric_header_check](partition_key_skips_numeric_header_check.md) | Open. An attempt refused ordinary directories. |
-| [label_option_renames_container](label_option_renames_container.md) | Open in part: other labels, or a vector of an unusual name or another group. A ranking has the same bytes. |
+| [label_option_renames_container](label_option_renames_container.md) | Open in part: other labels, counters, or a vector of another name or group. A ranking has the same bytes. |
 | [site_check_misses_patient_types](site_check_misses_patient_types.md) | Open in part: other column names. |
 | [site_check_refuses_correct_inputs](site_check_refuses_correct_inputs.md) | Open in part: `multiply`. A fix caused this refusal. |
 | [stored_matrix_ignores_reordered_option](stored_matrix_ignores_reordered_option.md) | Open. No fix was tried. |
 | [moved_intercept_label_refused](moved_intercept_label_refused.md) | Open. A fix of wrong scores caused this refusal, and no fix was tried. |
 | [large_models_delay_older_job](large_models_delay_older_job.md) | Open. No fix was tried. |
+| [netcdf_string_coordinate_segfault](netcdf_string_coordinate_segfault.md) | Open in part, with no expected failure: several threads, or a coordinate that the caller holds open. |
+| [correct_label_option_refused](correct_label_option_refused.md) | Fixed. Open, with no expected failure: without the option, a Zarr matrix takes another's coordinate. |
+| [zarr_preallocated_array_loses_labels](zarr_preallocated_array_loses_labels.md) | Open. No fix was tried. |
+| [moved_output_fails_hash](moved_output_fails_hash.md) | Open. No fix was tried. |
 
 ## Loss of confirmed data
 
@@ -551,6 +555,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [cli_numeric_column_name_is_index](cli_numeric_column_name_is_index.md)
 - [comment_with_comma_drops_first_model](comment_with_comma_drops_first_model.md)
 - [complete_part_aborts_running_part](complete_part_aborts_running_part.md) (see above)
+- [correct_label_option_refused](correct_label_option_refused.md) (see above)
 - [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md) (see above)
 - [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) (see above)
 - [evacuation_waits_silently](evacuation_waits_silently.md) (see above)
@@ -559,6 +564,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md) (see above)
 - [first_id_with_suffix_refused](first_id_with_suffix_refused.md)
 - [first_row_values_change_sharings](first_row_values_change_sharings.md)
+- [float_term_patient_refuses_index](float_term_patient_refuses_index.md)
 - [hash_header_dropped_as_comment](hash_header_dropped_as_comment.md) (see above)
 - [header_with_id_prefix_scored](header_with_id_prefix_scored.md)
 - [headerless_cohort_with_other_first_id_refused](headerless_cohort_with_other_first_id_refused.md)
@@ -579,6 +585,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [mixed_unnamed_cohorts_share_models_twice](mixed_unnamed_cohorts_share_models_twice.md)
 - [moved_csv_outputs_fail_part_as_concurrent](moved_csv_outputs_fail_part_as_concurrent.md)
 - [moved_intercept_label_refused](moved_intercept_label_refused.md) (see above)
+- [moved_output_fails_hash](moved_output_fails_hash.md) (see above)
 - [moved_outputs_fail_part_as_concurrent](moved_outputs_fail_part_as_concurrent.md)
 - [netcdf4_group_attribute_labels_dropped](netcdf4_group_attribute_labels_dropped.md)
 - [netcdf4_ordered_inputs_now_refused](netcdf4_ordered_inputs_now_refused.md) (see above)
@@ -588,6 +595,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [netcdf4_square_weights_with_model_names](netcdf4_square_weights_with_model_names.md)
 - [netcdf4_subgroup_takes_root_attribute](netcdf4_subgroup_takes_root_attribute.md)
 - [netcdf4_variable_ignores_attribute_labels](netcdf4_variable_ignores_attribute_labels.md) (see above)
+- [netcdf_string_coordinate_segfault](netcdf_string_coordinate_segfault.md) (see above)
 - [numpy_import_race_fails_read](numpy_import_race_fails_read.md)
 - [one_column_csv_loses_first_rows](one_column_csv_loses_first_rows.md) (see above)
 - [open_zarr_array_denied_labels_dropped](open_zarr_array_denied_labels_dropped.md) (see above)
@@ -659,6 +667,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [zarr_group_below_plain_directory_loses_labels](zarr_group_below_plain_directory_loses_labels.md)
 - [zarr_grown_array_check_has_gaps](zarr_grown_array_check_has_gaps.md)
 - [zarr_grown_array_drops_group_labels](zarr_grown_array_drops_group_labels.md)
+- [zarr_preallocated_array_loses_labels](zarr_preallocated_array_loses_labels.md) (see above)
 - [zarr_rewritten_labels_longer_or_integer](zarr_rewritten_labels_longer_or_integer.md)
 - [zarr_rewritten_labels_missed_in_writer](zarr_rewritten_labels_missed_in_writer.md)
 - [zarr_rewritten_labels_with_statistic_name](zarr_rewritten_labels_with_statistic_name.md)
@@ -817,3 +826,4 @@ These have no script and no test. None lost data.
 ## Fixes that no tester has tried to break
 
 - Read and not run: the discount for masks, and the express queue on long round trips.
+- Run only with their finder's scripts: `netcdf_string_coordinate_segfault`, `correct_label_option_refused` and `float_term_patient_refuses_index`.

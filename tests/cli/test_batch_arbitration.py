@@ -428,6 +428,20 @@ def test_part_runs_while_the_metadata_of_its_earlier_outputs_is_moved_away(clien
     assert run_part({"a": [[1]], "b": [[3]]}, "0/2").computed_count == 4
 
 
+@pytest.mark.xfail(strict=True, raises=(OSError, PrivmmError), reason="moved_output_fails_hash")
+def test_output_that_is_moved_before_its_hash_is_recomputed(client, tmp_path, monkeypatch):
+    def get_status_and_delete(*arguments):
+        monkeypatch.setattr(Ledger, "_get_status", get_status)
+        status = get_status(*arguments)
+        (tmp_path / "scores/a__m.npy").unlink()
+        return status
+
+    client.run_batch({"a": [[1]]}, {"m": [[2]]}, tmp_path / "scores")
+    get_status = Ledger._get_status
+    monkeypatch.setattr(Ledger, "_get_status", get_status_and_delete)
+    assert client.run_batch({"a": [[1]]}, {"m": [[2]]}, tmp_path / "scores").computed_count == 1
+
+
 def test_deferred_aborts_run_once_no_other_part_has_a_lease(client, s3, bucket_url):
     url = f"{bucket_url}/scores"
     client.run_batch({"a": [[1]]}, {"z": [[1]]}, url)

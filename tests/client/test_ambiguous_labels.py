@@ -1,5 +1,7 @@
 """Index levels, row numbers, label options and numeric headers that have two interpretations."""
 
+import gc
+
 import h5py
 import numpy as np
 import pandas as pd
@@ -8,6 +10,7 @@ import pytest
 
 from privmm import InvalidInputError
 from privmm.client.batch.packs import MIN_MODEL_COUNT
+from privmm.client.formats.containers import open_container_array
 from tests.client import test_matching
 from tests.formats.reading import read_matrix
 
@@ -211,3 +214,24 @@ def test_header_that_starts_like_a_row_id_is_refused(client, tmp_path):
     )
     with pytest.raises(InvalidInputError, match="may be a header"):
         client.multiply(tmp_path / "a.csv", pd.Series({50: 1, 48: 0}))
+
+
+def test_fractions_are_no_patients(read_row_ids):
+    frame = concatenate_halves(COHORT.assign(patient=[0.37, 0.5, 1, 0.25]), ["p1", "p2"])
+    assert read_row_ids(frame) == ["p1", "p1", "p2", "p2"]
+
+
+def test_option_may_differ_from_the_labels_of_another_matrix(tmp_path):
+    np.savez(tmp_path / "a.npz", X=COHORT.values, W=WEIGHTS.values, feature_names=list(WEIGHTS.index))
+    _, source = read_matrix(tmp_path / "a.npz", dataset="X", column_names=list(COHORT))
+    assert source.column_names == list(COHORT)
+
+
+def test_reader_keeps_no_replaced_vector_open(tmp_path):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file["X"], file["feature_names"] = COHORT.values, list(COHORT)
+        reader = open_container_array(file["X"], {"column_names": list(COHORT)})
+        gc.collect()
+        open_ids = h5py.h5f.get_obj_ids(file.id, h5py.h5f.OBJ_DATASET)
+        assert {h5py.h5i.get_name(open_id) for open_id in open_ids} == {b"/X"}
+        assert reader.column_count == 2

@@ -461,3 +461,14 @@ def test_open_array_is_read_after_rows_are_preallocated(tmp_path):
     array = zarr.open_array(tmp_path / "a.zarr", mode="r")
     writer.resize((80, 4))
     assert read_matrix(array)[0] == VALUES.tolist()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="zarr_preallocated_array_loses_labels")
+def test_open_array_is_refused_if_its_labels_fill_a_part_of_the_preallocated_axis(tmp_path):
+    group = zarr.create_group(tmp_path / "a.zarr", attributes={"feature_names": list("abcd")})
+    writer = group.create_array("x", data=VALUES)
+    array = zarr.open_group(tmp_path / "a.zarr", mode="r")["x"]
+    writer.resize((40, 8))
+    group.attrs["feature_names"] = list("abcde")
+    with pytest.raises(InvalidInputError):
+        read_matrix(array)

@@ -66,8 +66,9 @@ class ColumnSelection:
         for index, name in self.patient_columns.items():
             cells_by_id: dict[str, object] = {}
             for row_id, cell in zip(row_ids, get_cells(index), strict=True):
-                # NaN differs from itself.
-                is_present = isinstance(cell, str | bytes | Number | UUID) and cell and cell == cell
+                if isinstance(cell, float) and not cell.is_integer():  # NaN, or a feature's value.
+                    continue
+                is_present = isinstance(cell, str | bytes | Number | UUID) and cell
                 if is_present and cells_by_id.setdefault(row_id, cell) != cell:
                     raise InvalidInputError(
                         f"{description} has several values of {name!r} under {row_id!r} in its index. Set "

@@ -32,7 +32,7 @@ from privmm.client.formats.suffixes import (
     get_suffix,
 )
 from privmm.client.formats.values import MAX_FRACTIONAL_BITS, MAX_VALUE_BITS, ValueConverter
-from privmm.client.formats.vectors import check_replaced_vectors, format_axis_labels
+from privmm.client.formats.vectors import check_replaced_labels, format_axis_labels
 from privmm.errors import InvalidInputError
 
 _LABEL_ATTRIBUTES = ("columns", "column_names", "colnames", "var_names", "coords", "to_pandas")
@@ -110,7 +110,7 @@ def _apply_label_options(reader: MatrixReader, options: ReadSettings) -> None:
                 f"{name} is for arrays, but {reader.description} is a table or has others."
             )
         check_label_count(reader.description, name, labels, count)
-        check_replaced_vectors(reader, name, labels, options)
+        check_replaced_labels(reader, name, labels)
         setattr(reader, name, labels)
 
 

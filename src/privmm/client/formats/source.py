@@ -61,7 +61,7 @@ class MatrixReader:
     """Vectors such as `input_features`: codes, or indexes into a wider matrix. They are not uploaded."""
     may_hide_feature_labels: bool = False
     """Whether the features have no labels, but an unlisted or denied member of a Zarr group may hold them."""
-    replaced_vectors: dict[str, list[Any]] = field(default_factory=dict)
+    replaced_labels: dict[str, list[list[str]]] = field(default_factory=dict)
     """By option name, the container's own labels that the option's value replaces."""
     has_reordered_labels: bool = False
     """Whether the option that names the features lists the source's own labels in another order."""

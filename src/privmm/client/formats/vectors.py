@@ -167,31 +167,40 @@ def add_labels(
             labels = format_axis_labels(reader.description, option_name, values, options)
             check_label_count(reader.description, option_name, labels, shapes[path][axis])
             setattr(reader, option_name, labels)
-        elif choices[option_name] is not None:
+        elif choices[option_name] is not None and choices[option_name] is not False:
+            length = shapes[path][axis]
             is_own_name = FEATURE_ID_NAME_PATTERN.fullmatch if axis else _is_row_label_name
-            names = [
-                name
+            has_other_matrix = any(length in shape for name, shape in shapes.items() if name != path)
+            owners = [path] if has_other_matrix else [path, posixpath.dirname(path)]
+            own_vectors = [
+                member
                 for name, member in free_vectors.items()
-                if get_shape(member) == (shapes[path][axis],)
-                and posixpath.dirname(name) in (path, posixpath.dirname(path))
+                if get_shape(member) == (length,)
+                and posixpath.dirname(name) in owners
                 and is_own_name(posixpath.basename(name).removesuffix("s"))
             ]
-            own_vectors = [coordinates[axis], *map(vectors.get, names)]
-            reader.replaced_vectors[option_name] = [item for item in own_vectors if item is not None]
+            own_vectors += [] if coordinates[axis] is None else [coordinates[axis]]
+            reader.replaced_labels[option_name] = _read_orders(reader.description, own_vectors, options)
 
 
 def _is_row_label_name(name: str) -> bool:
     return is_person_id_name(name) or bool(FEATURE_ID_NAME_PATTERN.fullmatch(name))
 
 
-def check_replaced_vectors(
-    reader: MatrixReader, option_name: str, labels: list[str], options: ReadSettings
-) -> None:
-    """Refuse an option's `labels` if the container has them, but only in another order."""
+def _read_orders(description: str, vectors: Sequence[Any], options: ReadSettings) -> list[list[str]]:
     orders = []
-    for vector in reader.replaced_vectors.get(option_name, ()):
-        with suppress(Exception):  # The option may replace a vector that is corrupt or denied.
-            orders.append(list(map(format_label, read_vector(vector, reader.description, options))))
+    for vector in vectors:
+        with suppress(Exception):  # An option may replace a vector that is corrupt or denied.
+            # HDF5 can crash on the creation properties of variable-length text that is open twice.
+            is_text = vector.dtype.kind == "O"
+            values = vector[:].tolist() if is_text else read_vector(vector, description, options)
+            orders.append(list(map(format_label, values)))
+    return orders
+
+
+def check_replaced_labels(reader: MatrixReader, option_name: str, labels: list[str]) -> None:
+    """Refuse an option's `labels` if the container has them, but only in another order."""
+    orders = reader.replaced_labels.get(option_name, [])
     if labels not in orders and any(
         sorted(order) == sorted(labels) and not is_counter(order) for order in orders
     ):
