@@ -24,11 +24,11 @@ from privmm.client import Client
 from privmm.config import ClientConfig, CoordinatorConfig, Endpoint, EtcdConfig
 from privmm.coordinator.api import create_api_application
 from privmm.coordinator.context import Context
-from privmm.coordinator.control.job_table import JobTable
+from privmm.coordinator.control.access.policy import admit_coordinator
+from privmm.coordinator.control.jobs.job_table import JobTable
+from privmm.coordinator.control.jobs.streams import Streams
 from privmm.coordinator.control.maintenance import run_maintenance
-from privmm.coordinator.control.membership import Membership
-from privmm.coordinator.control.policy import admit_coordinator
-from privmm.coordinator.control.streams import Streams
+from privmm.coordinator.control.membership.registration import Membership
 from privmm.coordinator.telemetry import Telemetry
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.errors import ClusterUnavailableError

@@ -12,7 +12,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from privmm import InvalidInputError
 from privmm.coding.parameters import Code, Partition
 from privmm.config import Endpoint
-from privmm.coordinator.control import exclusions
+from privmm.coordinator.control.access import exclusions
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.records import (

@@ -22,7 +22,7 @@ StreamedJob._iterate_blocks = lambda *arguments: (rows ^ 1 for rows in iterate_b
 """
 
 LIFT_HOLDER_LIMIT = """
-from privmm.coordinator.control import job_planner
+from privmm.coordinator.control.jobs import job_planner
 
 plan_job = job_planner.JobPlanner.plan_job
 

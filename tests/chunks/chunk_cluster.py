@@ -18,7 +18,7 @@ from privmm.chunks.transfer import ChunkTransfer
 from privmm.config import CoordinatorConfig, Endpoint, EtcdConfig
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.maintenance import run_maintenance
-from privmm.coordinator.control.membership import Membership
+from privmm.coordinator.control.membership.registration import Membership
 from privmm.coordinator.telemetry import Telemetry
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.metadata.catalog import Catalog

@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, Mock
 import numpy as np
 import pytest
 
-from privmm.coordinator.control import resignation
+from privmm.coordinator.control.membership import resignation
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.metadata.etcd.store import EtcdStore
 from tests.cluster.support import (
@@ -23,7 +23,7 @@ from tests.waiting import wait_until, wait_until_async
 CUT_ETCD = """
 import asyncio, os
 from pathlib import Path
-from privmm.coordinator.control import leases
+from privmm.coordinator.control.membership import leases
 from privmm.metadata.etcd.gateway import EtcdGateway
 
 async def post_unless_cut(*arguments, post=EtcdGateway.post, **options):

@@ -11,8 +11,8 @@ from unittest.mock import Mock
 from privmm.config import CoordinatorConfig, Endpoint
 from privmm.coordinator import messages
 from privmm.coordinator.context import Context
-from privmm.coordinator.control.dispatcher import Dispatcher
-from privmm.coordinator.control.policy import admit_coordinator
+from privmm.coordinator.control.access.policy import admit_coordinator
+from privmm.coordinator.control.jobs.dispatcher import Dispatcher
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import Chunk, CoordinatorRecord, JobRecord, MatrixRecord

@@ -6,10 +6,10 @@ import msgspec
 import pytest
 
 from privmm.config import Policy
-from privmm.coordinator.control.access_replicas import AccessReplicator
-from privmm.coordinator.control.exclusions import exclude_worker, reinstate_worker
-from privmm.coordinator.control.policy import admit_coordinator
-from privmm.coordinator.control.revocations import store_revocations
+from privmm.coordinator.control.access.access_replicas import AccessReplicator
+from privmm.coordinator.control.access.exclusions import exclude_worker, reinstate_worker
+from privmm.coordinator.control.access.policy import admit_coordinator
+from privmm.coordinator.control.access.revocations import store_revocations
 from privmm.deploy.coordinator import open_store
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord, get_policy
 from privmm.metadata.catalog import Catalog

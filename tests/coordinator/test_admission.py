@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from privmm.config import Policy
 from privmm.coordinator import entropy_device, messages
-from privmm.coordinator.control import dispatcher, job_records, preemption, streams
-from privmm.coordinator.control.disk_space import compute_capacity
-from privmm.coordinator.control.link_rates import LinkRateKeeper
+from privmm.coordinator.control.jobs import dispatcher, job_records, preemption, streams
+from privmm.coordinator.control.jobs.disk_space import compute_capacity
+from privmm.coordinator.control.jobs.link_rates import LinkRateKeeper
 from privmm.coordinator.stored_masks import count_mask_bytes
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord
 from privmm.metadata.records import Chunk, JobRecord, SharingSetRecord

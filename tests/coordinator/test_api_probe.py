@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from privmm.coordinator.control import api_probe
+from privmm.coordinator.control.membership import api_probe
 from privmm.errors import ClusterUnavailableError
 from tests.coordinator.test_partial_partitions import RECORDS
 from tests.waiting import wait_until_async

@@ -3,7 +3,8 @@
 from unittest.mock import AsyncMock, Mock
 
 from privmm.coordinator import messages
-from privmm.coordinator.control import committer, supervisor
+from privmm.coordinator.control import supervisor
+from privmm.coordinator.control.jobs import committer
 from privmm.protocol.counters import Counters
 from tests.coordinator.leader import start_leader
 
@@ -16,7 +17,7 @@ def report_traffic(leader, run_id):
 
 async def test_new_leader_continues_the_counters_of_a_stream(tmp_path, monkeypatch):
     monkeypatch.setattr(committer, "_CHECKPOINT_INTERVAL_S", 0.01)
-    monkeypatch.setattr("privmm.coordinator.control.streams.Streams.is_ready", lambda *_: True)
+    monkeypatch.setattr("privmm.coordinator.control.jobs.streams.Streams.is_ready", lambda *_: True)
     async with start_leader(tmp_path) as leader:
         leader.set_fleet(range(1, 6))
         run = (await leader.start_job(await leader.create_inputs(SHAPE), consumer_id="batch")).run

@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from privmm.coordinator import messages
-from privmm.coordinator.control import blocked_jobs, disk_space, dispatcher, job_records
-from privmm.coordinator.control.link_rates import LinkRateKeeper
+from privmm.coordinator.control.jobs import blocked_jobs, disk_space, dispatcher, job_records
+from privmm.coordinator.control.jobs.link_rates import LinkRateKeeper
 from privmm.metadata.records import JobRecord
 from privmm.protocol.counters import Counters
 from tests.coordinator.leader import start_leader

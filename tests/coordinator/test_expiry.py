@@ -15,7 +15,7 @@ SHAPE = (3_000_000, 10, 5)
 
 @pytest.fixture
 async def leader(tmp_path, monkeypatch):
-    monkeypatch.setattr("privmm.coordinator.control.dispatcher.MIN_REMAINING_LIFETIME", 0.0)
+    monkeypatch.setattr("privmm.coordinator.control.jobs.dispatcher.MIN_REMAINING_LIFETIME", 0.0)
     async with start_leader(tmp_path) as leader:
         leader.set_fleet(range(1, 6))
         yield leader

@@ -14,8 +14,8 @@ from privmm.chunks.streams import StreamPoll
 from privmm.coding.geometry import SharingGeometry
 from privmm.config import Policy
 from privmm.coordinator import messages
-from privmm.coordinator.control import job_records, streams
-from privmm.coordinator.control.holders import add_holders, count_holders
+from privmm.coordinator.control.jobs import job_records, streams
+from privmm.coordinator.control.jobs.holders import add_holders, count_holders
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord
 from privmm.metadata.records import ExclusionRecord, JobRecord, MatrixRecord, ResultRecord, SharingSetRecord
 from privmm.planning import planner

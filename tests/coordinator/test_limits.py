@@ -10,7 +10,7 @@ import pytest
 
 from privmm.coding.masks import KEY_SIZE_BYTES
 from privmm.coding.parameters import Code, Layout, Partition
-from privmm.coordinator.control.job_records import list_unfinished_blocks
+from privmm.coordinator.control.jobs.job_records import list_unfinished_blocks
 from privmm.coordinator.shard.memory import TaskCache
 from privmm.errors import JobFailedError, PrivmmError
 from privmm.planning.cost_model import FleetSummary

@@ -58,7 +58,7 @@ async def test_a_small_report_among_the_first_workers_decides_no_plan(leader, mo
 
 
 async def test_a_job_waits_for_as_long_as_too_few_workers_are_large_enough(leader, monkeypatch):
-    monkeypatch.setattr("privmm.coordinator.control.job_planner.SETTLE_TIMEOUT_S", 0.0)
+    monkeypatch.setattr("privmm.coordinator.control.jobs.job_planner.SETTLE_TIMEOUT_S", 0.0)
     leader.set_fleet(range(1, 4), {1: TINY_BYTES})
     [job] = await leader.submit_jobs(await leader.create_inputs(SHAPE))
     assert f"workers that report {TINY_BYTES} bytes" in await wait_for_delay_cause(leader, job)
@@ -67,7 +67,7 @@ async def test_a_job_waits_for_as_long_as_too_few_workers_are_large_enough(leade
 
 
 async def test_a_job_that_fits_only_a_tenth_of_a_settled_fleet_fails_early(leader, monkeypatch):
-    monkeypatch.setattr("privmm.coordinator.control.job_planner.SETTLE_TIMEOUT_S", 0.0)
+    monkeypatch.setattr("privmm.coordinator.control.jobs.job_planner.SETTLE_TIMEOUT_S", 0.0)
     leader.set_fleet(range(1, 11), dict.fromkeys(range(2, 11), TINY_BYTES))
     [job] = await leader.submit_jobs(await leader.create_inputs(SHAPE))
     assert f"report {TINY_BYTES} bytes" in await leader.wait_until(lambda: leader.get_job(job.id).error)
@@ -85,7 +85,7 @@ async def test_small_reports_of_over_a_fifth_neither_fail_nor_slow_a_job(
 
 
 async def test_jobs_keep_using_unresponsive_workers_if_the_others_include_a_tiny_one(leader, monkeypatch):
-    monkeypatch.setattr("privmm.coordinator.control.job_planner.SETTLE_TIMEOUT_S", 0.0)
+    monkeypatch.setattr("privmm.coordinator.control.jobs.job_planner.SETTLE_TIMEOUT_S", 0.0)
     leader.set_fleet(range(1, 7), {1: TINY_BYTES})
     spec = await leader.start_job(await leader.create_inputs(SHAPE))
     leader.set_fleet(range(1, 7), {1: TINY_BYTES}, unresponsive_points=range(4, 7))
@@ -95,8 +95,8 @@ async def test_jobs_keep_using_unresponsive_workers_if_the_others_include_a_tiny
 
 
 async def test_jobs_that_need_the_memory_of_a_silent_worker_block_no_other(leader, monkeypatch):
-    monkeypatch.setattr("privmm.coordinator.control.job_planner.SETTLE_TIMEOUT_S", 0.0)
-    monkeypatch.setattr("privmm.coordinator.control.preemption._MAX_PREEMPTION_S", 0.01)
+    monkeypatch.setattr("privmm.coordinator.control.jobs.job_planner.SETTLE_TIMEOUT_S", 0.0)
+    monkeypatch.setattr("privmm.coordinator.control.jobs.preemption._MAX_PREEMPTION_S", 0.01)
     leader.set_fleet(range(1, 7), {1: TINY_BYTES})
     jobs = await leader.submit_jobs(await leader.create_inputs(SHAPE), 2)
     specs = [await leader.wait_for_start(job.run_id) for job in jobs]
@@ -108,7 +108,7 @@ async def test_jobs_that_need_the_memory_of_a_silent_worker_block_no_other(leade
         next_spec = await leader.wait_for_start(spec.run.run_id, 1)
         assert next_spec.run == spec.run and next_spec.group > later_spec.group
     clock, run, started_at, preemption_times = Mock(), specs[0].run, time.monotonic(), []
-    monkeypatch.setattr("privmm.coordinator.control.preemption.time", clock)
+    monkeypatch.setattr("privmm.coordinator.control.jobs.preemption.time", clock)
     for elapsed_s in range(50, 1000, 50):
         clock.monotonic.return_value = started_at + elapsed_s
         leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, run, 3))

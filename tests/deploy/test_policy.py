@@ -10,7 +10,7 @@ from click.testing import CliRunner
 import privmm
 from privmm.cli.main import root_group
 from privmm.config import CoordinatorConfig, Endpoint, EtcdConfig, Policy
-from privmm.coordinator.control.policy import admit_coordinator
+from privmm.coordinator.control.access.policy import admit_coordinator
 from privmm.metadata.access_records import POLICY_KEY, AdmissionRecord, get_policy
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import InventoryRecord, SharingSetRecord

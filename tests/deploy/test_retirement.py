@@ -129,7 +129,7 @@ def test_retire_explains_a_long_evacuation_once(monkeypatch, capsys, poll_count,
 
 
 FAIL_EVACUATION = """
-from privmm.coordinator.control.evacuation import Evacuator
+from privmm.coordinator.control.membership.evacuation import Evacuator
 from privmm.errors import ClusterUnavailableError
 
 async def copy_files(self):

@@ -13,7 +13,7 @@ import pytest
 
 import privmm
 from privmm.coordinator.api.housekeeping import delete_lapsed_records
-from privmm.coordinator.control.revocations import list_revocations, store_revocations
+from privmm.coordinator.control.access.revocations import list_revocations, store_revocations
 from privmm.deploy.deployment import Deployment
 from privmm.protocol.identity import load_identity
 from privmm.protocol.operations_api import Revocation

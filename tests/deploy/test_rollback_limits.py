@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from privmm import InvalidInputError
 from privmm.coding.parameters import Code, Partition
 from privmm.config import EtcdConfig
-from privmm.coordinator.control import holders
-from privmm.coordinator.control.policy import FOUNDER_TIMEOUT_S, wait_for_founders
+from privmm.coordinator.control.access.policy import FOUNDER_TIMEOUT_S, wait_for_founders
+from privmm.coordinator.control.jobs import holders
 from privmm.coordinator.control.supervisor import retry_until_available
 from privmm.coordinator.messages import HOLDER_ID_BYTES
 from privmm.deploy.coordinator import open_store
@@ -118,7 +118,7 @@ def test_image_restore_without_running_workers_keeps_later_access_changes(run_cl
 async def test_two_stale_coordinators_do_not_serve_an_empty_external_etcd(
     catalog, tmp_path, monkeypatch, timeout_s
 ):
-    monkeypatch.setattr("privmm.coordinator.control.policy.FOUNDER_TIMEOUT_S", timeout_s)
+    monkeypatch.setattr("privmm.coordinator.control.access.policy.FOUNDER_TIMEOUT_S", timeout_s)
     etcd = EtcdConfig(credential_directory="credential", external_urls=["https://127.0.0.1:1"])
     *stale_configs, current_config = (
         write_policy_file(replace(create_config(name, 2), etcd=etcd), tmp_path / name, threshold, changed_at)

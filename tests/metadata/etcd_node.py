@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 from privmm.config import CoordinatorConfig, load_config
-from privmm.coordinator.control.membership import Membership
+from privmm.coordinator.control.membership.registration import Membership
 from privmm.deploy.coordinator import open_store
 from privmm.metadata.catalog import Catalog
 from privmm.runtime import configure_logging, die_with_parent, run_service, run_until_stopped

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from privmm.coordinator.control import leases
+from privmm.coordinator.control.membership import leases
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.records import CoordinatorRecord, JobRecord, LivenessRecord
 from tests.metadata.etcd_cluster import TIMEOUT_S, EtcdCluster

@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from privmm.config import CoordinatorConfig, Endpoint
-from privmm.coordinator.control.membership import Membership
+from privmm.coordinator.control.membership.registration import Membership
 from privmm.deploy.coordinator import open_store
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.etcd.gateway import cancel_tasks

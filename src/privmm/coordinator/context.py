@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from privmm.chunks.replication import ChunkReplicator
 from privmm.chunks.streams import StreamDirectory
 from privmm.config import CoordinatorConfig
-from privmm.coordinator.control.membership import Membership
+from privmm.coordinator.control.membership.registration import Membership
 from privmm.coordinator.telemetry import Telemetry
 from privmm.metadata.catalog import Catalog
 

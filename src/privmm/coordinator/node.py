@@ -10,19 +10,19 @@ from privmm.chunks.replication import ChunkReplicator
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.api import JOBS_KEY, create_api_application
 from privmm.coordinator.context import Context
-from privmm.coordinator.control.erasure import (
+from privmm.coordinator.control.access.policy import admit_coordinator, wait_for_founders
+from privmm.coordinator.control.access.revocations import restore_access_state
+from privmm.coordinator.control.jobs.holders import HistoryWitness
+from privmm.coordinator.control.maintenance import run_maintenance
+from privmm.coordinator.control.membership.erasure import (
     check_not_revoked,
     erase_coordinator,
     wait_for_erasure_request,
     wait_for_revocation,
 )
-from privmm.coordinator.control.evacuation import Evacuator
-from privmm.coordinator.control.holders import HistoryWitness
-from privmm.coordinator.control.maintenance import run_maintenance
-from privmm.coordinator.control.membership import Membership, check_name_is_unique
-from privmm.coordinator.control.policy import admit_coordinator, wait_for_founders
-from privmm.coordinator.control.resignation import resign_without_store
-from privmm.coordinator.control.revocations import restore_access_state
+from privmm.coordinator.control.membership.evacuation import Evacuator
+from privmm.coordinator.control.membership.registration import Membership, check_name_is_unique
+from privmm.coordinator.control.membership.resignation import resign_without_store
 from privmm.coordinator.control.supervisor import Supervisor, retry_until_available
 from privmm.coordinator.serving import serve_application
 from privmm.errors import ClusterUnavailableError

@@ -14,7 +14,7 @@ import psutil
 from yarl import URL
 
 from privmm.coordinator.context import Context
-from privmm.coordinator.control.membership import find_leader
+from privmm.coordinator.control.membership.registration import find_leader
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.machine import count_cores

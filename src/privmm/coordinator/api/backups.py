@@ -7,9 +7,9 @@ import msgspec
 
 from privmm.coordinator.api.matrices import list_visible_matrices
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
-from privmm.coordinator.control.exclusions import append_audit_record
-from privmm.coordinator.control.policy import combine_policies, store_policy_record
-from privmm.coordinator.control.revocations import store_exclusions
+from privmm.coordinator.control.access.exclusions import append_audit_record
+from privmm.coordinator.control.access.policy import combine_policies, store_policy_record
+from privmm.coordinator.control.access.revocations import store_exclusions
 from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import (

@@ -7,8 +7,8 @@ import msgspec
 
 from privmm.coordinator.api.monitoring.cluster_status import read_cluster_status
 from privmm.coordinator.api.routing import Call, RouteTable
-from privmm.coordinator.control.exclusions import append_audit_record
-from privmm.coordinator.control.revocations import store_revocations
+from privmm.coordinator.control.access.exclusions import append_audit_record
+from privmm.coordinator.control.access.revocations import store_revocations
 from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import RenewalRecord, RevokedIdentityRecord

@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from privmm.coordinator.api.routing import Call, RouteTable
-from privmm.coordinator.control.exclusions import append_audit_record
+from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.access_records import JoinRecord, RenewalRecord
 from privmm.metadata.records import WorkerRecord

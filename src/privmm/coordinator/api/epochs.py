@@ -3,8 +3,8 @@
 import msgspec
 
 from privmm.coordinator.api.routing import Call, RouteTable
-from privmm.coordinator.control.membership import find_leader
-from privmm.coordinator.control.resignation import EPOCH_PATH
+from privmm.coordinator.control.membership.registration import find_leader
+from privmm.coordinator.control.membership.resignation import EPOCH_PATH
 
 routes = RouteTable()
 

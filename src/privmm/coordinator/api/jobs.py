@@ -10,8 +10,8 @@ from privmm.coordinator.api import streams
 from privmm.coordinator.api.matrices import get_coordinators
 from privmm.coordinator.api.monitoring.data_audit import add_data_audit_record, record_read
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
-from privmm.coordinator.control import job_records
-from privmm.coordinator.control.holders import count_holders
+from privmm.coordinator.control.jobs import job_records
+from privmm.coordinator.control.jobs.holders import count_holders
 from privmm.coordinator.reports import NodeReport, gather_reports
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import Catalog

@@ -15,7 +15,7 @@ from privmm.coordinator.api.monitoring.cluster_status import (
     read_reports,
 )
 from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteTable, project_record
-from privmm.coordinator.control import exclusions
+from privmm.coordinator.control.access import exclusions
 from privmm.coordinator.reports import NodeReport, gather_worker_reports
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import get_exclusion_id

@@ -7,8 +7,8 @@ import msgspec
 
 from privmm.config import Policy
 from privmm.coordinator.api.routing import Call, RouteTable
-from privmm.coordinator.control.holders import WITNESS_PATH, delete_sharings
-from privmm.coordinator.control.policy import combine_policies, describe_changes, store_policy_record
+from privmm.coordinator.control.access.policy import combine_policies, describe_changes, store_policy_record
+from privmm.coordinator.control.jobs.holders import WITNESS_PATH, delete_sharings
 from privmm.errors import InvalidInputError
 from privmm.metadata import access_records
 from privmm.metadata.access_records import POLICY_NAME, PolicyRecord, is_below_policy

@@ -6,7 +6,7 @@ from privmm.chunks.index import get_chunk_index
 from privmm.config import MINIMUM_VOTER_COUNT_AFTER_RETIREMENT
 from privmm.coordinator.api.monitoring.cluster_status import read_reports
 from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteTable
-from privmm.coordinator.control import exclusions
+from privmm.coordinator.control.access import exclusions
 from privmm.coordinator.control.maintenance import get_replication_status
 from privmm.metadata.access_records import ErasureRecord
 from privmm.metadata.catalog import Catalog

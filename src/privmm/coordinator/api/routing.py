@@ -17,7 +17,7 @@ from privmm.chunks.concurrency import FrameLimiter
 from privmm.coordinator.api.job_lookup import JobLookup
 from privmm.coordinator.api.monitoring.workload import WorkloadMeter
 from privmm.coordinator.context import Context
-from privmm.coordinator.control.revocations import AccessStateWriter
+from privmm.coordinator.control.access.revocations import AccessStateWriter
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.backup_records import is_restoring
 from privmm.metadata.records import RequestRecord, RevocationRecord

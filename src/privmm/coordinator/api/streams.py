@@ -12,7 +12,7 @@ from yarl import URL
 from privmm.chunks.streams import MAX_POLL_WAIT_S, StreamDirectory, StreamPoll, StreamReply
 from privmm.coordinator.api.monitoring.data_audit import BatchStream, record_read
 from privmm.coordinator.api.routing import Call, RouteTable
-from privmm.coordinator.control.membership import find_leader
+from privmm.coordinator.control.membership.registration import find_leader
 from privmm.errors import ClusterUnavailableError
 from privmm.protocol.counters import Counters
 

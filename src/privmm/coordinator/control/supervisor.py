@@ -11,16 +11,16 @@ from collections.abc import Awaitable, Callable
 
 from privmm.coordinator import messages
 from privmm.coordinator.context import Context
-from privmm.coordinator.control import job_records
-from privmm.coordinator.control.access_replicas import AccessReplicator
-from privmm.coordinator.control.api_probe import ApiProbe
+from privmm.coordinator.control.access.access_replicas import AccessReplicator
+from privmm.coordinator.control.access.exclusions import exclude_worker
 from privmm.coordinator.control.children import Child
-from privmm.coordinator.control.dispatcher import Dispatcher
-from privmm.coordinator.control.exclusions import exclude_worker
-from privmm.coordinator.control.holders import add_holders
-from privmm.coordinator.control.mask_writer import delete_set_if_masks_lost
-from privmm.coordinator.control.membership import find_leader
-from privmm.coordinator.control.streams import Streams
+from privmm.coordinator.control.jobs import job_records
+from privmm.coordinator.control.jobs.dispatcher import Dispatcher
+from privmm.coordinator.control.jobs.holders import add_holders
+from privmm.coordinator.control.jobs.mask_writer import delete_set_if_masks_lost
+from privmm.coordinator.control.jobs.streams import Streams
+from privmm.coordinator.control.membership.api_probe import ApiProbe
+from privmm.coordinator.control.membership.registration import find_leader
 from privmm.coordinator.reports import fetch_leader_report, fetch_report
 from privmm.coordinator.shard.peer_monitor import PeerMonitor
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S, SilenceLimit

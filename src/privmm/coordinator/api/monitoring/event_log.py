@@ -9,7 +9,7 @@ import asyncio
 import logging
 
 from privmm.coordinator.api.monitoring.batch_status import describe_batch, describe_running_batches
-from privmm.coordinator.control.membership import find_leader
+from privmm.coordinator.control.membership.registration import find_leader
 from privmm.metadata.audit_records import DataAuditRecord
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.catalog import Catalog

@@ -22,7 +22,7 @@ from privmm.coordinator.api.monitoring.cluster_status import (
     read_cluster_status,
 )
 from privmm.coordinator.api.routing import ApiState, Call, RouteTable
-from privmm.coordinator.control.holders import count_holders
+from privmm.coordinator.control.jobs.holders import count_holders
 from privmm.coordinator.reports import (
     VERSION,
     NodeReport,

@@ -17,7 +17,7 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from privmm.coordinator.api.monitoring.batch_status import describe_running_batches
-from privmm.coordinator.control.job_records import compute_progress
+from privmm.coordinator.control.jobs.job_records import compute_progress
 from privmm.coordinator.telemetry import Telemetry
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import JobRecord, Record

@@ -6,8 +6,8 @@ import math
 import sys
 import time
 
-from privmm.coordinator.control.job_planner import JobPlanner
-from privmm.coordinator.control.job_table import ActiveJob, JobTable
+from privmm.coordinator.control.jobs.job_planner import JobPlanner
+from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable
 
 _MIN_TIMEOUT_S = 2.0
 """Jobs are preempted for silent workers once no public job has had a piece for this long. The workers may

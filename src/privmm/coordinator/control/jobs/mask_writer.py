@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from privmm.chunks.copies import has_lost_chunk
 from privmm.coordinator.context import Context
-from privmm.coordinator.control.disk_space import DiskSpace
-from privmm.coordinator.control.job_table import ActiveJob, JobTable, count_unstored_bytes
+from privmm.coordinator.control.jobs.disk_space import DiskSpace
+from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable, count_unstored_bytes
 from privmm.coordinator.stored_masks import count_mask_bytes, store_masks
 from privmm.metadata.access_records import POLICY_KEY, get_policy
 from privmm.metadata.records import Plan, SharingSetRecord

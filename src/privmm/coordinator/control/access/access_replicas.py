@@ -20,9 +20,13 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from msgspec.structs import replace
 
 from privmm.config import CoordinatorConfig
-from privmm.coordinator.control.exclusions import add_exclusion
-from privmm.coordinator.control.policy import combine_policies, merge_policy_records, store_policy_record
-from privmm.coordinator.control.revocations import (
+from privmm.coordinator.control.access.exclusions import add_exclusion
+from privmm.coordinator.control.access.policy import (
+    combine_policies,
+    merge_policy_records,
+    store_policy_record,
+)
+from privmm.coordinator.control.access.revocations import (
     SAVED_TYPES,
     find_unconfirmed_holders,
     get_access_state,

@@ -10,8 +10,8 @@ from collections.abc import Awaitable, Callable
 from yarl import URL
 
 from privmm.coordinator.context import Context
-from privmm.coordinator.control.membership import find_leader
-from privmm.coordinator.control.resignation import EPOCH_PATH
+from privmm.coordinator.control.membership.registration import find_leader
+from privmm.coordinator.control.membership.resignation import EPOCH_PATH
 from privmm.coordinator.reports import fetch_reply
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.records import CoordinatorRecord

@@ -8,8 +8,8 @@ from collections.abc import Awaitable, Callable, Iterable
 
 from privmm.chunks.store import ChunkStore
 from privmm.config import CoordinatorConfig
-from privmm.coordinator.control.evacuation import Evacuator
-from privmm.coordinator.control.revocations import add_revocations
+from privmm.coordinator.control.access.revocations import add_revocations
+from privmm.coordinator.control.membership.evacuation import Evacuator
 from privmm.coordinator.control.supervisor import retry_until_available
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import ErasureRecord

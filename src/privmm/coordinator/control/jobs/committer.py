@@ -4,9 +4,9 @@ import asyncio
 from collections import Counter, deque
 
 from privmm.coordinator.context import Context
-from privmm.coordinator.control import job_records
-from privmm.coordinator.control.job_table import JobTable
-from privmm.coordinator.control.write_group import WriteGroup
+from privmm.coordinator.control.jobs import job_records
+from privmm.coordinator.control.jobs.job_table import JobTable
+from privmm.coordinator.control.jobs.write_group import WriteGroup
 from privmm.coordinator.messages import BlockReport
 from privmm.metadata.records import JobRecord, ResultRecord
 from privmm.protocol.counters import Counters

@@ -10,7 +10,7 @@ import time
 from collections.abc import Awaitable, Callable, Mapping
 
 from privmm.config import CoordinatorConfig, Endpoint
-from privmm.coordinator.control.leases import Lease, Leases
+from privmm.coordinator.control.membership.leases import Lease, Leases
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.backup_records import RestoreRecord, is_restoring
 from privmm.metadata.catalog import Catalog, RecordKey

@@ -9,9 +9,9 @@ from collections.abc import Hashable, Sequence
 from privmm.coding.masks import draw_keys
 from privmm.coding.parameters import Partition
 from privmm.coordinator.context import Context
-from privmm.coordinator.control import job_records
-from privmm.coordinator.control.holders import count_eligible_workers
-from privmm.coordinator.control.sharing_index import SharingIndex
+from privmm.coordinator.control.jobs import job_records
+from privmm.coordinator.control.jobs.holders import count_eligible_workers
+from privmm.coordinator.control.jobs.sharing_index import SharingIndex
 from privmm.coordinator.messages import FleetReport, get_holder_id
 from privmm.errors import PrivmmError
 from privmm.metadata.access_records import get_policy

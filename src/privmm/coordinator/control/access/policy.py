@@ -7,7 +7,7 @@ import time
 from msgspec.structs import asdict, replace
 
 from privmm.config import CoordinatorConfig, Policy
-from privmm.coordinator.control.exclusions import append_audit_record
+from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import (
     POLICY_NAME,

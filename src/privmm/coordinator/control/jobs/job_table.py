@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from privmm.chunks.format import get_item_size
-from privmm.coordinator.control.job_records import count_entries, get_product_size
+from privmm.coordinator.control.jobs.job_records import count_entries, get_product_size
 from privmm.coordinator.messages import PromoteJob, StopJob
 from privmm.metadata.records import JobRecord, ResultRecord
 from privmm.protocol.commands import Message

@@ -13,16 +13,16 @@ from collections.abc import Awaitable, Callable, Collection
 
 from privmm.coordinator import messages
 from privmm.coordinator.context import Context
-from privmm.coordinator.control import job_records
-from privmm.coordinator.control.committer import Committer
-from privmm.coordinator.control.job_planner import MIN_REMAINING_LIFETIME, JobPlanner
-from privmm.coordinator.control.job_table import ActiveJob, JobTable
-from privmm.coordinator.control.link_rates import LinkRateKeeper
-from privmm.coordinator.control.preemption import Preemptor
-from privmm.coordinator.control.sharing_index import SharingIndex
-from privmm.coordinator.control.starter import JobStarter
-from privmm.coordinator.control.streams import Streams
-from privmm.coordinator.control.write_group import WriteGroup
+from privmm.coordinator.control.jobs import job_records
+from privmm.coordinator.control.jobs.committer import Committer
+from privmm.coordinator.control.jobs.job_planner import MIN_REMAINING_LIFETIME, JobPlanner
+from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable
+from privmm.coordinator.control.jobs.link_rates import LinkRateKeeper
+from privmm.coordinator.control.jobs.preemption import Preemptor
+from privmm.coordinator.control.jobs.sharing_index import SharingIndex
+from privmm.coordinator.control.jobs.starter import JobStarter
+from privmm.coordinator.control.jobs.streams import Streams
+from privmm.coordinator.control.jobs.write_group import WriteGroup
 from privmm.coordinator.telemetry import Telemetry, WorkerReport
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import PolicyRecord, get_policy

@@ -11,8 +11,8 @@ import numpy as np
 from yarl import URL
 
 from privmm.coordinator.context import Context
-from privmm.coordinator.control.job_table import ActiveJob, JobTable
-from privmm.coordinator.control.write_group import WriteGroup
+from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable
+from privmm.coordinator.control.jobs.write_group import WriteGroup
 from privmm.coordinator.shard.link_probe import LINK_PROBE_DURATION_S, LINK_PROBE_ROUTE
 from privmm.metadata.link_records import LINK_RATES_NAME, LinkRatesRecord
 from privmm.metadata.records import CoordinatorRecord

@@ -4,8 +4,8 @@ import time
 from collections import Counter
 from collections.abc import Iterable
 
-from privmm.coordinator.control.job_planner import JobPlanner
-from privmm.coordinator.control.job_table import ActiveJob, count_unstored_bytes
+from privmm.coordinator.control.jobs.job_planner import JobPlanner
+from privmm.coordinator.control.jobs.job_table import ActiveJob, count_unstored_bytes
 
 GRACE_PERIOD_S = 30.0
 """A job that has been blocked for less keeps its space, so that a restart or a brief outage fails none."""

@@ -14,9 +14,9 @@ import time
 from dataclasses import dataclass, field
 
 from privmm.chunks.streams import CONSUMER_LEASE_S, HeldBlock, StreamPoll, StreamReply
-from privmm.coordinator.control.job_planner import JobPlanner
-from privmm.coordinator.control.job_records import get_product_size
-from privmm.coordinator.control.job_table import ActiveJob, JobTable
+from privmm.coordinator.control.jobs.job_planner import JobPlanner
+from privmm.coordinator.control.jobs.job_records import get_product_size
+from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable
 from privmm.coordinator.messages import BlockReport, ReleaseBlock
 from privmm.metadata.records import JobRecord
 from privmm.planning.memory import CELL_MEMORY_FRACTION, get_product_buffer_bytes

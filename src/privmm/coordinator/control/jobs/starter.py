@@ -9,14 +9,14 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from privmm.coordinator.context import Context
-from privmm.coordinator.control import job_records
-from privmm.coordinator.control.disk_space import DiskSpace
-from privmm.coordinator.control.job_planner import SETTLE_TIMEOUT_S, JobPlanner, PlanDeferredError
-from privmm.coordinator.control.job_table import ActiveJob, JobTable, count_unstored_bytes
-from privmm.coordinator.control.link_rates import LinkRateKeeper
-from privmm.coordinator.control.mask_writer import MaskWriter
-from privmm.coordinator.control.streams import Streams
-from privmm.coordinator.control.write_group import MAX_GROUP_BYTES, WriteGroup
+from privmm.coordinator.control.jobs import job_records
+from privmm.coordinator.control.jobs.disk_space import DiskSpace
+from privmm.coordinator.control.jobs.job_planner import SETTLE_TIMEOUT_S, JobPlanner, PlanDeferredError
+from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable, count_unstored_bytes
+from privmm.coordinator.control.jobs.link_rates import LinkRateKeeper
+from privmm.coordinator.control.jobs.mask_writer import MaskWriter
+from privmm.coordinator.control.jobs.streams import Streams
+from privmm.coordinator.control.jobs.write_group import MAX_GROUP_BYTES, WriteGroup
 from privmm.coordinator.messages import MemoryShortage, StartJob
 from privmm.coordinator.stored_masks import count_mask_bytes
 from privmm.errors import ClusterUnavailableError, PrivmmError

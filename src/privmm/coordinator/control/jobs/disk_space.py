@@ -12,10 +12,10 @@ from collections import Counter
 from collections.abc import Sequence
 
 from privmm.coordinator.context import Context
-from privmm.coordinator.control import blocked_jobs
-from privmm.coordinator.control.job_planner import JobPlanner
-from privmm.coordinator.control.job_records import get_product_size
-from privmm.coordinator.control.job_table import ActiveJob, JobTable, count_unstored_bytes
+from privmm.coordinator.control.jobs import blocked_jobs
+from privmm.coordinator.control.jobs.job_planner import JobPlanner
+from privmm.coordinator.control.jobs.job_records import get_product_size
+from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable, count_unstored_bytes
 from privmm.coordinator.messages import RequiredDisks
 from privmm.coordinator.reports import NodeReport, gather_reports
 

@@ -12,13 +12,13 @@ from msgspec.structs import replace
 
 from privmm.chunks.index import get_chunk_index
 from privmm.config import CoordinatorConfig
-from privmm.coordinator.control.exclusions import (
+from privmm.coordinator.control.access.exclusions import (
     add_audited_exclusion,
     add_exclusion,
     add_reinstatement,
     append_audit_record,
 )
-from privmm.coordinator.control.policy import merge_policy_records, store_policy_record
+from privmm.coordinator.control.access.policy import merge_policy_records, store_policy_record
 from privmm.metadata.access_records import (
     POLICY_NAME,
     AdmissionRecord,

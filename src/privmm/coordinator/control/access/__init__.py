@@ -1,0 +1,1 @@
+"""The access state: revocations, exclusions and the policy."""

@@ -1,0 +1,1 @@
+"""A coordinator's membership of the cluster: registration, leases, resignation and erasure."""
