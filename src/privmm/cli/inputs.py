@@ -38,6 +38,8 @@ _UNTYPED_OPTIONS = (
     "row_ids",
     "partition_columns",
     "allow_duplicate_ids",
+    "row_count",
+    "require_all_chunks",
 )
 
 

@@ -6,12 +6,13 @@ import secrets
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import as_completed
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from privmm.chunks.manifests import Matrix
 from privmm.client.arguments import check_duration
 from privmm.client.connection import Connection
 from privmm.client.coordinate_matching import resolve_row_ids
+from privmm.client.core import CoreClient
 from privmm.client.formats import ReadOptions
 from privmm.client.formats.source import translate_read_errors
 from privmm.client.job import Job
@@ -28,9 +29,6 @@ from privmm.client.transport import create_path
 from privmm.client.upload import UploadSource, upload_source
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.protocol.api import check_inner_dimension, check_product_size
-
-if TYPE_CHECKING:
-    from privmm.client.client import Client
 
 TEMPORARY_LIFETIME_S = 24 * 3600.0
 """After this time the cluster deletes what a killed `multiply` left."""
@@ -87,7 +85,7 @@ def _check_selection_order(
 
 @contextlib.contextmanager
 def open_temporary_job(
-    client: "Client",
+    client: CoreClient,
     a: object,
     b: object,
     scoring: ScoringOptions,

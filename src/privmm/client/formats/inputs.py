@@ -18,8 +18,14 @@ from privmm.client.formats.data_arrays import open_xarray
 from privmm.client.formats.extras import import_extra
 from privmm.client.formats.feature_coordinates import resolve_used_columns
 from privmm.client.formats.locations import FileStatus, Location, parse_location
-from privmm.client.formats.missing import parse_fill_value
-from privmm.client.formats.names import DefaultNames, check_label_count, check_ordered_labels
+from privmm.client.formats.missing import FillValue, parse_fill_value
+from privmm.client.formats.names import (
+    DefaultNames,
+    check_label_count,
+    check_ordered_labels,
+    check_unique_names,
+    format_axis_labels,
+)
 from privmm.client.formats.netcdf_variables import open_h5netcdf_variable, open_netcdf4_variable
 from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.partitions import PartitionedTable
@@ -31,8 +37,7 @@ from privmm.client.formats.suffixes import (
     TEXT_SUFFIXES,
     get_suffix,
 )
-from privmm.client.formats.values import MAX_FRACTIONAL_BITS, MAX_VALUE_BITS, ValueConverter
-from privmm.client.formats.vectors import check_replaced_labels, format_axis_labels
+from privmm.client.formats.values import MAX_FRACTIONAL_BITS, MAX_VALUE_BITS, FloatConverter, ValueConverter
 from privmm.errors import InvalidInputError
 
 _LABEL_ATTRIBUTES = ("columns", "column_names", "colnames", "var_names", "coords", "to_pandas")
@@ -63,7 +68,7 @@ def open_source(
         )
     for name in ("header", "row_names", "skip_empty_rows", "raw_values", "allow_duplicate_ids"):
         check_flag(name, options.get(name))
-    fill_value = parse_fill_value(options.get("fill_missing"))
+    fill_value = read_fill_value(options.get("fill_missing"))
     if fractional_bits:
         options["expects_decimals"] = True
     with ExitStack() as resources:
@@ -86,12 +91,32 @@ def open_source(
         return MatrixSource(reader, converter, resources.pop_all())
 
 
+def read_fill_value(value: Any) -> FillValue:
+    """Like `parse_fill_value`, but `value` may also be the path of a table."""
+    if isinstance(value, str | os.PathLike) and get_suffix(value):
+        with open_source(value, converter=FloatConverter(), is_weights=True) as table:
+            rows = [row for block in table.iterate_blocks(1024) for row in block.tolist()]
+        if table.row_ids is None or table.column_count != 1 or table.refusals.unproven_columns:
+            raise InvalidInputError(
+                f"fill_missing needs a header of text, a column of names and one of numbers in {value}."
+            )
+        check_unique_names(table.row_ids, "name in fill_missing")
+        value = {name: number for name, [number] in zip(table.row_ids, rows, strict=True)}
+    return parse_fill_value(value)
+
+
 def _apply_label_options(reader: MatrixReader, options: ReadSettings) -> None:
     for name, count in (("column_names", reader.column_count), ("row_ids", reader.row_count)):
         value: Any = options.get(name)
         own_labels = getattr(reader, name)
         has_labels = own_labels is not None and not isinstance(own_labels, DefaultNames)
-        if value is None or value is False or (isinstance(value, str) and value in reader.vector_names):
+        if value is None:
+            continue
+        if name == "row_ids":
+            reader.undeclared_rows = reader.unproven_rows = None
+        else:
+            reader.undeclared_columns = None
+        if value is False or (isinstance(value, str) and value in reader.vector_names):
             continue
         with translate_read_errors(f"{name}, which must be a sequence, a vector's name or a file"):
             if isinstance(value, str | os.PathLike):
@@ -110,7 +135,6 @@ def _apply_label_options(reader: MatrixReader, options: ReadSettings) -> None:
                 f"{name} is for arrays, but {reader.description} is a table or has others."
             )
         check_label_count(reader.description, name, labels, count)
-        check_replaced_labels(reader, name, labels)
         setattr(reader, name, labels)
 
 

@@ -1,6 +1,5 @@
 """The replacement of cells: missing values by fill_missing, and the columns that no model uses by 0."""
 
-import os
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from decimal import Decimal, InvalidOperation
@@ -18,18 +17,7 @@ _MAX_EXACT_INTEGER = 2**53
 
 def parse_fill_value(value: Any) -> FillValue:
     """Return fill_missing as a number, or as one for each column name. A command line passes it as text."""
-    from privmm.client.formats.inputs import open_source
-    from privmm.client.formats.suffixes import get_suffix
-    from privmm.client.formats.values import FloatConverter
-
-    if isinstance(value, str | os.PathLike) and get_suffix(value):
-        with open_source(value, converter=FloatConverter(), is_weights=True) as table:
-            rows = [row for block in table.iterate_blocks(1024) for row in block.tolist()]
-        if table.row_ids is None or table.column_count != 1:
-            raise InvalidInputError(f"fill_missing needs a column of names and one of numbers in {value}.")
-        check_unique_names(table.row_ids, "name in fill_missing")
-        value = {name: number for name, [number] in zip(table.row_ids, rows, strict=True)}
-    elif isinstance(value, str) and "=" in value:
+    if isinstance(value, str) and "=" in value:
         pairs = [item.rpartition("=")[::2] for item in value.split(",")]
         if not all(name for name, _ in pairs):
             raise InvalidInputError(

@@ -91,6 +91,16 @@ def check_text_ids(
     )
 
 
+def format_axis_labels(
+    description: str, option_name: str, labels: Iterable[object], options: ReadSettings
+) -> list[str]:
+    if option_name == "column_names":
+        return format_column_names(description, labels)
+    row_ids = format_row_ids(description, labels)
+    check_text_ids(row_ids, None, options, lambda row: f"{description}, row {row}")
+    return row_ids
+
+
 def check_ordered_labels(option_name: str, labels: object) -> None:
     if isinstance(labels, set | frozenset):
         raise InvalidInputError(f"{option_name} must be a sequence: a set has no order.")

@@ -36,6 +36,9 @@ class ReadOptions(TypedDict, total=False):
             "NAME=VALUE,NAME=VALUE", or the path of a table.
         raw_values: Whether to read the stored numbers, whatever scale or missing value the file declares,
             and row IDs such as NA as text.
+        row_count: The number of rows that the matrix must have.
+        sha256: The hexadecimal SHA-256 digest that the file must have.
+        require_all_chunks: Whether an absent chunk is an error instead of the fill value (HDF5, Zarr).
     """
 
     header: bool | None
@@ -55,6 +58,9 @@ class ReadOptions(TypedDict, total=False):
     allow_duplicate_ids: bool | None
     fill_missing: float | str | Mapping[str, float] | None
     raw_values: bool | None
+    row_count: int | None
+    sha256: str | None
+    require_all_chunks: bool | None
 
 
 class ReadSettings(ReadOptions, total=False):

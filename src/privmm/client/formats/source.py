@@ -10,6 +10,7 @@ from typing import Any, Self
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.chunks.labels import Refusals
 from privmm.client.formats.missing import FillValue, Substitutes
 from privmm.client.formats.names import CODE_NAME_PATTERN, Coordinate, is_counter
 from privmm.client.formats.options import ReadOptions
@@ -65,6 +66,11 @@ class MatrixReader:
     """By option name, the container's own labels that the option's value replaces."""
     has_reordered_labels: bool = False
     """Whether the option that names the features lists the source's own labels in another order."""
+    undeclared_rows: str | None = None
+    """This and the next three are the fields of Refusals. A reader may set them until its pass ends."""
+    undeclared_columns: str | None = None
+    unproven_rows: str | None = None
+    unproven_columns: str | None = None
     number_marks: set[str] = field(default_factory=set)
     """After the pass over text: "," if it has decimal commas, and "." if its dots may group thousands."""
 
@@ -134,9 +140,20 @@ class MatrixSource:
         self._read_blocks: BlockReader | None = reader.read_blocks
         """None once it is consumed or closed, which frees the reader and its buffers."""
         del reader.read_blocks  # Its closure refers to `reader`, and that cycle would keep the input alive.
+        self._reader = reader
         self.converter = converter
         self._resources = resources
         self.check_pass: PassChecker = lambda source, blocks: blocks
+
+    @property
+    def refusals(self) -> Refusals:
+        reader = self._reader
+        return Refusals(
+            undeclared_rows=reader.undeclared_rows,
+            undeclared_columns=reader.undeclared_columns,
+            unproven_rows=reader.unproven_rows,
+            unproven_columns=reader.unproven_columns,
+        )
 
     @property
     def max_rounding_error(self) -> float:

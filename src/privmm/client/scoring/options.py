@@ -8,7 +8,7 @@ import numpy as np
 from privmm.chunks.manifests import Matrix
 from privmm.client.arguments import check_bit_count, check_flag, check_result_bits, check_tolerance
 from privmm.client.formats import ReadOptions
-from privmm.client.formats.missing import parse_fill_value
+from privmm.client.formats.inputs import read_fill_value
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import MAX_PRECISION_BITS
 
@@ -74,7 +74,7 @@ class ScoringOptions:
         self.features_options = _get_upload_options("features", keywords)
         self.weights_options = _get_upload_options("weights", keywords)
         if keywords.get("fill_missing") is not None:
-            self.features_options["fill_missing"] = parse_fill_value(keywords["fill_missing"])
+            self.features_options["fill_missing"] = read_fill_value(keywords["fill_missing"])
         self.intercept, self.missing_weights = keywords.get("intercept"), keywords.get("missing_weights")
         if not isinstance(self.intercept, str | None):
             raise InvalidInputError(f"intercept must be the ID of a weight row, not {self.intercept!r}")
@@ -137,7 +137,7 @@ def _get_upload_options(side: str, keywords: Mapping[str, Any]) -> dict[str, Any
         )
     for name, value in reader_options.items():
         if name == "fill_missing":
-            reader_options[name] = parse_fill_value(value)
+            reader_options[name] = read_fill_value(value)
         # Keys are made from the options' text, which NumPy and pandas would abbreviate.
         elif isinstance(value, Iterable) and not isinstance(
             value, str | list | tuple | set | frozenset | Mapping
