@@ -7,9 +7,9 @@ import polars as pl
 import pytest
 
 from privmm import InvalidInputError
+from privmm.chunks.labels import Labels
 from privmm.client.batch.packs import MIN_MODEL_COUNT
 from privmm.client.batch.plan import create_plan
-from privmm.client.labels import Labels
 from privmm.client.scoring.preparation import Preparer
 from tests.api.harness import Harness
 

@@ -85,7 +85,7 @@ def test_long_scans_delay_no_check_without_one(harness, client, cohort, monkeypa
 
 def test_submission_behind_long_scans_is_repeated_until_they_end(harness, client, cohort, monkeypatch):
     monkeypatch.setattr("privmm.protocol.api._SCANNED_SCORES_PER_S", 1)
-    monkeypatch.setattr("privmm.client.client._MAX_QUEUE_TIME_S", 0.05)
+    monkeypatch.setattr("privmm.client.core._MAX_QUEUE_TIME_S", 0.05)
     scans, requests, check_jobs, check_rows = [], [], _Submission.check_jobs, RowScan.check_rows
 
     def record_check(self, specifications):

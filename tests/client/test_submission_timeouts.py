@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from privmm import InvalidInputError
-from privmm.client.client import _estimate_submit_time
+from privmm.client.core import _estimate_submit_time
 from privmm.coordinator.api import label_checks
 from privmm.protocol.api import estimate_scan_time
 

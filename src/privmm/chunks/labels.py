@@ -1,13 +1,32 @@
-"""The labels of a matrix, as its label chunks store them. No worker receives them."""
+"""The labels of a matrix as its label chunks store them, and the axis that a product matches.
+
+Clients and coordinators share `is_matched_by_name`. No worker receives labels.
+"""
+
+from typing import Literal, NamedTuple
 
 import msgspec
 
+from privmm.errors import InvalidInputError
+
+
+class Axis(NamedTuple):
+    """The features' columns or the weights' rows. The fields of text are error messages."""
+
+    labels: tuple[str, ...] | None = None
+    """None for a bare axis."""
+    undeclared: str | None = None
+    """Raised by any match."""
+    unproven: str | None = None
+    """Raised without a complete match, in which both axes have the same set of labels."""
+    reordered: str | None = None
+    """Raised by a match by position."""
+    is_vector: bool = False
+    """Whether the weights have one column. It cannot hold IDs, so bare features need no complete match."""
+
 
 class Refusals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """The error messages for the uses of a matrix that its source leaves ambiguous.
-
-    A complete match means that the features' column names and the weights' row IDs are the same set.
-    """
+    """The error messages for the uses of a matrix that its source leaves ambiguous."""
 
     undeclared_rows: str | None = None
     """Raised if the rows are matched, or if their IDs are written."""
@@ -17,3 +36,111 @@ class Refusals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Raised for weights without a complete match."""
     unproven_columns: str | None = None
     """Raised for features without a complete match, and for any weights: the header may be data."""
+    competing_row_ids: str | None = None
+    """Raised for any weights: a column of values would give the same complete match as the row IDs."""
+
+    def create_feature_axis(self, labels: tuple[str, ...] | None) -> Axis:
+        return Axis(labels, self.undeclared_columns, self.unproven_columns)
+
+    def create_weight_axis(self, labels: tuple[str, ...] | None, column_count: int) -> Axis:
+        undeclared = self.unproven_columns or self.undeclared_rows or self.competing_row_ids
+        return Axis(labels, undeclared, self.unproven_rows, is_vector=column_count == 1)
+
+
+class Labels(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    row_ids: list[str] | None = None
+    row_id_name: str | None = None
+    column_names: list[str] | None = None
+    has_default_index: bool = False
+    """Whether the rows are 0, 1, ... of a pandas frame. No output has them, so row_ids is None."""
+    has_default_column_names: bool = False
+    """The same for the columns."""
+    default_column_names: list[str] | None = None
+    """Those names, if a column was left out so that they are no longer the positions."""
+    refusals: Refusals = Refusals()
+    residuals: bytes | None = None
+    """See Scales."""
+
+
+def is_matched_by_name(features: Axis, weights: Axis) -> bool:
+    """Return whether the axes share a label. Raise each refusal that applies to the pair."""
+    names, row_ids = set(features.labels or ()), set(weights.labels or ())
+    is_by_name = not names.isdisjoint(row_ids)
+    refusal = features.undeclared or weights.undeclared
+    if not (is_by_name and names == row_ids):
+        refusal = refusal or features.unproven
+        if features.labels is not None or not weights.is_vector:
+            refusal = refusal or weights.unproven
+    if not is_by_name and weights.labels != ():  # A model with only an intercept has no order.
+        refusal = refusal or features.reordered or weights.reordered
+    if refusal:
+        raise InvalidInputError(refusal)
+    return is_by_name
+
+
+def create_default_labels(count: int) -> tuple[str, ...]:
+    return tuple(map(str, range(count)))
+
+
+_Coordinates = tuple[tuple[str, tuple[str, ...], bool], ...]
+"""The name, the labels and a flag of each vector that versions up to 0.3.3 chose from at submission."""
+
+
+class _StoredColumns(msgspec.Struct):
+    """The fields of Labels without the row IDs, of which there may be millions."""
+
+    column_names: tuple[str, ...] | None = None
+    has_default_column_names: bool = False
+    default_column_names: tuple[str, ...] | None = None
+    refusals: Refusals = Refusals()
+    # Only versions up to 0.3.3 wrote these:
+    may_hide_ids: bool = False
+    is_headerless: bool = False
+    column_coordinates: _Coordinates | None = None
+
+
+class _StoredRows(msgspec.Struct):
+    row_ids: tuple[str, ...] | None = None
+    has_default_index: bool = False
+    refusals: Refusals = Refusals()
+    # Only versions up to 0.3.3 wrote these:
+    may_hide_ids: bool = False
+    has_id_like_column: bool = False
+    row_coordinates: _Coordinates | None = None
+
+
+def decode_feature_axis(data: bytes, shape: tuple[int, int]) -> Axis:
+    """`data` is the content of a matrix's label chunks, which may be empty."""
+    stored = msgspec.msgpack.decode(data, type=_StoredColumns) if data else _StoredColumns()
+    names = stored.column_names
+    if stored.has_default_column_names:
+        names = stored.default_column_names or create_default_labels(shape[1])
+    elif names is None and (stored.may_hide_ids or stored.is_headerless):
+        names = ()  # Unknown names: beside named weights, they need match_by_position.
+    axis = stored.refusals.create_feature_axis(names)
+    return _apply_coordinates(axis, stored.column_coordinates, "column_names")
+
+
+def decode_weight_axis(data: bytes, shape: tuple[int, int]) -> Axis:
+    """`data` is the content of a matrix's label chunks, which may be empty."""
+    stored = msgspec.msgpack.decode(data, type=_StoredRows) if data else _StoredRows()
+    if stored.has_id_like_column:
+        return Axis(undeclared="A column of the weights may hold row IDs. Upload them again with id_column.")
+    row_ids = stored.row_ids
+    if stored.has_default_index:
+        row_ids = create_default_labels(shape[0])
+    elif row_ids is None and stored.may_hide_ids:
+        row_ids = ()  # Unknown IDs: beside named features, they need match_by_position.
+    axis = stored.refusals.create_weight_axis(row_ids, shape[1])
+    return _apply_coordinates(axis, stored.row_coordinates, "row_ids")
+
+
+def _apply_coordinates(axis: Axis, coordinates: _Coordinates | None, option_name: str) -> Axis:
+    if coordinates == ():
+        return Axis()
+    if all(labels == axis.labels for _, labels, _ in coordinates or ()):
+        return axis
+    return Axis(
+        undeclared=f"A stored matrix has several coordinates of features. Upload it again with {option_name}."
+    )

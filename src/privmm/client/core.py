@@ -21,7 +21,7 @@ from privmm.client.arguments import (
     check_tolerance,
 )
 from privmm.client.connection import Connection
-from privmm.client.formats import ReadOptions, open_source
+from privmm.client.formats import ReadOptions, open_source, parse_location
 from privmm.client.formats.values import FloatConverter
 from privmm.client.job import Job
 from privmm.client.operations import ClusterOperations
@@ -84,7 +84,7 @@ def _estimate_submit_time(pairs: Sequence[tuple[Matrix, Matrix]]) -> float:
                 * b.shape[0]
                 * (b.shape[1] + _SAMPLE_PASS_COLUMN_COUNT)
             )
-        if b.row_labels and (a.column_labels is None or b.row_labels.is_counter):
+        if b.row_labels:
             label_counts[b.id] = b.shape[0]
     read_time_s = sum(
         _READ_TIME_PER_MATRIX_S + count / _READ_ENTRIES_PER_S for count in entry_counts.values()
@@ -164,6 +164,8 @@ class CoreClient(ClusterOperations):
         """
         public, overwrite = check_flag("public", public), check_flag("overwrite", overwrite)
         ttl_s = None if ttl_s is None else check_duration("ttl_s", ttl_s)
+        if isinstance(source, str | os.PathLike):  # Both passes must read the same HTTP response.
+            source = parse_location(source)
 
         def read_floats() -> NDArray[Any]:
             with open_source(source, converter=FloatConverter(), **options) as floats:

@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.chunks.labels import Labels, Refusals
 from privmm.chunks.manifests import Manifest, RowReader, split_rows
 from privmm.chunks.scales import Scales, read_scales
 from privmm.client.arguments import check_flag
@@ -22,7 +23,7 @@ from privmm.client.connection import Connection
 from privmm.client.formats import PathOrUrl, check_output_path, parse_location, write_matrix
 from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.suffixes import get_suffix
-from privmm.client.labels import Labels, read_labels
+from privmm.client.labels import decode_labels, read_label_bytes
 from privmm.client.progress import Progress, open_progress
 from privmm.client.scoring.conversion import ScoreConverter, ScoreSettings
 from privmm.client.threads import SIGNAL_CHECK_PERIOD_S
@@ -114,7 +115,7 @@ class Job:
 
     def get_labels(self, timeout: float | None = None) -> Labels:
         """Wait for the job, and return the row IDs of a and the column names of b."""
-        return self._read_labels(self._wait_for_manifest(timeout))
+        return self._read_declared_labels(self._wait_for_manifest(timeout))
 
     def save(
         self,
@@ -131,7 +132,7 @@ class Job:
         as_float = self._check_as_float(as_float)
         check_output_path(path)
         manifest = self._wait_for_manifest(timeout)
-        labels = Labels() if get_suffix(path) == ".npy" else self._read_labels(manifest)
+        labels = Labels() if get_suffix(path) == ".npy" else self._read_declared_labels(manifest)
         cohort_name, model_name = names or (self.info.a_name, self.info.b_name)
         converter = self._create_converter(manifest, as_float)
         # The disk that holds the output has room for its integers.
@@ -264,13 +265,25 @@ class Job:
             for future in pending:
                 future.cancel()
 
+    def _read_declared_labels(self, manifest: Manifest) -> Labels:
+        labels = self._read_labels(manifest)
+        if refusal := labels.refusals.undeclared_rows or labels.refusals.undeclared_columns:
+            raise InvalidInputError(refusal)
+        return labels
+
     def _read_labels(self, manifest: Manifest) -> Labels:
         a_labels, b_labels = (
-            self._connection.run(read_labels(self._connection.transport, chunks))
+            decode_labels(self._connection.run(read_label_bytes(self._connection.transport, chunks)))
             for chunks in (manifest.row_label_chunks, manifest.column_label_chunks)
         )
         return Labels(
-            row_ids=a_labels.row_ids, row_id_name=a_labels.row_id_name, column_names=b_labels.column_names
+            row_ids=a_labels.row_ids,
+            row_id_name=a_labels.row_id_name,
+            column_names=b_labels.column_names,
+            refusals=Refusals(
+                undeclared_rows=a_labels.refusals.undeclared_rows,
+                undeclared_columns=b_labels.refusals.undeclared_columns,
+            ),
         )
 
 

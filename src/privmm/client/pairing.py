@@ -8,12 +8,11 @@ import msgspec
 import numpy as np
 
 from privmm.chunks.format import get_chunk_shape, get_item_dtype, get_item_size
+from privmm.chunks.labels import Labels, decode_feature_axis, decode_weight_axis
 from privmm.chunks.manifests import Manifest, Matrix
 from privmm.client.connection import Connection
-from privmm.client.coordinate_matching import resolve_row_ids
-from privmm.client.formats.names import is_counter
-from privmm.client.labels import Labels, compute_digest, read_labels
-from privmm.client.matching import get_feature_names, get_row_order
+from privmm.client.labels import compute_digest, decode_labels, read_label_bytes
+from privmm.client.matching import get_row_order
 from privmm.client.transport import NotFoundError, create_path
 from privmm.client.upload import MAX_BLOCK_BYTES, Upload
 from privmm.errors import InvalidInputError
@@ -21,10 +20,11 @@ from privmm.metadata.records import LabelDigest
 from privmm.protocol.api import JobSpecification, check_inner_dimension
 
 
-def read_manifest(connection: Connection, matrix_id: str) -> tuple[Manifest, Labels]:
+def read_manifest(connection: Connection, matrix_id: str) -> tuple[Manifest, bytes]:
+    """Return the manifest of a stored matrix, and the content of its label chunks."""
     manifest = connection.request("GET", create_path("matrices", matrix_id, "manifest"), Manifest)
     connection.schedule(connection.transport.set_coordinators, manifest.coordinators)
-    return manifest, connection.run(read_labels(connection.transport, manifest.row_label_chunks))
+    return manifest, connection.run(read_label_bytes(connection.transport, manifest.row_label_chunks))
 
 
 class Pairer:
@@ -32,54 +32,34 @@ class Pairer:
 
     def __init__(self, connection: Connection, match_by_position: bool) -> None:
         self._connection, self._match_by_position = connection, match_by_position
-        self._aligned_ids: dict[tuple[LabelDigest | str, bytes | None, str], str] = {}
+        self._aligned_ids: dict[tuple[LabelDigest | str, str], str] = {}
         self._read_manifest = cache(partial(read_manifest, connection))
-        self._get_coordinates_digest = cache(self._read_coordinates_digest)
 
     def specify_job(self, job_id: str, a: Matrix, b: Matrix) -> JobSpecification:
-        features, weights = a.column_labels, b.row_labels
-        is_unnamed = weights is None or weights.is_counter
-        may_hide_ids = is_unnamed and b.column_labels and self._read_manifest(b.id)[1].has_id_like_column
-        is_aligned = features == weights and not (features and features.has_duplicates) and not may_hide_ids
-        if is_aligned and not (features and features.is_counter):
-            return JobSpecification(a.id, b.id, job_id)
-        key = (features or a.id, self._get_coordinates_digest(a.id) if features and weights else None, b.id)
-        if key not in self._aligned_ids:
-            self._aligned_ids[key] = self._align_weights(a, b)
-        return JobSpecification(a.id, self._aligned_ids[key], job_id, self._match_by_position)
-
-    def _read_coordinates_digest(self, matrix_id: str) -> bytes:
-        """Cohorts with the same names may differ in their other coordinates. Their row IDs are not cached."""
-        coordinates = read_manifest(self._connection, matrix_id)[1].column_coordinates
-        return hashlib.sha256(msgspec.msgpack.encode(coordinates)).digest()
+        """The coordinator checks a pair that needs no reordering."""
+        b_id, digest = b.id, b.row_labels
+        if digest and (digest != a.column_labels or digest.has_duplicates):
+            if (key := (a.column_labels or a.id, b.id)) not in self._aligned_ids:
+                self._aligned_ids[key] = self._align_weights(a, b)
+            b_id = self._aligned_ids[key]
+        return JobSpecification(a.id, b_id, job_id, self._match_by_position)
 
     def _align_weights(self, a: Matrix, b: Matrix) -> str:
-        """Return the ID of `b`, or of its copy with the order and the names of the features."""
-        (_, features), (manifest, labels) = self._read_manifest(a.id), self._read_manifest(b.id)
-        stored_ids, labels = labels.row_ids, resolve_row_ids(features, labels, a.shape[1])
-        order = get_row_order(features, labels, a.shape[1], self._match_by_position)
+        """Return the ID of `b`, or of its copy in the order of the features."""
+        (_, feature_data), (manifest, weight_data) = self._read_manifest(a.id), self._read_manifest(b.id)
+        columns = decode_feature_axis(feature_data, a.shape)
+        order = get_row_order(columns, decode_weight_axis(weight_data, b.shape), self._match_by_position)
         check_inner_dimension(a.shape[1], b.shape[0])
-        positions = list(range(b.shape[0]))
-        if a.column_labels is None:  # The server compares the stored row IDs with default names.
-            is_accepted = (
-                labels.row_ids == stored_ids
-                or is_counter(stored_ids or [])
-                or not any(map(str.isdecimal, stored_ids or []))
-            )
-        else:
-            is_accepted = b.row_labels in (None, a.column_labels)
-        if order in (None, positions) and is_accepted:
+        if order is None or order == sorted(order):
             return b.id
-        feature_names = get_feature_names(features, a.shape[1])
         # The name is a function of the pair, so that every client and every retry finds the same copy.
-        digest = compute_digest(feature_names)
-        key = f"{b.id}/{digest and digest.sha256}" + ("" if labels.row_ids == stored_ids else f"/{order}")
-        name = "aligned-" + hashlib.sha256(key.encode()).hexdigest()
+        digest = compute_digest(columns.labels)
+        name = "aligned-" + hashlib.sha256(f"{b.id}/{digest and digest.sha256}".encode()).hexdigest()
         if copy := self._find_matrix(name):
             return copy.id
         try:
-            labels = msgspec.structs.replace(labels, row_ids=feature_names, row_coordinates=None)
-            return self._copy_rows(b, manifest, order or positions, labels, name).id
+            labels = msgspec.structs.replace(decode_labels(weight_data), row_ids=list(columns.labels or ()))
+            return self._copy_rows(b, manifest, order, labels, name).id
         except InvalidInputError:
             if copy := self._find_matrix(name):
                 return copy.id

@@ -8,22 +8,20 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import as_completed
 from typing import NamedTuple
 
+from privmm.chunks.labels import is_matched_by_name
 from privmm.chunks.manifests import Matrix
 from privmm.client.arguments import check_duration
 from privmm.client.connection import Connection
-from privmm.client.coordinate_matching import resolve_row_ids
 from privmm.client.core import CoreClient
 from privmm.client.formats import ReadOptions
 from privmm.client.formats.source import translate_read_errors
 from privmm.client.job import Job
-from privmm.client.matching import check_headerless_features, get_feature_names
 from privmm.client.progress import Progress, open_progress
 from privmm.client.scoring.factors import Factor
 from privmm.client.scoring.models import remove_intercept
 from privmm.client.scoring.options import ScoringOptions
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.scoring.read_settings import apply_read_settings
-from privmm.client.scoring.selections import check_selections, needs_order_check
 from privmm.client.threads import ThreadPool
 from privmm.client.transport import create_path
 from privmm.client.upload import UploadSource, upload_source
@@ -65,22 +63,11 @@ def check_shapes(a: Matrix | UploadSource, b: Matrix | UploadSource) -> None:
         check_inner_dimension(a.shape[1] if isinstance(a, Matrix) else a.column_count, b_row_count)
 
 
-def _check_selection_order(
-    connection: Connection, features: Factor, weights: Factor, scoring: ScoringOptions
-) -> None:
-    """Both sources must have been opened. Their labels are read again only if their orders may differ.
-
-    An active Preparer has set `features.is_headerless`. Otherwise `submit` checks the stored labels.
-    """
-    if (features.is_headerless or needs_order_check(features, weights)) and not scoring.match_by_position:
-        (feature_labels, column_count), (labels, _) = (
-            factor.read_labels(connection) for factor in (features, weights)
-        )
-        if scoring.intercept in (labels.row_ids or ()):
-            labels = remove_intercept(labels, scoring.intercept)
-        row_ids = resolve_row_ids(feature_labels, labels, column_count).row_ids
-        check_headerless_features(feature_labels, row_ids)
-        check_selections(features, weights, get_feature_names(feature_labels, column_count), row_ids)
+def _check_refusals(connection: Connection, features: Factor, weights: Factor, intercept: str | None) -> None:
+    """Raise the refusals that the uploaded matrices would not show. Only then are the weights read."""
+    columns = features.read_axis(connection)
+    if columns.undeclared or columns.unproven or columns.reordered or weights.options.get("row_ids"):
+        is_matched_by_name(columns, remove_intercept(weights.read_axis(connection), intercept))
 
 
 @contextlib.contextmanager
@@ -124,18 +111,19 @@ def open_temporary_job(
 
     try:
         with contextlib.ExitStack() as resources:
-            sources: dict[Factor, Matrix | UploadSource] = {}
-            for factor in (features, weights):
+
+            def open_input(factor: Factor) -> Matrix | UploadSource:
+                if isinstance(factor.source, Matrix):
+                    return factor.source
                 with explain_errors(factor.side):
-                    sources[factor] = (
-                        factor.source
-                        if isinstance(factor.source, Matrix)
-                        else resources.enter_context(preparer.open_input(factor, features))
-                    )
+                    return resources.enter_context(preparer.open_input(factor, features))
+
+            sources = {features: open_input(features)}
+            with explain_errors("features", "weights"):
+                _check_refusals(connection, features, weights, scoring.intercept)
+            sources[weights] = open_input(weights)
             with explain_errors("features"):
                 check_shapes(*sources.values())
-            with explain_errors("features", "weights"):
-                _check_selection_order(connection, features, weights, scoring)
             report_progress = resources.enter_context(open_progress(progress, "Uploading rows"))
             executor = resources.enter_context(ThreadPool(2))
             resources.callback(has_failed.set)

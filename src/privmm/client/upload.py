@@ -9,6 +9,7 @@ from typing import Any, Self
 import msgspec
 
 from privmm.chunks.format import IntegerMatrix
+from privmm.chunks.labels import Labels
 from privmm.chunks.manifests import (
     CommitRequest,
     Matrix,
@@ -19,7 +20,8 @@ from privmm.chunks.manifests import (
 from privmm.chunks.transfer import ChunkReceipt
 from privmm.client.connection import Connection
 from privmm.client.formats import MatrixSource
-from privmm.client.labels import Labels, compute_digest, compute_row_digest, write_labels
+from privmm.client.formats.names import DefaultNames, is_counter
+from privmm.client.labels import compute_digest, write_labels
 from privmm.client.progress import ProgressCallback
 from privmm.client.residuals import MAX_RESIDUAL_COUNT, compute_residuals
 from privmm.client.transport import create_path
@@ -86,7 +88,7 @@ class Upload:
             statistics=combine_statistics(self._receipts),
             receipts=tuple(self._receipts),
             label_chunks=label_chunks,
-            row_labels=compute_row_digest(labels),
+            row_labels=compute_digest(labels.row_ids),
             column_labels=compute_digest(labels.column_names),
             **fields,
         )
@@ -130,16 +132,16 @@ class UploadSource:
 
     def get_labels(self) -> Labels:
         source = self.source
+        names = None if source.refusals.undeclared_columns else source.column_names
+        default_names = names if isinstance(names, DefaultNames) else None
         return Labels(
             row_ids=source.row_ids,
             row_id_name=source.row_id_name,
-            column_names=source.column_names,
-            row_coordinates=source.row_coordinates,
-            column_coordinates=source.column_coordinates,
-            may_hide_ids=source.may_hide_ids,
-            has_id_like_column=source.has_id_like_column,
-            is_headerless=source.is_headerless,
-            may_hide_header=source.may_hide_header,
+            column_names=names if default_names is None else None,
+            has_default_index=source.has_default_index,
+            has_default_column_names=default_names is not None,
+            default_column_names=None if is_counter(default_names or (), [0]) else list(default_names or ()),
+            refusals=source.refusals,
         )
 
     def get_fields(self) -> dict[str, Any]:

@@ -183,8 +183,8 @@ class JobRecord(Record, frozen=True, kw_only=True):
     error_bound: float | None = None
     """Bounds the error that rounding the inputs causes in an entry. None if it is unknown here."""
     refusal: Refusal | None = None
-    has_explicit_tolerance: bool = False
-    """Whether its submission replaced the default tolerance. False in records before version 0.3.3."""
+    has_default_tolerance: bool = False
+    """Whether it was checked against the default tolerance. False in records up to version 0.3.3."""
     max_magnitude: float | None = None
     """Bounds the entries, from the inputs' values. Secret."""
     result_bits: int | None = None

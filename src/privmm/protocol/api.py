@@ -103,7 +103,7 @@ def estimate_scan_time(row_count: int, inner_count: int, column_count: int) -> f
 def check_inner_dimension(a_column_count: int, b_row_count: int) -> None:
     if a_column_count != b_row_count:
         advice = "Make them equal, for example by transposing b"
-        if a_column_count == b_row_count + 1:
+        if a_column_count > b_row_count:
             advice += ". If a column of a is no feature, set id_column or ignore_columns"
         raise InvalidInputError(
             f"shapes do not match: a has {a_column_count} columns and b has {b_row_count} rows. {advice}"

@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.chunks.labels import Labels
 from privmm.chunks.manifests import Manifest
 from privmm.chunks.scales import Scales
 from privmm.client.batch.block_reader import Rows
@@ -23,7 +24,6 @@ from privmm.client.batch.consumer_job import ConsumerJob
 from privmm.client.batch.streamed_job import StreamedJob
 from privmm.client.formats.source import READ_SIZE_BYTES
 from privmm.client.job import Job
-from privmm.client.labels import Labels
 from privmm.client.transport import NotFoundError
 from privmm.protocol.api import JobStatus
 

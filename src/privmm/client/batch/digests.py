@@ -50,7 +50,7 @@ def hash_matrix(factor: Factor) -> tuple[object, ...] | None:
                 for block in iterate_blocks(source):
                     digest.update(block.data)
                 digest.update(ascii([source.row_ids, source.row_id_name, source.column_names]).encode())
-                digest.update(ascii([source.row_coordinates, source.column_coordinates]).encode())
+                digest.update(ascii([source.has_default_index, source.refusals]).encode())
                 shape = (source.row_count, source.column_count)
                 description += (*shape, source.value_bits, as_float, digest.hexdigest())
                 # The error bound and the tolerance also depend on what the rounding to integers removes.

@@ -13,12 +13,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.chunks.labels import Labels
 from privmm.chunks.manifests import Manifest
 from privmm.chunks.scales import BOUND_DTYPE, EXPONENT_DTYPE, Scales
 from privmm.client.batch.consumer_job import ConsumerJob
 from privmm.client.formats.source import READ_SIZE_BYTES, regroup_rows
 from privmm.client.job import Job
-from privmm.client.labels import Labels
 from privmm.protocol.api import JobStatus
 
 _TILE_ROW_COUNT = 128

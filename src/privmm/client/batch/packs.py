@@ -13,10 +13,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from privmm.chunks.labels import Labels
 from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.inputs import Input
 from privmm.client.batch.plan import Product
-from privmm.client.labels import Labels
 from privmm.client.scoring.preparation import Layout, Preparer
 from privmm.client.scoring.sources import FixedWeights, ScaledLabels
 from privmm.client.upload import UploadSource
@@ -74,8 +74,9 @@ class _JoinedWeights(FixedWeights):
     def get_labels(self) -> Labels:
         labels = [item for model in self._models if isinstance(item := model.get_labels(), ScaledLabels)]
         if not labels:
-            return Labels()
+            return Labels(row_ids=self._models[0].row_ids)
         return ScaledLabels(
+            row_ids=self._models[0].row_ids,
             exponents=b"".join(item.exponents for item in labels),
             error_bounds=b"".join(item.error_bounds or b"" for item in labels),
         )
@@ -163,6 +164,8 @@ class _Packer:
         for weights in candidates:
             with contextlib.suppress(InvalidInputError):
                 source, _ = self._preparer.read_weights(weights, layout, max_model_width)
+                if source.refusals.undeclared_columns:  # Only its own matrix can store the refusal.
+                    continue
                 # Decimal inputs may be scaled or exact, by their values, so their widths must not count.
                 dtype_bits = 0 if self._preparer.mode.has_decimals else source.value_bits
                 model = SmallModel(weights, source.column_count, source.column_names)

@@ -15,7 +15,7 @@ from privmm.client.batch.budget import MAX_HELD_JOB_COUNT, JobBudget
 from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.consumer_calls import ConsumerCalls
 from privmm.client.batch.delivery import Deliverer, Delivery
-from privmm.client.batch.inputs import FileInput, Input, compute_key
+from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.matrices import LIFETIME_S, MAX_LABEL_LENGTH, BatchMatrices, Slot, create_name
 from privmm.client.batch.packs import PackedProduct
@@ -24,7 +24,6 @@ from privmm.client.batch.stream import BlockStream
 from privmm.client.batch.streamed_job import StreamedJob
 from privmm.client.connection import CLEANUP_TIMEOUT_S
 from privmm.client.job import Job
-from privmm.client.scoring.selections import needs_order_check
 from privmm.client.threads import ThreadPool, wait_for_futures
 from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, PrivmmError
@@ -224,17 +223,18 @@ class BatchRunner:
             self._slots[product] = matrices.find_slots(product)
 
         def check_inputs(product: Product) -> None:
+            if (
+                (columns := product.features.axis)
+                and columns.unproven
+                and not isinstance(product, PackedProduct)
+            ):
+                self._order_checker.check_pair(*product.inputs)  # A misread header explains any other error.
             for slot in self._slots[product]:
                 if error := matrices.get_error(slot):
                     raise InvalidInputError(error)
             if isinstance(product, PackedProduct):
                 return
-            features, weights = self._get_pair(product)
-            # Two arrays have no names to compare, so their sources are not opened again.
-            is_table = isinstance(product.features, FileInput) or hasattr(product.features.source, "columns")
-            has_labels = features.column_labels or weights.row_labels or needs_order_check(*product.inputs)
-            if is_table or has_labels or matrices.preparer.is_active:
-                self._order_checker.check_pair(*product.inputs)
+            self._order_checker.check_pair(*product.inputs)
 
         products = self._select_valid(products, find_slots)
         pairs = [self._slots[product] for product in products]

@@ -17,18 +17,17 @@ from privmm.client.formats.containers import open_container_array, open_hdf5, op
 from privmm.client.formats.data_arrays import open_xarray
 from privmm.client.formats.extras import import_extra
 from privmm.client.formats.feature_coordinates import resolve_used_columns
+from privmm.client.formats.label_options import apply_label_options, drop_labels
 from privmm.client.formats.locations import FileStatus, Location, parse_location
 from privmm.client.formats.missing import FillValue, parse_fill_value
 from privmm.client.formats.names import (
     DefaultNames,
-    check_label_count,
-    check_ordered_labels,
     check_unique_names,
-    format_axis_labels,
 )
 from privmm.client.formats.netcdf_variables import open_h5netcdf_variable, open_netcdf4_variable
 from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.partitions import PartitionedTable
+from privmm.client.formats.pass_checks import add_competing_id_check, add_row_count_check, add_sha256_check
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader, MatrixSource, translate_read_errors
 from privmm.client.formats.suffixes import (
     HDF5_SUFFIXES,
@@ -71,15 +70,26 @@ def open_source(
     fill_value = read_fill_value(options.get("fill_missing"))
     if fractional_bits:
         options["expects_decimals"] = True
+    if options.get("column_names") is False:  # A match by position uses every column.
+        options["used_columns"] = options["listed_columns"] = None
     with ExitStack() as resources:
+        status = None
         if isinstance(source, str | os.PathLike | Location):
             location = parse_location(source)
             with translate_read_errors(str(location)):
-                reader = _open_location(location, options, resources, not (value_bits or converter))
+                status = location.get_status()
+                reader = _open_location(location, status, options, resources, not (value_bits or converter))
         else:
             with translate_read_errors(f"the {type(source).__name__}"):
                 reader = _open_object(source, options)
-        _apply_label_options(reader, options)
+        apply_label_options(reader, options)
+        if options.get("row_count") is not None:
+            add_row_count_check(reader, options["row_count"])
+        if options.get("sha256") is not None:
+            add_sha256_check(reader, status, options["sha256"])
+        has_unproven_ids = reader.unproven_rows and (reader.row_ids is not None or reader.has_default_index)
+        if has_unproven_ids and reader.column_count > 1 and options.get("is_weights", True):
+            add_competing_id_check(reader)
         reader.fill_value = fill_value
         if reader.column_names and not isinstance(reader.column_names, DefaultNames):
             options = resolve_used_columns(options, reader.column_names, reader.column_coordinates)
@@ -88,7 +98,9 @@ def open_source(
             reader.dtype_bits = max(reader.dtype_bits, math.ceil(abs(number)).bit_length() + 1)
         default_bits = min(reader.dtype_bits + (fractional_bits or 0), MAX_VALUE_BITS)
         converter = converter or ValueConverter(value_bits or default_bits, fractional_bits)
-        return MatrixSource(reader, converter, resources.pop_all())
+        opened = MatrixSource(reader, converter, resources.pop_all())
+    drop_labels(opened, options)
+    return opened
 
 
 def read_fill_value(value: Any) -> FillValue:
@@ -103,39 +115,6 @@ def read_fill_value(value: Any) -> FillValue:
         check_unique_names(table.row_ids, "name in fill_missing")
         value = {name: number for name, [number] in zip(table.row_ids, rows, strict=True)}
     return parse_fill_value(value)
-
-
-def _apply_label_options(reader: MatrixReader, options: ReadSettings) -> None:
-    for name, count in (("column_names", reader.column_count), ("row_ids", reader.row_count)):
-        value: Any = options.get(name)
-        own_labels = getattr(reader, name)
-        has_labels = own_labels is not None and not isinstance(own_labels, DefaultNames)
-        if value is None:
-            continue
-        if name == "row_ids":
-            reader.undeclared_rows = reader.unproven_rows = None
-        else:
-            reader.undeclared_columns = None
-        if value is False or (isinstance(value, str) and value in reader.vector_names):
-            continue
-        with translate_read_errors(f"{name}, which must be a sequence, a vector's name or a file"):
-            if isinstance(value, str | os.PathLike):
-                value = parse_location(value).read_bytes().decode("utf-8-sig").strip().splitlines()
-            check_ordered_labels(name, value)
-            is_vector, value = len(getattr(value, "shape", (0,))) == 1, list(value)
-            if not is_vector or any(isinstance(label, list | np.ndarray) for label in value):
-                raise TypeError("it does not have 1 dimension.")
-            labels = format_axis_labels(name, name, value, options)
-        if has_labels and sorted(labels) == sorted(own_labels):
-            if name == ("row_ids" if options.get("is_weights") else "column_names"):
-                reader.has_reordered_labels = labels != own_labels
-            continue
-        if has_labels or count is None:
-            raise InvalidInputError(
-                f"{name} is for arrays, but {reader.description} is a table or has others."
-            )
-        check_label_count(reader.description, name, labels, count)
-        setattr(reader, name, labels)
 
 
 def _open_object(source: Any, options: ReadSettings) -> MatrixReader:
@@ -173,9 +152,12 @@ def _open_object(source: Any, options: ReadSettings) -> MatrixReader:
 
 
 def _open_location(
-    location: Location, options: ReadSettings, resources: ExitStack, needs_dtype_bits: bool
+    location: Location,
+    status: FileStatus | None,
+    options: ReadSettings,
+    resources: ExitStack,
+    needs_dtype_bits: bool,
 ) -> MatrixReader:
-    status = location.get_status()
     if get_suffix(location) == ".zarr" and (status or location.is_directory() or location.is_remote):
         statuses, reader = _list_statuses(location), open_zarr(location, options)
     elif status:

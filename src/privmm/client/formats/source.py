@@ -10,9 +10,9 @@ from typing import Any, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.chunks.labels import Refusals
+from privmm.chunks.labels import Axis, Refusals, create_default_labels
 from privmm.client.formats.missing import FillValue, Substitutes
-from privmm.client.formats.names import CODE_NAME_PATTERN, Coordinate, is_counter
+from privmm.client.formats.names import Coordinate
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError, PrivmmError
@@ -20,11 +20,6 @@ from privmm.errors import InvalidInputError, PrivmmError
 READ_SIZE_BYTES = 32 << 20
 """Target size of the unconverted rows that a reader holds."""
 _URL_QUERY_PATTERN = re.compile(r"(https?://[^\s?]*)\?\S*")  # A query may hold a signature.
-_MAX_CODE_COLUMN_COUNT = 8
-_MAX_COMPARED_ROW_COUNT = 1 << 16
-_MIN_CODE = 100
-_MIN_DISTINCT_ID_COUNT = 8
-"""Fewer integer weights are often distinct by chance."""
 BlockReader = Callable[[ValueConverter, int], Generator[IntegerBlock, None, None]]
 PassChecker = Callable[["MatrixSource", Iterator[IntegerBlock]], Iterator[IntegerBlock]]
 """Yields the blocks of a pass unchanged. It may raise after the last, so that the pass does not complete."""
@@ -64,13 +59,16 @@ class MatrixReader:
     """Whether the features have no labels, but an unlisted or denied member of a Zarr group may hold them."""
     replaced_labels: dict[str, list[list[str]]] = field(default_factory=dict)
     """By option name, the container's own labels that the option's value replaces."""
-    has_reordered_labels: bool = False
-    """Whether the option that names the features lists the source's own labels in another order."""
+    has_default_index: bool = False
+    """Whether the rows have pandas' labels 0, 1, ..., which are matched but are not row IDs."""
+    reordered_labels: str | None = None
+    """The field `reordered` of the matched Axis."""
     undeclared_rows: str | None = None
-    """This and the next three are the fields of Refusals. A reader may set them until its pass ends."""
+    """This and the next four are the fields of Refusals. A reader may set them until its pass ends."""
     undeclared_columns: str | None = None
     unproven_rows: str | None = None
     unproven_columns: str | None = None
+    competing_row_ids: str | None = None
     number_marks: set[str] = field(default_factory=set)
     """After the pass over text: "," if it has decimal commas, and "." if its dots may group thousands."""
 
@@ -114,7 +112,7 @@ class MatrixReader:
 class MatrixSource:
     """A matrix that is read once.
 
-    row_count, row_ids, has_id_like_column and max_rounding_error are final after the pass.
+    row_count, row_ids, refusals and max_rounding_error are final after the pass.
     """
 
     def __init__(self, reader: MatrixReader, converter: ValueConverter, resources: ExitStack) -> None:
@@ -124,16 +122,7 @@ class MatrixSource:
         self.column_names = reader.column_names
         self.row_id_name = reader.row_id_name
         self.row_ids = reader.row_ids
-        self.row_coordinates = reader.row_coordinates
-        self.column_coordinates = reader.column_coordinates
-        self.selections = reader.selections
-        self.may_hide_feature_labels = reader.may_hide_feature_labels
-        self.has_reordered_labels = reader.has_reordered_labels
-        self.may_hide_ids = reader.may_hide_ids
-        self.is_headerless = reader.is_headerless
-        self.may_hide_header = reader.may_hide_header
-        self.has_id_like_column = False
-        """Whether a named column of values may hold row IDs that the default rules missed."""
+        self.has_default_index = reader.has_default_index
         self.value_bits = converter.value_bits
         self.fractional_bits = converter.fractional_bits
         self.dtype = converter.dtype
@@ -153,7 +142,24 @@ class MatrixSource:
             undeclared_columns=reader.undeclared_columns,
             unproven_rows=reader.unproven_rows,
             unproven_columns=reader.unproven_columns,
+            competing_row_ids=reader.competing_row_ids,
         )
+
+    def require_complete_match(self, refusal: str) -> None:
+        """Mark row IDs as unproven, because the caller and not the user chose their column."""
+        self._reader.unproven_rows = refusal
+
+    def get_feature_axis(self) -> Axis:
+        names = None if self.column_names is None else tuple(self.column_names)
+        return self.refusals.create_feature_axis(names)._replace(reordered=self._reader.reordered_labels)
+
+    def get_weight_axis(self) -> Axis:
+        """Its labels are complete after the pass."""
+        row_ids = None if self.row_ids is None else tuple(self.row_ids)
+        if self.has_default_index:
+            row_ids = create_default_labels(self.row_count or 0)
+        axis = self.refusals.create_weight_axis(row_ids, self.column_count)
+        return axis._replace(reordered=self._reader.reordered_labels)
 
     @property
     def max_rounding_error(self) -> float:
@@ -172,20 +178,11 @@ class MatrixSource:
         blocks = self._resources.enter_context(closing(self._read_blocks(self.converter, row_count)))
         self._read_blocks = None
         total_row_count = 0
-        has_names = self.column_names is not None and not is_counter(self.column_names, [0])
-        may_hold_ids = self.may_hide_ids and has_names and self.column_count > 1
-        names = self.column_names if may_hold_ids and self.column_names else []
-        code_indexes = [index for index, name in enumerate(names) if CODE_NAME_PATTERN.fullmatch(name)]
-        compared_indexes, first_cells = [0, 1, *code_indexes[:_MAX_CODE_COLUMN_COUNT]], []
         with translate_read_errors(self.description):
             for block in self.check_pass(self, regroup_rows(blocks, row_count)):
-                if may_hold_ids and total_row_count < _MAX_COMPARED_ROW_COUNT:
-                    first_cells.append(block[:, compared_indexes])
                 total_row_count += len(block)
                 yield block
         self.row_count = total_row_count
-        if first_cells and total_row_count > 1 and all(map(str.isdecimal, self.row_ids or ())):
-            self.has_id_like_column = _may_hold_ids(np.concatenate(first_cells) * 2.0**-self.fractional_bits)
 
     def close(self) -> None:
         self._read_blocks = None
@@ -196,28 +193,6 @@ class MatrixSource:
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
-
-
-def _may_hold_ids(columns: NDArray[Any]) -> bool:
-    """Return whether one of `columns` may hold IDs. They are the first two, then any named like codes."""
-    first, second, *named_columns = columns.T
-    if any(_are_distinct_ids(column) for column in named_columns):
-        return True
-    if not _are_distinct_ids(first):
-        return False
-    if first.min() >= _MIN_CODE and np.abs(second).max() < _MIN_CODE:
-        return True
-    if (first % 1).any():
-        return False
-    return bool((second % 1).any()) or (
-        len(first) >= _MIN_DISTINCT_ID_COUNT and not _are_distinct_ids(second)
-    )
-
-
-def _are_distinct_ids(column: NDArray[Any]) -> bool:
-    """Return whether `column` holds distinct whole numbers, or codes such as 401.9."""
-    is_valid = column.min() >= (_MIN_CODE if (column % 1).any() else 0)
-    return bool(is_valid and len(np.unique(column)) == len(column))
 
 
 def regroup_rows(blocks: Iterable[IntegerBlock], row_count: int) -> Iterator[IntegerBlock]:

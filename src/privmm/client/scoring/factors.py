@@ -2,7 +2,7 @@
 
 import collections
 import os
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from typing import Any, cast
 
 import msgspec
@@ -10,14 +10,13 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from privmm.chunks.labels import Axis, Refusals, decode_feature_axis, decode_weight_axis
 from privmm.chunks.manifests import Matrix, choose_chunk_shape
 from privmm.client.connection import Connection
 from privmm.client.formats import Location, MatrixSource, open_source, parse_location
-from privmm.client.formats.names import Coordinate
 from privmm.client.formats.source import READ_SIZE_BYTES
 from privmm.client.formats.suffixes import TEXT_SUFFIXES, get_suffix
 from privmm.client.formats.values import MAX_VALUE_BITS, FloatConverter
-from privmm.client.labels import Labels
 from privmm.client.pairing import read_manifest
 from privmm.client.upload import MAX_BLOCK_BYTES, UploadSource
 from privmm.errors import InvalidInputError, PrivmmError
@@ -31,24 +30,24 @@ class Factor:
 
     def __init__(self, name: str, source: Any, side: str, options: Mapping[str, Any]) -> None:
         self.name = name
-        self.source = source
+        # One Location serves every pass, so that all of them read the same HTTP response.
+        self.source: Any = parse_location(source) if isinstance(source, str | os.PathLike) else source
         self.side = side
         self.options = options
         self.has_as_float = False
         self.used_columns: Container[str] | None = None
         self.listed_columns: Container[str] | None = None
-        self.selections: tuple[Coordinate, ...] = ()
-        """Those of MatrixReader, once the source has been opened."""
-        self.may_hide_feature_labels = False
-        """That of MatrixReader, once the source has been opened."""
-        self.has_reordered_labels = False
-        """That of MatrixReader, once the source has been opened."""
-        self.is_headerless = False
-        """That of Labels, once `read_labels` has returned."""
+        self.choose_id_column: Callable[[], str | int | None] = lambda: None
+        """For weights with unproven row IDs: returns the column of values that holds the features' names."""
+        self.axis: Axis | None = None
+        """The matched axis, once a read has seen all of it."""
+        self.refusals = Refusals()
+        """Those of the latest complete pass."""
         self.read_error: str | None = None
         """Once set, every read fails with it."""
         self.is_cancelled = False
         """Ends each pass at its next block. Unlike `read_error`, it does not mark the input invalid."""
+        self._column_count = 0
         self._first_observations: dict[str, object] = {}
 
     @property
@@ -56,23 +55,33 @@ class Factor:
         """The width of an input whose integers the user has fixed, so that it is never scaled."""
         return self.source.value_bits if isinstance(self.source, Matrix) else self.options["value_bits"]
 
+    @property
+    def column_count(self) -> int:
+        """Valid after `read_axis`."""
+        return self.source.shape[1] if isinstance(self.source, Matrix) else self._column_count
+
     def load_source(self) -> Any:
         return self.source() if callable(self.source) else self.source
 
-    def open_source(self, as_float: bool = False) -> MatrixSource:
-        if self.read_error is not None:
-            raise InvalidInputError(self.read_error)
+    def open_unchecked(self, as_float: bool, **overrides: Any) -> MatrixSource:
+        """Open the source with `overrides` of its reader options. It is not compared with other reads."""
         options = {name: value for name, value in self.options.items() if name != "public"}
         expects_decimals = self.has_as_float and self.side == "weights"
         options |= {"expects_decimals": expects_decimals, "used_columns": self.used_columns}
         options |= {"is_weights": self.side == "weights", "listed_columns": self.listed_columns}
-        source = self.load_source()
-        opened = open_source(source, converter=FloatConverter() if as_float else None, **options)
+        converter = FloatConverter() if as_float else None
+        return open_source(self.load_source(), converter=converter, **(options | overrides))
+
+    def open_source(self, as_float: bool = False) -> MatrixSource:
+        if self.read_error is not None:
+            raise InvalidInputError(self.read_error)
+        opened = self.open_unchecked(as_float)
+        if (refusal := opened.refusals.unproven_rows) and (id_column := self.choose_id_column()) is not None:
+            opened.close()
+            opened = self.open_unchecked(as_float, id_column=id_column)
+            opened.require_complete_match(refusal)
         opened.converter.advises_as_float = not self.has_as_float
         opened.check_pass = self._check_pass
-        self.selections = opened.selections
-        self.may_hide_feature_labels = opened.may_hide_feature_labels
-        self.has_reordered_labels = opened.has_reordered_labels
         try:
             # Refuse an oversized matrix before any pass over it. Scaling may narrow its entries.
             min_bits = self.declared_bits or (1 if as_float or self.has_as_float else opened.value_bits)
@@ -83,22 +92,26 @@ class Factor:
         except InvalidInputError:
             opened.close()
             raise
+        self._column_count = opened.column_count
+        if self.side == "features":
+            self.axis = self.axis or opened.get_feature_axis()
+        elif opened.row_ids is None and not opened.has_default_index:
+            self.axis = self.axis or opened.get_weight_axis()
         return opened
 
-    def read_labels(self, connection: Connection) -> tuple[Labels, int]:
-        """Return the labels and the column count. The row IDs are complete only for weights."""
-        if isinstance(self.source, Matrix):
-            labels, column_count = read_manifest(connection, self.source.id)[1], self.source.shape[1]
-        else:
-            labels, column_count = self.read_source_labels()
-        self.is_headerless = labels.is_headerless
-        return labels, column_count
+    def read_axis(self, connection: Connection) -> Axis:
+        """Return the columns of features, or the rows of weights."""
+        if self.axis is None and isinstance(self.source, Matrix):
+            decode_axis = decode_feature_axis if self.side == "features" else decode_weight_axis
+            self.axis = decode_axis(read_manifest(connection, self.source.id)[1], self.source.shape)
+        return self.read_source_axis()
 
-    def read_source_labels(self) -> tuple[Labels, int]:
-        with self.open_source(as_float=True) as source:
-            if self.side == "weights" and source.row_ids is not None:
-                collections.deque(iterate_blocks(source), 0)
-            return UploadSource(source).get_labels(), source.column_count
+    def read_source_axis(self) -> Axis:
+        if self.axis is None:
+            with self.open_source(as_float=True) as source:
+                if self.axis is None:
+                    collections.deque(iterate_blocks(source), 0)
+        return cast(Axis, self.axis)
 
     def has_decimal_type(self) -> bool:
         """Return whether the input could hold decimals, whatever values it does hold."""
@@ -134,6 +147,9 @@ class Factor:
         self._compare_reads("row count", row_count)
         self._compare_reads("row IDs", _hash_labels(source.row_ids))
         self._compare_reads(f"{source.dtype} values", digest.digest())
+        self.refusals = source.refusals
+        if self.side == "weights":
+            self.axis = source.get_weight_axis()
 
     def _compare_reads(self, aspect: str, observation: object) -> None:
         if self._first_observations.setdefault(aspect, observation) != observation:

@@ -9,6 +9,8 @@ from privmm.chunks.manifests import Matrix
 from privmm.client.arguments import check_bit_count, check_flag, check_result_bits, check_tolerance
 from privmm.client.formats import ReadOptions
 from privmm.client.formats.inputs import read_fill_value
+from privmm.client.formats.names import format_label
+from privmm.client.labels import compute_digest
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import MAX_PRECISION_BITS
 
@@ -104,12 +106,18 @@ class ScoringOptions:
             has_other_unit = options["fractional_bits"] not in (None, matrix.fractional_bits)
             names = ["fractional_bits"] if has_other_unit and not self.as_float else []
         for name, digest in (("column_names", matrix.column_labels), ("row_ids", matrix.row_labels)):
-            names += [name] if digest is None and options.get(name) not in (None, False) else []
+            if options.get(name) is None or (digest and has_other_inputs):
+                continue
+            labels = options[name] if isinstance(options[name], list | tuple) else [options[name]]
+            if digest != (
+                None if options[name] is False else compute_digest(list(map(format_label, labels)))
+            ):
+                names.append(name)
         names += ["intercept"] if self.intercept is not None else []
         names += ["missing_weights"] if self.missing_weights is not None and side == "weights" else []
         if names:
             raise InvalidInputError(
-                f"the {side} are already uploaded, so {names[0]} cannot apply: pass their source"
+                f"the {side} are already uploaded, so {names[0]} cannot apply: pass their source, or omit it"
             )
 
     def describe_model(self) -> object:

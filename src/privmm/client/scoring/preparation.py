@@ -14,14 +14,10 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 from numpy.typing import NDArray
 
+from privmm.chunks.labels import Axis
 from privmm.client.connection import Connection
 from privmm.client.formats import MatrixSource
-from privmm.client.formats.columns import find_unused_names
-from privmm.client.formats.feature_coordinates import resolve_used_columns
-from privmm.client.formats.names import Coordinate
-from privmm.client.formats.options import ReadSettings
 from privmm.client.job import Job
-from privmm.client.labels import Labels
 from privmm.client.scoring.conversion import ScoreSettings
 from privmm.client.scoring.factors import Factor, read_values
 from privmm.client.scoring.feature_scales import CohortProfile
@@ -58,19 +54,8 @@ class Layout(NamedTuple):
 
     column_count: int
     column_names: tuple[str, ...] | None
-    has_default_column_names: bool
-    may_hide_header: bool
-    default_column_names: tuple[str, ...] = ()
-    column_coordinates: tuple[Coordinate, ...] | None = None
-
-    def create_labels(self) -> Labels:
-        return Labels(
-            column_names=None if self.column_names is None else list(self.column_names),
-            has_default_column_names=self.has_default_column_names,
-            default_column_names=list(self.default_column_names) or None,
-            column_coordinates=self.column_coordinates,
-            may_hide_ids=self.may_hide_header,
-        )
+    needs_complete_match: bool
+    """Whether the coordinator accepts the features only with weights that have their names."""
 
 
 class Preparer:
@@ -111,10 +96,7 @@ class Preparer:
             scale_id = compute_scale_id(self._get_factors(layout))
             fields = [layout, scale_id, self.mode.is_scaled, self._scoring.describe_model()]
             if (used_columns := features.used_columns) is not None:  # The stored features are 0 elsewhere.
-                names, coordinates = layout.column_names or (), layout.column_coordinates
-                options: ReadSettings = {"used_columns": used_columns}
-                options = resolve_used_columns(options, names, coordinates if names else None)
-                fields.append(sorted(find_unused_names(names, options)))
+                fields.append([name for name in layout.column_names or () if name not in used_columns])
             return hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:12]
 
         return self._memoize(("variant", layout), compute_variant)
@@ -156,11 +138,16 @@ class Preparer:
         source, values = self.read_weights(weights, layout)
         if self._is_scaled(weights):
             values = values if factors is None else clear_intercept(values, self._scoring)
-            return ScaledWeights(source, values, factors, self.mode.get_integer_range(len(values)))
-        prepared = FixedWeights(source, values)
-        prepared.value_bits = max(
-            source.value_bits, self.mode.get_min_value_bits(weights, source.column_count)
-        )
+            prepared: FixedWeights = ScaledWeights(
+                source, values, factors, self.mode.get_integer_range(len(values))
+            )
+        else:
+            prepared = FixedWeights(source, values)
+            min_value_bits = self.mode.get_min_value_bits(weights, source.column_count)
+            prepared.value_bits = max(source.value_bits, min_value_bits)
+        if layout.needs_complete_match:
+            intercepts = [] if self._scoring.intercept is None else [self._scoring.intercept]
+            prepared.row_ids = [*(layout.column_names or ()), *intercepts]
         return prepared
 
     @contextlib.contextmanager
@@ -171,10 +158,6 @@ class Preparer:
         with features.open_source(is_scaled) as source:
             if not self.is_active:
                 yield UploadSource(source)
-            elif self._create_layout(
-                UploadSource(source).get_labels(), source.column_count
-            ) != self.get_layout(features):
-                raise InvalidInputError("the features changed while they were read")
             elif is_scaled:
                 limits = self.mode.get_integer_range(source.column_count + (intercept is not None))
                 yield ScaledFeatures(source, intercept, centres, factors, limits)
@@ -203,24 +186,17 @@ class Preparer:
     def _is_scaled(self, factor: Factor) -> bool:
         return self.mode.is_scaled and factor.declared_bits is None
 
-    def _create_layout(self, labels: Labels, column_count: int) -> Layout:
-        names = labels.column_names
-        if names is not None and self._scoring.intercept in names:
+    def _read_layout(self, features: Factor) -> Layout:
+        columns = features.read_axis(self._connection)
+        if columns.undeclared:
+            raise InvalidInputError(columns.undeclared)
+        if self._scoring.intercept in (columns.labels or ()):
             raise InvalidInputError(f"the features have a column {self._scoring.intercept!r}: omit intercept")
-        layout = Layout(
-            column_count,
-            None if names is None else tuple(names),
-            labels.has_default_column_names,
-            labels.may_hide_ids and names is None,
-            tuple(labels.default_column_names or ()),
-            labels.column_coordinates,
-        )
+        layout = Layout(features.column_count, columns.labels, columns.unproven is not None)
         return self._layouts.setdefault(layout, layout)
 
     def get_layout(self, features: Factor) -> Layout:
-        return self._memoize(
-            ("layout", features), lambda: self._create_layout(*features.read_labels(self._connection))
-        )
+        return self._memoize(("layout", features), lambda: self._read_layout(features))
 
     def _read_floats(self, factor: Factor, features: Factor) -> Floats:
         if factor.side == "weights" and self.is_active:
@@ -235,9 +211,10 @@ class Preparer:
             if max_column_count is not None and not 0 < source.column_count <= max_column_count:
                 raise InvalidInputError(f"the weights do not have 1 to {max_column_count} columns")
             values = read_values(source)
-        labels = UploadSource(source).get_labels()
+        # The layout serves many cohorts. The check of each pair has the refusal that names its features.
+        columns = Axis(layout.column_names)
         return source, align_weights(
-            layout.create_labels(), layout.column_count, labels, values, self._scoring
+            columns, layout.column_count, source.get_weight_axis(), values, self._scoring
         )
 
     def read_weights(

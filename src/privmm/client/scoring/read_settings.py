@@ -1,10 +1,15 @@
 """What the readers of a call's inputs learn from its other inputs and from its options."""
 
+import collections
+import contextlib
+import copy
+import functools
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
-from privmm.client.formats.names import has_ids, is_counter
-from privmm.client.scoring.factors import Factor
+from privmm.chunks.manifests import Matrix
+from privmm.client.formats import MatrixSource
+from privmm.client.scoring.factors import Factor, iterate_blocks
 from privmm.client.scoring.options import ScoringOptions
 from privmm.errors import InvalidInputError
 
@@ -12,48 +17,63 @@ from privmm.errors import InvalidInputError
 class UsedColumns:
     """The row IDs of all weights. It reads a further model only for a name that it has not yet seen."""
 
-    def __init__(self, weights: Sequence[Factor], intercept: str | None) -> None:
-        self._unread_weights, self._intercept = list(weights), intercept
+    def __init__(self, weights: Sequence[Factor]) -> None:
+        self._unread_weights = [factor for factor in weights if not isinstance(factor.source, Matrix)]
         self._names: set[str] = set()
-        self._has_array = self._has_unnamed_table = False
-        self._numbers: set[str] = set()
-        """The counters of models that also have IDs. Features with IDs are not matched by them."""
+        self._has_bare_model = False
+        """Whether a model is matched by position, and so uses every column."""
         self._lock = threading.Lock()
 
     def __contains__(self, name: object) -> bool:
-        """`name` may be a tuple of all labels of a column, if its array has a coordinate of IDs."""
         with self._lock:
-            while not self._is_used(name) and self._unread_weights:
+            while not (self._has_bare_model or name in self._names):
+                if not self._unread_weights:
+                    return False
                 self._read_names(self._unread_weights[-1])
                 self._unread_weights.pop()
-            return self._is_used(name)
-
-    def _is_used(self, name: object) -> bool:
-        """An array meets any columns by position, and a table without names only numbered ones."""
-        labels = name if isinstance(name, tuple) else (str(name),)
-        if self._has_array or name in self._numbers:
             return True
-        return any(
-            label in self._names or (self._has_unnamed_table and label.isdecimal()) for label in labels
-        )
 
     def _read_names(self, weights: Factor) -> None:
         try:
-            labels, _ = weights.read_source_labels()
+            rows = weights.read_source_axis()
         except InvalidInputError as error:
             weights.read_error = str(error)  # If a later read succeeded, its features would be 0.
             return
-        self._has_array = (labels.row_ids is None and not labels.may_hide_ids) or labels.row_coordinates == ()
-        for item in (coordinates := labels.row_coordinates or ()):
-            if is_counter(item.labels):  # One from 1 also meets one from 0.
-                numbers = map(str, range(len(item.labels) + 1))
-                (self._numbers if has_ids(coordinates, len(item.labels)) else self._names).update(numbers)
-            else:
-                self._names.update(item.labels)
-        names = [name for name in labels.row_ids or [] if name != self._intercept]
-        self._names.update(names)
-        if labels.row_ids is None or (names and is_counter(names)):
-            self._has_unnamed_table = True
+        self._has_bare_model = rows.labels is None and not (rows.undeclared or rows.unproven)
+        self._names.update(rows.labels or ())
+
+
+def _read_name_sets(features: Sequence[Factor]) -> set[frozenset[str]]:
+    """Return the column names of each readable source. No model is consulted, so no column counts as used."""
+    name_sets = set()
+    for factor in features:
+        with (
+            contextlib.suppress(InvalidInputError),
+            factor.open_unchecked(True, used_columns=(), listed_columns=None) as source,
+        ):
+            name_sets.add(frozenset(source.column_names or ()))
+    return name_sets
+
+
+def _choose_id_column(weights: Factor, get_name_sets: Callable[[], set[frozenset[str]]]) -> str | int | None:
+    """Return the first column of values, if it holds a cohort's column names and the row IDs do not.
+
+    Each pair still needs a complete match, so another cohort can never change a pair's scores.
+    """
+
+    def holds_names(source: MatrixSource) -> bool:
+        collections.deque(iterate_blocks(source), 0)
+        row_ids = source.get_weight_axis().labels
+        return any(row_ids and names.issuperset(row_ids) for names in get_name_sets())
+
+    with contextlib.suppress(InvalidInputError):  # The caller's own read reports it.
+        with weights.open_unchecked(True) as source:
+            if source.column_count < 2 or holds_names(source):
+                return None
+        id_column = source.column_names[0] if source.column_names else 0
+        with weights.open_unchecked(True, id_column=id_column) as source:
+            return id_column if holds_names(source) else None
+    return None
 
 
 def apply_read_settings(
@@ -62,12 +82,18 @@ def apply_read_settings(
     """Call it before any read. With missing_weights, a column that no model lists is then read as 0."""
     for factor in (*features, *weights):
         factor.has_as_float = scoring.as_float
+    # The copies prevent reference cycles, which would keep the inputs in memory after the call.
+    get_name_sets = functools.cache(functools.partial(_read_name_sets, list(map(copy.copy, features))))
+    for factor in weights:
+        factor.choose_id_column = functools.cache(
+            functools.partial(_choose_id_column, copy.copy(factor), get_name_sets)
+        )
     # The zeros of public features would show workers which columns the private models use.
     if scoring.missing_weights and not (scoring.match_by_position or scoring.features_options["public"]):
-        used_columns = UsedColumns(weights, scoring.intercept)
+        used_columns = UsedColumns(weights)
         for factor in features:
             factor.used_columns = used_columns
     elif not (scoring.missing_weights or scoring.match_by_position):
-        listed_columns = UsedColumns(weights, scoring.intercept)
+        listed_columns = UsedColumns(weights)
         for factor in features:
             factor.listed_columns = listed_columns

@@ -8,10 +8,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.chunks.labels import Labels, Refusals
 from privmm.chunks.scales import BOUND_DTYPE
 from privmm.client.formats import MatrixSource
 from privmm.client.formats.parallel import map_in_threads
-from privmm.client.labels import Labels
 from privmm.client.scoring.scaling import IntegerRange, compute_error_bounds, round_rows
 from privmm.client.upload import UploadSource
 from privmm.errors import InvalidInputError
@@ -66,9 +66,6 @@ class FixedFeatures(UploadSource):
 
     def get_labels(self) -> Labels:
         labels = super().get_labels()
-        labels = msgspec.structs.replace(
-            labels, may_hide_ids=False, is_headerless=False, may_hide_header=False
-        )
         if self._intercept is None or labels.column_names is None:
             return labels
         return msgspec.structs.replace(labels, column_names=[*labels.column_names, self._intercept])
@@ -121,18 +118,20 @@ class ScaledFeatures(FixedFeatures):
 
 
 class FixedWeights(UploadSource):
-    """`values` are aligned with the features, so they need no row IDs."""
+    """`values` are aligned with the features. They need `row_ids` only to show a complete match."""
 
     def __init__(self, source: MatrixSource, values: NDArray[Any]) -> None:
         super().__init__(source)
         self.row_count = len(values)
         self.values = values
+        self.row_ids: list[str] | None = None
 
     def iterate_blocks(self, row_count: int) -> Iterator[NDArray[Any]]:
         return (self.values[start : start + row_count] for start in range(0, len(self.values), row_count))
 
     def get_labels(self) -> Labels:
-        return Labels(column_names=self.source.column_names)
+        refusals = Refusals(undeclared_columns=self.source.refusals.undeclared_columns)
+        return Labels(row_ids=self.row_ids, column_names=super().get_labels().column_names, refusals=refusals)
 
 
 class ScaledWeights(FixedWeights):
@@ -149,16 +148,16 @@ class ScaledWeights(FixedWeights):
         super().__init__(source, integers.T)
         self.value_bits = limits.value_bits
         bounds = compute_error_bounds(integers, errors, limits).astype(BOUND_DTYPE).tobytes()
-        self._labels = ScaledLabels(
-            column_names=source.column_names,
-            exponents=exponents.tobytes(),
-            error_bounds=None if factors is None else bounds,
-        )
+        self._exponents, self._error_bounds = exponents.tobytes(), None if factors is None else bounds
         scaling = Scaling("columns", compute_scale_id(factors), limits.max_norm)
         self._fields = _describe_scaling(scaling, source, bool(errors.any()))
 
     def get_labels(self) -> Labels:
-        return self._labels
+        return ScaledLabels(
+            **msgspec.structs.asdict(super().get_labels()),
+            exponents=self._exponents,
+            error_bounds=self._error_bounds,
+        )
 
     def get_fields(self) -> dict[str, Any]:
         return self._fields

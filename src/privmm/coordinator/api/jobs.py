@@ -100,15 +100,15 @@ async def create_result_manifest(call: Call, job: JobRecord) -> Manifest:
 async def _create_manifest(call: Call, job: JobRecord, results: Iterable[ResultRecord]) -> Manifest:
     catalog = call.api.catalog
 
-    def get_label_chunks(matrix_id: str, axis: str) -> tuple[Chunk, ...]:
+    def get_label_chunks(matrix_id: str) -> tuple[Chunk, ...]:
         matrix = catalog.get(MatrixRecord, matrix_id)
-        return matrix.label_chunks if matrix and (matrix.scaling or getattr(matrix, axis)) else ()
+        return matrix.label_chunks if matrix else ()
 
     manifest = Manifest(
         shape=(job.shape[0], job.shape[2]),
         chunks=tuple(chunk for result in results for chunk in result.chunks),
-        row_label_chunks=get_label_chunks(job.a_id, "row_labels"),
-        column_label_chunks=get_label_chunks(job.b_id, "column_labels"),
+        row_label_chunks=get_label_chunks(job.a_id),
+        column_label_chunks=get_label_chunks(job.b_id),
         coordinators=get_coordinators(catalog),
         is_empty_sum=job.shape[1] == 0,
     )

@@ -12,7 +12,7 @@ from functools import partial
 import msgspec
 
 from privmm.chunks.concurrency import FrameLimiter
-from privmm.coordinator.api.label_checks import check_one_sided_labels
+from privmm.coordinator.api.label_checks import check_labels
 from privmm.coordinator.api.matrices import find_matrix, require_matrix
 from privmm.coordinator.api.queue_limits import check_job_limits, reserve_jobs
 from privmm.coordinator.api.rounded_products import LongScanError, ScanBudget
@@ -88,7 +88,7 @@ def get_magnitude_bits(a: MatrixRecord, b: MatrixRecord) -> int:
     return magnitude_bits
 
 
-def _check_pair(a: MatrixRecord, b: MatrixRecord, match_by_position: bool) -> None:
+def _check_pair(a: MatrixRecord, b: MatrixRecord) -> None:
     check_inner_dimension(a.shape[1], b.shape[0])
     check_product_size((a.shape[0], b.shape[1]))
     a_scaling, b_scaling = a.scaling or Scaling("rows", ""), b.scaling or Scaling("columns", "")
@@ -99,15 +99,6 @@ def _check_pair(a: MatrixRecord, b: MatrixRecord, match_by_position: bool) -> No
     ):
         raise InvalidInputError(
             f"{a.name!r} and {b.name!r} were not scaled for each other: upload them again"
-        )
-    features, weights = a.column_labels, b.row_labels
-    if features is None or weights is None:
-        return
-    is_positional = match_by_position and (features.is_counter or weights.is_counter)
-    if features.has_duplicates or weights.has_duplicates or not (features == weights or is_positional):
-        raise InvalidInputError(
-            f"the column names of {a.name!r} and the row IDs of {b.name!r} differ or repeat: "
-            "submit with the Python client, which aligns them by name"
         )
 
 
@@ -141,7 +132,7 @@ class _Submission:
         jobs = [job for job in transaction.writes.values() if isinstance(job, JobRecord)]
         pairs = [self._get_pair(transaction, job) for job in jobs]
         chunks, specifications_by_id = self._call.api.context.chunks, dict(specifications)
-        await check_one_sided_labels(
+        await check_labels(
             chunks,
             [
                 (*pair, specifications_by_id[job.id].match_by_position)
@@ -171,10 +162,10 @@ class _Submission:
         for job in (job for job in jobs if job.error_bound):
             if find_matrix(transaction, job.a_id) and find_matrix(transaction, job.b_id):
                 pairs.append(self._get_pair(transaction, job))
-            elif job.has_explicit_tolerance:
+            elif not job.has_default_tolerance:
                 raise ConflictError(
-                    f"job {job.id!r} already exists with an explicit tolerance, and the default cannot be "
-                    "checked because an input was deleted or overwritten: pass that tolerance again"
+                    f"job {job.id!r} already exists, and the default tolerance cannot be checked because an "
+                    "input was deleted or overwritten: pass a tolerance, or use get_job"
                 )
         return pairs
 
@@ -253,7 +244,7 @@ class _Submission:
             return existing
         # These reads join the transaction's comparisons, so a concurrent deletion cannot miss this job.
         a, b = (self._require_input(transaction, name) for name in (specification.a, specification.b))
-        _check_pair(a, b, specification.match_by_position)
+        _check_pair(a, b)
         b_source = transaction.catalog.get(MatrixRecord, b.source_id or b.id) or b
         consumer = self._body.consumer
         job = JobRecord(
@@ -274,7 +265,7 @@ class _Submission:
             result_limit_bytes=consumer.result_limit_bytes if consumer else None,
             fractional_bits=a.fractional_bits + b.fractional_bits,
             **self._get_verdict(job_id, a, b)._asdict(),
-            has_explicit_tolerance=self._body.tolerance is not None,
+            has_default_tolerance=self._body.tolerance is None,
             max_magnitude=float(min(compute_max_magnitude(a, b), INT64_MAX)),
             submitted_at=self.submitted_at,
             deadline_at=self.submitted_at + self._body.deadline_s,

@@ -1,0 +1,80 @@
+"""The options column_names and row_ids, which label an axis of any format or make it bare."""
+
+import os
+from typing import Any
+
+import numpy as np
+
+from privmm.client.formats.locations import parse_location
+from privmm.client.formats.names import (
+    DefaultNames,
+    check_label_count,
+    check_ordered_labels,
+    format_axis_labels,
+)
+from privmm.client.formats.options import ReadSettings
+from privmm.client.formats.source import MatrixReader, MatrixSource, translate_read_errors
+from privmm.errors import InvalidInputError
+
+
+def apply_label_options(reader: MatrixReader, options: ReadSettings) -> None:
+    """A container's reader has already applied an option that names one of its vectors."""
+    for name in ("column_names", "row_ids"):
+        value = options.get(name)
+        if (
+            value is not None
+            and value is not False
+            and not (isinstance(value, str) and value in reader.vector_names)
+        ):
+            _set_labels(reader, name, _read_labels(name, value, options), options)
+
+    def declare_rows() -> None:
+        reader.undeclared_rows = reader.unproven_rows = None
+        reader.has_default_index = False
+
+    if options.get("column_names") is not None:
+        reader.undeclared_columns = None
+    if options.get("row_ids") is not None:
+        declare_rows()
+        reader.add_final_check(declare_rows)  # A table judges its row IDs at the end of its pass.
+
+
+def drop_labels(source: MatrixSource, options: ReadSettings) -> None:
+    """Apply the value False. The reader keeps its labels, for its error messages and for fill_missing."""
+    if options.get("column_names") is False:
+        source.column_names = None
+    if options.get("row_ids") is False:
+        source.row_ids = source.row_id_name = None
+
+
+def _read_labels(name: str, value: Any, options: ReadSettings) -> list[str]:
+    with translate_read_errors(f"{name}, which must be a sequence, a vector's name or a file"):
+        if isinstance(value, str | os.PathLike):
+            value = parse_location(value).read_bytes().decode("utf-8-sig").strip().splitlines()
+        check_ordered_labels(name, value)
+        is_vector, value = len(getattr(value, "shape", (0,))) == 1, list(value)
+        if not is_vector or any(isinstance(label, list | np.ndarray) for label in value):
+            raise TypeError("it does not have 1 dimension.")
+        return format_axis_labels(name, name, value, options)
+
+
+def _set_labels(reader: MatrixReader, name: str, labels: list[str], options: ReadSettings) -> None:
+    own_labels = getattr(reader, name)
+    count = reader.column_count if name == "column_names" else reader.row_count
+    if count is not None and (own_labels is None or isinstance(own_labels, DefaultNames)):
+        check_label_count(reader.description, name, labels, count)
+        setattr(reader, name, labels)
+    elif sorted(labels) != sorted(own_labels or ()):
+        raise InvalidInputError(
+            f"{name} is for arrays, but {reader.description} is a table or has others. "
+            "It never renames: remove it, and give the other input the labels of this one."
+        )
+    elif labels != own_labels:
+        refusal = (
+            f"{name} lists the labels of {reader.description} in another order, but never reorders. "
+            "Remove it, and give the other input those labels."
+        )
+        matched_name = {True: "row_ids", False: "column_names", None: None}[options.get("is_weights")]
+        if name != matched_name:
+            raise InvalidInputError(refusal)
+        reader.reordered_labels = refusal
