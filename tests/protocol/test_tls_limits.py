@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+from unittest.mock import Mock
 
 import aiohttp
 import pytest
@@ -92,6 +93,16 @@ async def test_failed_handshakes_throttle_their_address_and_empty_connections_do
         assert not await is_throttled(limits)
         await send_garbage(b"no ClientHello")
         assert await is_throttled(limits)
+
+
+async def test_fleet_at_one_address_is_not_throttled_by_a_timeout_of_each_worker(limits):
+    for index in range(2000):
+        limits.add_untrusted_connection(HOST, f"w{index}", Mock())
+        limits.record_failure(HOST)
+    assert not await is_throttled(limits)
+    for _ in range(20_000):
+        limits.record_failure(HOST)
+    assert await is_throttled(limits)
 
 
 async def test_oldest_unfinished_handshake_of_an_address_is_closed(credentials, monkeypatch):

@@ -143,9 +143,12 @@ def test_an_untested_duplicate_hides_no_hang():
 def test_a_long_cache_list_delays_only_a_quick_reconnection(monkeypatch, listed_count, session_s, is_paused):
     clock = SimpleNamespace(now=1000.0)
     monkeypatch.setattr("privmm.coordinator.scheduler.workers.time", Mock(monotonic=lambda: clock.now))
-    links, session = WorkerLinks(Scheduler(Mock()), Mock(), Mock()), Mock(key="w/0", account=WorkerAccount())
+    links, session = (
+        WorkerLinks(Scheduler(Mock()), Mock(), Mock(), Mock()),
+        Mock(key="w/0", account=WorkerAccount()),
+    )
     sharing_ids = [f"{index:x}-0" for index in range(listed_count)]
-    links.receive_message(session, messages.Register(STATUS, sharing_ids), None)
+    links.receive_message(session, messages.Register(STATUS, sharing_ids))
     assert session.account.budget.update_credit(clock.now) == 0
     clock.now += session_s
     links.remove_session(session)

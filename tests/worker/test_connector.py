@@ -36,15 +36,19 @@ class Listener:
             credential_directory=directory / "worker", coordinators=[], cache_directory=directory
         )
         self.link, self.connections = LinkMeter(), asyncio.Queue()
-        self.connector = Connector(config, lambda is_control: CoordinatorConnection(self, is_control))
+        self.register = mock.Mock()
+        self.connector = Connector(
+            config, lambda is_control: CoordinatorConnection(self, is_control), self.register
+        )
         self.remove_connection = self.connector.remove_connection
 
     def add_connection(self, connection):
         self.connector.add_connection(connection)
         self.connections.put_nowait(connection)
 
-    def announce_peers(self, name, epoch, scheduler, shards):
-        self.connector.update_peers(CoordinatorConnection(self, False), Peers(name, epoch, scheduler, shards))
+    def announce_peers(self, name, epoch, scheduler, shards, standby_schedulers=()):
+        peers = Peers(name, epoch, scheduler, shards, [], standby_schedulers)
+        self.connector.update_peers(CoordinatorConnection(self, False), peers)
 
 
 async def test_bytes_in_transit_are_readable_until_the_loss_of_a_connection_is_reported(
@@ -92,4 +96,18 @@ async def test_worker_obeys_only_the_scheduler_of_the_highest_epoch(tmp_path, st
     connection = await listener.connections.get()
     await stale_connection.closed.wait()
     assert (connection.address, listener.connector.control) == (second, connection)
+    await listener.connector.close()
+
+
+async def test_worker_registers_once_on_each_control_connection(tmp_path, start_server):
+    listener, first, second = Listener(tmp_path), await start_server(), await start_server()
+    listener.announce_peers("a/0", 5, first, [], [second])
+    connections = {item.address: item for item in [await listener.connections.get() for _ in range(2)]}
+    assert (listener.connector.control, listener.register.call_count) == (connections[first], 1)
+    listener.announce_peers("a/0", 6, second, [])
+    assert (listener.connector.control, listener.register.call_count) == (connections[second], 2)
+    listener.announce_peers("a/0", 7, second, [])
+    replacement = await listener.connections.get()
+    assert (listener.connector.control, listener.register.call_count) == (replacement, 3)
+    assert not any(connection.is_open for connection in connections.values())
     await listener.connector.close()

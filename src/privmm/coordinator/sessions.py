@@ -15,8 +15,9 @@ from privmm.coordinator.messages import ClusterView, get_holder_id
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.errors import PrivmmError
 from privmm.protocol import messages
-from privmm.protocol.connection import Connection, PeerError
+from privmm.protocol.connection import PeerError
 from privmm.protocol.identity import Identity, get_peer_identity
+from privmm.protocol.keepalive import KeepaliveConnection
 from privmm.scheduling.message_budget import MessageBudget
 from privmm.scheduling.tuning import MALICIOUS_FRACTION
 
@@ -182,7 +183,7 @@ class SessionTable:
             session.abort()  # The worker connects again.
 
 
-class WorkerSession(Connection[Any]):
+class WorkerSession(KeepaliveConnection[Any]):
     """`identity`, and so the worker's point, comes from its certificate alone."""
 
     identity: Identity

@@ -1,6 +1,7 @@
 """The worker protocol. A frame holds one message and, for a Tile or a Piece, packed residues.
 
-A worker has one control connection, to the scheduler, and one data connection to each shard.
+A worker has a control connection to each scheduler, and a data connection to each shard. It registers only
+with the leader's scheduler. The other control connections are on standby, and carry only heartbeats.
 """
 
 from typing import Annotated
@@ -10,7 +11,7 @@ import msgspec
 from privmm.protocol.commands import Message, WorkerCommand
 from privmm.protocol.specs import Rate, ShareSpec, WorkerStatus
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 STATUS_INTERVAL_S = 3.0
 IDLE_STATUS_INTERVAL_S = 5.0
 MAX_SHARE_COUNT = 4096
@@ -109,6 +110,7 @@ class Peers(Message, frozen=True):
     shards: list[Address]
     api_addresses: list[Address] = msgspec.field(default_factory=list)
     """Of the registered coordinators, which renew the worker's certificate."""
+    standby_schedulers: list[Address] = msgspec.field(default_factory=list)
 
 
 class LinkProbe(Message, frozen=True):
@@ -148,4 +150,6 @@ ControlReport = (
     Hello | Heartbeat | AccessReplica | Register | StatusReport | ShareHeld | ShareLost | PieceHeld | Release
 )
 DataReport = Hello | Heartbeat | LinkProbe | Echo | Offer | Piece
-CoordinatorMessage = WorkerCommand | AccessReplica | Refusal | Probe | Peers | LinkProbe | Echo | Tile | Grant
+CoordinatorMessage = (
+    WorkerCommand | Heartbeat | AccessReplica | Refusal | Probe | Peers | LinkProbe | Echo | Tile | Grant
+)

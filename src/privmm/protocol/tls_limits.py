@@ -1,22 +1,24 @@
 """Bounds what untrusted peers cost one listener: their handshakes, and their open connections.
 
-A peer has no identity until its handshake ends, so only its address can be slowed. Honest workers never
-count against their address, because a whole fleet may share one.
+A peer has no identity until its handshake ends, so only its address can be slowed. A whole fleet may share
+one address, and an outage can time out a handshake of each worker. So an address's burst grows with the
+identities that have connected from it.
 """
 
 import asyncio
 import socket
 import time
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from weakref import WeakValueDictionary, ref
 
 from privmm.protocol.tls_transport import TlsTransport
 
-MAX_PENDING_HANDSHAKE_COUNT = 1024
-"""From one address."""
+MAX_PENDING_HANDSHAKE_COUNT = 4096
+"""From one address. It exceeds the number of evaluation points, and so the size of a fleet."""
 MAX_OPEN_CONNECTION_COUNT = 8
 """Of one untrusted identity."""
 HANDSHAKE_BURST_COUNT = 32
+_BURST_COUNT_PER_IDENTITY = 4
 THROTTLED_STEP_INTERVAL_S = 0.005
 """Between the handshake steps of all throttled addresses together. A step takes under a millisecond."""
 _HANDSHAKE_INTERVAL_S = 0.2
@@ -29,16 +31,22 @@ class _RateLimit:
 
     def __init__(self) -> None:
         self._full_at = OrderedDict[str, float]()
+        self.identity_counts = Counter[str]()
+        """By key: the identities that enlarge its bucket."""
 
     def add_handshake(self, key: str) -> None:
         now = time.monotonic()
         full_at = max(self._full_at.pop(key, now), now) + _HANDSHAKE_INTERVAL_S
-        self._full_at[key] = min(full_at, now + _MAX_DEBT_S)
+        self._full_at[key] = min(full_at, now + self._get_burst_s(key) + _MAX_DEBT_S)
         if len(self._full_at) > _MAX_KEY_COUNT:
             self._full_at.popitem(last=False)
 
     def is_exceeded(self, key: str) -> bool:
-        return self._full_at.get(key, 0.0) > time.monotonic() + HANDSHAKE_BURST_COUNT * _HANDSHAKE_INTERVAL_S
+        return self._full_at.get(key, 0.0) > time.monotonic() + self._get_burst_s(key)
+
+    def _get_burst_s(self, key: str) -> float:
+        fleet_count = _BURST_COUNT_PER_IDENTITY * min(self.identity_counts[key], MAX_PENDING_HANDSHAKE_COUNT)
+        return max(HANDSHAKE_BURST_COUNT, fleet_count) * _HANDSHAKE_INTERVAL_S
 
 
 class PeerLimits:
@@ -78,6 +86,8 @@ class PeerLimits:
         self._address_rates.add_handshake(address)
 
     def add_untrusted_connection(self, address: str, name: str, transport: TlsTransport) -> None:
+        if name not in self._transports and len(self._address_rates.identity_counts) < _MAX_KEY_COUNT:
+            self._address_rates.identity_counts[address] += 1
         self._name_rates.add_handshake(name)
         if self._name_rates.is_exceeded(name):
             self._address_rates.add_handshake(address)

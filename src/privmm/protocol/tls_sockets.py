@@ -30,8 +30,17 @@ async def open_tls_connection(
     create_protocol: Callable[[], ProtocolT], host: str, port: int, context: SSL.Context
 ) -> ProtocolT:
     """Return the connected protocol, or raise OSError."""
+    return await start_tls_client(create_protocol, await connect_socket(host, port), context)
+
+
+async def connect_socket(host: str, port: int) -> socket.socket:
     addresses = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
-    connected = await aiohappyeyeballs.start_connection(addresses, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_S)
+    return await aiohappyeyeballs.start_connection(addresses, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_S)
+
+
+async def start_tls_client(
+    create_protocol: Callable[[], ProtocolT], connected: socket.socket, context: SSL.Context
+) -> ProtocolT:
     tls = TlsConnection(get_current_context(context))
     tls.set_connect_state()
     return (await _start_transport(create_protocol, connected, tls, context))[1]

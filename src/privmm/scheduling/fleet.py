@@ -1,5 +1,6 @@
 """The scheduler's record of workers and shards."""
 
+import heapq
 import math
 import statistics
 from collections import defaultdict
@@ -132,6 +133,9 @@ class Fleet:
         """Of the median worker."""
         self.max_malicious_count = 0
         self._workers_by_index: dict[int, FleetWorker] = {}
+        self._free_indexes: list[int] = []
+        """A heap of the indexes that departed workers have left."""
+        self._workers_by_point: dict[object, WorkerSet] = {}
         self._histories = defaultdict[str, WorkerHistory](WorkerHistory)
         """By name."""
         self._fitting_workers: dict[int, WorkerSet] = {}
@@ -139,23 +143,24 @@ class Fleet:
 
     def add_worker(self, key: str, status: WorkerStatus, point: int | None) -> FleetWorker:
         """`key` is the worker's name, a slash, and the ID of its process."""
-        index = next(index for index in range(len(self.workers) + 1) if index not in self._workers_by_index)
+        index = heapq.heappop(self._free_indexes) if self._free_indexes else len(self.workers)
         worker = FleetWorker(key, index, status, point, self._histories[key.partition("/")[0]])
         self.workers[key] = self._workers_by_index[index] = worker
-        self._group_point(worker.point)
+        self._group_point(worker.point, self._workers_by_point.get(worker.point, NO_WORKERS) | worker.as_set)
         for shard in self.shards.values():
             shard.workers = shard.workers.with_membership(worker, key in shard.worker_keys)
         return worker
 
     def remove_worker(self, worker: FleetWorker) -> None:
         del self.workers[worker.key], self._workers_by_index[worker.index]
+        heapq.heappush(self._free_indexes, worker.index)
         self.usable -= worker.as_set
         self.overdue -= worker.as_set
         self.late -= worker.as_set
         worker.history.was_unresponsive |= worker in self.unresponsive
         self.unresponsive -= worker.as_set
         self.sharing_points -= worker.as_set
-        self._group_point(worker.point)
+        self._group_point(worker.point, worker.same_point - worker.as_set)
         for shard in self.shards.values():
             shard.workers -= worker.as_set
 
@@ -216,8 +221,8 @@ class Fleet:
     def list_keys(self, workers: WorkerSet) -> list[str]:
         return [worker.key for worker in self.iterate_workers(workers)]
 
-    def _group_point(self, point: object) -> None:
-        group = WorkerSet.from_workers(worker for worker in self.workers.values() if worker.point == point)
+    def _group_point(self, point: object, group: WorkerSet) -> None:
+        self._workers_by_point[point] = group
         for worker in self.iterate_workers(group):
             worker.same_point = group
         self.sharing_points = self.sharing_points | group if len(group) > 1 else self.sharing_points - group

@@ -1,4 +1,4 @@
-"""Keeps one outbound connection to every shard, and one to the scheduler of the highest epoch."""
+"""Keeps one outbound connection to every shard and scheduler, and selects that of the highest epoch."""
 
 import asyncio
 import logging
@@ -13,8 +13,8 @@ import numpy as np
 
 from privmm.config import WorkerConfig
 from privmm.protocol import messages
-from privmm.protocol.connection import Connection
 from privmm.protocol.identity import create_transport_context
+from privmm.protocol.keepalive import KeepaliveConnection
 from privmm.protocol.messages import Address
 from privmm.protocol.tls_sockets import open_tls_connection
 from privmm.worker.meters import LinkMeter
@@ -41,12 +41,13 @@ class ConnectionListener(Protocol):
     ) -> None: ...
 
 
-class CoordinatorConnection(Connection[messages.CoordinatorMessage]):
+class CoordinatorConnection(KeepaliveConnection[messages.CoordinatorMessage]):
     max_message_bytes = 1 << 22
 
     def __init__(self, listener: ConnectionListener, is_control: bool) -> None:
         super().__init__(_decoder)
         self.is_control = is_control
+        """Whether the peer is a scheduler, which may be on standby."""
         self.address: Address | None = None
         self.closed = asyncio.Event()
         self.peers: messages.Peers | None = None
@@ -83,36 +84,44 @@ class CoordinatorConnection(Connection[messages.CoordinatorMessage]):
             self._listener.link.end_transfer(size_bytes, is_lower_bound, time.monotonic())
 
 
+def _get_addresses(peers: messages.Peers) -> set[Address]:
+    return set(filter(None, (peers.scheduler, *peers.standby_schedulers, *peers.shards)))
+
+
 class Connector:
     """Connects to the configured coordinators' first shards, and to whatever the shards name."""
 
     def __init__(
-        self, config: WorkerConfig, create_connection: Callable[[bool], CoordinatorConnection]
+        self,
+        config: WorkerConfig,
+        create_connection: Callable[[bool], CoordinatorConnection],
+        register: Callable[[], None],
     ) -> None:
+        """`register` is called whenever another connection has become `control`."""
         self._context = create_transport_context(config.credential_directory)
-        self._create_connection = create_connection
+        self._create_connection, self._register = create_connection, register
         self._seeds = {(endpoint.host, endpoint.get_worker_port(0)) for endpoint in config.coordinators}
         self._tasks: dict[Address, asyncio.Task[None]] = {}
-        self._control_task: asyncio.Task[None] | None = None
-        self._connections: set[CoordinatorConnection] = set()
+        self._connections: dict[Address | None, CoordinatorConnection] = {}
         self._peers = messages.Peers("", 0, None, [])
         self._is_closing = False
         self._hello = messages.Hello(messages.PROTOCOL_VERSION, secrets.randbits(32))
         self.control: CoordinatorConnection | None = None
+        """To the leader's scheduler."""
         self.shards: dict[str, CoordinatorConnection] = {}
         """By name."""
 
     def start(self) -> None:
-        self._connect_to_shards()
+        self._connect_to_peers()
 
     def add_connection(self, connection: CoordinatorConnection) -> None:
-        self._connections.add(connection)
+        self._connections[connection.address] = connection
         connection.send_message(self._hello)
-        if connection.is_control:
-            self.control = connection
+        if connection.address == self._peers.scheduler:
+            self._set_control(connection)
 
     def remove_connection(self, connection: CoordinatorConnection) -> None:
-        self._connections.discard(connection)
+        del self._connections[connection.address]
         if self.control is connection:
             self.control = None
         if connection.peers and self.shards.get(connection.peers.name) is connection:
@@ -124,47 +133,47 @@ class Connector:
             return
         previous, self._peers = self._peers, peers
         if (previous.epoch, previous.scheduler) != (peers.epoch, peers.scheduler):
-            if self._control_task:
-                self._control_task.cancel()
-            if peers.scheduler:
-                self._control_task = asyncio.create_task(
-                    self._maintain_connection(peers.scheduler, is_control=True)
-                )
-        for address in set(peers.shards) - set(previous.shards) if previous.shards else ():
+            if self.control:  # A connection serves one epoch at most, so no stale command follows.
+                self.control.abort()
+            if (standby := self._connections.get(peers.scheduler)) and standby.is_open:
+                self._set_control(standby)
+            elif not standby and peers.scheduler in self._tasks:  # Skip the rest of its backoff.
+                self._tasks.pop(peers.scheduler).cancel()
+        for address in _get_addresses(peers) - _get_addresses(previous) if previous.shards else ():
             # A coordinator that has restarted resets the old connection, and needs no further backoff.
-            for connection in self._connections:
-                if connection.address == address:
-                    connection.send_message(messages.Heartbeat())
-            if address in self._tasks and not any(item.address == address for item in self._connections):
+            if connection := self._connections.get(address):
+                connection.send_message(messages.Heartbeat())
+            elif address in self._tasks:
                 self._tasks.pop(address).cancel()
-        self._connect_to_shards()
+        self._connect_to_peers()
 
     async def close(self) -> None:
-        connections, self._is_closing = list(self._connections), True
+        connections, self._is_closing = list(self._connections.values()), True
         for connection in connections:
             connection.close()
         if connections:
             await asyncio.wait([asyncio.create_task(c.closed.wait()) for c in connections], timeout=5)
-        for task in filter(None, (*self._tasks.values(), self._control_task)):
+        for task in self._tasks.values():
             task.cancel()
 
-    def _connect_to_shards(self) -> None:
-        for address in self._seeds.union(self._peers.shards):
-            if address not in self._tasks or self._tasks[address].done():
-                self._tasks[address] = asyncio.create_task(
-                    self._maintain_connection(address, is_control=False)
-                )
+    def _set_control(self, connection: CoordinatorConnection) -> None:
+        self.control = connection
+        self._register()
 
-    async def _maintain_connection(self, address: Address, is_control: bool) -> None:
+    def _connect_to_peers(self) -> None:
+        for address in self._seeds | _get_addresses(self._peers):
+            if address not in self._tasks or self._tasks[address].done():
+                self._tasks[address] = asyncio.create_task(self._maintain_connection(address))
+
+    async def _maintain_connection(self, address: Address) -> None:
         def create_connection() -> CoordinatorConnection:
+            is_control = address in (self._peers.scheduler, *self._peers.standby_schedulers)
             connection = self._create_connection(is_control)
             connection.address = address
             return connection
 
         delay_s, last_error = _MIN_RETRY_DELAY_S, ""
-        while not self._is_closing and (
-            is_control or address in self._seeds or address in self._peers.shards
-        ):
+        while not self._is_closing and address in self._seeds | _get_addresses(self._peers):
             started_at = time.monotonic()
             try:
                 async with asyncio.timeout(_CONNECT_TIMEOUT_S):

@@ -39,7 +39,7 @@ class Worker:
         self._loop = asyncio.get_running_loop()
         self._budgets = choose_budgets(config)
         self.point = load_identity(config.credential_directory).point
-        self.connector = Connector(config, self.create_connection)
+        self.connector = Connector(config, self.create_connection, self._register_with_scheduler)
         self._store = ShareStore(
             ShareFiles(config.cache_directory, self.point),
             self._budgets.memory_bytes,
@@ -138,13 +138,14 @@ class Worker:
 
     def add_connection(self, connection: CoordinatorConnection) -> None:
         self.connector.add_connection(connection)
-        if connection.is_control:
-            if self._replica_file.replica:
-                connection.send_message(self._replica_file.replica)
-            self._state.register()
-        elif not self._has_probed_link:
+        if not connection.is_control and not self._has_probed_link:
             self._has_probed_link = True
             connection.send_message(messages.LinkProbe())
+
+    def _register_with_scheduler(self) -> None:
+        if self._replica_file.replica:
+            self.send_report(self._replica_file.replica)
+        self._state.register()
 
     def remove_connection(self, connection: CoordinatorConnection) -> None:
         if connection is self.connector.control:

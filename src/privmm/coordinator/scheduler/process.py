@@ -7,7 +7,9 @@ from collections.abc import Callable
 
 from privmm.config import CoordinatorConfig
 from privmm.coordinator import messages
+from privmm.coordinator.scheduler.registrations import RegistrationQueue
 from privmm.coordinator.scheduler.term import Term
+from privmm.coordinator.sessions import WorkerSession
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.errors import PrivmmError
 from privmm.protocol.identity import Identity, create_transport_context, get_peer_identity
@@ -35,6 +37,7 @@ class SchedulerProcess:
     def __init__(self, config: CoordinatorConfig) -> None:
         self._config = config
         self._main = messages.TrustedConnection(messages.MainMessage, self._receive_message)
+        self._registrations = RegistrationQueue()
         self._term: Term | None = None
         self._last_leader: str | None = None
 
@@ -53,14 +56,16 @@ class SchedulerProcess:
     def _get_serving_term(self) -> Term | None:
         """Return None while the main process is silent, because the scheduler then gets no jobs.
 
-        The scheduler then sends no heartbeats and closes new connections, so the followers end its epoch.
+        The scheduler then sends no heartbeats and refuses coordinators, so the followers end its epoch.
         """
         term = self._term
         return term if term and self._main.missed_heartbeat_count <= term.silence.interval_count else None
 
     def _create_protocol(self, identity: Identity) -> asyncio.BaseProtocol | None:
-        term = self._get_serving_term()
-        return term.create_protocol(identity) if term else None
+        table, term = self._registrations.table, self._get_serving_term()
+        if term and identity.role == "coordinator" and not table.is_revoked(identity.serial):
+            return term.create_shard_connection(identity)
+        return WorkerSession(table) if identity.role == "worker" else None
 
     async def _send_heartbeats(self) -> None:
         while True:
@@ -72,13 +77,16 @@ class SchedulerProcess:
 
     def _receive_message(self, message: messages.MainMessage) -> None:
         if isinstance(message, messages.ClusterView):
+            self._registrations.table.set_view(message)
             epoch = message.epoch if message.leader and message.leader.name == self._config.name else 0
             if self._term and self._term.epoch != epoch:
                 self._term.close()
                 self._term = None
             if epoch and not self._term:
                 predecessor = None if self._last_leader == self._config.name else self._last_leader
-                self._term = Term(self._config.name, epoch, self._main.send_message, predecessor)
+                self._term = Term(
+                    self._config.name, epoch, self._registrations, self._main.send_message, predecessor
+                )
             self._last_leader = message.leader.name if message.leader else None
         if self._term:
             self._term.receive_from_main(message)

@@ -8,9 +8,9 @@ import time
 from collections.abc import Callable, Sequence
 
 from privmm.coordinator import messages
+from privmm.coordinator.scheduler.registrations import RegistrationQueue
 from privmm.coordinator.scheduler.shards import ShardConnection, ShardLinks
 from privmm.coordinator.scheduler.workers import WorkerLinks
-from privmm.coordinator.sessions import WorkerSession
 from privmm.protocol.commands import CloseBlock, Message, ShardCommand, WorkerCommand
 from privmm.protocol.identity import Identity
 from privmm.protocol.messages import AccessReplica
@@ -23,7 +23,9 @@ _MIN_ADVANCE_INTERVAL_S = 0.001
 _MAX_ADVANCE_INTERVAL_S = 0.008
 _SETTLE_TIMEOUT_S = 2.0
 _FLEET_REPORT_INTERVAL_S = 1.0
-_FLEET_REPORT_DELAY_S = 0.02
+_MIN_FLEET_REPORT_DELAY_S = 0.02
+_FLEET_REPORT_DELAY_PER_WORKER_S = 5e-5
+"""About 20 times what a report costs, so that a fleet's arrival does not take quadratic time."""
 _logger = logging.getLogger(__name__)
 
 
@@ -38,6 +40,7 @@ class Term:
         self,
         coordinator: str,
         epoch: int,
+        registrations: RegistrationQueue,
         send_to_main: Callable[[Message], None],
         predecessor: str | None = None,
     ) -> None:
@@ -47,14 +50,16 @@ class Term:
         self._loop = asyncio.get_running_loop()
         # Random, so that a piece for an earlier scheduler's cell matches none of this one's.
         self._scheduler = Scheduler(self, secrets.randbits(30) << 32)
-        self._workers = WorkerLinks(self._scheduler, self._request_advance, send_to_main)
+        self._registrations = registrations
+        self._workers = WorkerLinks(self._scheduler, registrations.table, self._request_advance, send_to_main)
+        registrations.start_epoch(self._workers)
         self._shards = ShardLinks(epoch, self._scheduler, self._workers, self._receive_from_shard)
         self.silence = self._shards.silence
         self._held_runs: dict[int, str] = {}
         """The run ID of each block that awaits its consumer."""
         self._timer: asyncio.Handle | None = None
         self._advance_at, self._advanced_at, self._started_at = math.inf, 0.0, time.monotonic()
-        self._advance_interval_s = _MIN_ADVANCE_INTERVAL_S
+        self._advance_interval_s, self._advance_duration_s = _MIN_ADVANCE_INTERVAL_S, 0.0
         self._reported_faults: dict[str, str] = {}
         self._is_settled = self._is_closed = self._is_report_scheduled = False
         self._reported_fleet: tuple[object, ...] = ()
@@ -62,23 +67,20 @@ class Term:
 
     def close(self) -> None:
         self._is_closed = True
-        sessions = [
-            session for account in self._workers.table.accounts.values() for session in account.sessions
-        ]
-        for connection in (*self._shards.connections.values(), *sessions):
+        self._registrations.end_epoch()
+        for connection in self._shards.connections.values():
             connection.abort()
 
-    def create_protocol(self, identity: Identity) -> asyncio.BaseProtocol | None:
-        if identity.role == "coordinator" and not self._workers.table.is_revoked(identity.serial):
-            return ShardConnection(identity, self._shards)
-        return WorkerSession(self._workers.table) if identity.role == "worker" else None
+    def create_shard_connection(self, identity: Identity) -> ShardConnection:
+        return ShardConnection(identity, self._shards)
 
     def check_peers(self) -> None:
         self._shards.check_shards()
         self._workers.drop_silent_workers()
         if self._shards.is_isolated(self._coordinator):
             self._send_to_main(messages.SchedulerIsolated(self.epoch))
-        if (worker_count := self._shards.find_partial_isolation(self._coordinator)) is not None:
+        worker_count = self._shards.find_partial_isolation(self._coordinator)
+        if worker_count is not None and not self._registrations.queued:
             self._send_to_main(messages.SchedulerIsolated(self.epoch, worker_count))
         if self._shards.faults != self._reported_faults:
             self._reported_faults = self._shards.faults
@@ -94,7 +96,6 @@ class Term:
         scheduler = self._scheduler
         match message:
             case messages.ClusterView(coordinators):
-                self._workers.table.set_view(message)
                 self._shards.registered_names = {item.name for item in coordinators}
                 self._shards.reachability.min_worker_count = message.min_worker_count
                 self._shards.expected_shards = {
@@ -217,10 +218,13 @@ class Term:
         return all(name.rpartition("/")[0] == self._predecessor for name in absent_names)
 
     def _report_fleet(self) -> None:
+        if self._is_closed:
+            return
         fleet, self._reported_at, self._is_report_scheduled = self._scheduler.fleet, time.monotonic(), False
         self._reported_unresponsive = fleet.unresponsive
         linked_count = max((len(shard.worker_keys) for shard in fleet.shards.values()), default=0)
-        self._is_settled |= self._reported_at > self._started_at + _SETTLE_TIMEOUT_S or (
+        has_timed_out = self._reported_at > self._started_at + _SETTLE_TIMEOUT_S
+        self._is_settled |= (has_timed_out and not self._registrations.queued) or (
             self._has_required_shards() and len(fleet.usable) >= linked_count > 0
         )
         memory_bytes = min((shard.memory_bytes for shard in fleet.live_shards), default=0)
@@ -237,9 +241,10 @@ class Term:
         )
 
     def _request_advance(self) -> None:
-        self._schedule_advance(self._advanced_at + self._advance_interval_s)
+        self._schedule_advance(0.0)
 
     def _schedule_advance(self, time_s: float) -> None:
+        time_s = max(time_s, self._advanced_at + max(self._advance_interval_s, 2 * self._advance_duration_s))
         if time_s < self._advance_at:
             if self._timer:
                 self._timer.cancel()
@@ -255,9 +260,12 @@ class Term:
         except Exception:  # No timer would follow. A new process rebuilds the state under a new epoch.
             _logger.exception("scheduling_failed")
             raise SystemExit(1) from None
-        self._schedule_advance(max(wakeup_at, self._advanced_at + self._advance_interval_s))
+        # The loop accepts one connection in each iteration, so `advance` leaves it half of the time.
+        self._advance_duration_s = min(time.monotonic() - self._advanced_at, _MAX_ADVANCE_INTERVAL_S)
+        self._schedule_advance(wakeup_at)
         fleet = self._scheduler.fleet
         state = fleet.usable, len(fleet.workers), len(fleet.live_shards)
         if state != self._reported_fleet and not self._is_report_scheduled:
             self._reported_fleet, self._is_report_scheduled = state, True
-            self._loop.call_later(_FLEET_REPORT_DELAY_S, self._report_fleet)
+            delay_s = max(_MIN_FLEET_REPORT_DELAY_S, _FLEET_REPORT_DELAY_PER_WORKER_S * len(fleet.workers))
+            self._loop.call_later(delay_s, self._report_fleet)

@@ -1,4 +1,4 @@
-"""The scheduler's control connections to workers."""
+"""The scheduler's control connections to the workers that have registered in this epoch."""
 
 import logging
 import secrets
@@ -11,7 +11,7 @@ from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.protocol import messages
 from privmm.protocol.commands import Message
-from privmm.protocol.connection import PeerError, encode_frame
+from privmm.protocol.connection import encode_frame
 from privmm.scheduling.scheduler import Scheduler
 
 SILENCE_TIMEOUT_S = 4 * messages.STATUS_INTERVAL_S
@@ -24,10 +24,14 @@ _logger = logging.getLogger(__name__)
 
 class WorkerLinks:
     def __init__(
-        self, scheduler: Scheduler, on_event: Callable[[], None], send_to_main: Callable[[Message], None]
+        self,
+        scheduler: Scheduler,
+        table: SessionTable,
+        on_event: Callable[[], None],
+        send_to_main: Callable[[Message], None],
     ) -> None:
         self._scheduler, self._on_event, self._send_to_main = scheduler, on_event, send_to_main
-        self.table = SessionTable(self, messages.ControlReport)
+        self.table = table
         self._access_replica: messages.AccessReplica | None = None
         self._merge_request_ids: dict[str, int] = {}
         """By key, for the workers whose replica the metadata store may not include yet."""
@@ -55,9 +59,10 @@ class WorkerLinks:
 
     def drop_silent_workers(self) -> None:
         since = time.monotonic() - SILENCE_TIMEOUT_S
-        for session in [session for session in self.table.active.values() if session.received_at < since]:
-            _logger.warning("worker_silent", extra={"worker": session.identity.name})
-            session.abort()
+        for session in map(self.table.active.__getitem__, self._registrations):
+            if session.received_at < since:
+                _logger.warning("worker_silent", extra={"worker": session.identity.name})
+                session.abort()
 
     def list_reports(self) -> list[WorkerReport]:
         fleet = self._scheduler.fleet
@@ -82,24 +87,12 @@ class WorkerLinks:
 
     # Events from sessions.
 
-    def add_session(self, session: WorkerSession) -> None:
-        """Of two machines with one credential, the first keeps working."""
-        if any(
-            other.is_active and other.is_open and other is not session for other in session.account.sessions
-        ):
-            peer = session.transport.get_extra_info("peername")
-            _logger.warning("duplicate_credential", extra={"worker": session.identity.name, "peer": peer})
-            session.refuse(
-                "another process is connected with this credential: give each machine its own", False
-            )
-
     def remove_session(self, session: WorkerSession) -> None:
+        _logger.info("worker_disconnected", extra={"worker": session.identity.name})
         self._merge_request_ids.pop(session.key, None)
-        if session.key in self._scheduler.fleet.workers:
-            _logger.info("worker_disconnected", extra={"worker": session.identity.name})
-            self._charge_registration(session)
-            self._scheduler.remove_worker(session.key)
-            self._on_event()
+        self._charge_registration(session)
+        self._scheduler.remove_worker(session.key)
+        self._on_event()
 
     def _charge_registration(self, session: WorkerSession) -> None:
         """Only the next connection waits, and only for the cost that the session's length has not repaid.
@@ -111,12 +104,7 @@ class WorkerLinks:
         cost_s += self._scheduler.count_sharings() * _KNOWN_SHARING_COST_S
         session.account.budget.add_past_cost(cost_s, registered_at, time.monotonic())
 
-    def begin_piece(self, session: WorkerSession, cell_id: int, size_bytes: int) -> memoryview | None:
-        raise PeerError("the scheduler takes no piece")
-
-    def receive_message(
-        self, session: WorkerSession, message: messages.ControlReport, payload: memoryview | None
-    ) -> None:
+    def receive_message(self, session: WorkerSession, message: messages.ControlReport) -> None:
         scheduler, key = self._scheduler, session.key
         worker = scheduler.fleet.workers.get(key)
         match message:

@@ -219,9 +219,11 @@ class Shard:
             name: _get_data_url(endpoint, index) for name, (endpoint, index) in shards.items()
         }
         leader = view.leader
-        address = (
-            (leader.endpoint.host, leader.endpoint.get_scheduler_port(leader.shard_count)) if leader else None
-        )
+        schedulers = {
+            record.name: (record.endpoint.host, record.endpoint.get_scheduler_port(record.shard_count))
+            for record in view.coordinators
+        }
+        address = schedulers.pop(leader.name) if leader else None
         is_retiring = any(
             record.name == self._config.name and record.is_retiring for record in view.coordinators
         )
@@ -230,7 +232,9 @@ class Shard:
         )
         addresses = [(endpoint.host, endpoint.get_worker_port(index)) for endpoint, index in shards.values()]
         api_addresses = [(record.endpoint.host, record.endpoint.port) for record in view.coordinators]
-        peers = worker_messages.Peers(self._name, view.epoch, address, addresses, api_addresses)
+        peers = worker_messages.Peers(
+            self._name, view.epoch, address, addresses, api_addresses, list(schedulers.values())
+        )
         if peers != self._peers:
             self._peers, frame = peers, encode_frame(peers)
             for session in self._sessions.active.values():

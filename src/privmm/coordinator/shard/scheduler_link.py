@@ -6,16 +6,18 @@ from typing import Protocol
 
 from privmm.config import CoordinatorConfig
 from privmm.coordinator import messages
-from privmm.coordinator.silence import SilenceLimit
+from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S, SilenceLimit
 from privmm.errors import PrivmmError
 from privmm.protocol.commands import Message
 from privmm.protocol.identity import create_transport_context, get_peer_identity
 from privmm.protocol.messages import Address
-from privmm.protocol.tls_sockets import open_tls_connection
+from privmm.protocol.tls_sockets import connect_socket, start_tls_client
 from privmm.runtime import run_until_stopped
 
 _RETRY_DELAY_S = 0.05
 _CONNECT_TIMEOUT_S = 2.0
+_HANDSHAKE_TIMEOUT_S = 10.0
+"""After a cold start, the whole fleet may be ahead of this shard in the scheduler's accept queue."""
 _STARTUP_INTERVAL_COUNT = 4
 """Further intervals that a scheduler gets for its first message."""
 
@@ -37,6 +39,9 @@ class SchedulerLink:
         self._has_changed = asyncio.Event()
         self._connection: messages.TrustedConnection | None = None
         self._silent_count = 0
+        self._is_in_handshake = False
+        self._handshake_allowance_s = 0.0
+        """The time in handshakes that does not count as silence, until the epoch's first message."""
         self.silence = SilenceLimit()
 
     @property
@@ -49,11 +54,15 @@ class SchedulerLink:
         return self._epoch if self._address and self._silent_count > self.silence.interval_count else 0
 
     def count_interval(self) -> None:
-        self._silent_count += 1
+        if self._is_in_handshake and self._handshake_allowance_s > 0:
+            self._handshake_allowance_s -= HEARTBEAT_INTERVAL_S
+        else:
+            self._silent_count += 1
 
     def set_scheduler(self, epoch: int, address: Address | None) -> None:
         if (epoch, address) != (self._epoch, self._address):
             self._epoch, self._address, self._silent_count = epoch, address, -_STARTUP_INTERVAL_COUNT
+            self._handshake_allowance_s = _HANDSHAKE_TIMEOUT_S
             if self._connection:
                 self._connection.abort()
             self._has_changed.set()
@@ -77,17 +86,23 @@ class SchedulerLink:
     async def _run_connection(self, address: Address) -> None:
         def receive_command(command: messages.SchedulerMessage) -> None:
             if self._connection:
-                self._silent_count = 0
+                self._silent_count, self._handshake_allowance_s = 0, 0.0
                 if isinstance(command, messages.SchedulerHeartbeat):
                     self.silence.record_work(command.open_bytes)
                 self._listener.receive_command(command)
 
         async with asyncio.timeout(_CONNECT_TIMEOUT_S):
-            connection = await open_tls_connection(
-                lambda: messages.TrustedConnection(messages.SchedulerMessage, receive_command),
-                *address,
-                self._context,
-            )
+            connected = await connect_socket(*address)
+        self._is_in_handshake = True
+        try:
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+                connection = await start_tls_client(
+                    lambda: messages.TrustedConnection(messages.SchedulerMessage, receive_command),
+                    connected,
+                    self._context,
+                )
+        finally:
+            self._is_in_handshake = False
         try:
             if get_peer_identity(connection.transport).role == "coordinator":
                 self._connection = connection
