@@ -1,4 +1,4 @@
-"""Deadlines of workers' connections, against peers whose kernel acknowledges everything, as a proxy's does."""
+"""Deadlines of workers' connections, against a peer whose kernel acknowledges data, as a proxy's does."""
 
 import asyncio
 import socket

@@ -22,6 +22,8 @@ from privmm.worker.meters import LinkMeter
 _CONNECT_TIMEOUT_S = 20.0
 _MIN_RETRY_DELAY_S = 0.05
 _MAX_RETRY_DELAY_S = 2.0
+_RECONNECT_DELAY_S = 1.0
+"""After the loss of a stable connection. The shards announce a coordinator's crash within this time."""
 _decoder = msgspec.msgpack.Decoder(messages.CoordinatorMessage)
 _logger = logging.getLogger(__name__)
 
@@ -137,7 +139,7 @@ class Connector:
                 self.control.abort()
             if (standby := self._connections.get(peers.scheduler)) and standby.is_open:
                 self._set_control(standby)
-            elif not standby and peers.scheduler in self._tasks:  # Skip the rest of its backoff.
+            elif peers.scheduler in self._tasks:  # Skip the rest of its backoff.
                 self._tasks.pop(peers.scheduler).cancel()
         for address in _get_addresses(peers) - _get_addresses(previous) if previous.shards else ():
             # A coordinator that has restarted resets the old connection, and needs no further backoff.
@@ -189,5 +191,5 @@ class Connector:
                     )
                 last_error = str(error)
             is_stable = time.monotonic() - started_at > _MAX_RETRY_DELAY_S
-            delay_s = _MIN_RETRY_DELAY_S if is_stable else min(2 * delay_s, _MAX_RETRY_DELAY_S)
+            delay_s = _RECONNECT_DELAY_S if is_stable else min(2 * delay_s, _MAX_RETRY_DELAY_S)
             await asyncio.sleep(delay_s * random.uniform(0.5, 1))

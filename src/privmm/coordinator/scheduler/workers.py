@@ -35,6 +35,8 @@ class WorkerLinks:
         self._access_replica: messages.AccessReplica | None = None
         self._merge_request_ids: dict[str, int] = {}
         """By key, for the workers whose replica the metadata store may not include yet."""
+        self._up_to_date_key = ""
+        """Of the registering worker, if it has returned the current replica."""
         self._registrations: dict[str, tuple[float, int]] = {}
         """By key: the time of the worker's Register, and its count of sharing IDs."""
 
@@ -118,11 +120,14 @@ class WorkerLinks:
                 scheduler.release_task(key, cell_id)
             case messages.StatusReport(status) if worker and status != worker.status:
                 scheduler.update_worker(key, status, time.monotonic())
+            case messages.AccessReplica() if not worker and message == self._access_replica:
+                self._up_to_date_key = key
             case messages.AccessReplica() if not worker:
                 request_id = self._merge_request_ids[key] = secrets.randbits(63)
                 self._send_to_main(ReplicaReturned(key, request_id, message))
             case messages.Register(status, sharing_ids) if not worker:
-                self._send_replica([key])
+                self._send_replica({key} - {self._up_to_date_key})
+                self._up_to_date_key = ""
                 _logger.info("worker_connected", extra={"worker": session.identity.name})
                 point, round_trip_s = session.identity.point, session.get_min_round_trip_s()
                 scheduler.add_worker(key, status, sharing_ids, point, round_trip_s)
