@@ -1,8 +1,5 @@
 """Index levels, row numbers, label options and numeric headers that have two interpretations."""
 
-import gc
-
-import h5py
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -10,7 +7,6 @@ import pytest
 
 from privmm import InvalidInputError
 from privmm.client.batch.packs import MIN_MODEL_COUNT
-from privmm.client.formats.containers import open_container_array
 from tests.client import test_matching
 from tests.formats.reading import read_matrix
 
@@ -135,39 +131,6 @@ def test_row_of_correlated_columns_may_equal_the_header(tmp_path):
     assert read_matrix(tmp_path / "a.csv", header=True)[0] == rows.tolist()
 
 
-@pytest.mark.parametrize("suffix", ["npz", "h5"])
-@pytest.mark.parametrize(
-    ("option_name", "labels"), [("column_names", ["age", "visits"]), ("row_ids", list("abcd"))]
-)
-def test_option_does_not_permute_the_labels_of_a_container(tmp_path, suffix, option_name, labels):
-    path, name = (
-        tmp_path / f"a.{suffix}",
-        {"column_names": "feature_names", "row_ids": "patient_id"}[option_name],
-    )
-    if suffix == "npz":
-        np.savez(path, X=COHORT.values, **{name: labels})
-    else:
-        with h5py.File(path, "w") as file:
-            file["X"], file[name] = COHORT.values, labels
-    assert getattr(read_matrix(path, **{option_name: labels})[1], option_name) == labels
-    with pytest.raises(InvalidInputError, match="in another order"):
-        read_matrix(path, **{option_name: labels[::-1]})
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="label_option_renames_container")
-def test_option_does_not_permute_labels_of_an_unusual_name(tmp_path):
-    np.savez(tmp_path / "a.npz", X=COHORT.values, analytes=["age", "visits"])
-    with pytest.raises(InvalidInputError):
-        read_matrix(tmp_path / "a.npz", column_names=["visits", "age"])
-
-
-def test_option_may_differ_from_a_ranking_in_the_container(tmp_path):
-    np.savez(
-        tmp_path / "a.npz", X=COHORT.values, by_importance=["visits", "age"], top_features=["visits", "age"]
-    )
-    assert read_matrix(tmp_path / "a.npz", column_names=list(COHORT))[1].column_names == list(COHORT)
-
-
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="stored_matrix_ignores_reordered_option")
 def test_reordered_labels_of_a_stored_matrix_are_refused(client):
     with pytest.raises(InvalidInputError):
@@ -225,13 +188,3 @@ def test_option_may_differ_from_the_labels_of_another_matrix(tmp_path):
     np.savez(tmp_path / "a.npz", X=COHORT.values, W=WEIGHTS.values, feature_names=list(WEIGHTS.index))
     _, source = read_matrix(tmp_path / "a.npz", dataset="X", column_names=list(COHORT))
     assert source.column_names == list(COHORT)
-
-
-def test_reader_keeps_no_replaced_vector_open(tmp_path):
-    with h5py.File(tmp_path / "a.h5", "w") as file:
-        file["X"], file["feature_names"] = COHORT.values, list(COHORT)
-        reader = open_container_array(file["X"], {"column_names": list(COHORT)})
-        gc.collect()
-        open_ids = h5py.h5f.get_obj_ids(file.id, h5py.h5f.OBJ_DATASET)
-        assert {h5py.h5i.get_name(open_id) for open_id in open_ids} == {b"/X"}
-        assert reader.column_count == 2

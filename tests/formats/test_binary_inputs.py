@@ -135,7 +135,6 @@ def test_memory_does_not_grow_with_the_file(tmp_path, is_mapped):
     [
         ({"zarr_format": 2}, "values/1.0"),
         ({"zarr_format": 2}, "values/2.2"),
-        ({"zarr_format": 2}, "row/1"),
         ({"zarr_format": 2, "consolidated": True}, "values/0.0"),
     ],
 )
@@ -145,7 +144,7 @@ def test_absent_zarr_chunk_without_a_fill_value(tmp_path, options, lost_path):
     dataset.to_zarr(tmp_path / "a.zarr", encoding=encoding, **{"consolidated": False} | options)
     assert read_matrix(tmp_path / "a.zarr")[0] == VALUES.tolist()
     (tmp_path / "a.zarr" / lost_path).unlink()
-    for source in (tmp_path / "a.zarr", zarr.open(tmp_path / "a.zarr"))[: 1 + ("values" in lost_path)]:
+    for source in (tmp_path / "a.zarr", zarr.open(tmp_path / "a.zarr")):
         with pytest.raises(InvalidInputError, match="no fill value, and lacks 1 of"):
             read_matrix(source["values"] if isinstance(source, zarr.Group) else source, fill_missing=1)
 

@@ -4,9 +4,7 @@ import io
 import itertools
 import os
 import shutil
-import sys
 import time
-import tracemalloc
 from collections import Counter
 from unittest.mock import Mock
 
@@ -33,42 +31,6 @@ def save_with_xarray(path, values, zarr_format):
     xr.DataArray(values, name="x").to_zarr(
         path, zarr_format=zarr_format, encoding=encoding, consolidated=False
     )
-    return xr.open_dataarray(path, engine="zarr", consolidated=False)
-
-
-@pytest.mark.parametrize("zarr_format", [None, 2, 3])
-def test_lazy_data_array_is_refused_only_if_it_selects_a_lost_chunk(tmp_path, zarr_format):
-    if zarr_format:
-        array = save_with_xarray(tmp_path / "a.zarr", VALUES, zarr_format)
-        (tmp_path / "a.zarr/x" / ("2.0" if zarr_format == 2 else "c/2/0")).unlink()
-    else:
-        with h5netcdf.File(tmp_path / "a.h5", "w") as file:
-            file.dimensions = {"p": 30, "f": 2}
-            file.create_variable("x", ("p", "f"), int, chunks=(10, 2))[:20] = VALUES[:20]
-        array = xr.open_dataarray(tmp_path / "a.h5", engine="h5netcdf")
-    with array:
-        for source in (array, array.T, array[[3, 25]], xr.Dataset({"age": array[:, 0]})):
-            with pytest.raises(InvalidInputError, match="1 of the 3 chunks"):
-                read_matrix(source)
-        assert read_matrix(array[:20].T)[0] == VALUES[:20].T.tolist()
-        assert read_matrix(array[[13, 2]])[0] == VALUES[[13, 2]].tolist()
-        assert read_matrix(array, raw_values=True)[0] == array.values.tolist()
-
-
-@pytest.mark.parametrize("zarr_format", [2, 3])
-def test_sparse_lazy_data_array_is_read(tmp_path, zarr_format):
-    values = np.eye(30, 2, dtype=int)
-    assert read_matrix(save_with_xarray(tmp_path / "a.zarr", values, zarr_format))[0] == values.tolist()
-
-
-def test_lazy_data_array_has_the_valid_range_of_its_file(tmp_path):
-    array = xr.DataArray([[54, np.nan], [61, -999]], name="x", attrs={"valid_range": [0, 300]})
-    array.to_netcdf(tmp_path / "a.h5", engine="h5netcdf", encoding={"x": {"_FillValue": -1}})
-    with xr.open_dataarray(tmp_path / "a.h5", engine="h5netcdf") as array:
-        with pytest.raises(InvalidInputError, match="valid_range"):
-            read_matrix(array, fill_missing=9)
-        assert read_matrix(array[:1], fill_missing=9)[0] == [[54, 9]]
-        assert read_matrix(array[:1] - 60, fill_missing=9)[0] == [[-6, 9]]
 
 
 def save_virtual_dataset(directory, fill_values, attributes=({}, {}), mapped_row_count=20):
@@ -162,28 +124,6 @@ def test_unfinished_zarr_array_is_refused(tmp_path, values, chunks):
         read_matrix(array)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A whole array has these files.")
-@pytest.mark.parametrize(
-    ("values", "chunks"),
-    [(np.arange(30)[:, None] // 10 + 1, (10, 1)), (np.arange(30)[:, None] % 4 + 1, (1, 1))],
-    ids=["site_codes", "counts"],
-)
-def test_lost_zarr_chunk_of_codes_or_counts_is_refused(tmp_path, values, chunks):
-    array = zarr.create_array(tmp_path, data=values, chunks=chunks)
-    (tmp_path / "c/2/0").unlink()
-    with pytest.raises(InvalidInputError, match="lacks"):
-        read_matrix(array)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=InvalidInputError, reason="An array that lost a chunk has these files."
-)
-def test_whole_zarr_array_with_a_block_of_zero_measurements_is_read(tmp_path):
-    values = VALUES.copy()
-    values[:10, 1] = 0
-    assert read_matrix(zarr.create_array(tmp_path, data=values, chunks=(10, 1)))[0] == values.tolist()
-
-
 @pytest.mark.filterwarnings("ignore:Consolidated metadata")
 def test_each_zarr_request_has_the_password_and_the_query(tmp_path):
     def get_error_status(request):
@@ -226,12 +166,12 @@ def test_column_major_npz_is_read_once(tmp_path, monkeypatch, save):
     assert sum(read_sizes) < 2 * values.nbytes
 
 
-@pytest.mark.parametrize("kind", ["http", "open", "lazy", "virtual"])
+@pytest.mark.parametrize("kind", ["http", "open", "virtual"])
 def test_storage_that_changes_during_the_read_is_refused(tmp_path, kind):
+    save_with_xarray(tmp_path / "a.zarr", VALUES, 3)
     with serve_directory(tmp_path) as url:
         sources = {
             "http": f"{url}/a.zarr",
-            "lazy": save_with_xarray(tmp_path / "a.zarr", VALUES, 3),
             "open": zarr.open_array(tmp_path / "a.zarr/x"),
             "virtual": save_virtual_dataset(tmp_path, (0, 0)),
         }
@@ -270,40 +210,12 @@ def test_zarr_over_http_uses_the_configuration_of_fsspec(tmp_path, monkeypatch):
 def test_text_attributes_are_read_as_numbers(tmp_path, dtype, attributes, expected_error):
     save_with_xarray(path := tmp_path / "a.zarr", VALUES.astype(dtype), 3)
     zarr.open_array(path / "x").attrs.update(attributes)
-    for source in (path, xr.open_dataarray(path, engine="zarr", consolidated=False)):
+    for source in (path, zarr.open_array(path / "x")):
         if expected_error:
             with pytest.raises(InvalidInputError, match=expected_error):
                 read_matrix(source)
         else:
             assert read_matrix(source)[0] == VALUES.tolist()
-
-
-@pytest.mark.parametrize("inline_array", [False, True])
-def test_dask_data_array_with_a_lost_chunk_is_refused(tmp_path, inline_array):
-    pytest.importorskip("dask")
-    save_with_xarray(path := tmp_path / "a.zarr", VALUES, 2)
-    array = xr.open_dataarray(path, engine="zarr", consolidated=False, chunks={}, inline_array=inline_array)
-    assert read_matrix(array)[0] == VALUES.tolist()
-    (path / "x/2.0").unlink()
-    with pytest.raises(InvalidInputError, match="1 of the 3 chunks"):
-        read_matrix(array)
-    assert not array.values[20:].any()
-
-
-@pytest.mark.filterwarnings("ignore:Without h5py")
-@pytest.mark.parametrize("has_h5py", [False, True])
-@pytest.mark.parametrize("file_format", ["NETCDF4", "NETCDF3_CLASSIC"])
-def test_writable_netcdf4_data_array_is_checked(tmp_path, monkeypatch, file_format, has_h5py):
-    with pytest.importorskip("netCDF4").Dataset(tmp_path / "a.nc", "w", format=file_format) as file:
-        file.createDimension("p", 30)
-        file.createDimension("f", 2)
-        file.createVariable("x", "i2", ("p", "f"))[:20] = VALUES[:20]
-    if not has_h5py:
-        monkeypatch.setitem(sys.modules, "h5py", None)
-    with xr.open_dataset(tmp_path / "a.nc", engine="netcdf4", mode="a") as dataset:
-        assert read_matrix(dataset.x[:20])[0] == VALUES[:20].tolist()
-        with pytest.raises(InvalidInputError, match="missing values that xarray reads as numbers"):
-            read_matrix(dataset.x)
 
 
 def test_source_of_many_virtual_mappings_is_scanned_once(tmp_path, monkeypatch):
@@ -316,33 +228,6 @@ def test_source_of_many_virtual_mappings_is_scanned_once(tmp_path, monkeypatch):
     monkeypatch.setattr(datasets, "find_absent_chunks", scan := Mock(wraps=datasets.find_absent_chunks))
     assert read_matrix(tmp_path / "a.h5", dataset="x")[0] == expected
     assert scan.call_count == 2
-
-
-@pytest.mark.parametrize("engine", ["zarr", "h5netcdf", "scipy"])
-def test_lazily_transposed_selections_are_read(tmp_path, engine):
-    loaded = xr.DataArray(np.arange(0.0, 240, 2).reshape(15, 8), name="x")
-    encoding = {"x": {"dtype": "int16", "scale_factor": 2.0, "_FillValue": -1}}
-    if engine == "zarr":
-        loaded.to_zarr(tmp_path / "a", encoding=encoding, zarr_format=2)
-    else:
-        loaded.to_netcdf(tmp_path / "a", engine=engine, encoding=encoding)
-    keys = [slice(None), slice(2, 3), slice(None, None, -2), [5, 0, 5], [-2, -1]]
-    with xr.open_dataarray(tmp_path / "a", engine=engine) as array:
-        for key in itertools.product(keys, repeat=2):
-            assert read_matrix(array[key].T)[0] == loaded[key].T.values.tolist()
-            assert read_matrix(array.T[key])[0] == loaded.T[key].values.tolist()
-
-
-def test_lazily_transposed_array_takes_no_index_for_each_cell(tmp_path):
-    values = np.ones((1000, 2000), "int8")
-    xr.DataArray(values, name="x").to_zarr(tmp_path / "a.zarr", zarr_format=2)
-    with open_source(xr.open_dataarray(tmp_path / "a.zarr", engine="zarr").T) as matrix:
-        tracemalloc.start()
-        try:
-            assert sum(block.sum() for block in matrix.iterate_blocks(1000)) == values.size
-            assert tracemalloc.get_traced_memory()[1] < 8 * values.nbytes
-        finally:
-            tracemalloc.stop()
 
 
 @pytest.mark.parametrize(
@@ -368,25 +253,6 @@ def test_failed_probe_is_not_an_absent_chunk(tmp_path, status):
     assert "secret" not in str(error.value)
 
 
-def test_lazy_dataset_with_a_site_indicator_is_read(tmp_path):
-    dataset = xr.Dataset({"is_north": ("p", np.repeat([0, 1], 15)), "age": ("p", VALUES[:, 0])})
-    dataset.to_zarr(tmp_path / "a.zarr", zarr_format=2, encoding={"is_north": {"chunks": (15,)}})
-    (tmp_path / "a.zarr/is_north/0").unlink(missing_ok=True)
-    rows = read_matrix(xr.open_dataset(tmp_path / "a.zarr", engine="zarr"))[0]
-    assert sorted(map(sorted, rows)) == dataset.to_pandas().values.tolist()
-
-
-@pytest.mark.parametrize("dtype", ["int8", "int16"])
-def test_valid_range_of_lazy_unsigned_bytes_is_unsigned(tmp_path, dtype):
-    attributes = {"_Unsigned": "true", "valid_range": np.array([0, 250]).astype(dtype)}
-    stored = xr.DataArray(np.array([[1, 200], [2, 251]]).astype("int8"), name="x", attrs=attributes)
-    stored.to_netcdf(tmp_path / "a.h5", engine="h5netcdf")
-    with xr.open_dataarray(tmp_path / "a.h5", engine="h5netcdf") as array:
-        assert read_matrix(array[:1])[0] == [[1, 200]]
-        with pytest.raises(InvalidInputError, match="valid_range"):
-            read_matrix(array)
-
-
 def test_dense_layer_does_not_replace_the_sparse_matrix_of_anndata(tmp_path):
     with h5py.File(tmp_path / "a.h5", "w") as file:
         file.update({"X/data": [1], "X/indices": [0], "X/indptr": [0] + [1] * 30, "layers/scaled": VALUES})
@@ -406,15 +272,6 @@ def test_attributes_of_virtual_sources_may_differ(tmp_path):
         read_rows("valid_range", [12, 99], [0, 99])
 
 
-def test_netcdf4_file_is_opened_once_for_all_variables(tmp_path, monkeypatch):
-    pytest.importorskip("netCDF4")
-    xr.Dataset({"a": ("p", VALUES[:, 0]), "b": ("p", VALUES[:, 1])}).to_netcdf(tmp_path / "a.nc")
-    with xr.open_dataset(tmp_path / "a.nc", engine="netcdf4") as dataset:
-        monkeypatch.setattr(h5py, "File", open_file := Mock(wraps=h5py.File))
-        assert read_matrix(dataset)[0] == VALUES.tolist()
-    assert open_file.call_count == 1
-
-
 @pytest.mark.parametrize("clock_offset_s", [0, -60, 60])
 def test_rewrite_right_after_the_first_write_is_refused_over_http(tmp_path, clock_offset_s):
     with serve_directory(tmp_path, clock_offset_s=clock_offset_s) as url:
@@ -426,49 +283,12 @@ def test_rewrite_right_after_the_first_write_is_refused_over_http(tmp_path, cloc
                 list(source.iterate_blocks(10))
 
 
-@pytest.mark.parametrize("case", ["rewritten", "scipy", "dask_astype"])
-def test_lazy_data_array_that_contradicts_its_file_is_refused(tmp_path, case):
-    path, array = tmp_path / "a", xr.DataArray(VALUES, {"f": [31, 12]}, ("p", "f"), "x")
-    if case == "rewritten":
-        array.to_zarr(path, zarr_format=2)
-        source = xr.open_dataarray(path, engine="zarr")
-        array[:, ::-1].to_zarr(path, mode="w", zarr_format=2)
-    elif case == "scipy":
-        array.assign_attrs(valid_min=12).to_netcdf(path, engine="scipy")
-        source = xr.open_dataarray(path, engine="scipy")
-    else:
-        pytest.importorskip("dask")
-        array.assign_attrs(valid_min=12).to_zarr(path, zarr_format=2)
-        source = xr.open_dataarray(path, engine="zarr", chunks={}).astype(float)
-    with pytest.raises(InvalidInputError):
-        read_matrix(source)
-
-
-def test_netcdf4_groups_are_checked_one_file_at_a_time(tmp_path, monkeypatch):
-    pytest.importorskip("netCDF4")
-    variables, files, open_file = {}, [], h5py.File
-    for name, row_count in {"a": 30, "b": 20}.items():
-        with h5netcdf.File(tmp_path / name, "w") as file:
-            file.dimensions = {"p": 30}
-            file.create_variable("site/x", ("p",), int, chunks=(10,))[:row_count] = VALUES[:row_count, 0]
-        variables[name] = xr.open_dataarray(tmp_path / name, engine="netcdf4", group="site")
-
-    def open_only_file(*arguments):
-        assert not any(files)
-        files.append(open_file(*arguments))
-        return files[-1]
-
-    monkeypatch.setattr(h5py, "File", open_only_file)
-    with pytest.raises(InvalidInputError, match="never written"):
-        read_matrix(xr.Dataset(variables))
-
-
 def test_minimum_of_packed_netcdf3_is_a_value(tmp_path):
     pytest.importorskip("netCDF4")
     stored = xr.DataArray(np.array([[-32767, 5]], "int16"), name="x", attrs={"scale_factor": 2.0})
     stored.to_netcdf(tmp_path / "a.nc", engine="scipy")
     with xr.open_dataarray(tmp_path / "a.nc", engine="netcdf4") as array:
-        assert read_matrix(array)[0] == [[-65534, 10]]
+        assert read_matrix(array.load())[0] == [[-65534, 10]]
 
 
 def test_file_behind_http_has_another_version_after_an_immediate_rewrite(tmp_path, monkeypatch):
@@ -482,9 +302,140 @@ def test_file_behind_http_has_another_version_after_an_immediate_rewrite(tmp_pat
         assert location.get_status() != status
 
 
-def test_each_variable_of_a_lazy_dataset_is_read_once(tmp_path):
-    xr.Dataset({"a": ("p", VALUES[:, 0])}).to_zarr(tmp_path / "a.zarr", zarr_format=2)
-    requests = []
-    with serve_directory(tmp_path, lambda request: requests.append((request.command, request.path))) as url:
-        read_matrix(xr.open_dataset(f"{url}/a.zarr", engine="zarr", cache=False))
-    assert requests.count(("GET", "/a.zarr/a/0")) == 1
+@pytest.mark.parametrize(
+    "limits", [{"valid_range": [0.0, 200.0]}, {"valid_max": 200.0}, {"valid_range": [0, 200]}], ids=str
+)
+def test_range_in_real_units_hides_no_packed_value(save_container, limits):
+    members = {"x": np.int16([[108, 240]]), "x@scale_factor": 0.5} | {
+        f"x@{key}": limits[key] for key in limits
+    }
+    with pytest.raises(InvalidInputError, match="stored or in real units"):
+        read_matrix(save_container(members), fill_missing=1)
+
+
+def test_range_in_the_stored_type_is_in_stored_units(tmp_path):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file["x"] = np.int16([[100, 300]])
+        file["x"].attrs.update(scale_factor=0.5, valid_range=np.int16([0, 200]))
+    assert read_matrix(tmp_path / "a.h5", fill_missing=1)[0] == [[50, 1]]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"fill_value": -9999}, {"fill_value": np.nan}, {"shards": (10, 2), "chunks": (5, 1)}],
+    ids=str,
+)
+def test_lost_zarr_chunk_is_refused(tmp_path, options):
+    values = np.arange(1.0, 61).reshape(30, 2)
+    zarr.create_array(tmp_path / "a.zarr", shape=(30, 2), dtype=float, **{"chunks": (10, 2)} | options)[:] = (
+        values
+    )
+    assert read_matrix(tmp_path / "a.zarr")[0] == values.tolist()
+    (tmp_path / "a.zarr/c/1/0").unlink()
+    with pytest.raises(InvalidInputError, match=r"lacks 1 of the 3 chunks.*raw_values"):
+        read_matrix(tmp_path / "a.zarr", fill_missing=1)
+
+
+@pytest.mark.parametrize("chunks", [None, (1, 2)])
+def test_hdf5_storage_that_was_never_written_is_refused(tmp_path, chunks):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        for name, fill_value in (("unfinished", None), ("sparse", 0)):
+            dataset = file.create_dataset(name, (2, 2), int, chunks=chunks, fillvalue=fill_value)
+            if chunks:
+                dataset[0] = 5
+    with pytest.raises(InvalidInputError, match="never written"):
+        read_matrix(tmp_path / "a.h5", dataset="unfinished")
+    assert read_matrix(tmp_path / "a.h5", dataset="sparse")[0][1] == [0, 0]
+
+
+def test_truncated_external_file_is_refused(tmp_path):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.create_dataset("x", data=VALUES, external=tmp_path / "values.bin")
+    assert read_matrix(tmp_path / "a.h5")[0] == VALUES.tolist()
+    (tmp_path / "values.bin").write_bytes(VALUES[:2].tobytes())
+    with pytest.raises(InvalidInputError, match="truncated"):
+        read_matrix(tmp_path / "a.h5")
+
+
+def test_float32_cell_at_a_float64_limit_is_valid(save_container):
+    path = save_container({"x": np.float32([[0.7, 7.4, 7.5]]), "x@valid_range": [0.7, 7.4]})
+    assert read_matrix(path, fill_missing=0, fractional_bits=0)[0] == [[1, 7, 0]]
+
+
+@pytest.mark.parametrize("offset", [1, 2])
+def test_overlap_of_virtual_sources_hides_no_gap(tmp_path, offset):
+    with h5py.File(tmp_path / "part.h5", "w") as file:
+        file["x"] = VALUES[:2]
+    layout = h5py.VirtualLayout((4, 2), int)
+    layout[:2] = layout[offset : offset + 2] = h5py.VirtualSource("part.h5", "x", (2, 2))
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.create_virtual_dataset("x", layout)
+    if offset == 2:
+        assert read_matrix(tmp_path / "a.h5")[0] == 2 * VALUES[:2].tolist()
+    else:
+        with pytest.raises(InvalidInputError, match="cells that have no source"):
+            read_matrix(tmp_path / "a.h5")
+
+
+def test_chunk_that_is_absent_from_a_shard_is_refused(tmp_path):
+    values = np.arange(1, 37).reshape(18, 2)
+    for location in ("start", "end"):
+        shards = {"shape": (20, 2), "index_location": location}
+        array = zarr.create_array(tmp_path / location, shape=(18, 2), chunks=(2, 2), shards=shards, dtype=int)
+        array[:16] = values[:16]
+        with pytest.raises(InvalidInputError, match="lacks 1 of the 9 chunks"):
+            read_matrix(array)
+        array[16:] = values[16:]
+        assert read_matrix(array)[0] == values.tolist()
+
+
+def test_whole_zarr_array_with_zeros_only_in_omitted_chunks_is_read(tmp_path):
+    values = np.ones((20, 2), int)
+    values[:10, 1] = 0
+    assert read_matrix(zarr.create_array(tmp_path, data=values, chunks=(10, 1)))[0] == values.tolist()
+
+
+@pytest.mark.parametrize("shards", [None, (10, 1)], ids=["chunks", "shards"])
+@pytest.mark.parametrize(
+    ("values", "chunks"),
+    [
+        (np.arange(30)[:, None] % 7 // 6, (10, 1)),
+        (np.arange(30)[:, None] // 10 + 1, (10, 1)),
+        (np.arange(30)[:, None] % 4 + 1, (1, 1)),
+    ],
+    ids=["indicators", "site_codes", "counts"],
+)
+def test_require_all_chunks_refuses_a_lost_chunk_that_may_be_omitted(tmp_path, values, chunks, shards):
+    array = zarr.create_array(path := tmp_path / "a.zarr", data=values, chunks=chunks, shards=shards)
+    assert read_matrix(path, require_all_chunks=True)[0] == values.tolist()
+    (path / "c/2/0").unlink()
+    for source, options in itertools.product([path, array], [{}, {"raw_values": True}, {"is_weights": True}]):
+        with pytest.raises(InvalidInputError, match=r"lacks 1 of.*require_all_chunks"):
+            read_matrix(source, require_all_chunks=True, **options)
+
+
+def test_require_all_chunks_refuses_a_chunk_that_a_shard_omits(tmp_path):
+    array = zarr.create_array(tmp_path, data=np.eye(30, 2), chunks=(10, 2), shards=(30, 2))
+    assert read_matrix(array)[0] == np.eye(30, 2).tolist()
+    with pytest.raises(InvalidInputError, match="lacks 2 of the 3 chunks"):
+        read_matrix(array, require_all_chunks=True)
+
+
+def test_require_all_chunks_refuses_unwritten_hdf5_chunks_with_a_fill_value(tmp_path):
+    for path in (save_virtual_dataset(tmp_path, (0, 0)), tmp_path / "part1.h5"):
+        assert read_matrix(path)[0][-1] == [0, 0]
+        with pytest.raises(InvalidInputError, match=r"lacks 1 of the 2 chunks.*require_all_chunks"):
+            read_matrix(path, require_all_chunks=True)
+    assert read_matrix(tmp_path / "part0.h5", require_all_chunks=True)[0] == VALUES[:20].tolist()
+
+
+def test_omitted_chunk_of_a_measurement_is_refused_until_it_is_written_or_accepted(tmp_path):
+    values = VALUES.copy()
+    values[:10, 1] = 0
+    array = zarr.create_array(tmp_path, data=values, chunks=(10, 1))
+    with pytest.raises(InvalidInputError, match=r"write_empty_chunks=True.*raw_values=True"):
+        read_matrix(array)
+    assert read_matrix(array, raw_values=True)[0] == values.tolist()
+    config = {"write_empty_chunks": True}
+    array = zarr.create_array(tmp_path, data=values, chunks=(10, 1), overwrite=True, config=config)
+    assert read_matrix(array, require_all_chunks=True)[0] == values.tolist()

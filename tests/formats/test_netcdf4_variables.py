@@ -10,7 +10,7 @@ import pytest
 
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
-from tests.formats.test_container_labels import IDS, NAMES, VALUES, read_labels
+from tests.formats.test_container_labels import IDS, NAMES, UNDECLARED, VALUES, read_labels
 
 CONCURRENT_READS = """
 import sys
@@ -23,10 +23,21 @@ array = xarray.DataArray(values, {"p": numpy.arange(200) + 7}, ("p", "f"), "x")
 paths = [f"{sys.argv[1]}/{index}.nc" for index in range(4)]
 for path in paths:
     array.to_netcdf(path, engine="netcdf4", encoding={"x": {"zlib": True, "chunksizes": (5, 5)}})
-sources = [netCDF4.Dataset(path)["x"] for path in paths[:2]]
-sources += [xarray.open_dataarray(paths[2], cache=False), xarray.open_dataarray(paths[3], lock=False)]
+sources = [netCDF4.Dataset(path)["x"] for path in paths]
 with ThreadPoolExecutor(4) as executor:
     assert all(rows == values.tolist() for rows, _ in executor.map(read_matrix, sources * 20))
+"""
+READS_OF_OPEN_TEXT = """
+import sys
+from concurrent.futures import ThreadPoolExecutor
+import h5py, xarray
+from tests.formats.reading import read_matrix
+
+path = f"{sys.argv[1]}/a.h5"
+xarray.DataArray([[1, 2]], {"p": ["p1"], "f": ["age", "sbp"]}, name="x").to_netcdf(path, engine="netcdf4")
+coordinate = h5py.File(path)["f"]
+with ThreadPoolExecutor(4) as executor:
+    assert all(matrix.column_names == ["age", "sbp"] for _, matrix in executor.map(read_matrix, [path] * 40))
 """
 
 
@@ -52,28 +63,10 @@ def create_matrix(group, **options):
     return variable
 
 
-def test_concurrent_reads_give_the_stored_values(tmp_path):
+@pytest.mark.parametrize("script", [CONCURRENT_READS, READS_OF_OPEN_TEXT], ids=["variables", "open_text"])
+def test_concurrent_reads_give_the_stored_values(tmp_path, script):
     """A child process runs them, because a race in the C library may crash it."""
-    subprocess.run([sys.executable, "-c", CONCURRENT_READS, tmp_path], check=True, timeout=100)
-
-
-def test_group_with_its_own_dimensions_inherits_no_labels(file):
-    create_text(file, "patient", "patient", IDS)
-    create_text(file, "feature", "feature", NAMES)
-    assert read_labels(create_matrix(file.createGroup("north"))) == (IDS, NAMES)
-    create_dimensions(group := file.createGroup("south"))
-    assert read_labels(create_matrix(group)) == (None, None)
-
-
-@pytest.mark.parametrize("attribute", ["", "/feature_name", "../feature_name"])
-def test_text_along_a_dimension_labels_it(file, attribute):
-    create_text(file, "feature_name", "feature", NAMES)
-    create_text(file, "units", "feature", ["years", "mmHg"])
-    create_text(file, "patient_id", "patient", IDS)
-    create_text(file, "visit_id", "patient", list("abc"))
-    variable = create_matrix(file.createGroup("north"))
-    variable.coordinates = attribute
-    assert read_labels(variable) == (IDS, NAMES)
+    subprocess.run([sys.executable, "-c", script, tmp_path], check=True, timeout=100)
 
 
 def test_packing_and_fill_value_apply_whatever_the_mode_of_the_variable(file):
@@ -96,3 +89,33 @@ def test_packed_minimum_that_equals_the_default_fill_value_is_read(tmp_path):
         variable = create_matrix(file)
         variable[0, 0], variable.scale_factor = -32767, 2.0
     assert read_matrix(tmp_path / "a.h5")[0][0][0] == -65534
+
+
+@pytest.mark.parametrize("has_own_dimensions", [False, True])
+def test_coordinates_of_an_ancestor_group_need_the_options(file, has_own_dimensions):
+    create_text(file, "patient", "patient", IDS)
+    create_text(file, "feature", "feature", NAMES)
+    group = file.createGroup("north")
+    if has_own_dimensions:
+        create_dimensions(group)
+    variable = create_matrix(group)
+    assert read_labels(variable) == (UNDECLARED, UNDECLARED)
+    assert read_labels(variable, row_ids="patient", column_names="/feature") == (IDS, NAMES)
+
+
+@pytest.mark.parametrize("is_global", [False, True])
+def test_attribute_labels_the_features_only_through_the_option(file, is_global):
+    variable = create_matrix(file)
+    variable.long_name = ["Age in years", "Systolic pressure"]
+    (file if is_global else variable).analytes = NAMES
+    assert "'analytes'" in read_matrix(variable)[1].refusals.undeclared_columns
+    assert read_labels(variable, column_names="analytes")[1] == NAMES
+
+
+def test_unwritten_cells_are_missing(file):
+    variable = file.createVariable("x", "i2", ("patient", "feature"), chunksizes=(1, 2))
+    variable[:2] = VALUES[:2]
+    with pytest.raises(InvalidInputError, match=r"row 2.*missing value"):
+        read_matrix(variable)
+    with pytest.raises(InvalidInputError, match=r"require_all_chunks.*path"):
+        read_matrix(variable, fill_missing=0, require_all_chunks=True)

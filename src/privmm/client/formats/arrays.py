@@ -119,11 +119,14 @@ class NpyStream:
     def __init__(self, file: BufferedIOBase) -> None:
         self._file = file
         self.shape, self.is_column_major, self.dtype = read_npy_header(file)
-        if self.dtype.hasobject:
-            raise ValueError("it holds pickled objects. Save the array with a numeric dtype.")
         self._data_offset = file.tell()
 
+    def _check_dtype(self) -> None:
+        if self.dtype.hasobject:
+            raise ValueError("it holds pickled objects. Save numbers with a numeric dtype, and text as str.")
+
     def read_elements(self, element_count: int) -> NDArray[Any]:
+        self._check_dtype()
         elements = np.empty(element_count, self.dtype)
         self._read_into(elements)
         return elements
@@ -137,6 +140,7 @@ class NpyStream:
 
         That is for a member of a ZIP file, which is read again from its start after each backward seek.
         """
+        self._check_dtype()
 
         def read_rows(start: int, stop: int) -> NDArray[Any]:
             if spool_resources and self.is_column_major and start == 0 and stop < self.shape[0]:

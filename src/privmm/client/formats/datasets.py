@@ -21,7 +21,7 @@ from privmm.client.formats.zarr_stores import add_chunk_checks, check_http_metad
 from privmm.errors import InvalidInputError
 
 _PACKING_DEFAULTS = {"scale_factor": 1, "add_offset": 0}
-_VALUE_ATTRIBUTES = (*_PACKING_DEFAULTS, "valid_range", "valid_min", "valid_max", "_Unsigned")
+VALUE_ATTRIBUTES = (*_PACKING_DEFAULTS, "valid_range", "valid_min", "valid_max", "_Unsigned")
 _NETCDF_BYTE_FILL_VALUES = {"int8": -127, "uint8": 255}
 """The library sets these by default, but its conventions count every byte as valid."""
 _NUMBER_PATTERN = r"([-+]?(?:\d+(?:\.\d*)?|\.\d+)(?:[eE][-+]?\d+)?)"
@@ -54,9 +54,15 @@ def read_vector(vector: Any, description: str, options: ReadSettings) -> list[An
     """Return the labels in `vector`, unpacked, and with None for a missing one."""
     if isinstance(vector, np.ndarray):
         return list(vector.tolist())
-    # 0 is Zarr's default fill value. It is a label, unless it repeats as in a lost chunk.
-    has_zero_label = getattr(vector, "fill_value", None) == 0 and np.count_nonzero(vector[:] == 0) == 1
-    decoder = ArrayDecoder(vector, description, options, ignores_zarr_fill_value=bool(has_zero_label))
+    if "vlen" in (vector.dtype.metadata or ()):
+        # ArrayDecoder reads the creation properties, which can crash HDF5 if variable-length text is open
+        # twice (HDFGroup/hdf5#3649). Without its checks, a cell that was never written is empty.
+        return [label or None for label in vector[:].tolist()]
+    # Zarr omits a chunk that holds only its default fill value, such as the sole label 0.
+    if vector.size > 1 and not options.get("raw_values"):
+        options = {**options, "require_all_chunks": True}
+    has_default_fill_value = bool(getattr(vector, "fill_value", None) == 0)
+    decoder = ArrayDecoder(vector, description, options, ignores_zarr_fill_value=has_default_fill_value)
     decoder.check_selection()
     return list(decoder.read_rows(decoder.add_chunk_checks(vector), 0, vector.shape[0]).tolist())
 
@@ -69,15 +75,18 @@ class ArrayDecoder:
     ) -> None:
         self.description = description
         is_raw = options.get("raw_values") or array.dtype.kind not in "biuf"
-        names = () if is_raw else _VALUE_ATTRIBUTES
+        names = () if is_raw else VALUE_ATTRIBUTES
         attributes = self.attributes = {name: array.attrs[name] for name in names if name in array.attrs}
         for name, count in {"valid_range": 2, "valid_min": 1, "valid_max": 1}.items():
             if _is_text(attributes.get(name)) and (
                 limits := _parse_numbers(description, name, attributes.pop(name), count)
             ):
                 attributes[name] = np.squeeze(limits)
-        self._marked_values = [] if is_raw else _get_marked_values(array, ignores_zarr_fill_value)
-        self._missing_values = [] if is_raw else self._marked_values + _get_hdf5_fill_values(array)
+        self._missing_values = (
+            []
+            if is_raw
+            else _get_marked_values(array, ignores_zarr_fill_value) + _get_hdf5_fill_values(array)
+        )
         if not is_raw and _is_text(text := array.attrs.get("missing_value")):  # xarray does not mask it.
             numbers = _parse_numbers(description, "missing_value", text)
             self._missing_values += _convert_to_stored(numbers, array.dtype)
@@ -137,7 +146,7 @@ class ArrayDecoder:
 
     def _inherit_declarations(self, sources: "list[ArrayDecoder]") -> None:
         """A virtual dataset returns the stored numbers of its sources, and has none of their attributes."""
-        for name in _VALUE_ATTRIBUTES:
+        for name in VALUE_ATTRIBUTES:
             if not any(name in source.attributes for source in sources):
                 continue
             default = self.attributes.get(name, _PACKING_DEFAULTS.get(name))
@@ -174,11 +183,6 @@ class ArrayDecoder:
         for chunks in self._absent_chunks:
             chunks.check_selection(key)
 
-    def has_unmarked_missing_values(self, stored: NDArray[Any]) -> bool:
-        """Return whether a cell is missing although it is neither `_FillValue` nor `missing_value`."""
-        masks = self._find_missing(stored)
-        return bool(masks) and not np.isin(stored[np.logical_or.reduce(masks)], self._marked_values).all()
-
     def read_rows(self, array: Any, start: int, stop: int) -> NDArray[Any]:
         stored = np.asarray(array[start:stop])
         values = stored.astype(float) * self._scale + self._offset if self._is_packed else stored
@@ -214,12 +218,6 @@ class ArrayDecoder:
     def _find_outside(self, values: NDArray[Any]) -> Any:
         minimum = -np.inf if self._minimum is None else self._minimum
         maximum = np.inf if self._maximum is None else self._maximum
-        if values.dtype.kind == "i" and format_label(self.attributes.get("_Unsigned")).lower() == "true":
-            modulus = 1 << 8 * values.dtype.itemsize
-            minimum, maximum = (
-                int(end) + modulus if -np.inf < end < 0 else end for end in (minimum, maximum)
-            )
-            values = values.astype(f"u{values.dtype.itemsize}")
         if values.dtype.kind == "f":  # A float32 cell at a float64 limit is that limit, rounded.
             with np.errstate(over="ignore"):
                 minimum, maximum = (np.asarray(limit, values.dtype) for limit in (minimum, maximum))

@@ -13,10 +13,9 @@ import numpy as np
 from privmm.client.arguments import check_bit_count, check_flag
 from privmm.client.formats.arrays import NpyStream, open_array, open_sequence
 from privmm.client.formats.columns import find_unused_names
-from privmm.client.formats.containers import open_container_array, open_hdf5, open_npz, open_sparse, open_zarr
 from privmm.client.formats.data_arrays import open_xarray
 from privmm.client.formats.extras import import_extra
-from privmm.client.formats.feature_coordinates import resolve_used_columns
+from privmm.client.formats.hdf5_files import open_hdf5, open_hdf5_dataset
 from privmm.client.formats.label_options import apply_label_options, drop_labels
 from privmm.client.formats.locations import FileStatus, Location, parse_location
 from privmm.client.formats.missing import FillValue, parse_fill_value
@@ -25,6 +24,7 @@ from privmm.client.formats.names import (
     check_unique_names,
 )
 from privmm.client.formats.netcdf_variables import open_h5netcdf_variable, open_netcdf4_variable
+from privmm.client.formats.npz_files import open_npz, open_sparse
 from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.partitions import PartitionedTable
 from privmm.client.formats.pass_checks import add_competing_id_check, add_row_count_check, add_sha256_check
@@ -37,6 +37,7 @@ from privmm.client.formats.suffixes import (
     get_suffix,
 )
 from privmm.client.formats.values import MAX_FRACTIONAL_BITS, MAX_VALUE_BITS, FloatConverter, ValueConverter
+from privmm.client.formats.zarr_groups import open_zarr, open_zarr_array
 from privmm.errors import InvalidInputError
 
 _LABEL_ATTRIBUTES = ("columns", "column_names", "colnames", "var_names", "coords", "to_pandas")
@@ -92,7 +93,6 @@ def open_source(
             add_competing_id_check(reader)
         reader.fill_value = fill_value
         if reader.column_names and not isinstance(reader.column_names, DefaultNames):
-            options = resolve_used_columns(options, reader.column_names, reader.column_coordinates)
             reader.unused_names = find_unused_names(reader.column_names, options)
         for number in fill_value.values() if isinstance(fill_value, dict) else [fill_value or 0]:
             reader.dtype_bits = max(reader.dtype_bits, math.ceil(abs(number)).bit_length() + 1)
@@ -133,8 +133,10 @@ def _open_object(source: Any, options: ReadSettings) -> MatrixReader:
         from privmm.client.formats.tables import open_arrow_stream
 
         return open_arrow_stream(source, options)
-    if library_names & {"h5py", "zarr"} and hasattr(source, "dtype"):
-        return open_container_array(source, options)
+    if ("h5py", "Dataset") in classes:
+        return open_hdf5_dataset(source, options)
+    if "zarr" in library_names and hasattr(source, "dtype"):
+        return open_zarr_array(source, options)
     if ("h5netcdf", "BaseVariable") in classes:
         return open_h5netcdf_variable(source, options)
     if ("netCDF4", "Variable") in classes:

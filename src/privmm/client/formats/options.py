@@ -70,8 +70,6 @@ class ReadSettings(ReadOptions, total=False):
         expects_decimals: Whether the values are meant to be decimals, so that `1,3` may be one number.
         is_weights: Whether the row IDs are names of features, which the alignment checks.
         is_only_part: Whether the file is the only one of a directory.
-        is_read_by_xarray: Whether a Zarr array's fill value defaults to 0. xarray sets none for integers
-            in Zarr 2, and still omits chunks of zeros.
         used_columns: Any other named column may hold anything, and is read as 0. It is not left out,
             because workers see the shape.
         listed_columns: Any other column of text is left out, if a column with an ID's name holds the row IDs.
@@ -81,7 +79,6 @@ class ReadSettings(ReadOptions, total=False):
     expects_decimals: bool
     is_weights: bool
     is_only_part: bool
-    is_read_by_xarray: bool
     used_columns: Container[object] | None
     listed_columns: Container[str] | None
     omits_empty_columns: bool

@@ -38,10 +38,10 @@ def find_absent_chunks(
     options: ReadSettings,
 ) -> Iterator[AbsentChunks]:
     """Yield the chunks that must not be read as the fill value."""
-    if options.get("raw_values") or not array.size or not array.ndim:
+    if not array.size or (options.get("raw_values") and not options.get("require_all_chunks")):
         return
     if not hasattr(array, "nchunks"):
-        yield from _find_unwritten_chunks(array, description, missing_values)
+        yield from _find_unwritten_chunks(array, description, missing_values, options)
         return
     is_stored, chunk_shape = _find_stored_chunks(array, chunk_versions), array.shards or array.chunks
     yield from _find_lost_chunks(array, is_stored, chunk_shape, description, missing_values, options)
@@ -51,14 +51,14 @@ def find_absent_chunks(
 
 
 def _find_unwritten_chunks(
-    dataset: Any, description: str, missing_values: list[Any]
+    dataset: Any, description: str, missing_values: list[Any], options: ReadSettings
 ) -> Iterator[AbsentChunks]:
     """HDF5 stores every chunk that was written, so an absent one is meant only if a fill value was set."""
     if dataset.is_virtual:
         return
     has_fill_value = dataset.id.get_create_plist().fill_value_defined() == _H5D_FILL_VALUE_USER_DEFINED
     is_netcdf_default = dataset.dtype.kind in "iu" and dataset.fillvalue not in [0, *missing_values]
-    if has_fill_value and not is_netcdf_default:
+    if has_fill_value and not is_netcdf_default and not options.get("require_all_chunks"):
         return
     chunk_shape = dataset.chunks or dataset.shape
     is_stored = np.zeros(get_grid_shape(dataset.shape, chunk_shape), bool)
@@ -76,7 +76,17 @@ def _find_unwritten_chunks(
         f"chunks of {dataset.name!r} were never written. Write every chunk, create the dataset with "
         f"fillvalue=0, {_RAW_ADVICE}"
     )
+    if options.get("require_all_chunks"):
+        message = _format_required_chunks_error(description, dataset.name, is_stored)
     yield AbsentChunks(message, is_stored, dataset.shape, chunk_shape)
+
+
+def _format_required_chunks_error(description: str, array_name: str, is_stored: Any) -> str:
+    return (
+        f"{description} lacks {np.count_nonzero(~is_stored)} of the {is_stored.size} chunks of "
+        f"{array_name!r}, but labels and require_all_chunks need each. Restore them, or write every "
+        "chunk (in Zarr, with write_empty_chunks=True)."
+    )
 
 
 def _find_lost_chunks(
@@ -88,11 +98,13 @@ def _find_lost_chunks(
     options: ReadSettings,
 ) -> Iterator[AbsentChunks]:
     """Zarr omits a chunk that holds only the fill value, so an absent one is not always a lost one."""
-    fill_value = array.fill_value
-    if fill_value is None and options.get("is_read_by_xarray"):
-        fill_value = np.zeros((), array.dtype).item()
     if is_stored.all():
         return
+    if options.get("require_all_chunks"):
+        message = _format_required_chunks_error(description, array.name, is_stored)
+        yield AbsentChunks(message, is_stored, array.shape, chunk_shape)
+        return
+    fill_value = array.fill_value
     # zarr.ones sets the fill value 1. Any other may be a placeholder.
     may_be_placeholder = fill_value and fill_value == fill_value and fill_value not in [1, *missing_values]
     if fill_value is None:

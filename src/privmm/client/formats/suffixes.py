@@ -9,7 +9,7 @@ TEXT_SUFFIXES = tuple(
     suffix + compression for compression in _CODECS for suffix in (".csv", ".tsv", ".txt", ".raw")
 )
 PARQUET_SUFFIXES = (".parquet", ".pq", ".c000")
-HDF5_SUFFIXES = (".h5", ".hdf5")
+HDF5_SUFFIXES = (".h5", ".hdf5", ".nc")
 OUTPUT_SUFFIXES = (".npy", ".parquet", ".pq", ".csv", ".tsv", ".csv.gz", ".tsv.gz")
 INPUT_SUFFIXES = (".npy", *PARQUET_SUFFIXES, *TEXT_SUFFIXES, ".npz", *HDF5_SUFFIXES, ".zarr")
 

@@ -2,7 +2,7 @@
 
 import copy
 import json
-from collections.abc import Awaitable, Callable, Container, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
@@ -22,10 +22,23 @@ def allow_unlisted() -> Iterator[None]:
     try:
         yield
     except Exception as error:
-        status = getattr(error, "status", 0)
-        is_refused = 400 <= status < 500 and status not in _TRANSIENT_STATUSES
-        if not is_refused and not isinstance(error, FileNotFoundError | PermissionError):
+        if not _is_denied_or_absent(error):
             raise
+
+
+def _is_denied_or_absent(error: BaseException) -> bool:
+    status = getattr(error, "status", 0)
+    is_refused = 400 <= status < 500 and status not in _TRANSIENT_STATUSES
+    return is_refused or isinstance(error, FileNotFoundError | PermissionError)
+
+
+def is_transient_error(error: BaseException) -> bool:
+    """Return whether `error` is a failed request that a retry may repair. s3fs wraps botocore's errors."""
+    packages = {type(item).__module__.partition(".")[0] for item in (error, error.__cause__)}
+    is_remote = not packages.isdisjoint({"aiohttp", "aiobotocore", "botocore"})
+    return (is_remote or isinstance(error, ConnectionError | TimeoutError)) and not _is_denied_or_absent(
+        error
+    )
 
 
 def clear_listings(store: Any) -> None:
@@ -34,11 +47,10 @@ def clear_listings(store: Any) -> None:
         store.fs.invalidate_cache()
 
 
-def check_metadata(array: Any, label_names: Container[str] = ()) -> Any:
+def check_metadata(array: Any) -> Any:
     """Refuse an open `array` whose cached metadata would misread its store. Appended cells do not.
 
-    The attributes in `label_names` are labels even if they hold numbers. Return the array with its current
-    metadata, or `array` if the store denies that.
+    Return the array with its current metadata, or `array` if the store denies that.
     """
     import zarr
 
@@ -48,25 +60,11 @@ def check_metadata(array: Any, label_names: Container[str] = ()) -> Any:
             node.metadata.to_dict() | {"shape": None, "attributes": attributes}, sort_keys=True, default=str
         )
 
-    def may_be_labels(name: str, value: object, lengths: tuple[int, ...]) -> bool:
-        return (
-            isinstance(value, list | tuple)
-            and len(value) in lengths
-            and (name in label_names or (name != "units" and all(isinstance(item, str) for item in value)))
-        )
-
     with allow_unlisted():
         current = zarr.open_array(array.store_path, mode="r", zarr_format=array.metadata.zarr_format)
-        attributes: dict[str, Any] = current.attrs.asdict()
         if (
             describe_encoding(current) != describe_encoding(array)
             or np.less(current.shape, array.shape).any()
-            or any(
-                may_be_labels(name, value, (*array.shape, *current.shape))
-                and may_be_labels(name, cached := array.attrs.get(name), array.shape)
-                and list(cached) != value[: len(cached)]
-                for name, value in attributes.items()
-            )
         ):
             raise InvalidInputError(
                 f"The Zarr array {array.name!r} was rewritten with another shape, codec or attribute since "
@@ -163,32 +161,31 @@ def check_http_metadata(array: Any, chunk_versions: list[object]) -> None:
     if any(isinstance(version, HttpVersion) for version in chunk_versions):
         names = ["zarr.json"] if array.metadata.zarr_format > 2 else [".zarray", ".zattrs"]
         keys = [array.store_path / name for name in names]
-        check_metadata(_add_version_checks(array, keys, list(map(_read_http_version, keys))))
+        current = check_metadata(_add_version_checks(array, keys, list(map(_read_http_version, keys))))
+        _check_same_attributes(array, current)
 
 
-def check_http_group(group: Any, shape: tuple[int, ...]) -> None:
-    """Refuse an HTTP `group` that was opened with outdated attributes that may label an axis of `shape`."""
+def check_http_group(group: Any) -> None:
+    """Refuse an HTTP `group` whose attributes came from a cache that holds another version."""
     import zarr
 
-    def select_vectors(node: Any) -> dict[str, str]:
-        return {
-            name: json.dumps(value, sort_keys=True)  # NaN differs from itself.
-            for name, value in node.attrs.items()
-            if isinstance(value, list) and len(value) in shape
-        }
-
     store, zarr_format = group.store, group.metadata.zarr_format
-    is_http = isinstance(store, zarr.storage.FsspecStore) and store.path.startswith(("http://", "https://"))
-    if not is_http or not (vectors := select_vectors(group)):
+    if not isinstance(store, zarr.storage.FsspecStore) or not store.path.startswith(("http://", "https://")):
         return
     key = group.store_path / ("zarr.json" if zarr_format > 2 else ".zattrs")
     store_path = _create_checked_path(group, [key], [_read_http_version(key)])
     with allow_unlisted():
         current = zarr.open_group(store_path, mode="r", zarr_format=zarr_format, use_consolidated=False)
-        if select_vectors(current) != vectors:
-            raise InvalidInputError(
-                f"The Zarr group {group.name!r} changed while it was read. Wait for its writer."
-            )
+        _check_same_attributes(group, current)
+
+
+def _check_same_attributes(node: Any, current: Any) -> None:
+    # They are compared as JSON, because NaN differs from itself.
+    if len({json.dumps(item.attrs.asdict(), sort_keys=True) for item in (node, current)}) > 1:
+        raise InvalidInputError(
+            f"The attributes of the Zarr node {node.name!r} changed while it was read. Wait for its writer, "
+            "and open it again."
+        )
 
 
 def _read_http_version(key: Any) -> object:
