@@ -423,3 +423,22 @@ def test_list_of_data_arrays_is_refused_if_it_has_labels():
     with pytest.raises(InvalidInputError, match="have labels"):
         read_matrix(list(xr.DataArray(VALUES, {"patient": IDS, "feature": NAMES})))
     assert read_matrix(list(xr.DataArray(VALUES)))[0] == VALUES.tolist()
+
+
+def test_attribute_of_a_coordinate_may_hold_the_labels(save_array):
+    source = save_array(create_array(feature=("feature", [0, 1], {"names": NAMES})))
+    assert read_labels(source)[1] == UNDECLARED
+    assert read_labels(source, column_names="feature/names") == (None, NAMES)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_zarr_url_with_a_denied_member_is_undeclared(tmp_path, zarr_format, is_listed):
+    def get_error_status(request):
+        return ("/codes/" in request.path or (request.path.endswith("/") and not is_listed)) and 403
+
+    group = zarr.open_group(tmp_path / "a.zarr", zarr_format=zarr_format)
+    group["x"], group["codes"] = VALUES, np.array([31, 12])
+    with serve_directory(tmp_path, get_error_status) as url:
+        assert read_labels(f"{url}/a.zarr", dataset="x") == (UNDECLARED, UNDECLARED)
+        assert read_labels(f"{url}/a.zarr", dataset="x", column_names=NAMES)[1] == NAMES

@@ -7,6 +7,7 @@ import dask.array
 import netCDF4
 import numpy as np
 import pytest
+import xarray as xr
 
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
@@ -82,15 +83,6 @@ def test_dask_array_keeps_its_mask():
         read_matrix(dask.array.from_array(np.ma.masked_equal(VALUES, VALUES[0, 0]), 2, asarray=False))
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="An unwritten cell has the same bytes.")
-def test_packed_minimum_that_equals_the_default_fill_value_is_read(tmp_path):
-    with netCDF4.Dataset(tmp_path / "a.h5", "w") as file:
-        create_dimensions(file)
-        variable = create_matrix(file)
-        variable[0, 0], variable.scale_factor = -32767, 2.0
-    assert read_matrix(tmp_path / "a.h5")[0][0][0] == -65534
-
-
 @pytest.mark.parametrize("has_own_dimensions", [False, True])
 def test_coordinates_of_an_ancestor_group_need_the_options(file, has_own_dimensions):
     create_text(file, "patient", "patient", IDS)
@@ -119,3 +111,14 @@ def test_unwritten_cells_are_missing(file):
         read_matrix(variable)
     with pytest.raises(InvalidInputError, match=r"require_all_chunks.*path"):
         read_matrix(variable, fill_missing=0, require_all_chunks=True)
+
+
+def test_packed_minimum_that_equals_the_default_fill_value_needs_the_loaded_array(tmp_path):
+    """A cell that was never written has the same bytes."""
+    with netCDF4.Dataset(tmp_path / "a.nc", "w") as file:
+        create_dimensions(file)
+        variable = create_matrix(file)
+        variable[0, 0], variable.scale_factor = -32767, 2.0
+    with pytest.raises(InvalidInputError, match=r"row 0, column 0.*missing value"):
+        read_matrix(tmp_path / "a.nc")
+    assert read_matrix(xr.load_dataarray(tmp_path / "a.nc"))[0][0][0] == -65534

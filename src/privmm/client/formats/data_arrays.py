@@ -1,5 +1,6 @@
 """Reader of xarray objects. A DataArray is a container, and a Dataset of vectors is a table."""
 
+import posixpath
 from typing import Any
 
 import numpy as np
@@ -64,12 +65,16 @@ def _open_data_array(array: Any, options: ReadSettings) -> MatrixReader:
 
     def open_vector(name: str) -> Any:
         if name not in coordinates:
-            return convert_attribute(array.attrs.get(name))
+            owner_name, attribute_name = posixpath.split(name)
+            owner = coordinates.get(owner_name) if owner_name else array
+            return None if owner is None else convert_attribute(owner.attrs.get(attribute_name))
         values = coordinates[name].values
         # NumPy lists nanosecond times as integers.
         return np.asarray(pandas.Index(values), object) if values.dtype.kind in "mM" else values
 
     lengths = {name: get_vector_length(coordinate) for name, coordinate in coordinates.items()}
+    for name, coordinate in coordinates.items():
+        lengths |= get_attribute_lengths(name, coordinate.attrs)
     coordinate_paths = [
         str(name) if name in array.coords and array[name].dims == (name,) else None for name in array.dims
     ]

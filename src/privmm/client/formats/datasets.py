@@ -58,11 +58,12 @@ def read_vector(vector: Any, description: str, options: ReadSettings) -> list[An
         # ArrayDecoder reads the creation properties, which can crash HDF5 if variable-length text is open
         # twice (HDFGroup/hdf5#3649). Without its checks, a cell that was never written is empty.
         return [label or None for label in vector[:].tolist()]
-    # Zarr omits a chunk that holds only its default fill value, such as the sole label 0.
+    # Zarr omits a chunk that holds only its fill value, which is whole only in a vector of one label.
     if vector.size > 1 and not options.get("raw_values"):
         options = {**options, "require_all_chunks": True}
-    has_default_fill_value = bool(getattr(vector, "fill_value", None) == 0)
-    decoder = ArrayDecoder(vector, description, options, ignores_zarr_fill_value=has_default_fill_value)
+    # 0 is Zarr's default fill value. It is a label, unless it repeats as missing ones do.
+    has_zero_label = getattr(vector, "fill_value", None) == 0 and np.count_nonzero(vector[:] == 0) == 1
+    decoder = ArrayDecoder(vector, description, options, ignores_zarr_fill_value=bool(has_zero_label))
     decoder.check_selection()
     return list(decoder.read_rows(decoder.add_chunk_checks(vector), 0, vector.shape[0]).tolist())
 

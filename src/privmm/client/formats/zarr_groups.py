@@ -20,7 +20,7 @@ from privmm.client.formats.datasets import open_dataset
 from privmm.client.formats.extras import import_extra
 from privmm.client.formats.locations import Location
 from privmm.client.formats.options import ReadSettings
-from privmm.client.formats.parallel import prepare_zarr_loop
+from privmm.client.formats.parallel import map_in_threads, prepare_zarr_loop
 from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.zarr_stores import allow_unlisted, check_http_group, check_metadata, clear_listings
 
@@ -42,7 +42,9 @@ def open_zarr(location: Location, options: ReadSettings) -> MatrixReader:
     hierarchy = _Hierarchy(root.store, root.metadata.zarr_format)
     if isinstance(root, zarr.Group):
         is_listed = hierarchy.open_all_members(root)
-        path = select_dataset(description, hierarchy.members, options)
+        if dataset := options.get("dataset"):
+            hierarchy.open_member(dataset.strip("/"))
+        path = select_dataset(description, dict(sorted(hierarchy.members.items())), options)
     else:
         is_listed, path = True, ""
         hierarchy.members[path] = root
@@ -90,28 +92,41 @@ class _Hierarchy:
         return self.members[path]
 
     def open_all_members(self, root: Any) -> bool:
-        """Return whether the store listed them. Otherwise the consolidated metadata of `root` names them."""
-        self.members[""] = current_root = (
-            self.open_member("") if root.metadata.consolidated_metadata else root
-        )
-        with allow_unlisted():
-            nodes = dict(current_root.members(max_depth=None, use_consolidated_for_children=False))
-            self.members |= sorted(nodes.items())
-            if nodes:
-                return True
-        for path in sorted(dict(root.members(max_depth=None))):
-            self.open_member(path)
-        return False
+        """Return whether the store listed them all. Otherwise, add those that `root` has consolidated."""
+        is_listed = self._open_descendants("")
+        if not is_listed and root.metadata.consolidated_metadata:
+            self._open_members(sorted(root.metadata.consolidated_metadata.flattened_metadata))
+        return is_listed
 
     def open_siblings(self, path: str) -> None:
+        if path:
+            self._open_members(self._list_children(posixpath.dirname(path))[:MAX_SIBLING_COUNT])
+
+    def _open_descendants(self, group_path: str) -> bool:
+        """Return whether each group has a listing, and each entry of it is a readable node."""
+        paths = self._list_children(group_path)
+        self._open_members([group_path, *paths])
+        is_listed = bool(paths) and self.members[group_path] is not None
+        for path in paths:
+            if not hasattr(self.members[path], "shape"):
+                is_listed &= self.members[path] is not None and self._open_descendants(path)
+        return is_listed
+
+    def _open_members(self, paths: list[str]) -> None:
+        list(map_in_threads(self.open_member, paths))
+
+    def _list_children(self, group_path: str) -> list[str]:
+        """Return no paths if the store denies the listing. That of an HTTP server also has other links."""
         from zarr.core.sync import collect_aiterator
 
-        group_path, names = posixpath.dirname(path), list[str]()
+        names = set[str]()
         with allow_unlisted():
-            names = sorted(collect_aiterator(self._store.list_dir(group_path))) if path else []
-        names = [name.rstrip("/") for name in names if not name.startswith((".", "?", "zarr.json"))]
-        for name in names[:MAX_SIBLING_COUNT]:
-            self.open_member(posixpath.join(group_path, name))
+            names = {name.rstrip("/") for name in collect_aiterator(self._store.list_dir(group_path))}
+        return [
+            posixpath.join(group_path, name)
+            for name in sorted(names - {"", "zarr.json"})
+            if "/" not in name and not name.startswith((".", "?"))
+        ]
 
     def create_container(self, matrix_path: str, is_fully_listed: bool) -> Container:
         coordinate_paths = [
@@ -121,7 +136,7 @@ class _Hierarchy:
         ]
         self.open_member(posixpath.dirname(matrix_path))
         lengths: dict[str, int | None] = {}
-        for path, member in self.members.items():
+        for path, member in sorted(self.members.items()):
             if member is None:
                 continue
             if not hasattr(member, "shape"):
