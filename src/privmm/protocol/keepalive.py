@@ -10,8 +10,9 @@ import time
 from privmm.protocol.connection import Connection, MessageT
 from privmm.protocol.messages import Heartbeat
 
-KEEPALIVE_INTERVAL_S = 5.0
-RECEIVE_TIMEOUT_S = 18.0
+KEEPALIVE_INTERVAL_S = 4.0
+"""Between checks. An idle connection sends a Heartbeat at every second one."""
+RECEIVE_TIMEOUT_S = 22.0
 _TCP_INFO_LAST_DATA = struct.Struct("=52xI")  # tcpi_last_data_recv of `struct tcp_info`, in milliseconds.
 
 
@@ -43,5 +44,5 @@ class KeepaliveConnection(Connection[MessageT]):
             and self._read_tcp_info(_TCP_INFO_LAST_DATA)[0] / 1e3 > RECEIVE_TIMEOUT_S
         ):
             self.abort()
-        elif now - self.sent_at > KEEPALIVE_INTERVAL_S / 2:
+        elif now - self.sent_at > 1.5 * KEEPALIVE_INTERVAL_S:
             self.send_message(Heartbeat())
