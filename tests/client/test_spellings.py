@@ -42,10 +42,8 @@ def check_example(client, generator, spellings, directory):
             matrices.append(client.upload(source, fractional_bits=2, **options))
         job = client.submit(*matrices)
     except InvalidInputError as error:
-        # A header of unquoted numbers with no ID name, above numeric IDs, is also a row with a missing value.
-        is_ambiguous = names[0][0].isdigit() and {"pandas csv, unnamed index", "R write.table, tabs"} & {
-            *spellings
-        }
+        # R's write.table has no cell above the row names, so a header of numbers has the form of a row.
+        is_ambiguous = names[0][0].isdigit() and spellings[0].startswith("R write.table")
         assert UNUSUAL_SPELLINGS.keys() & {*spellings} or (is_ambiguous and "header" in str(error)), spellings
         return
     labels = job.get_labels()

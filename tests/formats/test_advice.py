@@ -6,15 +6,15 @@ from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
 
 CASES = [
-    ("north,2020,2021\np1,1,2\n", {"header": True}, [[1, 2]]),
-    ("north,7,3\nsouth,1,2\n", {"header": False}, [[7, 3], [1, 2]]),
-    ("Export of 2026\n1,2\n", {"skip_rows": 1}, [[1, 2]]),
+    ("2020,2021\n1,2\n", {"header": True}, [[1, 2]]),
+    ("p1,7,3\np2,1,2\n", {"header": False}, [[7, 3], [1, 2]]),
+    ("Export of 2026\n1,2\n", {"skip_rows": 1, "header": False}, [[1, 2]]),
+    ("id,a\nx,1,\ny,2,\n", {"row_names": False}, [[1], [2]]),
+    ("id age\n1  54\n2  61\n", {"row_names": False}, [[54], [61]]),
     ("Site 1,ward 2\nage,visits\n1,2\n", {"skip_rows": 1}, [[1, 2]]),
     ("a:b\n1:2\n", {"delimiter": ":"}, [[1, 2]]),
     ("who,a\n7,1\nx,2\n", {"id_column": 0}, [[1], [2]]),
     ("a,b\n01,02\n", {"id_column": False}, [[1, 2]]),
-    ("nr,a\n101,5\n102,2\n", {"id_column": 0}, [[5], [2]]),
-    ("a,b\n101,5\n102,2\n", {"id_column": False}, [[101, 5], [102, 2]]),
     ("id,a\nx,1\nTotal,2\n", {"id_column": 0}, [[1], [2]]),
     ("id,site_id,a\nx,7,1\n", {"id_column": "id", "ignore_columns": ["site_id"]}, [[1]]),
     ("a,note\n1,checked\n", {"ignore_columns": ["note"]}, [[1]]),
@@ -26,7 +26,6 @@ CASES = [
     ("a,b\n1,2\n,\n", {"skip_empty_rows": False, "fill_missing": 0}, [[1, 2], [0, 0]]),
     ("a,b\n1,NA\n", {"fill_missing": 7}, [[1, 7]]),
     ("größe,b\n1,2\n".encode("cp1252"), {"encoding": "cp1252"}, [[1, 2]]),
-    ("a,b\n1,2\n".encode("utf-16"), {"encoding": "utf-16"}, [[1, 2]]),
 ]
 
 

@@ -198,26 +198,19 @@ def test_directory_markers_without_a_slash(s3, bucket_url):
     assert read_matrix(root / "north")[0] == [[54], [61]]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="Without a manifest, a whole table may have these names.",
-)
 @pytest.mark.parametrize(
     "names",
     [("part.1.pq", "part.2.pq"), ("part.0.pq", "part.1.pq"), ("part-00000-a.pq", "part-00002-a.pq")],
     ids=["first", "last", "spark"],
 )
-def test_lost_part_that_leaves_no_evidence_is_refused(tmp_path, names):
+def test_row_count_detects_a_lost_part_that_leaves_no_evidence(tmp_path, names):
     write_files(parse_location(tmp_path), dict(zip(names, (CURRENT[:1], CURRENT[1:]), strict=True)))
-    with pytest.raises(InvalidInputError):
-        read_matrix(tmp_path)
+    with pytest.raises(InvalidInputError, match="row_count"):
+        read_matrix(tmp_path, row_count=3)
+    assert read_matrix(tmp_path, row_count=2)[0] == [[54], [61]]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="A plain table's credential gets the same denials."
-)
-def test_table_whose_log_the_credential_cannot_see_is_refused(tmp_path, monkeypatch):
+def test_row_count_detects_deleted_rows_of_a_table_whose_log_is_denied(tmp_path, monkeypatch):
     root = parse_location(tmp_path / "table")
     write_files(root, DELTA)
 
@@ -231,5 +224,5 @@ def test_table_whose_log_the_credential_cannot_see_is_refused(tmp_path, monkeypa
 
     for name in ("list_children", "is_directory"):
         monkeypatch.setattr(type(root), name, restrict_access(getattr(type(root), name)))
-    with pytest.raises(InvalidInputError, match=LOG):
-        read_matrix(root / "s=a")
+    with pytest.raises(InvalidInputError, match="row_count"):
+        read_matrix(root / "s=a", row_count=len(CURRENT))

@@ -1,11 +1,8 @@
 """A text output is never seen with the scale of another."""
 
 import contextlib
-import functools
-import http.server
 import itertools
 import os
-import threading
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -14,7 +11,7 @@ import pytest
 
 from privmm.client.formats import write_matrix
 from privmm.client.formats.locations import LocalLocation
-from privmm.client.formats.provenance import read_fractional_bits
+from privmm.client.formats.provenance import read_declaration
 from privmm.client.formats.remote_locations import RemoteLocation
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
@@ -23,15 +20,17 @@ BIT_PAIRS = [(2, 4), (0, 4), (2, 0), (None, 4)]
 """The fractional bits of the old table, if there is one, and of the new table."""
 
 
-def save_score(path, fractional_bits):
+def save_score(path, fractional_bits, as_float=False):
     if fractional_bits is not None:
-        write_matrix(path, (1, 1), [np.array([[3 << fractional_bits]])], fractional_bits=fractional_bits)
+        options = {"fractional_bits": fractional_bits, "as_float": as_float, "column_names": ["risk"]}
+        write_matrix(path, (1, 1), [np.array([[3 << fractional_bits]])], **options)
 
 
 def read_score(path):
     """Return None if there is no table, or if its metadata file declares no scale."""
     with contextlib.suppress(FileNotFoundError, InvalidInputError):
-        return int(path.read_text()) / 2 ** read_fractional_bits(LocalLocation(path))
+        declaration = read_declaration(LocalLocation(path))
+        return int(path.read_text().split()[-1]) / 2 ** (declaration.fractional_bits if declaration else 0)
     return None
 
 
@@ -103,13 +102,6 @@ def test_credential_that_may_not_read_leaves_no_old_scale(bucket_url, monkeypatc
         (None, True),
         (None, False),
         (4, True),
-        pytest.param(
-            4,
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, reason="no request shows the metadata file", raises=pytest.fail.Exception
-            ),
-        ),
     ],
 )
 def test_credential_that_is_denied_all_metadata_leaves_no_old_scale(
@@ -131,7 +123,7 @@ def test_credential_that_is_denied_all_metadata_leaves_no_old_scale(
             pytest.raises(InvalidInputError, match="earlier table") if old_bits else contextlib.nullcontext()
         ):
             save_score(url, 0)
-    assert int(s3.cat(url)) == 3 << (old_bits or 0)
+    assert int(s3.cat(url).split()[-1]) == 3 << (old_bits or 0)
 
 
 @pytest.mark.parametrize("is_remote", [False, True])
@@ -154,11 +146,10 @@ def test_unreadable_metadata_refuses_its_table_only_if_it_exists(
     assert (read_matrix(scaled, raw_values=True)[0], read_matrix(plain)[0]) == ([[12]], [[3]])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/unreadable_metadata_scores_fixed_point.md"
-)
-def test_unreadable_metadata_refuses_its_table_without_permission_to_list(bucket_url, monkeypatch):
-    save_score(url := f"{bucket_url}/scaled.csv", 2)
+@pytest.mark.parametrize(("name", "as_float"), [("c.csv", True), ("c.parquet", True), ("c.parquet", False)])
+def test_floats_and_parquet_need_no_metadata_file(bucket_url, monkeypatch, name, as_float):
+    """A credential that may not list gets the same denial for an absent file, so a CSV's scale is unknown."""
+    save_score(url := f"{bucket_url}/{name}", 2, as_float)
     read_bytes = RemoteLocation.read_bytes
 
     def deny_metadata(location):
@@ -168,25 +159,5 @@ def test_unreadable_metadata_refuses_its_table_without_permission_to_list(bucket
 
     monkeypatch.setattr(RemoteLocation, "read_bytes", deny_metadata)
     monkeypatch.setattr(RemoteLocation, "is_listed", Mock(side_effect=PermissionError(bucket_url)))
-    with pytest.raises(InvalidInputError, match="may declare a scale"):
-        read_matrix(url)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/unreadable_metadata_scores_fixed_point.md"
-)
-def test_unreadable_metadata_refuses_its_table_over_http(tmp_path):
-    class Handler(http.server.SimpleHTTPRequestHandler):
-        def send_head(self):
-            return self.send_error(403) if self.path.endswith("-metadata.json") else super().send_head()
-
-    save_score(path := tmp_path / "scaled.csv", 2)
-    os.utime(path, (1e9, 1e9))  # A read waits after a recent Last-Modified.
-    handler = functools.partial(Handler, directory=tmp_path)
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        try:
-            with pytest.raises(InvalidInputError, match="may declare a scale"):
-                read_matrix(f"http://127.0.0.1:{server.server_port}/{path.name}")
-        finally:
-            server.shutdown()
+    with contextlib.nullcontext() if as_float else pytest.raises(InvalidInputError, match=r"2\^-2"):
+        assert read_matrix(url)[0] == [[3]]

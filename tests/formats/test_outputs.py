@@ -35,7 +35,18 @@ def test_round_trip(tmp_path, monkeypatch, suffix, is_labelled):
     assert rows == VALUES.tolist()
     if suffix != ".npy":
         assert {name: getattr(matrix, name) for name in labels} == labels
-    assert list(tmp_path.iterdir()) == [path]
+    assert len(list(tmp_path.iterdir())) == 1 + ("sv" in suffix and not is_labelled)
+
+
+@pytest.mark.parametrize("column_names", [None, ["2020", "2021"], ["risk", "7"]], ids=str)
+@pytest.mark.parametrize("row_id_name", [None, "patient_id", "who"])
+@pytest.mark.parametrize("row_ids", [None, ["p1", "p2"]], ids=str)
+def test_csv_without_a_text_header_is_read_back(tmp_path, column_names, row_id_name, row_ids):
+    labels = {"column_names": column_names, "row_id_name": row_id_name, "row_ids": row_ids}
+    for _ in range(2):
+        write_matrix(tmp_path / "c.csv", (2, 2), [np.array([[7, 3], [1, 5]])], **labels)
+        rows, matrix = read_matrix(tmp_path / "c.csv", fractional_bits=1)
+        assert (rows, matrix.row_ids, matrix.refusals.unproven_columns) == ([[14, 6], [2, 10]], row_ids, None)
 
 
 @pytest.mark.parametrize(
@@ -117,4 +128,6 @@ def test_fixed_point_csv_says_that_it_is_scaled(tmp_path):
         read_matrix(path)
     assert read_matrix(path, raw_values=True)[0] == [[8]]
     write_matrix(path, (1, 1), [np.array([[8]])], fractional_bits=2, as_float=True)
+    assert read_matrix(path)[0] == [[2]]
+    write_matrix(path, (1, 1), [np.array([[8]])], fractional_bits=2, as_float=True, column_names=["risk"])
     assert (list(tmp_path.iterdir()), read_matrix(path)[0]) == ([path], [[2]])

@@ -80,10 +80,10 @@ def test_last_number_that_lacks_digits_is_refused(tmp_path, number_format, row_c
     for cut_length in range(2, 7):
         path.write_text(text[:-cut_length])
         with pytest.raises(InvalidInputError, match="truncated"):
-            read_matrix(path, fractional_bits=0)
+            read_matrix(path, fractional_bits=0, header=False)
     for whole_text in (text[:-1], f"{text.rpartition(',')[0]},120\n"):
         path.write_text(whole_text)
-        assert read_matrix(path)[0] == values.tolist()
+        assert read_matrix(path, header=False)[0] == values.tolist()
 
 
 def test_sorted_file_without_a_final_line_break_is_read(tmp_path):

@@ -8,6 +8,7 @@ import pytest
 from privmm.client.formats import parse_location, partitions
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
+from tests.formats.test_row_ids import read_written_ids
 
 FRAME = pd.DataFrame({"patient_id": ["007", "7", "655"], "age": [54, 61, 47], "visits": [2, 0, 5]})
 ROWS = [[54, 2], [61, 0], [47, 5]]
@@ -66,7 +67,9 @@ def test_null_partition_is_a_missing_value(write_dataset):
 
 def test_weights_partitioned_by_feature_keep_their_ids(write_dataset):
     weights = pd.DataFrame({"risk": [2, 3]})
-    rows, matrix = read_matrix(write_dataset({"x=visits/a.pq": weights[:1], "x=age/a.pq": weights[1:]}))
+    path = write_dataset({"x=visits/a.pq": weights[:1], "x=age/a.pq": weights[1:]})
+    assert "id_column" in read_matrix(path)[1].refusals.undeclared_rows
+    rows, matrix = read_matrix(path, id_column="x")
     assert (rows, matrix.row_ids) == ([[3], [2]], ["age", "visits"])
 
 
@@ -142,7 +145,6 @@ VALUES = FRAME.drop(columns="patient_id")
         "patient_id={}/year=2026/a.parquet",
         "year=2026/patient_id={}/a.parquet",
         "patient_id={}/year=2026/month=1/a.csv",
-        "PATNO={}/a.csv",
     ],
 )
 def test_partition_key_is_the_row_id(write_dataset, template):
@@ -165,7 +167,7 @@ def test_partition_key_is_the_row_id(write_dataset, template):
 def test_key_that_may_not_be_the_row_id_needs_id_column(write_dataset, names, key):
     path = write_dataset({f"{names[0]}/0.pq": VALUES[:1], f"{names[1]}/0.pq": VALUES[1:]})
     with pytest.raises(InvalidInputError, match="id_column"):
-        read_matrix(path)
+        read_written_ids(path)
     assert read_matrix(path, id_column=key)[1].row_ids == ["a", "b", "b"]
     rows, matrix = read_matrix(path, id_column=False)
     assert (rows, matrix.row_ids) == (ROWS, None)
@@ -330,19 +332,6 @@ def test_file_beside_numbered_parts_without_ids_is_refused(write_dataset):
     assert read_matrix(path, allow_duplicate_ids=True)[0] == ROWS
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="A part left by an earlier write cannot be told from an appended one.",
-)
-def test_stale_last_part_without_ids_is_refused(tmp_path):
-    for part_count in (3, 2):
-        for index in range(part_count):
-            VALUES[index : index + 1].to_parquet(tmp_path / f"part.{index}.parquet", index=False)
-    with pytest.raises(InvalidInputError):
-        read_matrix(tmp_path)
-
-
 def test_row_of_missing_values_is_not_a_part_with_only_a_header(write_dataset):
     path = write_dataset({"a.csv": b"p1,F,54\np2,M,61\n", "b.csv": b"p3,F,NA\n"})
     options = {"ignore_columns": [1], "fill_missing": 9}
@@ -369,3 +358,40 @@ def test_unlisted_text_columns_may_be_empty_in_different_parts(tmp_path):
     for index, cells in enumerate(["seen,", ",north", ","]):
         (tmp_path / f"part-{index}.csv").write_text(f"patient_id,age,note,ward\np{index},5{index},{cells}\n")
     assert read_matrix(tmp_path, listed_columns={"age"})[0] == [[50], [51], [52]]
+
+
+def test_row_count_detects_a_stale_last_part(tmp_path):
+    for part_count in (3, 2):
+        for index in range(part_count):
+            VALUES[index : index + 1].to_parquet(tmp_path / f"part.{index}.parquet", index=False)
+    with pytest.raises(InvalidInputError, match="row_count"):
+        read_matrix(tmp_path, row_count=2)
+    (tmp_path / "part.2.parquet").unlink()
+    assert read_matrix(tmp_path, row_count=2)[0] == ROWS[:2]
+
+
+def test_set_of_partition_columns_is_refused(tmp_path):
+    FRAME[:1].assign(bmi=27).to_parquet(tmp_path, partition_cols=["age", "visits"])
+    with pytest.raises(InvalidInputError, match="partition_columns must be a sequence"):
+        read_matrix(tmp_path, partition_columns={"visits", "age"})
+    assert read_matrix(tmp_path, partition_columns=["visits", "age"])[0] == [[27, 2, 54]]
+
+
+def test_id_key_competes_with_an_id_column(tmp_path):
+    FRAME.assign(site_id=[4, 5, 6]).to_parquet(tmp_path, partition_cols=["patient_id"])
+    with pytest.raises(InvalidInputError, match=r"'patient_id', 'site_id'.*id_column"):
+        read_matrix(tmp_path)
+    row_ids = read_written_ids(tmp_path, id_column="patient_id", ignore_columns="site_id")
+    assert sorted(row_ids) == sorted(FRAME.patient_id)
+
+
+def test_id_key_identifies_rows_with_an_unused_column(tmp_path):
+    FRAME.to_parquet(tmp_path, partition_cols=["patient_id"])
+    assert sorted(read_written_ids(tmp_path, used_columns={"age"})) == sorted(FRAME.patient_id)
+
+
+def test_ids_must_be_unique_in_every_part_beside_an_unused_key(write_dataset):
+    path = write_dataset({"mrn=1/a.pq": FRAME[:1], "mrn=2/a.pq": FRAME.iloc[[1, 1]]})
+    with pytest.raises(InvalidInputError, match=r"repeats '7'.*'mrn'.*id_column"):
+        read_written_ids(path)
+    assert read_written_ids(path, ignore_columns="mrn") == ["007", "7", "7"]

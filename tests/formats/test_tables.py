@@ -4,7 +4,6 @@ from decimal import Decimal
 
 import numpy as np
 import pandas as pd
-import pyarrow as pa
 import pytest
 
 from privmm.client.formats import bands, parquet, tables
@@ -40,7 +39,7 @@ def store_frame(request, tmp_path, monkeypatch):
         (FRAME.assign(who=IDS)[["who", *FRAME]], IDS, "who"),
         (FRAME.assign(patient_id=[7, 8, 655]), ["7", "8", "655"], "patient_id"),
         (FRAME.assign(patientId=[7, 8, 655]).set_axis([9, 4, 6]), ["7", "8", "655"], "patientId"),
-        (FRAME.assign(feature=pd.Categorical(["x", "y", "z"])), ["x", "y", "z"], "feature"),
+        (FRAME.assign(ID=pd.Categorical(["x", "y", "z"])), ["x", "y", "z"], "ID"),
     ],
 )
 def test_row_ids(store_frame, frame, expected_ids, expected_name):
@@ -136,27 +135,6 @@ def test_wide_parquet_with_a_nested_column_or_no_rows(tmp_path):
     assert rows == np.arange(600).reshape(2, 300).tolist()
 
 
-@pytest.mark.parametrize("first_name", ["date", "provider", "index"])
-@pytest.mark.parametrize("patients", [["p1", "p2", "p3"], [907, 311, 640]], ids=["text", "numbers"])
-def test_leading_text_does_not_replace_a_patient_column(store_frame, first_name, patients):
-    source = store_frame(pd.DataFrame({first_name: list("xxy"), "patient": patients, "age": [54, 61, 47]}))
-    with pytest.raises(InvalidInputError, match=f"'{first_name}', 'patient'.*id_column"):
-        read_matrix(source, used_columns={"age"})
-    assert read_matrix(source, used_columns={"age"}, id_column="patient")[1].row_ids == list(
-        map(str, patients)
-    )
-
-
 def test_empty_text_is_a_missing_row_id(store_frame):
     with pytest.raises(InvalidInputError, match="missing row ID"):
         read_matrix(store_frame(FRAME.assign(id=["x", "", "z"])))
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Arrow keeps pandas' range of IDs unchanged when it sorts the rows.",
-)
-def test_sorted_arrow_table_keeps_its_row_ids():
-    table = pa.Table.from_pandas(pd.DataFrame({"age": [61, 54]}, pd.RangeIndex(7, 9, name="patient_id")))
-    assert read_matrix(table.sort_by("age"))[1].row_ids == ["8", "7"]

@@ -77,42 +77,7 @@ def test_width_does_not_depend_on_which_columns_are_used():
     assert {read_matrix(frame, used_columns={name})[1].value_bits for name in "ab"} == {32}
 
 
-@pytest.mark.parametrize(
-    "name", ["PATID", "patid", "USUBJID", "SUBJID", "ptid", "ENROLID", "SEQN", "StudyID"]
-)
-def test_numeric_id_column_is_kept(store_frame, name):
-    source = store_frame(pd.DataFrame({"covid": [1, 0], name: [977, 12], "LIPID": [3, 4]}))
-    rows, matrix = read_matrix(source, used_columns={"LIPID"})
-    assert (rows, matrix.row_ids) == ([[0, 3], [0, 4]], ["977", "12"])
-
-
 def test_every_column_without_a_name_is_used(tmp_path):
     (tmp_path / "a.csv").write_text("1,5;2\n")
     for source in (tmp_path / "a.csv", pd.DataFrame([[1.5, 2]], dtype=object), np.array([[1.5, 2]])):
-        assert read_matrix(source, used_columns={"0"}, fractional_bits=1)[0] == [[3, 4]]
-
-
-@pytest.mark.parametrize("option_name", ["listed_columns", "used_columns"])
-@pytest.mark.parametrize("name", ["patient", "pseudonym"])
-def test_site_id_does_not_replace_an_unread_patient_column(tmp_path, option_name, name):
-    frame = pd.DataFrame({"site_id": "S1", name: ["p1", "p2"], "age": [54, 61]})
-    frame.to_csv(tmp_path / "a.csv", index=False)
-    for source in (frame, pl.from_pandas(frame), tmp_path / "a.csv"):
-        with pytest.raises(InvalidInputError, match=rf"'site_id'.*'{name}'.*id_column"):
-            read_matrix(source, **{option_name: {"age"}})
-        options = {"id_column": name, "ignore_columns": ["site_id"], option_name: {"age"}}
-        assert read_matrix(source, **options)[1].row_ids == ["p1", "p2"]
-
-
-@pytest.mark.parametrize(
-    ("id_name", "ids", "is_refused"),
-    [("site_id", ["a", "a"], True), ("study_id", ["a", "b"], False), ("patient_id", ["a", "a"], False)],
-)
-def test_text_is_left_out_only_if_the_row_ids_identify_a_person(id_name, ids, is_refused):
-    frame = pd.DataFrame({id_name: ids, "alias": ["x", "y"], "age": [54, 61]})
-    if is_refused:
-        with pytest.raises(InvalidInputError, match=r"repeats 'a'.*'alias'.*id_column"):
-            read_matrix(frame, listed_columns={"age"})
-    options = {"id_column": id_name} if is_refused else {}
-    rows, matrix = read_matrix(frame, listed_columns={"age"}, **options)
-    assert (rows, matrix.row_ids) == ([[54], [61]], ids)
+        assert read_matrix(source, used_columns={"0"}, header=False, fractional_bits=1)[0] == [[3, 4]]

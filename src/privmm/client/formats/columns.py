@@ -1,115 +1,70 @@
 """Selection of the row ID column and the value columns, shared by every table format."""
 
 import re
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
-from numbers import Integral, Number
-from uuid import UUID
+from numbers import Integral
 
 from privmm.client.formats.names import find_duplicates, format_names
 from privmm.client.formats.options import PartitionKey, ReadSettings, UntypedColumn, convert_to_list
 from privmm.client.formats.source import BlockReader, MatrixReader
-from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
 
+FEATURE_ID_NAME = "feature"
+"""The first column of the weight tables that `export_weights` returns."""
 UNUSED_ADVICE = "With missing_weights='zero', a column of features that no model lists may hold anything."
-_ID_NAME_PATTERN = re.compile(
-    r"(?i:(.*[\W_])?(id|ids|identifier|iid|fid|eid|mrn|seqn)|id[\W_].*|(pat|pt|patient|person|participant"
-    r"|u?subj|subject|study|case|enrol|sample|member|record|row|feature|user|rs)id)|.*[a-z]I[Dd]"
-)
-_LEADING_ID_NAME_PATTERN = re.compile(
-    r"index|key|name|row|row.?names?|patient|person|subject|sample|member|feature|feature.?name"
-    r"|variable|covariate|term|gene|snp|variant|code|icd.?(9|10)(.?code)?"
-    r"|(patient|subject|sample|member|record).?(no\.?|number|key)",
-    re.IGNORECASE,
-)
-_PERSON_NAME_PATTERN = re.compile(
-    r"person|pseudonym|(patient|participant|subject|sample|member)(.?(no\.?|num|number|key))?"
-    r"|record.?(no\.?|number|key)",
-    re.IGNORECASE,
-)
-_PERSON_ID_NAME_PATTERN = re.compile(
-    r"(.*[\W_])?(iid|eid|mrn|seqn|pat|pt|patient|person|participant|pseudonym|u?subj|subject|member|enrol)"
-    rf"(.?(id|ids|identifier))?|ids?|id.(patient|person|subject)|{_PERSON_NAME_PATTERN.pattern}",
-    re.IGNORECASE,
-)
-_PATIENT_NAME_PATTERN = re.compile(
-    r"person|pseudonym|(patient|participant)(.?(no\.?|nbr|num|number))?", re.IGNORECASE
-)
-"""Unlike `sample` or `subject`, such a column has one value in all rows of a patient."""
+_ID_ADVICE = "Set id_column to the column of row IDs (name an index level first), or to False for none."
+_ID_NAME_PATTERN = re.compile(r"(?i:(.*[\W_])?id)|.*[a-z]I[Dd]|IID")
 _PLINK_NAMES = ["FID", "IID", "PAT", "MAT", "SEX", "PHENOTYPE"]
 """The columns that precede the genotypes in the .raw format."""
 _INDEX_LEVEL_PATTERN = re.compile(r"__index_level_\d+__|__null_dask_index__")
 _UNNAMED_PATTERN = re.compile(rf"|Unnamed: 0|\.\.\.1|{_INDEX_LEVEL_PATTERN.pattern}")
 
 
-@dataclass(frozen=True)
+@dataclass
 class ColumnSelection:
     id_index: int | None
     id_name: str | None
     value_indexes: list[int]
     value_names: list[str]
     unused_names: set[str]
-    may_hide_ids: bool
-    """Whether id_column is unset and no column with a name holds the row IDs, so a value column might."""
-    has_family_ids: bool
-    """Whether the row IDs are PLINK's IIDs, which need only be unique within a family."""
-    other_id_names: list[str]
-    """Unread columns that may identify the rows if the row IDs repeat, as those of `site_id` do."""
-    patient_columns: dict[int, str]
-    """Unused columns of patients by index, if the row IDs are an unnamed level that may hold sites."""
-
-    def check_index_level(
-        self, description: str, row_ids: Sequence[str], get_cells: Callable[[int], list[object]]
-    ) -> None:
-        """Refuse one of `row_ids` that has several values in one of `patient_columns`."""
-        for index, name in self.patient_columns.items():
-            cells_by_id: dict[str, object] = {}
-            for row_id, cell in zip(row_ids, get_cells(index), strict=True):
-                if isinstance(cell, float) and not cell.is_integer():  # NaN, or a feature's value.
-                    continue
-                is_present = isinstance(cell, str | bytes | Number | UUID) and cell
-                if is_present and cells_by_id.setdefault(row_id, cell) != cell:
-                    raise InvalidInputError(
-                        f"{description} has several values of {name!r} under {row_id!r} in its index. Set "
-                        "id_column to the column of row IDs, or name the index level if it holds them."
-                    )
+    """The value columns that are read as 0."""
+    undeclared_rows: str | None = None
+    unproven_rows: str | None = None
+    has_default_index: bool = False
+    """This and the two fields above it are those of MatrixReader."""
+    alternative_id_names: Sequence[str] = ()
+    """Unused columns. If there are any, the row IDs must be unique to be written."""
 
     def create_reader(
         self, description: str, row_count: int | None, dtype_bits: int, read_blocks: BlockReader
     ) -> MatrixReader:
-        def read_individuals(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
-            yield from read_blocks(converter, preferred_row_count)
-            duplicates = find_duplicates(reader.row_ids or [])
-            if duplicates and self.other_id_names:
-                raise InvalidInputError(
-                    f"{description} repeats {format_names(duplicates)} in {self.id_name!r}, so its row IDs "
-                    f"may be in {format_names(self.other_id_names)}. Set id_column to the column that "
-                    "holds them, and list any other that is not a feature in ignore_columns."
-                )
-            if duplicates:
-                raise InvalidInputError(
-                    f"{description} repeats the IID {format_names(duplicates)}, so the scores would not "
-                    "identify their individuals without the FID. Make each IID unique, or set "
-                    "allow_duplicate_ids=True and identify the scores by their order."
+        def check_unique_ids() -> None:
+            if duplicates := find_duplicates(reader.row_ids or []):
+                reader.undeclared_rows = (
+                    f"{description} repeats {format_names(duplicates)} in {self.id_name or 'the index'!r}, "
+                    f"so its row IDs may be in {format_names(self.alternative_id_names)}. Set id_column "
+                    "to the column that holds them, or allow_duplicate_ids=True if an ID has several rows."
                 )
 
-        block_reader = read_individuals if self.has_family_ids or self.other_id_names else read_blocks
-        reader = MatrixReader(description, row_count, len(self.value_indexes), dtype_bits, block_reader)
+        reader = MatrixReader(description, row_count, len(self.value_indexes), dtype_bits, read_blocks)
         reader.column_names, reader.unused_names = self.value_names, self.unused_names
         reader.row_ids, reader.row_id_name = None if self.id_index is None else [], self.id_name
-        reader.may_hide_ids = self.may_hide_ids
+        reader.undeclared_rows, reader.unproven_rows = self.undeclared_rows, self.unproven_rows
+        reader.has_default_index = self.has_default_index
+        if self.alternative_id_names:
+            reader.add_final_check(check_unique_ids)
         return reader
 
 
 def is_id_name(name: str) -> bool:
-    """Return whether a first column with this name holds row IDs, whatever its values."""
-    return bool(_ID_NAME_PATTERN.fullmatch(name) or _LEADING_ID_NAME_PATTERN.fullmatch(name))
+    """Return whether `name` is `id`, ends in that word as `patient_id` and `patientId` do, or is `IID`."""
+    return bool(_ID_NAME_PATTERN.fullmatch(name))
 
 
-def is_person_id_name(name: str) -> bool:
-    """Return whether `name` identifies a person, who may have several rows, and not a site or a study."""
-    return bool(_PERSON_ID_NAME_PATTERN.fullmatch(name))
+def find_unused_names(names: Sequence[str], options: ReadSettings) -> set[str]:
+    used_columns = options.get("used_columns")
+    return set() if used_columns is None else {name for name in names if name not in used_columns}
 
 
 def select_columns(
@@ -120,7 +75,7 @@ def select_columns(
     index_columns: Sequence[int] = (),
     empty_columns: Sequence[int] = (),
     has_only_text: Callable[[int], bool] | None = None,
-    is_multi_index: bool = False,
+    counter_columns: Collection[int] = (),
 ) -> ColumnSelection:
     """Apply id_column and ignore_columns, or else the default rules of docs/formats.md.
 
@@ -129,114 +84,111 @@ def select_columns(
         index_columns: The levels of a pandas index, which are never values.
         empty_columns: Columns with no name and no content.
         has_only_text: Replaces has_text for a column that does not hold the row IDs.
-        is_multi_index: Whether the pandas index has several levels. Arrow stores no column for a range.
+        counter_columns: Columns that only number the rows, so that nothing is lost if they are unused.
     """
-    ignore_columns = convert_to_list(options.get("ignore_columns"))
-    ignore_columns = [key for key in ignore_columns if not isinstance(key, PartitionKey) or key in names]
-    is_plink = list(names[: len(_PLINK_NAMES)]) == _PLINK_NAMES
-    if not ignore_columns and is_plink:
-        ignore_columns = [name for name in _PLINK_NAMES if name != "IID"]
-    ignored = {_find_column(description, names, "ignore_columns", key) for key in ignore_columns}
-    levels = [index for index, name in enumerate(names) if _INDEX_LEVEL_PATTERN.fullmatch(name)]
-    index_columns = [index for index in dict.fromkeys([*index_columns, *levels]) if index not in ignored]
-    ignored.update(index_columns, empty_columns)
-    candidates = [index for index in range(len(names)) if index not in ignored]
+    ignored = {*_find_ignored_columns(description, names, options), *empty_columns}
+    levels, columns = _split_index_levels(names, index_columns, ignored)
     id_column = options.get("id_column")
-    if id_column is not False and len(candidates) > 1 and _UNNAMED_PATTERN.fullmatch(names[candidates[0]]):
-        index_columns = [*index_columns, candidates.pop(0)]
-    if id_column is False or isinstance(id_column, PartitionKey):
-        id_index = None
-    elif id_column is None:
-        id_index = _detect_id_column(description, names, has_text, index_columns, candidates, options)
+    if id_column is None:
+        candidates = _find_id_candidates(names, has_text, levels, columns)
+    elif id_column is False or isinstance(id_column, PartitionKey):
+        candidates = []
     else:
-        id_index = _find_column(description, names, "id_column", id_column)
-    is_named = id_index is not None and not _UNNAMED_PATTERN.fullmatch(names[id_index])
-    id_name = names[id_index] if id_index is not None and is_named else None
-    value_indexes = [index for index in candidates if index != id_index]
-    if (listed_columns := options.get("listed_columns")) is not None and is_id_name(id_name or ""):
+        candidates = [_find_column(description, names, "id_column", id_column)]
+    if len(candidates) > 1 and candidates != levels:  # The choice decides which columns hold values.
+        raise InvalidInputError(
+            f"{description} has several possible row ID columns: "
+            f"{format_names([_describe_column(names[index]) for index in candidates])}. "
+            "Set id_column to one, and list any other that is not a feature in ignore_columns."
+        )
+    id_index = candidates[0] if len(candidates) == 1 else None
+    id_name = None if id_index is None or _UNNAMED_PATTERN.fullmatch(names[id_index]) else names[id_index]
+    value_indexes = [index for index in columns if index != id_index]
+    if (listed_columns := options.get("listed_columns")) is not None:
         is_text = has_only_text or has_text
         value_indexes = [i for i in value_indexes if not is_text(i) or names[i] in listed_columns]
     value_names = [names[index] for index in value_indexes]
-    other_id_names = []
-    if id_column is None and id_name and is_id_name(id_name) and not is_person_id_name(id_name):
-        other_names = [names[index] for index in candidates if index != id_index]
-        other_id_names = _find_other_id_names(description, id_name, other_names, set(value_names), options)
-    unused_names, may_hide_ids = find_unused_names(value_names, options), id_column is None and not is_named
-    has_family_ids = is_plink and id_name == "IID" and not options.get("allow_duplicate_ids")
-    patient_columns = {}
-    if is_multi_index and may_hide_ids and id_index is not None and has_text(id_index):
-        patient_names = set(filter(_PATIENT_NAME_PATTERN.fullmatch, unused_names))
-        patient_columns = {index: names[index] for index in value_indexes if names[index] in patient_names}
-    return ColumnSelection(
-        id_index,
-        id_name,
-        value_indexes,
-        value_names,
-        unused_names,
-        may_hide_ids,
-        has_family_ids,
-        other_id_names,
-        patient_columns,
+    unused_names = find_unused_names(value_names, options)
+    selection = ColumnSelection(id_index, id_name, value_indexes, value_names, unused_names)
+    if id_column is None:
+        read_indexes = {id_index, *(index for index in value_indexes if names[index] not in unused_names)}
+        indexes = [*(level for level in levels if level not in counter_columns), *columns]
+        unread_names = [_describe_column(names[index]) for index in indexes if index not in read_indexes]
+        unread_names += options.get("unused_keys", ())
+        if _is_plink(names):  # An IID need only be unique within its family.
+            unread_names.append("FID")
+        has_text_ids = id_index is not None and has_text(id_index)
+        _restrict_default_ids(selection, description, has_text_ids, unread_names, options)
+    return selection
+
+
+def _is_plink(names: Sequence[str]) -> bool:
+    return list(names[: len(_PLINK_NAMES)]) == _PLINK_NAMES
+
+
+def _describe_column(name: str) -> str:
+    return "an unnamed index" if _UNNAMED_PATTERN.fullmatch(name) else name
+
+
+def _find_ignored_columns(description: str, names: Sequence[str], options: ReadSettings) -> list[int]:
+    keys = convert_to_list(options.get("ignore_columns"))
+    keys = [key for key in keys if not isinstance(key, PartitionKey) or key in names]
+    if not keys and _is_plink(names):
+        keys = [name for name in _PLINK_NAMES if name != "IID"]
+    return [_find_column(description, names, "ignore_columns", key) for key in keys]
+
+
+def _split_index_levels(
+    names: Sequence[str], index_columns: Sequence[int], ignored: set[int]
+) -> tuple[list[int], list[int]]:
+    """Return the index levels and the other columns. Leading columns without names are levels."""
+    levels, columns = list[int](), list[int]()
+    for index, name in enumerate(names):
+        if index not in ignored:
+            is_level = index in index_columns or _INDEX_LEVEL_PATTERN.fullmatch(name)
+            (levels if is_level else columns).append(index)
+    if len(columns) > 1 and _UNNAMED_PATTERN.fullmatch(names[columns[0]]):
+        levels.append(columns.pop(0))
+        while len(columns) > 1 and not names[columns[0]]:
+            levels.append(columns.pop(0))
+    return levels, columns
+
+
+def _find_id_candidates(
+    names: Sequence[str], has_text: Callable[[int], bool], levels: list[int], columns: list[int]
+) -> list[int]:
+    """Return the first nonempty group: indexes and ID names, a first column of text, an integer index."""
+    if len(columns) == 1:
+        columns = []  # It holds the values.
+    is_integer_index = (
+        len(levels) == 1 and _UNNAMED_PATTERN.fullmatch(names[levels[0]]) and not has_text(levels[0])
+    )
+    declared = ([] if is_integer_index else levels) + [index for index in columns if is_id_name(names[index])]
+    return (
+        declared or [i for i in columns[:1] if names[i].lower() == FEATURE_ID_NAME or has_text(i)] or levels
     )
 
 
-def _find_other_id_names(
-    description: str, id_name: str, names: Sequence[str], value_names: set[str], options: ReadSettings
-) -> list[str]:
-    """Return the unused columns among `names` that are named like a person, and other omitted text."""
-    unused_names = find_unused_names(names, options)
-    text_names = [name for name in names if name not in value_names and name not in unused_names]
-    if person_names := list(filter(is_person_id_name, text_names)):
-        raise _create_id_error(description, [id_name, *person_names])
-    return text_names + sorted(filter(is_person_id_name, unused_names))
-
-
-def find_unused_names(names: Sequence[str], options: ReadSettings) -> set[str]:
-    used_columns = options.get("used_columns")
-    return set() if used_columns is None else {name for name in names if name not in used_columns}
-
-
-def _detect_id_column(
+def _restrict_default_ids(
+    selection: ColumnSelection,
     description: str,
-    names: Sequence[str],
-    has_text: Callable[[int], bool],
-    index_columns: Sequence[int],
-    candidates: Sequence[int],
+    has_text_ids: bool,
+    unread_names: list[str],
     options: ReadSettings,
-) -> int | None:
-    # An unnamed numeric index is a row number, so any other ID column takes precedence over it.
-    matches = [i for i in index_columns if not _UNNAMED_PATTERN.fullmatch(names[i]) or has_text(i)]
-    if len(candidates) > 1:
-        first = candidates[0]
-        if not matches and (is_id_name(names[first]) or has_text(first)):
-            matches.append(first)
-        if not matches:
-            matches += [i for i in candidates if is_id_name(names[i]) and has_text(i)]
-        elif _may_be_other_label(names[matches[0]]):
-            matches += [
-                i
-                for i in candidates
-                if i not in matches and _PERSON_NAME_PATTERN.fullmatch(names[i])
-                if has_text(i) or find_unused_names([names[i]], options)
-            ]
-        matches += [i for i in candidates if i not in matches and _ID_NAME_PATTERN.fullmatch(names[i])]
-    matches = matches or list(index_columns)
-    if len(matches) > 1:
-        raise _create_id_error(description, [names[index] for index in matches])
-    return matches[0] if matches else None
-
-
-def _create_id_error(description: str, names: Sequence[str]) -> InvalidInputError:
-    return InvalidInputError(
-        f"{description} has several possible row ID columns: {format_names(names)}."
-        " Set id_column to one, and list any other that is not a feature in ignore_columns."
-    )
-
-
-def _may_be_other_label(name: str) -> bool:
-    """Return whether a first column with this name may hold a date, a site or row numbers."""
-    patterns = _ID_NAME_PATTERN, _PERSON_NAME_PATTERN, _UNNAMED_PATTERN
-    return not any(pattern.fullmatch(name) for pattern in patterns)
+) -> None:
+    """Record the uses in which row IDs that id_column did not choose are ambiguous."""
+    if not has_text_ids:
+        selection.unproven_rows = (
+            f"{description} has no row IDs of text, so any column of numbers may identify the features. "
+            "Set id_column to the column that does, or id_column=False to match the rows by position."
+        )
+    if unread_names and not (has_text_ids or selection.id_name):
+        selection.undeclared_rows = (
+            f"{description} has unused columns that may hold its row IDs: {format_names(unread_names)}. "
+            f"{_ID_ADVICE}"
+        )
+    elif not options.get("allow_duplicate_ids"):
+        selection.alternative_id_names = unread_names
 
 
 def _find_column(description: str, names: Sequence[str], option_name: str, key: object) -> int:

@@ -1,27 +1,22 @@
 """Reader of pandas frames."""
 
-from collections.abc import Generator, Iterator
+from collections.abc import Generator
 from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.client.formats.arrays import divide_chunk_rows
-from privmm.client.formats.bands import Band, assemble_rows
 from privmm.client.formats.columns import select_columns
 from privmm.client.formats.names import DefaultNames, format_label, format_row_ids
 from privmm.client.formats.options import ReadSettings
-from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader
+from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.tables import TableLayout, get_arrow_dtype
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 
 
-def open_frame(frame: Any, options: ReadSettings, array: Any = None) -> MatrixReader:
-    """Open a pandas DataFrame. The levels of its index follow its columns, as in a Parquet file.
-
-    With `array`, `frame` gives only the labels and the dtype, and the values are sliced from `array`.
-    """
+def open_frame(frame: Any, options: ReadSettings) -> MatrixReader:
+    """Open a pandas DataFrame. The levels of its index follow its columns, as in a Parquet file."""
     description = "The DataFrame"
     index, column_count = frame.index, frame.shape[1]
     names, types = list(map(format_label, frame.columns)), list(frame.dtypes)
@@ -32,8 +27,6 @@ def open_frame(frame: Any, options: ReadSettings, array: Any = None) -> MatrixRe
     types += [level.dtype for level in levels]
 
     def get_column(column: int) -> Any:
-        if array is not None and column < column_count:
-            return array[:, column].to_pandas()
         return frame.iloc[:, column] if column < column_count else levels[column - column_count]
 
     def get_dtype(column: int) -> np.dtype[Any] | None:
@@ -51,14 +44,10 @@ def open_frame(frame: Any, options: ReadSettings, array: Any = None) -> MatrixRe
         lambda column: get_dtype(column) is None,
         options,
         range(column_count, len(names)),
-        is_multi_index=index.nlevels > 1,
     )
     layout = TableLayout(description, names, selection, get_dtype)
 
     def get_values(rows: range, columns: list[int], dtype: np.dtype[Any]) -> NDArray[Any]:
-        if array is not None:
-            values = np.asarray(array[rows.start : rows.stop, columns[0] : columns[-1] + 1])
-            return values if len(columns) == values.shape[1] else values[:, np.subtract(columns, columns[0])]
         part = frame.iloc[rows.start : rows.stop].iloc[:, columns]
         if dtype.kind != "O" and all(isinstance(types[column], np.dtype) for column in columns):
             return np.asarray(part.to_numpy())
@@ -71,46 +60,18 @@ def open_frame(frame: Any, options: ReadSettings, array: Any = None) -> MatrixRe
         return np.ma.array(values, mask=is_missing)
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
-        def read_band(rows: range, columns: range) -> Iterator[IntegerBlock]:
-            yield layout.convert_rows(reader, converter, rows, partial(get_values, rows), columns)
-
-        height, width = layout.batch_row_count, column_count
-        if array is not None:
-            height, width = _get_slice_shape(array, height)
-        columns = range(reader.column_count)
-        for start in range(0, len(frame), height):
-            rows = range(start, min(start + height, len(frame)))
-            if width >= len(columns):
-                yield from read_band(rows, columns)
-                continue
-            ranges = [columns[first : first + width] for first in columns[::width]]
-            bands = [Band(band_columns, partial(read_band, rows, band_columns)) for band_columns in ranges]
-            yield from assemble_rows((len(rows), len(columns)), converter.dtype, bands, preferred_row_count)
+        for start in range(0, len(frame), layout.batch_row_count):
+            rows = range(start, min(start + layout.batch_row_count, len(frame)))
+            yield layout.convert_rows(reader, converter, rows, partial(get_values, rows))
 
     reader = layout.create_reader(len(frame), read_blocks)
+    reader.has_default_index = not levels and selection.id_index is None
     if has_default_names:
         reader.column_names = DefaultNames(selection.value_names)
     if selection.id_index is not None:
         ids = get_column(selection.id_index)
         reader.row_ids = format_row_ids(description, ids.astype(object).where(ids.notna(), None).tolist())
-        selection.check_index_level(description, reader.row_ids, lambda column: get_column(column).tolist())
     return reader
-
-
-def _get_slice_shape(array: Any, batch_row_count: int) -> tuple[int, int]:
-    """A lazy DataArray decompresses each chunk that a slice touches, so a slice covers whole chunks."""
-    lengths = array.encoding.get("preferred_chunks", {})
-    # The encoding keeps the former name of a dimension that was renamed.
-    other_lengths = (length for name, length in lengths.items() if name not in array.dims)
-    height, width = (lengths.get(name) or next(other_lengths, None) for name in array.dims)
-    column_count, item_size_bytes = array.shape[1], array.dtype.itemsize
-    if not isinstance(height, int) or not isinstance(width, int):
-        return batch_row_count, column_count
-    if height <= batch_row_count:
-        return batch_row_count - batch_row_count % height, column_count
-    if chunk_count := READ_SIZE_BYTES // (height * width * item_size_bytes):
-        return height, chunk_count * width
-    return divide_chunk_rows(height, column_count * item_size_bytes), column_count
 
 
 def _is_default_index(index: Any) -> bool:

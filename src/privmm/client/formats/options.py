@@ -70,15 +70,17 @@ class ReadSettings(ReadOptions, total=False):
         expects_decimals: Whether the values are meant to be decimals, so that `1,3` may be one number.
         is_weights: Whether the row IDs are names of features, which the alignment checks.
         is_only_part: Whether the file is the only one of a directory.
+        unused_keys: The keys of the file's key=value directories that no option lists.
         used_columns: Any other named column may hold anything, and is read as 0. It is not left out,
             because workers see the shape.
-        listed_columns: Any other column of text is left out, if a column with an ID's name holds the row IDs.
+        listed_columns: Any other column of text is left out.
         omits_empty_columns: Whether an empty column counts as text for `listed_columns`.
     """
 
     expects_decimals: bool
     is_weights: bool
     is_only_part: bool
+    unused_keys: Sequence[str]
     used_columns: Container[object] | None
     listed_columns: Container[str] | None
     omits_empty_columns: bool

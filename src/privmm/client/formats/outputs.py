@@ -73,7 +73,9 @@ def write_matrix(
         with location.open_output() as file:
             table_writers.write_parquet(file, value_blocks, labels_of_table, dtype, provenance)
     else:
-        with open_text_output(location, provenance, labels_of_table.is_labelled) as file:
+        with open_text_output(
+            location, provenance, labels_of_table.is_labelled, labels_of_table.is_header_evident
+        ) as file:
             table_writers.write_text(file, value_blocks, labels_of_table, suffix)
 
 

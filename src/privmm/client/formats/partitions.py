@@ -1,6 +1,5 @@
 """Reader of a directory of tables, as Spark, Hive, Dask, Polars and Arrow write it."""
 
-import itertools
 import math
 import re
 from collections.abc import Callable, Generator, Iterable, Iterator
@@ -14,7 +13,13 @@ from privmm.client.formats.columns import is_id_name
 from privmm.client.formats.directories import Part, list_parts
 from privmm.client.formats.locations import FileStatus, Location
 from privmm.client.formats.missing import get_column_fill
-from privmm.client.formats.names import check_text_ids, check_unique_names, format_names, format_row_ids
+from privmm.client.formats.names import (
+    check_ordered_labels,
+    check_text_ids,
+    check_unique_names,
+    format_names,
+    format_row_ids,
+)
 from privmm.client.formats.options import PartitionKey, ReadSettings, convert_to_list
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.part_names import check_single_series
@@ -39,6 +44,7 @@ class PartitionedTable:
         self._directory, self._options, self._open_table = directory, options, open_table
         self._parts = list_parts(directory)
         keys, id_column = list(self._parts[0].keys), options.get("id_column")
+        check_ordered_labels("partition_columns", options.get("partition_columns"))
         value_keys = convert_to_list(options.get("partition_columns"))
         ignore_columns = convert_to_list(options.get("ignore_columns"))
         # Polars also stores each key as a column of the files, and `directory` may itself be a partition.
@@ -46,21 +52,23 @@ class PartitionedTable:
         is_own_key_unused = separator and own_key != id_column and not is_id_name(own_key)
         stored_keys = [*keys, own_key] if is_own_key_unused else keys
         self._id_key = id_column if isinstance(id_column, str) and id_column in keys else None
+        unused_keys = [key for key in keys if key not in (*value_keys, *ignore_columns)]
         self._part_options: ReadSettings = {
             **options,
+            "unused_keys": unused_keys,
             "is_only_part": len(self._parts) == 1,
             "id_column": PartitionKey(self._id_key) if self._id_key else id_column,
             "ignore_columns": [column for column in ignore_columns if column not in keys]
             + [PartitionKey(key) for key in stored_keys if key not in value_keys],
         }
-        self._first, has_one_row = self._open_first_part()
+        self._first = self._open_first_part()
         if self._are_unlisted_columns_text():
             self._part_options["omits_empty_columns"] = True
             if self._find_unlisted_columns(self._first):
-                self._first, has_one_row = self._open_first_part()
-        if id_column is None:
-            unused_keys = [key for key in keys if key not in (*value_keys, *ignore_columns)]
-            self._id_key = self._detect_id_key(unused_keys, has_one_row)
+                self._first = self._open_first_part()
+        if id_column is None and (id_key := self._find_id_key(unused_keys)):
+            self._id_key, self._part_options["id_column"] = id_key, PartitionKey(id_key)
+            self._first = self._open_first_part()
         if self._first.row_ids is None and not self._id_key and not options.get("allow_duplicate_ids"):
             check_single_series(directory, [part.status.location.name for part in self._parts])
         if value_keys and self._first.column_names is None:
@@ -86,9 +94,9 @@ class PartitionedTable:
             first.column_names and [*first.column_names, *self._value_keys],
             [] if self._id_key or first.row_ids is not None else None,
             self._id_key or first.row_id_name,
-            first.may_hide_ids and not self._id_key,
-            first.is_headerless,
-            first.may_hide_header,
+            undeclared_rows=first.undeclared_rows,
+            unproven_rows=first.unproven_rows,
+            unproven_columns=first.unproven_columns,
         )
         return self._reader
 
@@ -97,21 +105,13 @@ class PartitionedTable:
         with ExitStack() as resources, translate_read_errors(str(part.status.location)):
             yield self._open_table(part.status, self._part_options, resources)
 
-    def _open_first_part(self) -> tuple[MatrixReader, bool]:
-        """Return the first file with rows, which alone shows the layout, and whether it has exactly one."""
+    def _open_first_part(self) -> MatrixReader:
+        """Return the first file with rows, which alone shows the layout."""
         for part in self._parts:
             with self._open_part(part) as table:
-                row_count = table.row_count
-                if row_count is None:
-                    table.fill_value = 0
-                    with (
-                        suppress(InvalidInputError),
-                        closing(table.read_blocks(FloatConverter(), 2)) as blocks,
-                    ):
-                        row_count = len(list(itertools.islice(itertools.chain.from_iterable(blocks), 2)))
-            if row_count != 0:
-                break
-        return table, row_count == 1
+                if _has_rows(table):
+                    break
+        return table
 
     def _find_unlisted_columns(self, table: MatrixReader) -> set[str]:
         listed_columns = self._options.get("listed_columns") or ()
@@ -129,13 +129,8 @@ class PartitionedTable:
                 names.intersection_update(table.column_names or names)
         return not names
 
-    def _detect_id_key(self, keys: list[str], has_one_row: bool) -> str | None:
-        first = self._first
-        if is_id_name(first.row_id_name or ""):
-            return None
-        candidates = [key for key in keys if is_id_name(key)]
-        if not candidates and first.row_ids is None and has_one_row:
-            candidates = keys
+    def _find_id_key(self, keys: list[str]) -> str | None:
+        first, candidates = self._first, list(filter(is_id_name, keys))
         if candidates and first.row_ids is not None:
             candidates = [*candidates, first.row_id_name or "the files' index"]
         if len(candidates) > 1:
@@ -177,6 +172,8 @@ class PartitionedTable:
                     row_count += len(block)
                     yield block
             _record_number_marks(paths_by_mark, table)
+            if row_count and table.undeclared_rows:
+                self._reader.undeclared_rows = table.undeclared_rows
             if self._reader.row_ids is not None:
                 row_ids = self._get_row_ids(part, table, row_count)
                 if not self._options.get("is_weights"):  # Codes such as 486 and 428.0 are matched by name.
@@ -223,6 +220,14 @@ class PartitionedTable:
                     order = _get_column_order(self._first, table)
                 block = block if order is None else block.take(order, axis=1)
                 yield np.hstack([block, constants.repeat(len(block), axis=0)]) if cells else block
+
+
+def _has_rows(table: MatrixReader) -> bool:
+    if table.row_count is not None:
+        return table.row_count > 0
+    with suppress(InvalidInputError), closing(table.read_blocks(FloatConverter(), 1)) as blocks:
+        return any(map(len, blocks))
+    return True  # The pass reports the invalid row.
 
 
 def _record_row_ids(paths_by_id: dict[str, str], row_ids: list[str], path: str) -> None:

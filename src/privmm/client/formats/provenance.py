@@ -1,13 +1,14 @@
-"""What an output says about itself: in Parquet's metadata, or in a file beside a fixed-point CSV."""
+"""What an output says about itself: in Parquet's metadata, or in a file beside a CSV."""
 
 import json
 import os
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from typing import BinaryIO, NamedTuple
+from typing import Any, BinaryIO, NamedTuple
 from urllib.parse import quote
 
 from privmm.client.formats.locations import Location
+from privmm.client.formats.options import ReadOptions
 from privmm.errors import InvalidInputError
 
 FORMAT_VERSION = "1"
@@ -41,6 +42,12 @@ class Provenance(NamedTuple):
             for key, value in fields.items()
             if value is not None
         }
+
+
+class Declaration(NamedTuple):
+    fractional_bits: int
+    options: ReadOptions
+    """The reader options that give the table as it was written."""
 
 
 def _get_metadata_location(location: Location) -> Location | None:
@@ -87,8 +94,8 @@ def _read_input_metadata(location: Location, requires_scale: bool) -> bytes | No
     return None
 
 
-def read_fractional_bits(location: Location, requires_scale: bool = True) -> int:
-    """Return the fractional bits that the metadata file of a text output declares, or else 0.
+def read_declaration(location: Location, requires_scale: bool = True) -> Declaration | None:
+    """Return what the metadata file of a text output declares, or None if the table has no such file.
 
     With `requires_scale`, raise InvalidInputError if that file exists and is unreadable.
     """
@@ -96,17 +103,26 @@ def read_fractional_bits(location: Location, requires_scale: bool = True) -> int
     if not metadata and (target := location.resolve()) != location:
         metadata = _read_input_metadata(target, requires_scale)
     try:
-        notes = json.loads(metadata or b"")["notes"][0]
+        fields = json.loads(metadata or b"")
+        notes = fields["notes"][0]
         if _INCOMPLETE_KEY not in notes:
-            return int(notes[FRACTIONAL_BITS_KEY])
+            return Declaration(int(notes[FRACTIONAL_BITS_KEY]), _convert_dialect(fields.get("dialect", {})))
     except (ValueError, LookupError, TypeError):
-        return 0
+        return None
     raise InvalidInputError(f"Cannot read {location}. {_INCOMPLETE_DESCRIPTION}")
 
 
+def _convert_dialect(dialect: dict[str, Any]) -> ReadOptions:
+    if dialect.get("header") is False:  # The product has no labels.
+        return {"header": False, "id_column": False, "delimiter": dialect.get("delimiter")}
+    return {"header": dialect.get("header")}
+
+
 @contextmanager
-def open_text_output(location: Location, provenance: Provenance, has_header: bool) -> Iterator[BinaryIO]:
-    """Like `Location.open_output`, but also write the metadata file, or delete it for an unscaled table.
+def open_text_output(
+    location: Location, provenance: Provenance, has_header: bool, is_header_evident: bool
+) -> Iterator[BinaryIO]:
+    """Like `Location.open_output`, but also write the metadata file, or delete it if no reader needs it.
 
     Two files cannot be replaced atomically. So while a table is replaced, its metadata file declares no
     scale: a crash then never leaves a table with the scale of another.
@@ -115,7 +131,9 @@ def open_text_output(location: Location, provenance: Provenance, has_header: boo
         raise InvalidInputError(
             f"The name of {location}{METADATA_SUFFIX} exceeds {MAX_FILE_NAME_BYTES} bytes. Shorten it."
         )
-    description = f"The scores are scaled: divide each by 2^{provenance.fractional_bits}."
+    description = "The scores are not scaled."
+    if provenance.fractional_bits:
+        description = f"The scores are scaled: divide each by 2^{provenance.fractional_bits}."
     metadata = _encode_metadata(location, description, provenance.get_fields(), has_header)
     marker = _encode_metadata(location, _INCOMPLETE_DESCRIPTION, {_INCOMPLETE_KEY: "true"}, has_header)
     old_metadata, is_unreadable = None, False
@@ -133,6 +151,9 @@ def open_text_output(location: Location, provenance: Provenance, has_header: boo
         if metadata_location and is_marked:
             metadata_location.write_bytes(metadata)
             _delete_metadata(metadata_location)
+        if metadata_location and not (is_header_evident or provenance.fractional_bits):
+            with suppress(PermissionError):  # Without the file, a read of the table needs the header option.
+                metadata_location.write_bytes(metadata)
         return
     old_status, is_new_table = None, False
     with suppress(PermissionError):  # A credential may be allowed to write and not to read.
@@ -158,7 +179,7 @@ def open_text_output(location: Location, provenance: Provenance, has_header: boo
                 else:
                     metadata_location.write_bytes(old_metadata)
         raise
-    if not provenance.fractional_bits:
+    if is_header_evident and not provenance.fractional_bits:
         _delete_metadata(metadata_location)  # If it remains, it declares 0 fractional bits.
 
 

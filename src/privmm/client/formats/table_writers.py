@@ -14,6 +14,8 @@ from numpy.typing import NDArray
 from privmm.client.formats.names import check_unique_names
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.provenance import Provenance
+from privmm.client.formats.text.header import is_evident_header
+from privmm.client.formats.text.numbers import is_label
 
 ID_COLUMN_KEY = b"privmm.id_column"
 _ROW_GROUP_SIZE_BYTES = 128 << 20
@@ -44,6 +46,11 @@ class TableLabels:
             while row_id_name in self.names:
                 row_id_name = f"row_{row_id_name}"
             self.names.insert(0, row_id_name)
+
+    @property
+    def is_header_evident(self) -> bool:
+        """Whether the text reader finds the header without the `header` option."""
+        return self.is_labelled and (all(map(is_label, self.names)) or is_evident_header(self.names, {}))
 
 
 def write_parquet(

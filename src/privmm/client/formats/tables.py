@@ -92,7 +92,7 @@ class ArrowLayout(TableLayout):
     def __init__(
         self, description: str, schema: Any, row_count: int, options: ReadSettings, is_rewritten: bool = False
     ) -> None:
-        """With `is_rewritten`, a dataset writer may have reordered the rows and kept the metadata."""
+        """With `is_rewritten`, Arrow may have reordered the rows and kept the metadata."""
         names, types, metadata = schema.names, schema.types, schema.metadata or {}
         check_unscaled(description, int(metadata.get(FRACTIONAL_BITS_KEY.encode(), 0)), options)
         pandas_index = (schema.pandas_metadata or {}).get("index_columns", [])
@@ -112,17 +112,19 @@ class ArrowLayout(TableLayout):
             lambda index: get_arrow_dtype(types[index]) is None,
             options,
             index_columns,
-            is_multi_index=len(pandas_index) > 1,
         )
         has_lost_index = not is_default_index and row_count and (is_rewritten or row_count != len(range_ids))
-        is_id_expected = range_index.get("name") is not None or selection.id_index is None
-        if has_lost_index and is_id_expected and options.get("id_column") is None:
+        is_id_expected = options.get("id_column") is None and (
+            range_index.get("name") is not None or selection.id_index is None
+        )
+        if has_lost_index and (is_id_expected or selection.id_index == len(schema)):
             raise InvalidInputError(
-                f"{description} has {row_count} of the {len(range_ids)} rows of a pandas frame, whose index "
-                "was not saved, and their order is unknown. Write the frame with index=True, "
-                "or set id_column=False to read no row IDs."
+                f"{description} has its pandas index only as a range in its metadata, which does not follow "
+                "a sort or a filter of the rows. Pass preserve_index=True to from_pandas or index=True to "
+                "to_parquet, or set id_column=False to read no row IDs."
             )
         super().__init__(description, names, selection, lambda index: get_arrow_dtype(types[index]))
+        selection.has_default_index = bool(range_index) and is_default_index and selection.id_index is None
         self._range_ids = range_ids if selection.id_index == len(schema) else None
 
     def add_row_ids(self, reader: MatrixReader, rows: range, get_column: Callable[[Any], Any]) -> None:
@@ -132,9 +134,7 @@ class ArrowLayout(TableLayout):
             ids = get_column(self.selection.id_index).to_pylist()
         else:
             ids = self._range_ids[rows.start : rows.stop]
-        row_ids = format_row_ids(self.description, ids, rows.start)
-        self.selection.check_index_level(self.description, row_ids, lambda i: get_column(i).to_pylist())
-        reader.row_ids += row_ids
+        reader.row_ids += format_row_ids(self.description, ids, rows.start)
 
     def convert_batches(
         self, reader: MatrixReader, converter: ValueConverter, batches: Iterable[Any], start: int = 0
@@ -151,7 +151,7 @@ def open_arrow_stream(source: Any, options: ReadSettings) -> MatrixReader:
     description = f"The {type(source).__name__}"
     columns = pa.chunked_array(source) if len(getattr(source, "shape", ())) == 1 else None
     table = pa.table(source) if columns is None else pa.table([columns], [getattr(source, "name", "") or "0"])
-    layout = ArrowLayout(description, table.schema, table.num_rows, options)
+    layout = ArrowLayout(description, table.schema, table.num_rows, options, is_rewritten=True)
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
         return layout.convert_batches(reader, converter, table.to_batches(layout.batch_row_count))

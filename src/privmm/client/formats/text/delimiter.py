@@ -12,9 +12,8 @@ from privmm.errors import InvalidInputError
 
 _DELIMITERS = "\t;|, "  # In order of precedence: a later one may be part of a number or a name.
 _NUMBER_PATTERN = re.compile(r"\s*[-+\u2212]?\d+([.,' ]\d+)*(e[-+]?\d+)?\s*", re.IGNORECASE)
-_DECIMAL_COMMA_PATTERN = re.compile(r"-?\d+,\d+(e-\d+)?")
+_DECIMAL_COMMA_PATTERN = re.compile(r"-?(0|[1-9]\d*),\d+(e-\d+)?")
 _ODD_PAIR_PATTERN = re.compile(r"-0,\d*[1-9]|-?\d+,0\d+")
-_QUARTERS_PATTERN = re.compile(r"-?\d+,[27]?5")
 
 
 def detect_delimiter(lines: Sequence[str], options: ReadSettings) -> str:
@@ -66,20 +65,36 @@ def has_other_delimiter(description: str, lines: Sequence[str], options: ReadSet
         if has_one_comma and (", " in rows[0] or "," in (options.get("decimal"), options.get("thousands"))):
             return False
         if has_one_comma:
-            check_decimal_commas(description, values, options)
+            _check_decimal_commas(description, values, options)
     return any(all(mark in row for row in rows) for mark in ",;|")
 
 
-def check_decimal_commas(
-    description: str, lines: Sequence[str], options: ReadSettings, one_column_setting: str = "decimal=','"
+def check_single_column(
+    description: str, header_line: str | None, lines: Sequence[str], delimiter: str, options: ReadSettings
 ) -> None:
-    """Refuse lines such as `1,5`, unless they are most plausibly pairs of integers."""
-    if all(map(_DECIMAL_COMMA_PATTERN.fullmatch, lines)) and (
-        options.get("expects_decimals")
-        or any(map(_ODD_PAIR_PATTERN.fullmatch, lines))
-        or (len(lines) > 1 and all(map(_QUARTERS_PATTERN.fullmatch, lines)))
-    ):
+    """Refuse `lines` of data that are valid both as one column and as several."""
+    cells = [line.strip() for line in lines]
+    if header_line is None:
+        if delimiter == ",":
+            _check_decimal_commas(description, cells, options)
+    elif delimiter == "," and ", " in header_line and all(map(_DECIMAL_COMMA_PATTERN.fullmatch, cells)):
         raise InvalidInputError(
-            f"{description}: the line {lines[0]!r} is one number or two. "
-            f"Set {one_column_setting} or delimiter=','."
+            f"{description}: the line {cells[0]!r} is one number or two. Set delimiter=';' or delimiter=','."
+        )
+    elif delimiter not in header_line:
+        final_space_counts = {len(line) - len(line.rstrip(" ")) for line in lines}
+        if final_space_counts == {header_line.strip().count(" ")} != {0}:
+            raise InvalidInputError(
+                f"{description}: {header_line!r} is one name, or several above empty cells that spaces "
+                "separate. Set delimiter=',' if it is one, or else delimiter=' '."
+            )
+
+
+def _check_decimal_commas(description: str, lines: Sequence[str], options: ReadSettings) -> None:
+    """Refuse lines such as `1,5` if decimals are valid, or if one is unlike two integers, as `1,05` is."""
+    may_be_decimals = options.get("expects_decimals") or any(map(_ODD_PAIR_PATTERN.fullmatch, lines))
+    has_id_column = options.get("id_column") is not None and options["id_column"] is not False
+    if may_be_decimals and not has_id_column and all(map(_DECIMAL_COMMA_PATTERN.fullmatch, lines)):
+        raise InvalidInputError(
+            f"{description}: the line {lines[0]!r} is one number or two. Set decimal=',' or delimiter=','."
         )

@@ -1,16 +1,15 @@
 """Recognition of a text table's delimiter, header, row IDs and number format from its first lines."""
 
-import io
 import re
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from privmm.client.formats.columns import ColumnSelection, select_columns
-from privmm.client.formats.names import format_names
+from privmm.client.formats.columns import FEATURE_ID_NAME, ColumnSelection, is_id_name, select_columns
+from privmm.client.formats.names import format_names, is_counter
 from privmm.client.formats.options import ReadSettings
-from privmm.client.formats.text.delimiter import check_decimal_commas, detect_delimiter
-from privmm.client.formats.text.header import Record, split_header
+from privmm.client.formats.text.delimiter import check_single_column, detect_delimiter
+from privmm.client.formats.text.header import find_header, get_rows, parse_names
 from privmm.client.formats.text.numbers import (
     QUANTITY_PATTERN,
     ZERO_PADDED_PATTERN,
@@ -18,13 +17,7 @@ from privmm.client.formats.text.numbers import (
     detect_number_format,
     is_label,
 )
-from privmm.client.formats.text.numeric_labels import (
-    check_first_column,
-    check_first_row,
-    check_short_labels,
-    may_be_header,
-)
-from privmm.client.formats.text.quoting import convert_escapes, create_parser
+from privmm.client.formats.text.records import Record, parse_records
 from privmm.errors import InvalidInputError
 
 _SAMPLE_COLUMN_COUNT = 200
@@ -47,8 +40,8 @@ class TextLayout:
     """Whether blank lines at either end are rows, as the missing values of a single column are."""
     allows_extra_delimiters: bool
     """False if the last column has empty cells, so that an extra one may mean that a row is shifted."""
-    may_hide_header: bool
-    """Whether a first row with an ID may be a header of numbers, such as `mrn_sha256,48,50`."""
+    header_ambiguity: str | None
+    """That of Header."""
 
 
 def detect_layout(
@@ -59,9 +52,11 @@ def detect_layout(
     if lines and (declaration := re.fullmatch(r'"?sep=(.)"?\n?', lines[0])):
         given_delimiter, lines, first_line = given_delimiter or declaration[1], lines[1:], first_line + 1
     delimiter = given_delimiter or detect_delimiter(lines, options)
-    records = _parse_records(lines, first_line, delimiter)
-    names, rows = split_header(description, records, delimiter, options)
+    records = parse_records(lines, first_line, delimiter)
+    header = find_header(description, records, delimiter, options)
+    rows = get_rows(records, header, options)
     filled_rows = [row for row in rows if any(row.cells)]
+    names = parse_names(description, header.record, filled_rows, delimiter, options) if header else None
     field_count = len(names or rows[0].cells)
     if names:
         unnamed_columns = [index for index, name in enumerate(names) if not name and rows]
@@ -71,34 +66,26 @@ def detect_layout(
     selection = select_columns(
         description,
         names or [f"#{index}" for index in range(field_count)],
-        lambda index: _has_labels(description, filled_rows, index),
-        options if names else {**options, "used_columns": None},
+        lambda index: any(_is_text(row.get_cell(index)) for row in filled_rows),
+        options if names else {**options, "used_columns": None, "listed_columns": None},
         empty_columns=empty_columns,
         has_only_text=lambda index: _has_only_text(filled_rows, index, options),
+        counter_columns=[0] if is_counter([row.cells[0] for row in filled_rows]) else [],
     )
-    indexes = selection.value_indexes[:_SAMPLE_COLUMN_COUNT]
-    values = [[row.get_cell(index) for index in indexes] for row in filled_rows]
-    if names and options.get("header") is None:
-        skip_count = filled_rows[0].line_number - 1 if filled_rows else first_line
-        _check_single_header(description, selection.value_names, skip_count)
-    if filled_rows and not given_delimiter and delimiter == ",":
-        data_lines = [row.first_line for row in filled_rows]
-        if not names and len(indexes) == 2:
-            check_decimal_commas(description, data_lines, options)
-        elif names and any(", " in line for line in lines[: rows[0].line_number - first_line][-1:]):
-            # The header may be one name, such as `risk, 10 years`, which a space would also split.
-            check_decimal_commas(description, data_lines, {}, "delimiter=';'")
-    if names and filled_rows and field_count == 1 and not given_delimiter:
-        data_lines = [lines[row.line_number - first_line] for row in filled_rows]
-        _check_final_spaces(description, names[0], data_lines)
-    may_hide_ids = selection.may_hide_ids and selection.id_index is None and len(indexes) > 1
-    if len(values) > 1 and may_hide_ids:
-        check_first_column(description, indexes[0], values)
-    if len(values) > 1 and len(indexes) >= (2 if names else 1) and options.get("header") is None:
-        location = description, filled_rows[0].line_number
-        check_first_row(*location, values, names is not None, selection.id_index is not None)
-        if not names and not options.get("is_weights"):  # A row too many in weights fails the alignment.
-            check_short_labels(*location, values)
+    if header and options.get("header") is None:
+        _check_single_header(description, selection.value_names, header.record.line_number)
+    if filled_rows and not given_delimiter:
+        data_lines = [row.raw_line for row in filled_rows]
+        check_single_column(
+            description, header.record.raw_line if header else None, data_lines, delimiter, options
+        )
+    has_default_id = options.get("id_column") is None
+    id_name = selection.id_name
+    is_declared = id_name is None or is_id_name(id_name) or id_name.lower() == FEATURE_ID_NAME
+    if has_default_id and selection.id_index is not None and not is_declared:
+        _check_text_column(description, filled_rows, selection.id_index)
+    indexes = selection.value_indexes
+    may_hide_ids = has_default_id and selection.id_index is None and len(indexes) > 1
     used_indexes = [i for i in selection.value_indexes if not names or names[i] not in selection.unused_names]
     cells = ((row.line_number, row.get_cell(i)) for row in rows for i in used_indexes[:_SAMPLE_COLUMN_COUNT])
     read_indexes = {*used_indexes, selection.id_index}
@@ -111,9 +98,6 @@ def detect_layout(
     first_data_line = rows[0].line_number if rows else first_line + len(lines)
     if keeps_blank_lines and len(rows) == len(records):  # Neither a header nor a title precedes the rows.
         first_data_line = first_line
-    may_hide_header = False
-    if not names and selection.id_index is not None and options.get("header") is None:
-        may_hide_header = may_be_header([row.get_cell(selection.id_index) for row in filled_rows])
     return TextLayout(
         delimiter,
         first_data_line,
@@ -128,29 +112,8 @@ def detect_layout(
         not is_regular
         or field_count - 1 in empty_columns
         or all(row.get_cell(field_count - 1) for row in filled_rows),
-        may_hide_header,
+        header.ambiguity if header else None,
     )
-
-
-def _parse_records(lines: Sequence[str], first_line: int, delimiter: str) -> list[Record]:
-    """Return the records that follow any leading blank lines."""
-    parser = create_parser(
-        io.StringIO(convert_escapes("".join(lines), delimiter)), delimiter, is_strict=False
-    )
-    records: list[Record] = []
-    line_number = first_line
-    for cells in parser:
-        raw_line = lines[line_number - first_line]
-        line, indent_length = raw_line.strip(" \n"), len(raw_line) - len(raw_line.lstrip(" "))
-        space_count = "".join(raw_line.split('"')[::2]).count(" ") if delimiter == " " else 0
-        if delimiter == " " and line.startswith("# "):  # The mark of a comment is no cell.
-            cells = [f"# {cells[1]}", *cells[2:]]
-        if records or line:
-            records.append(
-                Record(line_number, [cell.strip() for cell in cells], line, space_count, indent_length)
-            )
-        line_number = first_line + parser.line_num
-    return records
 
 
 def _check_single_header(description: str, value_names: list[str], skip_count: int) -> None:
@@ -163,15 +126,6 @@ def _check_single_header(description: str, value_names: list[str], skip_count: i
         )
 
 
-def _check_final_spaces(description: str, name: str, lines: list[str]) -> None:
-    """Refuse one column whose `lines` each end in as many spaces as its `name` has."""
-    if {len(line.rstrip("\n")) - len(line.rstrip(" \n")) for line in lines} == {name.count(" ") or None}:
-        raise InvalidInputError(
-            f"{description}: {name!r} is one name, or several above empty cells that spaces separate. "
-            "Set delimiter=',' if it is one, or else delimiter=' '."
-        )
-
-
 def _has_only_text(rows: list[Record], index: int, options: ReadSettings) -> bool:
     if options.get("omits_empty_columns") and not any(row.get_cell(index) for row in rows):
         return True
@@ -179,19 +133,21 @@ def _has_only_text(rows: list[Record], index: int, options: ReadSettings) -> boo
     return not has_number and any(is_label(row.get_cell(index)) for row in rows)
 
 
-def _has_labels(description: str, rows: list[Record], index: int) -> bool:
-    """Return whether a column holds row IDs, judging by its cells."""
-    padded_rows = [row for row in rows if ZERO_PADDED_PATTERN.match(row.get_cell(index))]
-    label_rows = [row for row in rows if is_label(row.get_cell(index))]
-    if padded_rows:
+def _is_text(cell: str) -> bool:
+    return is_label(cell) or bool(ZERO_PADDED_PATTERN.match(cell))
+
+
+def _check_text_column(description: str, rows: list[Record], index: int) -> None:
+    """Refuse a column that holds row IDs only because of its text, if it may hold values instead."""
+    if any(ZERO_PADDED_PATTERN.match(row.get_cell(index)) for row in rows):
         other_cells = (cell for row in rows for cell in row.cells[index + 1 : _SAMPLE_COLUMN_COUNT])
-        if not any(map(ZERO_PADDED_PATTERN.match, other_cells)):
-            return True
-    elif not label_rows or not any(QUANTITY_PATTERN.fullmatch(row.get_cell(index)) for row in rows):
-        return bool(label_rows)
-    row = (padded_rows or label_rows)[0]
-    raise InvalidInputError(
-        f"{description}, line {row.line_number}: {row.cells[index]!r} is not a plain number, but other cells "
-        f"may be. Set id_column={index} if its column holds row IDs, id_column=False if it holds values, "
-        "or skip_rows if a title precedes the header."
-    )
+        may_hold_values = any(map(ZERO_PADDED_PATTERN.match, other_cells))
+    else:
+        may_hold_values = any(QUANTITY_PATTERN.fullmatch(row.get_cell(index)) for row in rows)
+    if may_hold_values:
+        row = next(row for row in rows if _is_text(row.get_cell(index)))
+        raise InvalidInputError(
+            f"{description}, line {row.line_number}: {row.cells[index]!r} is not a plain number, but other "
+            f"cells may be. Set id_column={index} if its column holds row IDs, id_column=False if it holds "
+            "values, or skip_rows if a title precedes the header."
+        )

@@ -4,6 +4,7 @@ Arrow splits and parses the cells of many lines as one row-major array, so the c
 grow with the column count. The csv module splits the lines that need its quoting rules.
 """
 
+import codecs
 import csv
 import io
 import os
@@ -20,7 +21,7 @@ from privmm.client.formats.locations import FileStatus, LocalLocation
 from privmm.client.formats.names import check_text_ids
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.parallel import map_in_threads
-from privmm.client.formats.provenance import read_fractional_bits
+from privmm.client.formats.provenance import read_declaration
 from privmm.client.formats.source import MatrixReader, check_unscaled
 from privmm.client.formats.suffixes import get_codec, get_suffix
 from privmm.client.formats.text.delimiter import has_other_delimiter
@@ -43,24 +44,21 @@ _MIN_SAMPLE_LINE_COUNT = 12
 _MAX_SAMPLE_LINE_COUNT = 200
 _MIN_REPEATED_HEADER_LENGTH = 6
 """A row may equal numeric names with fewer characters in total by chance."""
-_MIN_RARE_NAME_LENGTH = 3
-_MIN_RARE_NAME_COUNT = 4
-_MAX_EXPECTED_MATCH_COUNT = 1e-9
-
-
-def _is_match_improbable(matches: Sequence[Any]) -> bool:
-    """Return whether a row of data is unlikely to equal every name. `matches` has a row mask per name."""
-    if len(matches) < _MIN_RARE_NAME_COUNT:
-        return False
-    masks, row_count = np.array(matches), len(matches[0]) + 1
-    if 2 * masks.sum(axis=0).max(initial=0) >= len(masks):  # The columns may be correlated.
-        return False
-    return bool(row_count * np.prod((masks.sum(axis=1) + 1) / row_count) < _MAX_EXPECTED_MATCH_COUNT)
+_ENCODINGS_BY_BOM = {  # UTF-32's little-endian mark starts with UTF-16's.
+    codecs.BOM_UTF8: "utf-8-sig",
+    codecs.BOM_UTF32_LE: "utf-32",
+    codecs.BOM_UTF32_BE: "utf-32",
+    codecs.BOM_UTF16_LE: "utf-16",
+    codecs.BOM_UTF16_BE: "utf-16",
+}
 
 
 def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:
     description, suffix = str(status.location), get_suffix(status.location)
-    check_unscaled(description, read_fractional_bits(status.location, not options.get("raw_values")), options)
+    if declaration := read_declaration(status.location, not options.get("raw_values")):
+        check_unscaled(description, declaration.fractional_bits, options)
+        given_options: Any = {name: value for name, value in options.items() if value is not None}
+        options = declaration.options | given_options
     options = _check_options(options)
     is_remote = not isinstance(status.location, LocalLocation)
     source = status.location.open_input(status) if is_remote else pa.OSFile(os.fsencode(description))
@@ -68,9 +66,7 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     if get_codec(status.location) == "gzip" and status.size_bytes:
         check_bgzf_end(status, source)
     stream = resources.enter_context(pa.input_stream(source, get_codec(status.location)))
-    file = io.TextIOWrapper(
-        io.BufferedReader(stream, _SEGMENT_LENGTH), options.get("encoding") or "utf-8-sig"
-    )
+    file = _decode_stream(io.BufferedReader(stream, _SEGMENT_LENGTH), options.get("encoding") or "utf-8")
     first_line = 1
     while first_line <= (options.get("skip_rows") or 0) and _read_line(file):
         first_line += 1
@@ -110,11 +106,27 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     reader = selection.create_reader(description, None, 64, read_blocks)
     if layout.number_format.has_decimal_commas:
         reader.number_marks.add(",")
+    _apply_header(reader, layout, options)
+    return reader
+
+
+def _apply_header(reader: MatrixReader, layout: TextLayout, options: ReadSettings) -> None:
+    """Make the columns bare without a header, or record which match must prove an ambiguous one."""
     if layout.names is None:
         reader.column_names = reader.row_id_name = None
-        reader.is_headerless = True
-        reader.may_hide_header = layout.may_hide_header
-    return reader
+        # numpy.savetxt writes an array, and a single column has no room for IDs.
+        if options.get("header") is None or layout.field_count == 1:
+            reader.unproven_rows = None
+    elif layout.header_ambiguity and options.get("is_weights") and all(map(is_label, layout.names)):
+        reader.unproven_rows = layout.header_ambiguity  # As a comment, it would leave the same values.
+    else:
+        reader.unproven_columns = layout.header_ambiguity
+
+
+def _decode_stream(stream: io.BufferedReader, default_encoding: str) -> TextIO:
+    prefix = stream.peek(len(codecs.BOM_UTF32))
+    encodings = (encoding for bom, encoding in _ENCODINGS_BY_BOM.items() if prefix.startswith(bom))
+    return io.TextIOWrapper(stream, next(encodings, default_encoding))
 
 
 def _check_options(options: ReadSettings) -> ReadSettings:
@@ -190,8 +202,12 @@ class _SegmentParser:
             for index, name in zip(layout.selection.value_indexes, layout.selection.value_names, strict=True)
             if name not in reader.unused_names
         ]
-        names = layout.names
-        self._has_numeric_header = bool(names and not any(is_label(names[i]) for i in self._used_indexes))
+        names = layout.names or []
+        self._checks_numeric_header = (
+            sum(map(len, names)) >= _MIN_REPEATED_HEADER_LENGTH
+            and not any(is_label(names[index]) for index in self._used_indexes)
+            and options.get("row_count") is None
+        )
 
     def parse_segment(self, segment: tuple[int, str]) -> tuple[IntegerBlock, list[str]]:
         layout, selection = self._layout, self._layout.selection
@@ -205,7 +221,7 @@ class _SegmentParser:
         locate = partial(self._locate_cell, line_numbers, row_ids)
         if selection.id_index is not None:
             self._check_row_ids(cells, row_ids, partial(locate, index=selection.id_index))
-        elif self._has_numeric_header:
+        elif self._checks_numeric_header:
             self._check_repeated_header(get_column, line_numbers)
         for index in layout.empty_columns:
             if (row := pc.index(pc.equal(get_column(index), ""), False).as_py()) >= 0:
@@ -243,26 +259,16 @@ class _SegmentParser:
                 raise InvalidInputError(f"{locate(row)}: the line repeats the header. Remove it.")
 
     def _check_repeated_header(self, get_column: Callable[[int], Any], line_numbers: Sequence[int]) -> None:
-        """Refuse a line that equals a header of numbers, unless other rows make that plausible as data."""
         # The first row of np.arange equals pandas' default names.
         is_header = np.asarray(line_numbers) != self._layout.first_data_line
-        match_counts, matches_by_name = {}, {}
         for index, name in enumerate(self._layout.names or ()):
-            is_name = pc.equal(get_column(index), name).to_numpy(zero_copy_only=False)
-            is_header &= is_name
+            is_header &= pc.equal(get_column(index), name).to_numpy(zero_copy_only=False)
             if not is_header.any():
                 return
-            match_counts[name] = is_name.sum()
-            if len(name) >= _MIN_RARE_NAME_LENGTH:
-                matches_by_name[name] = is_name
-        header_count = is_header.sum()
-        unique_names = [name for name, count in match_counts.items() if count == header_count]
-        matches = [is_name[~is_header] for is_name in matches_by_name.values()]
-        if sum(map(len, unique_names)) >= _MIN_REPEATED_HEADER_LENGTH or _is_match_improbable(matches):
-            raise InvalidInputError(
-                f"{self._description}, line {line_numbers[is_header.argmax()]}: the line repeats the header. "
-                "Remove it, or add a column of row IDs if it is data."
-            )
+        raise InvalidInputError(
+            f"{self._description}, line {line_numbers[is_header.argmax()]}: the line repeats the header. "
+            "Remove it, or set row_count if it is data."
+        )
 
     def _locate_cell(self, line_numbers: Sequence[int], row_ids: list[str], row: int, index: int) -> str:
         names = self._layout.names
