@@ -33,7 +33,9 @@ def compute_scores(request, client, tmp_path):
         if request.param == "multiply":
             scores = client.multiply(a, b, features_options=options, weights_options=weights_options)
         else:
-            scores = client.submit(client.upload(a, **options), client.upload(b, **weights_options or {})).result()
+            scores = client.submit(
+                client.upload(a, **options), client.upload(b, **weights_options or {})
+            ).result()
         return scores.ravel().tolist()
 
     return compute
@@ -77,7 +79,9 @@ def test_row_numbers_of_weights_prove_no_header(compute_scores):
     assert compute_scores(features, weights, header=False) == [100, 102]
 
 
-@pytest.mark.parametrize("weights", ["dx,risk\n7,1\n3,100\n", "risk,dx\n1,7\n100,3\n", ",dx,risk\n0,7,1\n1,3,100\n"])
+@pytest.mark.parametrize(
+    "weights", ["dx,risk\n7,1\n3,100\n", "risk,dx\n1,7\n100,3\n", ",dx,risk\n0,7,1\n1,3,100\n"]
+)
 def test_numeric_weight_ids_are_not_a_model(compute_scores, weights):
     with pytest.raises(InvalidInputError, match="id_column"):
         compute_scores([[2, 5]], weights)

@@ -144,14 +144,14 @@ def _classify_first_record(
     if is_evident_header(after_titles.cells, options):
         return Header(after_titles)
     if options.get("header"):
-        if after_titles is first:
+        if after_titles is first or is_id_name(after_titles.cells[0]):
             return Header(first)
     elif _is_savetxt_row(first):
         return None
     elif not has_numbers and all(map(is_label, filter(None, first.cells))):
         return Header(first)
-    elif len(records) > 1 and _may_give_complete_match(first):
-        return Header(first, _describe_ambiguity(description, first))
+    elif after_titles is not records[-1] and _may_give_complete_match(after_titles):
+        return Header(after_titles, _describe_ambiguity(description, after_titles))
     raise InvalidInputError(_describe_ambiguity(description, first))
 
 
