@@ -22,7 +22,7 @@ STAGES = {
     "read inputs": ("decode_frame", "chunks/store.py", "chunks/transfer.py"),
     "send shares": ("distributor.py", "_handle_writable"),
     "send products": ("send_held_chunk",),
-    "piece messages": ("collector.py", "receive_message"),
+    "piece messages": ("piece_receiver.py", "receive_message"),
     "receive": ("_read_socket", "_continue_reading"),
     "HTTP and uploads": ("aiohttp", "chunks/"),
 }

@@ -94,7 +94,7 @@ def test_a_closed_connection_frees_the_window_and_a_new_instance_id_takes_none_o
     assert len(begin_transfers(window, 0.0)) == 4 + 4
 
 
-def test_an_untested_piece_does_not_let_a_laggard_take_up_the_window_again():
+def test_an_untested_piece_does_not_clear_an_unused_grant():
     window = GrantWindow()
     offer_pieces(window, "a")
     begin_transfers(window, 0.0)

@@ -127,7 +127,7 @@ class Echo(Message, frozen=True):
 class Tile(Message, frozen=True):
     share: ShareSpec
     tile_index: int
-    is_paced: bool = False
+    is_rate_lower_bound: bool = False
     """Whether the worker's link was idle. The tile may then be slow because the shard serves many at once."""
 
 

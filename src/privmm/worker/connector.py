@@ -76,8 +76,8 @@ class CoordinatorConnection(KeepaliveConnection[messages.CoordinatorMessage]):
 
     def receive_message(self, message: messages.CoordinatorMessage, payload: memoryview | None) -> None:
         if payload:
-            is_paced = message.is_paced if isinstance(message, messages.Tile) else False
-            self._end_transfer(payload.nbytes, is_paced or isinstance(message, messages.Echo))
+            is_lower_bound = isinstance(message, messages.Tile) and message.is_rate_lower_bound
+            self._end_transfer(payload.nbytes, is_lower_bound or isinstance(message, messages.Echo))
         self._listener.receive_message(self, message, payload)
 
     def _end_transfer(self, size_bytes: int, is_lower_bound: bool) -> None:

@@ -15,9 +15,9 @@ from privmm.chunks.routing import ChunkNotFoundError
 from privmm.chunks.server import respond_with_frame
 from privmm.coordinator import messages
 from privmm.coordinator.shard.cell import CellPieces
-from privmm.coordinator.shard.collector import Collector
 from privmm.coordinator.shard.failures import ProductRangeError, retry_while_unavailable
 from privmm.coordinator.shard.operands import SharingRetiredError
+from privmm.coordinator.shard.piece_receiver import PieceReceiver
 from privmm.coordinator.shard.products import BlockProduct, build_range_error
 from privmm.coordinator.shard.segments import Segment, SegmentStore
 from privmm.coordinator.shard.verifiers import VerifierBuilder
@@ -28,7 +28,7 @@ from privmm.protocol.specs import Run, SegmentSpec, ShareSpec, get_piece_size
 
 HELD_CHUNK_ROUTE = "/held/{chunk_id}"
 _logger = logging.getLogger(__name__)
-_MAX_REMEMBERED_INQUIRY_COUNT = 64
+_MAX_REMEMBERED_RECHECK_COUNT = 64
 
 
 @dataclass
@@ -38,7 +38,7 @@ class _Block:
     tasks: set[asyncio.Task[None]] = field(default_factory=set)
     part_count: int = 0
     is_out_of_range: bool = False
-    inquiry: asyncio.Task[bool] | None = None
+    piece_recheck_task: asyncio.Task[bool] | None = None
     """Set if a part failed its check."""
 
 
@@ -50,7 +50,7 @@ def _retire_operands(sides: list[list[Segment]]) -> None:
 class BlockRunner:
     def __init__(
         self,
-        collector: Collector,
+        piece_receiver: PieceReceiver,
         segments: SegmentStore,
         verifiers: VerifierBuilder,
         chunks: ChunkReplicator,
@@ -58,14 +58,14 @@ class BlockRunner:
         send_event: Callable[[Message], None],
         report_failure: Callable[[Run, Exception], None],
     ) -> None:
-        self._collector, self._segments, self._chunks = collector, segments, chunks
+        self._piece_receiver, self._segments, self._chunks = piece_receiver, segments, chunks
         self._send_event, self._report_failure = send_event, report_failure
         self._verifiers, self._data_address = verifiers, data_address
         self._blocks: dict[int, _Block] = {}
         self._placements: dict[int, list[list[SegmentSpec]]] = {}
         """By cell ID: the segments of both sides."""
-        self._inquiries: set[asyncio.Task[bool]] = set()
-        self._inquiries_by_plan: dict[str, asyncio.Task[bool]] = {}
+        self._recheck_tasks: set[asyncio.Task[bool]] = set()
+        self._recheck_tasks_by_plan: dict[str, asyncio.Task[bool]] = {}
         """Of plans with a declared bound. Either outcome ends the plan, so each needs only one."""
         self._held_frames: dict[str, Frame] = {}
         """By chunk ID: the only copies of the blocks that await their consumers."""
@@ -103,11 +103,11 @@ class BlockRunner:
             self._send_event(messages.CellClosed(command.cell_id))
             if not is_last:
                 return
-            if block.inquiry:
-                await asyncio.wait([block.inquiry])
-                if block.inquiry.exception() or not block.inquiry.result():
+            if block.piece_recheck_task:
+                await asyncio.wait([block.piece_recheck_task])
+                if block.piece_recheck_task.exception() or not block.piece_recheck_task.result():
                     return  # It has failed the plan.
-            if block.is_out_of_range or block.inquiry:
+            if block.is_out_of_range or block.piece_recheck_task:
                 event = messages.BlockFinished(command.block_id, [], str(build_range_error(command.run)))
             else:
                 event = messages.BlockFinished(command.block_id, await self._keep_product(command.run, block))
@@ -125,7 +125,7 @@ class BlockRunner:
         cell = CellPieces(
             command.run, command.size_class, a.sharing.code.recovery_threshold, piece_size_bytes
         )
-        with self._collector.collect_pieces(command.cell_id, cell):
+        with self._piece_receiver.receive_pieces(command.cell_id, cell):
             await cell.has_piece.wait()  # By now, encoding has done the projections.
             verifier = await self._verifiers.build_verifier(*specs)
             cell.set_verifier(verifier)
@@ -144,25 +144,25 @@ class BlockRunner:
                         [Segment(spec, side.operand, side.sharing) for spec in side_specs]
                         for side, side_specs in zip((a, b), specs, strict=True)
                     ]
-                    block.inquiry = self._start_inquiry(cell, segments)
+                    block.piece_recheck_task = self._start_piece_recheck(cell, segments)
             except ProductRangeError:
                 block.is_out_of_range = True
             block.part_count += 1
             return block.part_count == a.sharing.partition.part_count
 
-    def _start_inquiry(self, cell: CellPieces, sides: list[list[Segment]]) -> asyncio.Task[bool]:
+    def _start_piece_recheck(self, cell: CellPieces, sides: list[list[Segment]]) -> asyncio.Task[bool]:
         """Raise SharingRetiredError, unless a product beyond its declared bound may have failed the check."""
-        if (inquiry := self._inquiries_by_plan.get(cell.run.plan_id)) is None:
+        if (task := self._recheck_tasks_by_plan.get(cell.run.plan_id)) is None:
             # No command may cancel this: the check vectors must be retired, whatever becomes of the job.
-            self._inquiries.add(inquiry := asyncio.create_task(self._examine_failed_check(cell, sides)))
-            inquiry.add_done_callback(self._inquiries.discard)
+            self._recheck_tasks.add(task := asyncio.create_task(self._examine_failed_check(cell, sides)))
+            task.add_done_callback(self._recheck_tasks.discard)
         if not cell.run.is_bound_declared:
             _retire_operands(sides)
             raise SharingRetiredError
-        self._inquiries_by_plan[cell.run.plan_id] = inquiry
-        if len(self._inquiries_by_plan) > _MAX_REMEMBERED_INQUIRY_COUNT:
-            del self._inquiries_by_plan[next(iter(self._inquiries_by_plan))]
-        return inquiry
+        self._recheck_tasks_by_plan[cell.run.plan_id] = task
+        if len(self._recheck_tasks_by_plan) > _MAX_REMEMBERED_RECHECK_COUNT:
+            del self._recheck_tasks_by_plan[next(iter(self._recheck_tasks_by_plan))]
+        return task
 
     async def _examine_failed_check(self, cell: CellPieces, sides: list[list[Segment]]) -> bool:
         """Check every piece again, at full strength and with new vectors, in order to name the forgers.
@@ -178,13 +178,13 @@ class BlockRunner:
                 if not verifier.check_packed_piece(point, item.data)
             ]
             for piece in forged:
-                self._collector.reject_piece(
+                self._piece_receiver.reject_piece(
                     cell.run, piece.sender.name, 0, "fails the full-strength Freivalds' test"
                 )
             is_out_of_range = cell.run.is_bound_declared and not forged
         except PrivmmError as error:  # Another cell's failure may have deleted the sharings and their masks.
             _logger.info(
-                "inquiry_abandoned", extra={"run_id": cell.run.run_id, "error": type(error).__name__}
+                "piece_recheck_abandoned", extra={"run_id": cell.run.run_id, "error": type(error).__name__}
             )
         finally:
             if not is_out_of_range:

@@ -281,8 +281,10 @@ class Distributor:
                     self._window.add_transfer(session, tile.nbytes)
                 segment.operand.check_is_live()
                 if session.is_active:
-                    is_paced = tile.nbytes >= _MIN_PACED_BYTES and not session.get_bytes_in_transit()
-                    session.send_payload(Tile(spec, tile_index, is_paced), tile.data)
+                    is_rate_lower_bound = (
+                        tile.nbytes >= _MIN_PACED_BYTES and not session.get_bytes_in_transit()
+                    )
+                    session.send_payload(Tile(spec, tile_index, is_rate_lower_bound), tile.data)
                     self._totals.sent_bytes += tile.nbytes
 
 

@@ -38,7 +38,7 @@ class GrantWindow:
         self._offers: dict[Transfer, tuple[float, float]] = {}
         """The weight and the timeout of each."""
         self._grants: dict[Transfer, _Grant] = {}
-        self._laggards: set[str] = set()
+        self._workers_with_unused_grants: set[str] = set()
         """By name: the workers that left their last grant unused. They take up none of the window."""
         self.waiting_counts = Counter[int]()
         """Offers by cell."""
@@ -49,11 +49,12 @@ class GrantWindow:
         self, transfer: Transfer, size_class: int, size_bytes: int, link_bytes_per_second: float
     ) -> None:
         if self._grants.pop(transfer, None):  # The task was revoked as its grant came, and then given again.
-            self._laggards.add(_get_name(transfer))
+            self._workers_with_unused_grants.add(_get_name(transfer))
         if transfer not in self._offers:
             weight = min(size_bytes, max(1.0, link_bytes_per_second * _ROUND_S))
             timeout_s = _TIMEOUT_FACTOR * _ROUND_S * size_bytes / weight
-            self._offers[transfer] = 0 if _get_name(transfer) in self._laggards else weight, timeout_s
+            has_unused_grant = _get_name(transfer) in self._workers_with_unused_grants
+            self._offers[transfer] = 0 if has_unused_grant else weight, timeout_s
             self.waiting_counts[transfer[0]] += 1
             heapq.heappush(self._queue, (size_class, transfer))
 
@@ -64,7 +65,7 @@ class GrantWindow:
     def finish_transfer(self, transfer: Transfer, is_tested: bool = True) -> None:
         """A piece that `is_tested` is valid, or excludes its worker. Any other proves nothing."""
         if self._grants.pop(transfer, None) and is_tested:
-            self._laggards.discard(_get_name(transfer))
+            self._workers_with_unused_grants.discard(_get_name(transfer))
 
     def remove_worker(self, worker_key: str) -> set[int]:
         """End the grants and offers of a closed connection. Return the cells that lose an offer."""
@@ -98,4 +99,4 @@ class GrantWindow:
     def _revoke_grants(self, transfers: list[Transfer]) -> None:
         for transfer in transfers:
             del self._grants[transfer]
-            self._laggards.add(_get_name(transfer))
+            self._workers_with_unused_grants.add(_get_name(transfer))

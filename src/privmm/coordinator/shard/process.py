@@ -16,7 +16,6 @@ from privmm.coordinator.serving import serve_application
 from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.coordinator.shard.blocks import HELD_CHUNK_ROUTE, BlockRunner
 from privmm.coordinator.shard.cell import ReceivedPiece
-from privmm.coordinator.shard.collector import Collector
 from privmm.coordinator.shard.distributor import Distributor
 from privmm.coordinator.shard.failures import describe_failure
 from privmm.coordinator.shard.link_probe import LINK_PROBE_ROUTE, LinkProber
@@ -24,6 +23,7 @@ from privmm.coordinator.shard.memory import HeapTrimmer
 from privmm.coordinator.shard.operands import OperandStore
 from privmm.coordinator.shard.peer_monitor import PeerMonitor
 from privmm.coordinator.shard.peer_rates import FILLER_ROUTE, PeerRateMeter, send_filler
+from privmm.coordinator.shard.piece_receiver import PieceReceiver
 from privmm.coordinator.shard.scheduler_link import SchedulerLink
 from privmm.coordinator.shard.segments import SegmentStore
 from privmm.coordinator.shard.verifiers import EXPECTED_VALUES_ROUTE, PROJECTION_ROUTE, VerifierBuilder
@@ -68,9 +68,11 @@ class Shard:
             send_event,
             self._report_failure,
         )
-        self._collector = Collector(self._sessions, self._totals, send_event, self._main.send_message)
+        self._piece_receiver = PieceReceiver(
+            self._sessions, self._totals, send_event, self._main.send_message
+        )
         self._blocks = BlockRunner(
-            self._collector,
+            self._piece_receiver,
             self._segments,
             self._verifiers,
             self._chunks,
@@ -171,25 +173,25 @@ class Shard:
 
     def remove_session(self, session: WorkerSession) -> None:
         self._distributor.remove_session(session)
-        self._collector.state.remove_worker(session.key)
+        self._piece_receiver.state.remove_worker(session.key)
         self._link.send_event(messages.LinkChanged(session.key, False))
         self._is_report_due.set()
 
     def begin_piece(self, session: WorkerSession, cell_id: int, size_bytes: int) -> memoryview | None:
-        return self._collector.begin_piece(session, cell_id, size_bytes)
+        return self._piece_receiver.begin_piece(session, cell_id, size_bytes)
 
     def receive_message(
         self, session: WorkerSession, message: worker_messages.DataReport, payload: memoryview | None
     ) -> None:
         match message:
             case worker_messages.Piece(cell_id) if payload is None:
-                self._collector.begin_piece(session, cell_id, 0)
+                self._piece_receiver.begin_piece(session, cell_id, 0)
             case worker_messages.Piece(cell_id) if payload:
-                self._collector.state.receive_piece(
+                self._piece_receiver.state.receive_piece(
                     cell_id, ReceivedPiece(session.key, session.identity, payload)
                 )
             case worker_messages.Offer():
-                self._collector.state.receive_offer(session.key, message)
+                self._piece_receiver.state.receive_offer(session.key, message)
             case worker_messages.LinkProbe():
                 session.send_payload(message, memoryview(bytes(worker_messages.LINK_PROBE_BYTES)))
 
@@ -248,7 +250,7 @@ class Shard:
         worker_count = len(self._sessions.active) if self._link.is_serving else 0
         self._main.send_message(
             messages.ShardReport(
-                self._totals, len(self._collector.state.cells), worker_count, self._link.silent_epoch
+                self._totals, len(self._piece_receiver.state.cells), worker_count, self._link.silent_epoch
             )
         )
 

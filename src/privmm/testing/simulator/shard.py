@@ -1,4 +1,4 @@
-"""A simulated shard: the production CollectorState, and a model of the encoding and sending of shares.
+"""A simulated shard: the production PieceReceiverState, and a model of the encoding and sending of shares.
 
 Its processor serves pieces first, and encodes in the time that they leave.
 """
@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, cast
 from privmm.coding.geometry import SharingGeometry
 from privmm.coding.verification import StripeVerifier, get_projection_size
 from privmm.coordinator.shard.cell import CellPieces, ReceivedPiece
-from privmm.coordinator.shard.collector_state import CollectorState
+from privmm.coordinator.shard.piece_receiver_state import PieceReceiverState
 from privmm.planning.cost_model import S_PER_COEFFICIENT, S_PER_MESSAGE, S_PER_PIECE_BYTE, S_PER_SHARE_BYTE
 from privmm.protocol.commands import (
     CancelSegment,
@@ -44,7 +44,7 @@ class _Verifier:
 class SimulatedShard:
     def __init__(self, cluster: "SimulatedCluster", name: str, link: Link) -> None:
         self._cluster, self._clock, self._name, self.link = cluster, cluster.clock, name, link
-        self.collector = CollectorState(self)
+        self.piece_receiver = PieceReceiverState(self)
         self.processor = Resource(self._clock)
         self.encoding_s = 0.0
         self._block_ids: dict[int, int] = {}
@@ -72,7 +72,7 @@ class SimulatedShard:
         """Return when the link has carried the piece."""
         self._cluster.totals.received_bytes += size_bytes
         self._cluster.byte_counts["pieces"] += size_bytes
-        self.collector.begin_piece(key, key, cell_id, size_bytes)
+        self.piece_receiver.begin_piece(key, key, cell_id, size_bytes)
         return self.link.receive_bytes(size_bytes)
 
     def receive_piece(self, key: str, task: Task, is_right: bool) -> None:
@@ -90,7 +90,7 @@ class SimulatedShard:
                 "projections", size_bytes, self._clock.random.choice(self._cluster.links), self.link
             )
 
-    # The CollectorState's actions.
+    # The PieceReceiverState's actions.
 
     def get_time(self) -> float:
         return self._clock.now
@@ -121,14 +121,14 @@ class SimulatedShard:
         cell = CellPieces(command.run, command.size_class, a.code.recovery_threshold, size_bytes)
         cell.set_verifier(cast(StripeVerifier, _Verifier()))
         self._block_ids[command.cell_id] = command.block_id
-        self.collector.open_cell(command.cell_id, cell)
+        self.piece_receiver.open_cell(command.cell_id, cell)
 
     def _check_piece(self, key: str, task: Task, is_right: bool) -> None:
         cluster, sender = self._cluster, Identity("worker", key, int(key) + 1, key)
-        self.collector.receive_piece(
+        self.piece_receiver.receive_piece(
             task.cell_id, ReceivedPiece(key, sender, _RIGHT_PIECE if is_right else _WRONG_PIECE)
         )
-        if (cell := self.collector.cells.get(task.cell_id)) and cell.is_complete.is_set():
+        if (cell := self.piece_receiver.cells.get(task.cell_id)) and cell.is_complete.is_set():
             cluster.used_mac_count += len(cell.accepted) * count_task_macs(task.a, task.b)
             self._close_cell(task.cell_id)
             decode_s = len(cell.accepted) * cell.piece_size_bytes * S_PER_PIECE_BYTE / 2
@@ -145,7 +145,7 @@ class SimulatedShard:
 
     def _close_cell(self, cell_id: int) -> None:
         del self._block_ids[cell_id]
-        self.collector.close_cell(cell_id)
+        self.piece_receiver.close_cell(cell_id)
 
     def _start_wave(self) -> None:
         while self._waves and not self._is_encoding:

@@ -124,7 +124,9 @@ class SimulatedWorker:
 
     def send_offer(self, shard: str, offer: messages.Offer) -> None:
         if self._is_answer_due(offer.cell_id, self.send_offer, shard, offer):
-            self._clock.send_message(self._cluster.shards[shard].collector.receive_offer, self.key, offer)
+            self._clock.send_message(
+                self._cluster.shards[shard].piece_receiver.receive_offer, self.key, offer
+            )
 
     def send_piece(self, shard: str, task: Task, piece: object) -> None:
         is_granted = get_piece_size(task.a, task.b) >= messages.MIN_GRANTED_BYTES

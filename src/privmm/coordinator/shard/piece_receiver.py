@@ -1,4 +1,4 @@
-"""Connects a CollectorState to a shard's sessions and event loop."""
+"""Connects a PieceReceiverState to a shard's sessions and event loop."""
 
 import asyncio
 import contextlib
@@ -11,7 +11,7 @@ import numpy as np
 from privmm.coordinator import messages
 from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.coordinator.shard.cell import CellPieces
-from privmm.coordinator.shard.collector_state import CollectorState
+from privmm.coordinator.shard.piece_receiver_state import PieceReceiverState
 from privmm.metadata.records import ExclusionRecord
 from privmm.protocol.commands import Message
 from privmm.protocol.counters import Counters
@@ -21,7 +21,7 @@ from privmm.protocol.specs import Run
 _logger = logging.getLogger(__name__)
 
 
-class Collector:
+class PieceReceiver:
     def __init__(
         self,
         sessions: SessionTable,
@@ -31,10 +31,10 @@ class Collector:
     ) -> None:
         self._sessions, self._totals = sessions, totals
         self._send_event, self._send_to_main = send_event, send_to_main
-        self.state = CollectorState(self)
+        self.state = PieceReceiverState(self)
 
     @contextlib.contextmanager
-    def collect_pieces(self, cell_id: int, cell: CellPieces) -> Iterator[None]:
+    def receive_pieces(self, cell_id: int, cell: CellPieces) -> Iterator[None]:
         self.state.open_cell(cell_id, cell)
         try:
             yield
@@ -47,7 +47,7 @@ class Collector:
         is_needed = self.state.begin_piece(session.key, session.identity.name, cell_id, size_bytes)
         return np.empty(size_bytes, np.uint8).data if is_needed else None
 
-    # The CollectorState's actions.
+    # The PieceReceiverState's actions.
 
     def get_time(self) -> float:
         return time.monotonic()

@@ -1,6 +1,6 @@
 """A shard's decisions about pieces: which to grant, and what to tell the scheduler of them.
 
-It does no I/O. `shard.collector` drives it with connections, and the simulator with modelled ones.
+It does no I/O. `shard.piece_receiver` drives it with connections, and the simulator with modelled ones.
 """
 
 import functools
@@ -19,7 +19,7 @@ _REPORT_DELAY_S = 0.003
 """Verdicts are gathered for this long, except a cell's last."""
 
 
-class CollectorActions(Protocol):
+class PieceReceiverActions(Protocol):
     def get_time(self) -> float: ...
 
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None: ...
@@ -36,8 +36,8 @@ class CollectorActions(Protocol):
         """Exclude the worker `name`. `fault` completes the phrase "a piece that it returned"."""
 
 
-class CollectorState:
-    def __init__(self, actions: CollectorActions) -> None:
+class PieceReceiverState:
+    def __init__(self, actions: PieceReceiverActions) -> None:
         self._actions = actions
         self.cells: dict[int, CellPieces] = {}
         self._grants = GrantWindow()

@@ -3,7 +3,7 @@
 from unittest.mock import Mock
 
 from privmm.coordinator.shard.cell import CellPieces
-from privmm.coordinator.shard.collector import Collector
+from privmm.coordinator.shard.piece_receiver import PieceReceiver
 from privmm.protocol.counters import Counters
 from privmm.protocol.messages import Grant, Offer
 
@@ -11,8 +11,8 @@ from privmm.protocol.messages import Grant, Offer
 async def test_task_that_is_revoked_and_given_again_gets_a_second_grant():
     """The worker ignored the first grant, because the task's cancellation had overtaken it."""
     session = Mock(key="worker")
-    collector = Collector(Mock(active={session.key: session}), Counters(), Mock(), Mock())
-    with collector.collect_pieces(5, CellPieces(Mock(), 1, 3, 1 << 20)):
+    piece_receiver = PieceReceiver(Mock(active={session.key: session}), Counters(), Mock(), Mock())
+    with piece_receiver.receive_pieces(5, CellPieces(Mock(), 1, 3, 1 << 20)):
         for _ in range(2):
-            collector.state.receive_offer(session.key, Offer(5, 1e8))
+            piece_receiver.state.receive_offer(session.key, Offer(5, 1e8))
     assert [call.args for call in session.send_message.call_args_list] == [(Grant(5),)] * 2

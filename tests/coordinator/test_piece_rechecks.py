@@ -4,7 +4,7 @@ from privmm.coordinator.shard.blocks import BlockRunner
 from privmm.errors import ClusterUnavailableError
 
 
-async def test_inquiry_whose_masks_were_deleted_fails_the_plan_and_raises_nothing():
+async def test_piece_recheck_whose_masks_were_deleted_fails_the_plan_and_raises_nothing():
     verifiers = Mock(build_full_verifier=AsyncMock(side_effect=ClusterUnavailableError("no intact copy")))
     report_failure, segment = Mock(), Mock()
     runner = BlockRunner(Mock(), Mock(), verifiers, Mock(), "", Mock(), report_failure)
