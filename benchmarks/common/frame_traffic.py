@@ -152,12 +152,13 @@ def measure_frames(directory, options, run, transport_type):
     """`run` runs a coroutine on the shard's event loop. A `transport_type` of None is that loop's own."""
     authority = CertificateAuthority.create(directory / "authority")
     authority.issue(directory / "shard", "coordinator", "shard", hosts=[HOST])
-    authority.issue(directory / "worker", "worker", "worker", point=1)
+    # A worker's credential would be limited to a few connections.
+    authority.issue(directory / "peer", "coordinator", "peer", hosts=[HOST])
     listener = socket.create_server((HOST, 0))
     count = options.connections // PEER_PROCESS_COUNT
     for _ in range(PEER_PROCESS_COUNT):
         multiprocessing.get_context("fork").Process(
-            target=lambda: uvloop.run(_run_peers(listener.getsockname()[1], directory / "worker", count)),
+            target=lambda: uvloop.run(_run_peers(listener.getsockname()[1], directory / "peer", count)),
             daemon=True,
         ).start()
 
