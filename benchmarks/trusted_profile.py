@@ -20,7 +20,7 @@ STAGES = {
     "expected values": ("verification.py", "verifiers.py"),
     "mask and encode": ("_build_tile", "encode_tile"),
     "read inputs": ("decode_frame", "chunks/store.py", "chunks/transfer.py"),
-    "send shares": ("distributor.py", "_handle_writable"),
+    "send shares": ("distributor.py", "distributor_state.py", "_handle_writable"),
     "send products": ("send_held_chunk",),
     "piece messages": ("piece_receiver.py", "receive_message"),
     "receive": ("_read_socket", "_continue_reading"),

@@ -9,5 +9,5 @@ async def test_piece_recheck_whose_masks_were_deleted_fails_the_plan_and_raises_
     report_failure, segment = Mock(), Mock()
     runner = BlockRunner(Mock(), Mock(), verifiers, Mock(), "", Mock(), report_failure)
     assert await runner._examine_failed_check(Mock(), [[segment], [segment]]) is False
-    assert segment.operand.is_retired is True
+    segment.operand.gate.retire.assert_called()
     assert "end-to-end check" in str(report_failure.call_args.args[1])

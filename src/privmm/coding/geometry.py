@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from privmm.coding.parameters import Code, Partition, divide_up
+from privmm.field.primes import get_packed_size
 
 TILE_ALIGNMENT = 32
 
@@ -57,6 +58,21 @@ class SharingGeometry:
     @property
     def tile_count(self) -> int:
         return divide_up(self.block_inner, self.tile_inner)
+
+    @property
+    def coefficients_size_bytes(self) -> int:
+        """The size of the largest tile's coefficients."""
+        return 2 * self.code.prime_count * self.coefficient_count * self.block_width * self.tile_inner
+
+    @property
+    def packed_tile_size_bytes(self) -> int:
+        """The size of one point's largest packed tile."""
+        return self.code.prime_count * get_packed_size(self.block_width * self.tile_inner)
+
+    def count_coefficient_residues(self, tiles: range) -> int:
+        """Return a measure of the work of building `tiles`, before any point is evaluated."""
+        start, stop = self.get_block_range(tiles)
+        return self.code.prime_count * self.coefficient_count * self.block_width * (stop - start)
 
     def get_block_range(self, tiles: range) -> tuple[int, int]:
         """Return the inner range of a share that `tiles` cover."""

@@ -19,7 +19,7 @@ from privmm.coding.parameters import Code, Side
 from privmm.field.crt import reduce_integers
 from privmm.field.gemm import multiply_and_pack
 from privmm.field.polynomial import build_vandermonde
-from privmm.field.primes import MAX_POINT, Bytes, Residues, get_packed_size
+from privmm.field.primes import MAX_POINT, Bytes, Residues
 
 Integers = NDArray[np.signedinteger[Any]]
 
@@ -41,16 +41,6 @@ class Sharing(SharingGeometry):
     @property
     def key(self) -> bytes:
         return self.set_keys[KEY_SIZE_BYTES * self.index : KEY_SIZE_BYTES * (self.index + 1)]
-
-    @property
-    def coefficients_size_bytes(self) -> int:
-        """The size of the largest tile's coefficients."""
-        return 2 * self.code.prime_count * self.coefficient_count * self.block_width * self.tile_inner
-
-    @property
-    def packed_tile_size_bytes(self) -> int:
-        """The size of one point's largest packed tile."""
-        return self.code.prime_count * get_packed_size(self.block_width * self.tile_inner)
 
     def build_coefficients(self, source: Source, tile_index: int) -> Residues:
         """Return one tile of the polynomial, as (primes, coefficients, block_width, tile's inner)."""

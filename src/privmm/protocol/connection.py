@@ -97,6 +97,9 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
         self.is_open = False
         self._payload = self._tcp_socket = None
 
+    def get_write_buffer_size(self) -> int:
+        return self.transport.get_write_buffer_size()
+
     def get_bytes_in_transit(self) -> int:
         """Return the bytes that the peer has not acknowledged, or 0 if none of them is in the network."""
         queued_bytes = self._read_queue_size(termios.TIOCOUTQ)

@@ -44,7 +44,7 @@ class _Block:
 
 def _retire_operands(sides: list[list[Segment]]) -> None:
     for side in sides:
-        side[0].operand.is_retired = True
+        side[0].operand.gate.retire()
 
 
 class BlockRunner:

@@ -5,11 +5,11 @@ import itertools
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Collection
-from functools import cached_property
 from weakref import WeakValueDictionary
 
 from privmm.coding.sharing import Sharing
 from privmm.coordinator import messages
+from privmm.coordinator.shard.privacy_gate import PrivacyGate
 from privmm.errors import PrivmmError
 from privmm.protocol.commands import Message
 
@@ -23,19 +23,14 @@ class SharingRetiredError(PrivmmError):
 class LiveOperand:
     def __init__(self, operand: messages.Operand) -> None:
         self.chunks, self.sharing_set = operand.chunks, operand.sharing_set
-        self.is_retired = False
-
-    @cached_property
-    def holder_ids(self) -> set[bytes]:
-        """The identities that are recorded as holders. No other may be sent a tile."""
-        return messages.split_holder_ids(self.sharing_set)
+        self.gate = PrivacyGate(operand.sharing_set)
 
     def get_sharing(self, sharing_id: str) -> Sharing:
         record = self.sharing_set
         return Sharing(record.id, record.partition, int(sharing_id.rpartition("-")[2]), record.keys)
 
     def check_is_live(self) -> None:
-        if self.is_retired or time.time() >= self.sharing_set.expires_at:
+        if not self.gate.is_live(time.time()):
             raise SharingRetiredError(f"sharing set {self.sharing_set.id} is retired")
 
 
@@ -56,7 +51,7 @@ class OperandStore:
         for load in filter(None, (self._loads.pop(set_id, None) for set_id in set_ids)):
             load.add_done_callback(_retire_operand)
         for operand in filter(None, map(self._operands.get, set_ids)):
-            operand.is_retired = True
+            operand.gate.retire()
 
     async def get_operand(self, set_id: str) -> LiveOperand:
         async def load_operand() -> LiveOperand:
@@ -75,7 +70,7 @@ class OperandStore:
     async def add_holders(self, operand: LiveOperand, holder_ids: Collection[bytes]) -> None:
         """Record the identities in the metadata store, as far as the set's holder limit allows."""
         reply = await self._request_operand(operand.sharing_set.id, list(holder_ids))
-        operand.holder_ids |= messages.split_holder_ids(reply.sharing_set)
+        operand.gate.update_holders(reply.sharing_set)
 
     async def _request_operand(self, set_id: str, holder_ids: list[bytes]) -> messages.Operand:
         request_id = next(self._request_ids)
@@ -88,4 +83,4 @@ class OperandStore:
 
 def _retire_operand(load: asyncio.Task[LiveOperand]) -> None:
     if not load.cancelled() and not load.exception():
-        load.result().is_retired = True
+        load.result().gate.retire()

@@ -1,6 +1,7 @@
 """Connects a shard's parts to its main process, to the leader's scheduler and to the workers."""
 
 import asyncio
+import functools
 import socket
 import time
 
@@ -134,7 +135,7 @@ class Shard:
 
     def end_epoch(self) -> None:
         self._blocks.close_blocks()
-        self._distributor.cancel_transfers()
+        self._distributor.state.cancel_transfers()
         self._apply_heartbeat(messages.SchedulerHeartbeat(0))
 
     def receive_command(self, command: messages.SchedulerMessage) -> None:
@@ -144,11 +145,11 @@ class Shard:
             case commands.CloseBlock(block_id):
                 self._blocks.close_block(block_id)
             case commands.SendSegment():
-                self._distributor.send_segment(command)
+                self._distributor.state.send_segment(command)
             case commands.PlaceSegments(segments):
                 self._blocks.place_segments(segments)
             case commands.CancelSegment():
-                self._distributor.cancel_segment(command)
+                self._distributor.state.cancel_segment(command)
             case worker_messages.Probe():
                 self._sessions.probe_workers(None)
             case messages.MeasurePeerRates():
@@ -156,7 +157,7 @@ class Shard:
             case messages.SchedulerHeartbeat():
                 self._apply_heartbeat(command)
                 if not command.is_live:  # Its segments have moved to other shards.
-                    self._distributor.cancel_transfers()
+                    self._distributor.state.cancel_transfers()
 
     def _apply_heartbeat(self, heartbeat: messages.SchedulerHeartbeat) -> None:
         self._scheduler_heartbeat = heartbeat
@@ -166,13 +167,13 @@ class Shard:
     # Events from sessions.
 
     def add_session(self, session: WorkerSession) -> None:
-        session.on_writable = self._distributor.wake_transfers
+        session.on_writable = functools.partial(self._distributor.state.resume_session, session)
         session.send_message(self._peers)
         self._link.send_event(messages.LinkChanged(session.key, True))
         self._is_report_due.set()
 
     def remove_session(self, session: WorkerSession) -> None:
-        self._distributor.remove_session(session)
+        self._distributor.state.remove_session(session)
         self._piece_receiver.state.remove_worker(session.key)
         self._link.send_event(messages.LinkChanged(session.key, False))
         self._is_report_due.set()
@@ -205,7 +206,7 @@ class Shard:
                 self._operands.receive_reply(message)
             case messages.SetsDeleted(set_ids):
                 self._segments.forget_sets(set_ids)
-                self._distributor.forget_sets(set_ids)
+                self._distributor.state.forget_sets(set_ids)
                 self._verifiers.forget_sets(set_ids)
 
     def _apply_view(self, view: messages.ClusterView) -> None:
@@ -265,7 +266,7 @@ class Shard:
         self._sessions.update_stalled_keys(scheduler.open_bytes > 0)
         return messages.ShardHeartbeat(
             now - self._sessions.received_at,
-            self._distributor.get_queued_bytes(),
+            self._distributor.state.get_queued_bytes(),
             list(self._sessions.stalled_keys),
             self._sessions.probe_keys(scheduler.missing_keys, now - SUSPICION_S),
             self._peer_monitor.check_peers(),

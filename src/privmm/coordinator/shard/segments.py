@@ -57,9 +57,7 @@ class Segment:
 
     @property
     def coefficient_residue_count(self) -> int:
-        """A measure of the work of one pass over the segment, before any point is evaluated."""
-        sharing, (start, stop) = self.sharing, self.block_range
-        return sharing.code.prime_count * sharing.coefficient_count * sharing.block_width * (stop - start)
+        return self.sharing.count_coefficient_residues(self.tiles)
 
     @property
     def source_bytes(self) -> int:

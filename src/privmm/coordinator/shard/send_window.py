@@ -5,14 +5,12 @@ ahead of etcd's heartbeats, and its lease expires. Even a short queue starves th
 a saturated link divides its rate among the busy connections. See journal/data-path.md.
 """
 
-import asyncio
 import random
 import statistics
-import time
 from collections.abc import Collection
 from typing import NamedTuple
 
-from privmm.coordinator.sessions import WorkerSession
+from privmm.coordinator.shard.transfer import Recipient
 from privmm.scheduling.tuning import MALICIOUS_FRACTION
 
 _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 1 << 20, 12 << 20
@@ -33,8 +31,8 @@ _MAX_DELAYED_ACK_BYTES = 1 << 16  # Any receiver may delay the acknowledgement o
 _ROUND_TRIP_SAMPLE_COUNT = 15
 
 
-class _Transfer(NamedTuple):
-    session: WorkerSession
+class _SentTile(NamedTuple):
+    session: Recipient
     size_bytes: int
     sent_at: float
     stop_offset: int
@@ -42,65 +40,64 @@ class _Transfer(NamedTuple):
 
 
 class SendWindow:
-    def __init__(self) -> None:
-        self._transfers: list[_Transfer] = []
+    def __init__(self, generator: random.Random) -> None:
+        self._generator = generator
+        self._tiles: list[_SentTile] = []
         self._sent_bytes = self._max_exempt_count = 0
-        self._exempt_until: dict[WorkerSession, float] = {}
+        self._exempt_until: dict[Recipient, float] = {}
         self._size_bytes, self._limit_bytes = 0, _MIN_WINDOW_BYTES
         self._poll_interval_s = _MIN_POLL_INTERVAL_S
-        self._poll_lock = asyncio.Lock()
+        self._is_full = False
 
     def set_rates(
-        self, shard_bytes_per_second: float, link_bytes_per_second: float, sessions: Collection[WorkerSession]
+        self, shard_bytes_per_second: float, link_bytes_per_second: float, sessions: Collection[Recipient]
     ) -> None:
         """Allow what the shard sends while one tile is in transit without queueing. More would only queue."""
-        sample = random.sample(list(sessions), min(len(sessions), _ROUND_TRIP_SAMPLE_COUNT))
+        sample = self._generator.sample(list(sessions), min(len(sessions), _ROUND_TRIP_SAMPLE_COUNT))
         round_trip_s = statistics.median([session.get_min_round_trip_s() for session in sample] or [0.0])
         transit_s = _TYPICAL_TILE_BYTES / link_bytes_per_second + round_trip_s + _MIN_POLL_INTERVAL_S
         size_bytes = int(shard_bytes_per_second * transit_s)
         self._limit_bytes = min(max(size_bytes, _MIN_WINDOW_BYTES), _MAX_WINDOW_BYTES)
         self._max_exempt_count = int(MALICIOUS_FRACTION * len(sessions))
 
-    async def wait_for_room(self) -> None:
-        async with self._poll_lock:
-            if self._size_bytes <= self._limit_bytes:
-                return
-            refill_bytes = _REFILL_FRACTION * self._limit_bytes
-            self._update_transfers()
-            while self._size_bytes > refill_bytes:
-                await asyncio.sleep(self._poll_interval_s)
-                self._update_transfers()
-                if self._size_bytes > refill_bytes:
-                    self._poll_interval_s = min(1.5 * self._poll_interval_s, _MAX_POLL_INTERVAL_S)
-                elif self._size_bytes < refill_bytes / 2:
-                    self._poll_interval_s = max(self._poll_interval_s / 2, _MIN_POLL_INTERVAL_S)
+    def poll(self, now: float) -> float:
+        """Return 0 if the window has room for a tile, or else the seconds until the next call."""
+        if not self._is_full and self._size_bytes <= self._limit_bytes:
+            return 0.0
+        refill_bytes = _REFILL_FRACTION * self._limit_bytes
+        self._update_tiles(now)
+        if self._is_full and self._size_bytes > refill_bytes:
+            self._poll_interval_s = min(1.5 * self._poll_interval_s, _MAX_POLL_INTERVAL_S)
+        elif self._is_full and self._size_bytes < refill_bytes / 2:
+            self._poll_interval_s = max(self._poll_interval_s / 2, _MIN_POLL_INTERVAL_S)
+        self._is_full = self._size_bytes > refill_bytes
+        return self._poll_interval_s if self._is_full else 0.0
 
-    def add_transfer(self, session: WorkerSession, size_bytes: int) -> None:
+    def add_tile(self, session: Recipient, size_bytes: int, now: float) -> None:
         size_bytes = max(size_bytes, _MIN_TRANSFER_BYTES)  # Bounds the length of the list.
         self._sent_bytes += size_bytes
-        self._transfers.append(_Transfer(session, size_bytes, time.monotonic(), self._sent_bytes))
+        self._tiles.append(_SentTile(session, size_bytes, now, self._sent_bytes))
         self._size_bytes += size_bytes
 
-    def _update_transfers(self) -> None:
-        now = time.monotonic()
+    def _update_tiles(self, now: float) -> None:
         since = now - min(_MAX_TRANSFER_S, self._limit_bytes / _MIN_BYTES_PER_SECOND)
-        transit_bytes = {s: s.get_bytes_in_transit() for s in {item.session for item in self._transfers}}
-        transfers, later_transit_bytes, self._size_bytes = [], 0, 0
-        for transfer in reversed(self._transfers):  # A connection's bytes in transit are of its latest tiles.
-            session = transfer.session
-            remaining_bytes = min(transfer.size_bytes, transit_bytes[session])
-            overtaking_bytes = self._sent_bytes - transfer.stop_offset - later_transit_bytes
+        transit_bytes = {s: s.get_bytes_in_transit() for s in {item.session for item in self._tiles}}
+        tiles, later_transit_bytes, self._size_bytes = [], 0, 0
+        for tile in reversed(self._tiles):  # A connection's bytes in transit are of its latest tiles.
+            session = tile.session
+            remaining_bytes = min(tile.size_bytes, transit_bytes[session])
+            overtaking_bytes = self._sent_bytes - tile.stop_offset - later_transit_bytes
             transit_bytes[session] -= remaining_bytes
             later_transit_bytes += remaining_bytes
-            if transfer.sent_at <= since or overtaking_bytes >= self._limit_bytes:
+            if tile.sent_at <= since or overtaking_bytes >= self._limit_bytes:
                 if remaining_bytes > _MAX_DELAYED_ACK_BYTES:
                     self._exempt_session(session, now)
             elif remaining_bytes:
-                transfers.append(transfer)
+                tiles.append(tile)
                 self._size_bytes += remaining_bytes if self._exempt_until.get(session, now) <= now else 0
-        self._transfers = transfers[::-1]
+        self._tiles = tiles[::-1]
 
-    def _exempt_session(self, session: WorkerSession, now: float) -> None:
+    def _exempt_session(self, session: Recipient, now: float) -> None:
         self._exempt_until.pop(session, None)
         self._exempt_until[session] = now + _EXEMPTION_S
         while len(self._exempt_until) > self._max_exempt_count:

@@ -7,6 +7,8 @@ from collections.abc import Callable
 from typing import Any
 
 MESSAGE_LATENCY_S = 0.0005
+COMMIT_LATENCY_S = 0.01
+"""Of a write to the metadata store."""
 TIMER_RESOLUTION_S = 1e-6
 """Added to a delay, so that rounding never makes a timer fire early."""
 

@@ -9,10 +9,9 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from privmm.coding.geometry import SharingGeometry, get_set_id
 from privmm.coding.parameters import Layout, Partition
-from privmm.config import DEFAULT_MAX_HOLDER_RATIO
-from privmm.coordinator.messages import CellOpened, PiecesChecked
+from privmm.coordinator.control.jobs.holders import count_eligible_workers
+from privmm.coordinator.messages import CellOpened, PiecesChecked, TransferAborted
 from privmm.coordinator.scheduler.term import get_advance_interval
 from privmm.planning.cost_model import LinkRates
 from privmm.planning.planner import (
@@ -30,13 +29,13 @@ from privmm.scheduling.fleet import summarize_fleet
 from privmm.scheduling.job_queue import JobQueue
 from privmm.scheduling.scheduler import Scheduler
 from privmm.scheduling.sizing import MemorySizes
-from privmm.testing.simulator.clock import Clock
+from privmm.testing.simulator.clock import COMMIT_LATENCY_S, Clock
 from privmm.testing.simulator.links import UNLIMITED_RATES, Link, SimulatedClient
 from privmm.testing.simulator.shard import SimulatedShard
+from privmm.testing.simulator.sharing_sets import PrivacyChecker, SharingSetStore
 from privmm.testing.simulator.worker import SimulatedProfile, SimulatedWorker
 
 PRIME_COUNT = 4
-_COMMIT_LATENCY_S = 0.01
 _PRODUCT_ENTRY_BYTES = 6
 _MIN_ELIGIBLE_FRACTION = 0.9
 """Of the usable workers. A set whose holder limit shuts out more serves no new plan."""
@@ -89,17 +88,6 @@ class _ActiveJob:
         ]
 
 
-@dataclass
-class _SharingSet:
-    matrix_id: str
-    partition: Partition
-    holder_keys: set[str]
-    holder_limit: int
-
-    def count_eligible_workers(self, keys: set[str]) -> int:
-        return min(len(keys), len(keys & self.holder_keys) + self.holder_limit - len(self.holder_keys))
-
-
 class SimulatedCluster:
     def __init__(self, settings: Settings, profiles: Sequence[SimulatedProfile], seed: int = 0) -> None:
         self._settings, self.clock = settings, Clock(seed)
@@ -108,6 +96,8 @@ class SimulatedCluster:
         self.byte_counts = Counter[str]()
         """What the coordinators' links carried, by kind. Traffic between two of them counts at both."""
         self.task_count, self.wave_counts = 0, Counter[SegmentSpec]()
+        self.build_counts = Counter[tuple[str, int]]()
+        """By sharing ID and tile index: how often a shard has built the coefficients."""
         self.new_plan_count = 0
         self.scheduler_cpu_s = 0.0
         """Real CPU time, in the scheduler's own code."""
@@ -115,7 +105,8 @@ class SimulatedCluster:
         self.finish_times: dict[str, float] = {}
         self._queue, self._run_ids = JobQueue(), map(str, itertools.count())
         self._jobs: dict[str, _ActiveJob] = {}
-        self._sets: dict[str, _SharingSet] = {}
+        self.sharing_sets = SharingSetStore()
+        self.privacy_checker = PrivacyChecker(self.sharing_sets, self.excluded_keys)
         self._advance_at, self._advanced_at = math.inf, 0.0
         self._advance_interval_s = get_advance_interval(self.scheduler)
         self.links = [
@@ -126,7 +117,9 @@ class SimulatedCluster:
         for index in range(settings.shard_count):
             shard_index, coordinator_index = divmod(index, len(self.links))
             name = f"coordinator-{coordinator_index}/{shard_index}"
-            self.shards[name] = SimulatedShard(self, name, self.links[coordinator_index])
+            self.shards[name] = SimulatedShard(
+                self, name, self.links[coordinator_index], settings.shard_memory_bytes
+            )
         self.clients: dict[str, SimulatedClient] = {}
         self.on_job_finished: Callable[[SimulatedJob], None] = lambda job: None
         self.workers: dict[str, SimulatedWorker] = {}
@@ -140,7 +133,8 @@ class SimulatedCluster:
         key = str(len(self.workers))
         worker = self.workers[key] = SimulatedWorker(self, key, profile)
         worker.state.register()
-        for name in self.shards:
+        for name, shard in self.shards.items():
+            shard.add_session(worker)
             self.notify(self.scheduler.set_link, name, key, True)
         return worker
 
@@ -150,6 +144,8 @@ class SimulatedCluster:
 
     def remove_worker(self, key: str) -> None:
         self.workers[key].is_connected = False
+        for shard in self.shards.values():
+            shard.remove_session(key)
         self.notify(self.scheduler.remove_worker, key)
 
     def submit_jobs(self, jobs: Sequence[SimulatedJob], batch: SimulatedBatch | None = None) -> list[str]:
@@ -176,20 +172,6 @@ class SimulatedCluster:
     def run_for(self, duration_s: float) -> None:
         self.clock.run_until(lambda: False, duration_s)
 
-    def get_geometry(self, sharing_id: str) -> SharingGeometry:
-        set_id, _, index = sharing_id.rpartition("-")
-        return SharingGeometry(set_id, self._sets[set_id].partition, int(index))
-
-    def add_holders(self, sharing_id: str, keys: list[str]) -> set[str]:
-        """Return those of `keys` that the holder limit admits, and report the others."""
-        record = self._sets[get_set_id(sharing_id)]
-        new_keys = [key for key in keys if key not in record.holder_keys]
-        room_count = record.holder_limit - len(record.holder_keys)
-        record.holder_keys.update(new_keys[:room_count])
-        if refused_keys := new_keys[room_count:]:
-            self.notify(self.scheduler.abort_transfer, sharing_id, refused_keys, True)
-        return record.holder_keys.intersection(keys)
-
     def receive_report(self, sender: str, message: Message) -> None:
         """Pass a worker's or a shard's message to the scheduler."""
         scheduler = self.scheduler
@@ -205,6 +187,8 @@ class SimulatedCluster:
                 )
             case CellOpened(cell_id):
                 self.notify(scheduler.confirm_cell, cell_id, is_timed=True)
+            case TransferAborted(sharing_id, keys, is_refused):
+                self.notify(scheduler.abort_transfer, sharing_id, keys, is_refused)
             case messages.PieceHeld(cell_id):
                 self.notify(scheduler.hold_piece, sender, cell_id)
             case messages.Register(status, sharing_ids):
@@ -260,7 +244,7 @@ class SimulatedCluster:
             run_id = block.job.spec.run.run_id
             self._jobs[run_id].finished_regions.append(block.job.spec.layout.get_block_region(block.index))
             if not (block.job.blocks or block.job.pending):
-                self.clock.call_at(self.clock.now + _COMMIT_LATENCY_S, self._finish_job, run_id)
+                self.clock.call_at(self.clock.now + COMMIT_LATENCY_S, self._finish_job, run_id)
 
     # The scheduler's Outbox.
 
@@ -319,7 +303,7 @@ class SimulatedCluster:
         for run_id in self._queue.iterate_startable_jobs(lambda _: True):
             self._queue.set_running(run_id, True)
             self.clock.call_at(
-                self.clock.now + _COMMIT_LATENCY_S,
+                self.clock.now + COMMIT_LATENCY_S,
                 self.notify,
                 self.scheduler.add_job,
                 self._plan_job(run_id),
@@ -329,10 +313,12 @@ class SimulatedCluster:
         active, settings, fleet = self._jobs[run_id], self._settings, self.scheduler.fleet
         job, batch, keys = active.job, active.batch, set(fleet.list_keys(fleet.usable))
         min_eligible_count = (1.0 if active.worker_limit else _MIN_ELIGIBLE_FRACTION) * len(keys)
+        holder_ids = {self.workers[key].holder_id for key in keys}
         set_ids = {
             (record.matrix_id, record.partition): set_id
-            for set_id, record in self._sets.items()
-            if record.matrix_id in job[:2] and record.count_eligible_workers(keys) >= min_eligible_count
+            for set_id, record in self.sharing_sets.records.items()
+            if record.matrix_id in job[:2]
+            and count_eligible_workers(record, holder_ids) >= min_eligible_count
         }
         left, right = (
             Factor(
@@ -379,10 +365,8 @@ class SimulatedCluster:
 
         def choose_set_id(partition: Partition) -> str:
             matrix_id = job.a_id if partition.is_left_factor else job.b_id
-            set_id = set_ids.get((matrix_id, partition), f"{matrix_id}.{len(self._sets)}")
-            holder_limit = int(DEFAULT_MAX_HOLDER_RATIO * len(keys))
-            self._sets.setdefault(set_id, _SharingSet(matrix_id, partition, set(keys), holder_limit))
-            return set_id
+            set_id = set_ids.get((matrix_id, partition))
+            return set_id or self.sharing_sets.create_set(matrix_id, partition, holder_ids)
 
         return JobSpec(
             Run(

@@ -5,9 +5,11 @@ from collections import deque
 from collections.abc import Callable
 from typing import TYPE_CHECKING, NamedTuple
 
+from privmm.coordinator.messages import get_holder_id
 from privmm.protocol import messages
 from privmm.protocol.commands import Message, Task, WorkerCommand
-from privmm.protocol.specs import SegmentSpec, ShareSpec, WorkerStatus, count_task_macs, get_piece_size
+from privmm.protocol.identity import Identity
+from privmm.protocol.specs import ShareSpec, WorkerStatus, count_task_macs, get_piece_size
 from privmm.testing.profile import STALL_FACTOR, falsify_status
 from privmm.testing.simulator.clock import MESSAGE_LATENCY_S, Resource
 from privmm.worker.share_cache import CachedShare, ShareCache
@@ -42,6 +44,8 @@ class SimulatedProfile(NamedTuple):
 class SimulatedWorker:
     def __init__(self, cluster: "SimulatedCluster", key: str, profile: SimulatedProfile) -> None:
         self._cluster, self._clock, self.key = cluster, cluster.clock, key
+        self.identity = Identity("worker", key, int(key) + 1, key)
+        self.holder_id = get_holder_id(key, self.identity.point)
         self.profile, self.is_connected = profile, True
         self.cache = ShareCache(
             self,
@@ -53,7 +57,7 @@ class SimulatedWorker:
         )
         self.state: WorkerState = WorkerState(self, self.cache, cluster.shards)
         self.state.record_speed_probe(profile.macs_per_second)
-        self.downlink, self._disk = Resource(self._clock), Resource(self._clock)
+        self._downlink, self._disk = Resource(self._clock), Resource(self._clock)
         self._uploads = deque[tuple[str, Task]]()
         self._piece_count, self._reported_at, self._reconnect_at = 0, 0.0, 0.0
 
@@ -72,8 +76,13 @@ class SimulatedWorker:
         elif not (isinstance(command, Task) and self.profile.behavior in _DEAF_BEHAVIORS):
             self.state.receive_command(command)
 
-    def receive_segment(self, spec: ShareSpec, segment: SegmentSpec) -> None:
-        tiles = range(segment.first_tile, segment.stop_tile)
+    def download_bytes(self, size_bytes: int) -> float:
+        """Queue bytes on the downlink, and return when the last arrives."""
+        duration_s = self._clock.add_jitter(size_bytes / self.profile.link_bytes_per_second)
+        return self._downlink.reserve_time(duration_s)
+
+    def receive_tile(self, tile: messages.Tile) -> None:
+        spec, tiles = tile.share, range(tile.tile_index, tile.tile_index + 1)
         if self.profile.behavior == "refetch":
             self.send_report(messages.ShareLost(spec.sharing_id))
         if self.profile.behavior == "reconnect" and self._clock.now >= self._reconnect_at:

@@ -37,17 +37,18 @@ def count_eligible_workers(record: SharingSetRecord, holder_ids: set[bytes]) -> 
     return min(len(holder_ids), len(holder_ids & recorded_ids) + record.holder_limit - len(recorded_ids))
 
 
-async def add_holders(catalog: Catalog, set_id: str, holder_ids: Collection[bytes]) -> None:
-    """Record as many of `holder_ids` as the limit allows. A holder is never removed."""
+def extend_holders(record: SharingSetRecord, holder_ids: Collection[bytes]) -> SharingSetRecord:
+    """Return `record` with as many of `holder_ids` as its limit allows. A holder is never removed."""
+    recorded_ids = split_holder_ids(record)
+    new_ids = sorted(set(holder_ids) - recorded_ids)[: max(0, record.holder_limit - len(recorded_ids))]
+    return replace(record, holder_ids=record.holder_ids + b"".join(new_ids))
 
+
+async def add_holders(catalog: Catalog, set_id: str, holder_ids: Collection[bytes]) -> None:
     def build(transaction: Transaction) -> None:
-        if record := transaction.get(SharingSetRecord, set_id):
-            recorded_ids = split_holder_ids(record)
-            new_ids = sorted(set(holder_ids) - recorded_ids)[
-                : max(0, record.holder_limit - len(recorded_ids))
-            ]
-            if new_ids:
-                transaction.put(set_id, replace(record, holder_ids=record.holder_ids + b"".join(new_ids)))
+        record = transaction.get(SharingSetRecord, set_id)
+        if record and (extended_record := extend_holders(record, holder_ids)) != record:
+            transaction.put(set_id, extended_record)
 
     await run_transaction(catalog, build)
 

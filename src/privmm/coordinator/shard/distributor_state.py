@@ -1,0 +1,346 @@
+"""A shard's decisions about shares: which tile to encode, for whom, and when. No other code sends a tile.
+
+It does no I/O. `shard.distributor` drives it with connections, and the simulator with modelled ones.
+
+Building a tile's coefficients costs as much as evaluating and sending it to about ten workers. So a transfer
+cycles through its segment's tiles, and evaluates each for every recipient that is writable. A slow or late
+recipient gets the tiles that it missed in the next cycle. If few are backpressured, their tiles are buffered.
+"""
+
+import functools
+import heapq
+import itertools
+import math
+import random
+from collections import deque
+from collections.abc import Callable, Collection, Mapping
+from typing import Any, Protocol
+
+from privmm.chunks.concurrency import SMALL_FRAME_BYTES
+from privmm.coding.geometry import SharingGeometry, get_set_id
+from privmm.coding.parameters import divide_up
+from privmm.coordinator.messages import TransferAborted
+from privmm.coordinator.shard.privacy_gate import PrivacyGate
+from privmm.coordinator.shard.send_window import SendWindow
+from privmm.coordinator.shard.transfer import (
+    BuildTile,
+    CloseSource,
+    EncodeTile,
+    LoadSegment,
+    OpenSource,
+    Recipient,
+    RecordHolders,
+    Step,
+    Transfer,
+    Wait,
+)
+from privmm.planning.cost_model import S_PER_COEFFICIENT
+from privmm.planning.memory import BUFFER_MEMORY_FRACTION
+from privmm.protocol.commands import CancelSegment, Message, SendSegment
+from privmm.protocol.counters import Counters
+from privmm.protocol.messages import Tile
+from privmm.protocol.specs import SegmentSpec, ShareSpec
+from privmm.scheduling.tuning import MALICIOUS_FRACTION
+
+_ENCODER_COUNT = 2  # One transfer encodes while the other sends.
+_FULL_WAVE_FRACTION = 0.9
+_MAX_WAIT_FACTOR = 10
+"""A tile waits for a full wave for this many times the cost of its coefficients."""
+_MIN_WAVE_POLL_INTERVAL_S = 0.001
+_MAX_IDLE_SOURCE_S = 0.5
+"""A transfer that has waited this long for recipients gives its plaintext's memory to another."""
+_MAX_BUFFER_S = 0.05
+"""Buffered tiles delay the grants and the urgent tiles behind them by at most this long."""
+_MAX_SESSION_BUFFER_BYTES = 16 << 20  # Half of the size at which a WorkerSession aborts.
+_MAX_ENCODED_BYTES = 24 << 20
+_MIN_PACED_BYTES = 1 << 16  # A smaller tile leaves in one burst, whatever else the shard sends.
+
+
+class DistributorActions(Protocol):
+    """No method may call the DistributorState before it returns."""
+
+    def get_time(self) -> float: ...
+
+    def get_wall_time(self) -> float: ...
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None: ...
+
+    def send_event(self, message: Message) -> None:
+        """Send to the scheduler."""
+
+    def start_step(self, transfer: Transfer, step: Step) -> None:
+        """`finish_step` or `fail_step` follows."""
+
+    def end_transfer(self, transfer: Transfer) -> None:
+        """Free all that its steps have acquired."""
+
+    def has_source_waiters(self, transfer: Transfer) -> bool:
+        """Whether another OpenSource waits for the memory of this transfer's plaintext."""
+
+
+class DistributorState:
+    def __init__(
+        self,
+        actions: DistributorActions,
+        sessions: Mapping[str, Recipient],
+        memory_bytes: int,
+        totals: Counters,
+        generator: random.Random,
+    ) -> None:
+        """`sessions` is a live view of the active ones, by key. `generator` samples their round trips."""
+        self._actions, self._sessions, self._totals = actions, sessions, totals
+        self.transfers: dict[SegmentSpec, Transfer] = {}
+        self._sequence = itertools.count()
+        self._encoding: set[Transfer] = set()
+        self._encoder_queue: list[tuple[tuple[int, int], Transfer]] = []
+        self._window, self._send_queue = SendWindow(generator), deque[Transfer]()
+        self._stalled: set[Recipient] = set()
+        """The sessions that a wave has timed out on, and that have completed no transfer since."""
+        self._max_buffered_bytes = BUFFER_MEMORY_FRACTION * memory_bytes
+
+    def get_queued_bytes(self) -> int:
+        """The tiles of backpressured recipients do not count."""
+        return sum(
+            transfer.tile_size_bytes * transfer.awaited_tiles[session].bit_count()
+            for transfer in self.transfers.values()
+            for session in transfer.list_writable_sessions()
+        )
+
+    # Events from the scheduler, the main process and the sessions.
+
+    def send_segment(self, command: SendSegment) -> None:
+        rates = command.shard_bytes_per_second, command.link_bytes_per_second
+        self._window.set_rates(*rates, self._sessions.values())
+        if not (transfer := self.transfers.get(command.segment)):
+            priority = command.size_class, next(self._sequence)
+            transfer = self.transfers[command.segment] = Transfer(command, priority)
+            self._start_step(transfer, LoadSegment())
+        sessions = filter(None, map(self._sessions.get, command.worker_keys))
+        transfer.awaited_tiles |= dict.fromkeys(sessions, (1 << len(transfer.tiles)) - 1)
+        self._wake_transfer(transfer)
+
+    def cancel_segment(self, command: CancelSegment) -> None:
+        if transfer := self.transfers.get(command.segment):
+            self._remove_recipients(
+                transfer, list(filter(None, map(self._sessions.get, command.worker_keys)))
+            )
+
+    def cancel_transfers(self) -> None:
+        for transfer in list(self.transfers.values()):
+            self._remove_recipients(transfer, list(transfer.awaited_tiles))
+
+    def forget_sets(self, set_ids: Collection[str]) -> None:
+        """The scheduler cancels no transfer to a worker that has claimed to hold the share."""
+        deleted_ids = set(set_ids)
+        for spec, transfer in list(self.transfers.items()):
+            if get_set_id(spec.sharing_id) in deleted_ids:
+                self._remove_recipients(transfer, list(transfer.awaited_tiles))
+
+    def remove_session(self, session: Recipient) -> None:
+        self._stalled.discard(session)
+        for transfer in list(self.transfers.values()):
+            self._remove_recipients(transfer, [session])
+
+    def resume_session(self, session: Recipient) -> None:
+        """`session` has become writable."""
+        for transfer in [item for item in self.transfers.values() if session in item.awaited_tiles]:
+            self._wake_transfer(transfer)
+
+    # Events from steps.
+
+    def finish_step(self, transfer: Transfer, result: Any = None) -> None:
+        match transfer.phase:
+            case BuildTile():
+                return self._encode_next_group(transfer)
+            case EncodeTile():
+                transfer.payloads.extend(zip(transfer.groups.popleft(), result, strict=True))
+                return self._queue_payloads(transfer)
+            case LoadSegment():
+                self._set_segment(transfer, *result)
+            case OpenSource():
+                transfer.has_source, transfer.idle_s = True, 0.0
+            case CloseSource():
+                transfer.has_source, transfer.is_resumed = False, True
+            case RecordHolders(holder_ids):
+                refused_ids = holder_ids - transfer.gate.holder_ids
+                sessions = [session for session in transfer.awaited_tiles if session.holder_id in refused_ids]
+                self._abort_sessions(transfer, sessions, is_refused=True)
+        self._advance_transfer(transfer)
+
+    def fail_step(self, transfer: Transfer, is_set_retired: bool) -> None:
+        """The scheduler needs no report of a retired set: it forgets the set once the leader deletes it."""
+        if not is_set_retired:
+            self._abort_sessions(transfer, list(transfer.awaited_tiles), is_refused=False)
+        self._end_transfer(transfer)
+        self._encoding.discard(transfer)
+        self._assign_encoders()
+
+    # From one tile to the next.
+
+    def _set_segment(self, transfer: Transfer, geometry: SharingGeometry, gate: PrivacyGate) -> None:
+        transfer.geometry, transfer.share, transfer.gate = geometry, ShareSpec.from_geometry(geometry), gate
+        transfer.tile_size_bytes = geometry.packed_tile_size_bytes
+        residue_count = geometry.count_coefficient_residues(transfer.tiles)
+        transfer.is_small = residue_count <= SMALL_FRAME_BYTES or transfer.command.size_class == 0
+
+    def _advance_transfer(self, transfer: Transfer) -> None:
+        """Choose the next phase of a transfer that has no tile in progress."""
+        now, sessions = self._actions.get_time(), transfer.awaited_tiles
+        if transfer.phase in (Wait.WRITABLE_RECIPIENT, Wait.FULL_WAVE):
+            transfer.idle_s += now - transfer.idle_since
+        transfer.idle_since = now
+        is_source_idle = transfer.has_source and transfer.idle_s > _MAX_IDLE_SOURCE_S
+        if not (sessions and transfer.gate.is_live(self._actions.get_wall_time())):
+            self._end_transfer(transfer)
+        # A wait for a wave always ends in a tile, so that every read of the plaintext makes progress.
+        elif (
+            is_source_idle and transfer.phase != Wait.FULL_WAVE and self._actions.has_source_waiters(transfer)
+        ):
+            self._start_step(transfer, CloseSource())
+        elif not any(session.is_writable for session in sessions):
+            transfer.phase = Wait.WRITABLE_RECIPIENT
+            if transfer.has_source:
+                self._set_timer(transfer, now, _MAX_IDLE_SOURCE_S)
+        elif not transfer.has_source:
+            self._start_step(transfer, OpenSource(transfer.is_resumed))
+        elif new_ids := {session.holder_id for session in sessions} - transfer.gate.holder_ids:
+            self._start_step(transfer, RecordHolders(new_ids))
+        elif self._wait_for_wave(transfer, now):
+            transfer.phase = Wait.FULL_WAVE
+        elif transfer.is_small:
+            self._start_tile(transfer)
+        else:
+            transfer.phase = Wait.ENCODER
+            heapq.heappush(self._encoder_queue, (transfer.priority, transfer))
+            self._assign_encoders()
+
+    def _wait_for_wave(self, transfer: Transfer, now: float) -> bool:
+        """Return True, and set a timer, until 90% of the recipients are writable: at most 10 x `build_s`.
+
+        Stalled sessions are left out, up to a tenth of the fleet, which may exceed a tenth of the recipients.
+        """
+        build_s = transfer.geometry.count_coefficient_residues(range(1)) * S_PER_COEFFICIENT
+        if transfer.phase != Wait.FULL_WAVE:
+            transfer.wave_deadline = now + _MAX_WAIT_FACTOR * build_s
+        max_count = math.ceil(MALICIOUS_FRACTION * len(self._sessions))
+        blocked = {session for session in transfer.awaited_tiles if not session.is_writable}
+        awaited_count = len(transfer.awaited_tiles) - min(len(blocked & self._stalled), max_count)
+        if len(transfer.awaited_tiles) - len(blocked) >= _FULL_WAVE_FRACTION * awaited_count:
+            return False
+        if now >= transfer.wave_deadline:
+            if len(blocked) <= max_count:  # Otherwise the workers' links are the limit.
+                self._stalled |= blocked
+            return False
+        self._set_timer(transfer, now, max(build_s, _MIN_WAVE_POLL_INTERVAL_S))
+        return True
+
+    def _assign_encoders(self) -> None:
+        unready_transfers = []
+        while self._encoder_queue and len(self._encoding) < _ENCODER_COUNT:
+            transfer = heapq.heappop(self._encoder_queue)[1]
+            if self._start_tile(transfer):
+                self._encoding.add(transfer)
+            else:
+                unready_transfers.append(transfer)
+        for transfer in unready_transfers:
+            self._advance_transfer(transfer)
+
+    def _set_timer(self, transfer: Transfer, now: float, delay_s: float) -> None:
+        if now + delay_s < transfer.timer_at:
+            transfer.timer_at = now + delay_s
+            self._actions.call_later(delay_s, functools.partial(self._run_timer, transfer, transfer.timer_at))
+
+    def _run_timer(self, transfer: Transfer, time_s: float) -> None:
+        if time_s == transfer.timer_at:
+            transfer.timer_at = math.inf
+            if transfer.phase in (Wait.WRITABLE_RECIPIENT, Wait.FULL_WAVE):
+                self._advance_transfer(transfer)
+
+    def _wake_transfer(self, transfer: Transfer) -> None:
+        if transfer.phase is Wait.WRITABLE_RECIPIENT:
+            self._advance_transfer(transfer)
+
+    def _remove_recipients(self, transfer: Transfer, sessions: list[Recipient]) -> None:
+        for session in sessions:
+            transfer.awaited_tiles.pop(session, None)
+        if not transfer.awaited_tiles:
+            self._wake_transfer(transfer)
+
+    def _abort_sessions(self, transfer: Transfer, sessions: list[Recipient], is_refused: bool) -> None:
+        self._remove_recipients(transfer, sessions)
+        if keys := [session.key for session in sessions]:
+            self._actions.send_event(TransferAborted(transfer.command.segment.sharing_id, keys, is_refused))
+
+    def _start_step(self, transfer: Transfer, step: Step) -> None:
+        transfer.phase = step
+        self._actions.start_step(transfer, step)
+
+    def _end_transfer(self, transfer: Transfer) -> None:
+        transfer.phase = None
+        del self.transfers[transfer.command.segment]
+        self._actions.end_transfer(transfer)
+
+    # One tile.
+
+    def _start_tile(self, transfer: Transfer) -> bool:
+        """Return False if no recorded holder is writable."""
+        holders = [s for s in transfer.awaited_tiles if s.holder_id in transfer.gate.holder_ids]
+        if not (writable_sessions := [session for session in holders if session.is_writable]):
+            return False
+        sessions = transfer.take_tile(writable_sessions, self._list_bufferable_sessions(transfer, holders))
+        self._stalled.difference_update(s for s in sessions if s not in transfer.awaited_tiles)
+        # Each EncodeTile reads all the coefficients from memory, so it serves as many points as fit.
+        group_count = divide_up(len(sessions) * transfer.tile_size_bytes, _MAX_ENCODED_BYTES)
+        transfer.groups.extend(filter(None, (sessions[index::group_count] for index in range(group_count))))
+        self._start_step(transfer, BuildTile(transfer.tile_index))
+        return True
+
+    def _list_bufferable_sessions(self, transfer: Transfer, holders: list[Recipient]) -> list[Recipient]:
+        """Return the backpressured `holders`, if their tiles take less memory than the coefficients."""
+        max_bytes = min(transfer.command.link_bytes_per_second * _MAX_BUFFER_S, _MAX_SESSION_BUFFER_BYTES)
+        sessions = [s for s in holders if not s.is_writable and s.get_write_buffer_size() < max_bytes]
+        size_bytes = len(sessions) * transfer.tile_size_bytes
+        if not sessions or size_bytes >= transfer.geometry.coefficients_size_bytes:
+            return []
+        size_bytes += sum(session.get_write_buffer_size() for session in self._sessions.values())
+        return sessions if size_bytes < self._max_buffered_bytes else []
+
+    def _encode_next_group(self, transfer: Transfer) -> None:
+        if transfer.groups:
+            self._start_step(transfer, EncodeTile(list(map(transfer.gate.get_point, transfer.groups[0]))))
+        else:
+            self._encoding.discard(transfer)
+            self._assign_encoders()
+            self._advance_transfer(transfer)
+
+    def _queue_payloads(self, transfer: Transfer) -> None:
+        transfer.phase = Wait.SEND_WINDOW
+        if transfer.is_small:
+            while transfer.payloads:
+                self._send_payload(transfer, *transfer.payloads.popleft())
+            self._encode_next_group(transfer)
+        else:
+            self._send_queue.append(transfer)
+            if len(self._send_queue) == 1:  # Otherwise a timer is set.
+                self._fill_window()
+
+    def _fill_window(self) -> None:
+        """Send a payload of each queued transfer in turn, until the window is full."""
+        while self._send_queue:
+            now = self._actions.get_time()
+            if delay_s := self._window.poll(now):
+                return self._actions.call_later(delay_s, self._fill_window)
+            transfer = self._send_queue.popleft()
+            session, payload = transfer.payloads.popleft()
+            self._window.add_tile(session, payload.nbytes, now)
+            self._send_payload(transfer, session, payload)
+            if transfer.payloads:
+                self._send_queue.append(transfer)
+            else:
+                self._encode_next_group(transfer)
+
+    def _send_payload(self, transfer: Transfer, session: Recipient, payload: Any) -> None:
+        if transfer.gate.admits_session(session, self._actions.get_wall_time()):
+            is_rate_lower_bound = payload.nbytes >= _MIN_PACED_BYTES and not session.get_bytes_in_transit()
+            session.send_payload(Tile(transfer.share, transfer.tile_index, is_rate_lower_bound), payload)
+            self._totals.sent_bytes += payload.nbytes

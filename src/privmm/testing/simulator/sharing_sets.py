@@ -1,0 +1,67 @@
+"""The simulated metadata store's sharing sets, and a check of every tile against them."""
+
+import math
+from collections.abc import Collection
+
+from privmm.coding.geometry import SharingGeometry, get_set_id
+from privmm.coding.parameters import Partition
+from privmm.config import DEFAULT_MAX_HOLDER_RATIO
+from privmm.coordinator.control.jobs.holders import extend_holders
+from privmm.coordinator.messages import get_holder_id, split_holder_ids
+from privmm.metadata.records import SharingSetRecord
+from privmm.protocol.identity import Identity
+
+
+class SharingSetStore:
+    def __init__(self) -> None:
+        self.records: dict[str, SharingSetRecord] = {}
+
+    def create_set(self, matrix_id: str, partition: Partition, holder_ids: Collection[bytes]) -> str:
+        set_id = f"{matrix_id}.{len(self.records)}"
+        self.records[set_id] = SharingSetRecord(
+            id=set_id,
+            matrix_id=matrix_id,
+            partition=partition,
+            expires_at=math.inf,
+            keys=b"",
+            holder_ids=b"".join(holder_ids),
+            holder_limit=int(DEFAULT_MAX_HOLDER_RATIO * len(holder_ids)),
+        )
+        return set_id
+
+    def add_holders(self, set_id: str, holder_ids: Collection[bytes]) -> SharingSetRecord:
+        self.records[set_id] = extend_holders(self.records[set_id], holder_ids)
+        return self.records[set_id]
+
+    def get_geometry(self, sharing_id: str) -> SharingGeometry:
+        set_id, _, index = sharing_id.rpartition("-")
+        return SharingGeometry(set_id, self.records[set_id].partition, int(index))
+
+
+class PrivacyViolationError(Exception):
+    pass
+
+
+class PrivacyChecker:
+    """Sees what is written to the workers' connections. It shares no code or state with a PrivacyGate."""
+
+    def __init__(self, store: SharingSetStore, excluded_names: Collection[str]) -> None:
+        self._store, self._excluded_names = store, excluded_names
+        self.points: dict[tuple[str, str], int] = {}
+        """By set ID and worker name: the point that the worker has been sent."""
+
+    def check_tile(self, sharing_id: str, recipient: Identity, point: int, now: float) -> None:
+        """Raise unless `recipient` may be sent a tile that was evaluated at `point`."""
+        record, name = self._store.records[get_set_id(sharing_id)], recipient.name
+        if (record.id, name) not in self.points:  # A holder is never removed.
+            holder_ids = split_holder_ids(record)
+            if get_holder_id(name, recipient.point) not in holder_ids:
+                raise PrivacyViolationError(f"worker {name} is not a recorded holder of {sharing_id}")
+            if len(holder_ids) > record.holder_limit:
+                raise PrivacyViolationError(f"{sharing_id} exceeds its holder limit of {record.holder_limit}")
+        if self.points.setdefault((record.id, name), point) != point:
+            raise PrivacyViolationError(f"worker {name} got a second point, {point}, of set {record.id}")
+        if name in self._excluded_names:
+            raise PrivacyViolationError(f"the excluded worker {name} got a tile of {sharing_id}")
+        if now >= record.expires_at:
+            raise PrivacyViolationError(f"worker {name} got a tile of the expired sharing {sharing_id}")

@@ -1,0 +1,88 @@
+"""The bound on the share bytes that a shard has in the network."""
+
+import random
+from types import SimpleNamespace
+
+from privmm.coordinator.shard.send_window import SendWindow
+from tests.coordinator.distribution import Session
+
+TILE_BYTES = 1 << 19
+
+
+def fill_window(window):
+    """Send a tile to new sessions at time 0 until the window is full, and return them."""
+    sessions = []
+    while not window.poll(0):
+        assert len(sessions) * TILE_BYTES < 64 << 20, "the window has no limit"
+        sessions.append(Session(1, buffered_bytes=TILE_BYTES))
+        window.add_tile(sessions[-1], TILE_BYTES, 0)
+    return sessions
+
+
+def create_window(worker_count):
+    """Return a window of 1 MiB, and the sessions of its fleet."""
+    window, sessions = SendWindow(random.Random(0)), [Session(1 + index) for index in range(worker_count)]
+    window.set_rates(1e6, 1e9, sessions)
+    return window, sessions
+
+
+def test_the_window_opens_when_tiles_are_acknowledged():
+    window, _ = create_window(0)
+    for session in fill_window(window)[::2]:
+        session.buffered_bytes = 0
+    assert not window.poll(0)
+
+
+def test_silent_workers_do_not_hold_the_window():
+    window, _ = create_window(0)
+    fill_window(window)
+    assert not window.poll(1)
+
+
+def send_until_blocked(window, recipients, frozen, now, tile_bytes=300_000):
+    """Return the number of tiles sent. The sessions in `frozen` acknowledge none, and the others all."""
+    for index, session in enumerate(recipients):
+        if window.poll(now):
+            return index
+        session.buffered_bytes += tile_bytes * (session in frozen)
+        window.add_tile(session, tile_bytes, now)
+    return len(recipients)
+
+
+def test_unacknowledged_tiles_of_a_frozen_tenth_delay_no_other_tile():
+    window, sessions = create_window(20)
+    assert send_until_blocked(window, sessions[:11] * 10, sessions[:2], 0) == 110
+
+
+def test_adjacent_workers_that_timed_out_do_not_hold_the_window_again():
+    window, sessions = create_window(40)
+    assert send_until_blocked(window, sessions, sessions[:4], 0) == 4
+    assert send_until_blocked(window, sessions * 3, sessions[:4], 1) == 120
+
+
+def test_at_most_a_tenth_of_the_fleet_is_exempt_from_the_window():
+    window, sessions = create_window(40)
+    for index in range(10):
+        assert send_until_blocked(window, sessions[4 * index : 4 * index + 4], sessions, 0.2 * index) == 4
+    assert send_until_blocked(window, sessions[::-1], sessions, 2) == 4 + 4
+
+
+def test_an_exemption_from_the_window_expires():
+    window, sessions = create_window(40)
+    send_until_blocked(window, sessions, sessions, 0)
+    assert not window.poll(1)
+    assert send_until_blocked(window, sessions, sessions, 11) == 4
+
+
+def count_tiles_in_transit(shard_bytes_per_second, link_bytes_per_second, round_trips_s):
+    window, _ = create_window(0)
+    workers = [SimpleNamespace(get_min_round_trip_s=lambda value=value: value) for value in round_trips_s]
+    window.set_rates(shard_bytes_per_second, link_bytes_per_second, workers)
+    return len(fill_window(window))
+
+
+def test_the_window_fills_the_link_of_the_shard_and_no_more():
+    assert count_tiles_in_transit(1e8, 1e9, [0.001] * 10) <= 3
+    assert count_tiles_in_transit(1e8, 1e9, [0.001] * 9 + [10.0]) <= 3, "one worker enlarges the window"
+    assert count_tiles_in_transit(1e8, 1e7, [0.001] * 10) >= 1e8 / 1e7
+    assert count_tiles_in_transit(1e8, 1e9, [0.08] * 10) >= 1e8 * 0.08 / TILE_BYTES
