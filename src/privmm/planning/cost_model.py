@@ -19,7 +19,7 @@ Limit = Literal["compute", "link", "trusted"]
 
 HOLDER_MARGIN = 1.1
 """Holders of a share, over R, where the shards are the limit."""
-_SLOWDOWN = 3.0
+SLOWDOWN = 3.0
 _FAST_FRACTION, _SLOW_FRACTION = 0.4, 0.5
 _SWINGING_FRACTION = (_FAST_FRACTION + _SLOW_FRACTION) / 2
 _MAX_DEGRADED_RATIO = 1.9
@@ -32,7 +32,7 @@ BYTES_PER_RESIDUE = 1.5
 _LINK_EFFICIENCY = 0.8
 """Of the probed rates, which leave out encoding, decoding and waits."""
 _TAIL_TASK_COUNT = 7.0  # At the end, the wait for a silent worker and then a slow worker's task.
-_TRUSTED_TAIL_TASK_COUNT = (4 + 1) * _SLOWDOWN
+_TRUSTED_TAIL_TASK_COUNT = (4 + 1) * SLOWDOWN
 """After the shards' last share: a task becomes overdue among slow ones, and a slow one replaces it."""
 JOB_LATENCY_S = 0.1  # Outside the cells, and the same on any fleet.
 
@@ -144,7 +144,7 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
     busy_s = np.multiply.outer(np.outer(compute_s, 1 / np.array(fleet.thread_counts)), _CELL_FRACTIONS)
     worker_s = np.maximum(startup_s[:, None, None] + busy_s, link_s[:, None])
     excess_s = s_per_residue * np.c_[[_count_misplaced_residues(item) for item in workloads]]
-    slow_s = _SLOWDOWN * np.maximum(worker_s, (download_s.sum(axis=1) + excess_s)[:, None])
+    slow_s = SLOWDOWN * np.maximum(worker_s, (download_s.sum(axis=1) + excess_s)[:, None])
     # In a batch of few cells, the busiest worker has a whole number of tasks.
     task_counts = cell_counts * job_counts * [item.code.recovery_threshold for item in workloads]
     fractions = task_counts / (cell_counts * job_counts * fleet.planned_count)
@@ -163,14 +163,14 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
         usage = _estimate_trusted_usage(workload, holder_count)
         trusted_s = _estimate_trusted_time(workload, fleet, *usage)
         # With few holders, a slow one must serve every cell.
-        slowest_s = _SLOWDOWN * worker_s[index, 0, -1]
+        slowest_s = SLOWDOWN * worker_s[index, 0, -1]
         if slowest_s <= trusted_s:
             estimates.append(Estimate("trusted", trusted_s, trusted_s, trusted_s + tail_s[index], *usage))
             continue
         usage = _estimate_trusted_usage(workload, fleet.usable_count)
         # Where processors are the limit, every worker gets every reused share. A slow one must have the time.
         reused_count = sum(side.residue_count for side in (workload.a, workload.b) if side.cell_count > 1)
-        transfer_s = max(link_s[index, -1], _SLOWDOWN * reused_count * s_per_residue)
+        transfer_s = max(link_s[index, -1], SLOWDOWN * reused_count * s_per_residue)
         limit: Limit = "link" if transfer_s > busy_s[index, 0, -1] else "compute"
         trusted_s = _estimate_trusted_time(workload, fleet, *usage)
         times_s = (max(time_s[index], trusted_s) for time_s in (healthy_s, swinging_s))

@@ -11,6 +11,7 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from privmm.coordinator.shard.transfer import Recipient
+from privmm.planning.cost_model import SLOWDOWN
 from privmm.scheduling.tuning import MALICIOUS_FRACTION
 
 _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 1 << 20, 12 << 20
@@ -52,10 +53,11 @@ class SendWindow:
     def set_rates(
         self, shard_bytes_per_second: float, link_bytes_per_second: float, sessions: Collection[Recipient]
     ) -> None:
-        """Allow what the shard sends while one tile is in transit without queueing. More would only queue."""
+        """Allow what the shard sends while one tile reaches a slowed worker. More would only queue."""
         sample = self._generator.sample(list(sessions), min(len(sessions), _ROUND_TRIP_SAMPLE_COUNT))
         round_trip_s = statistics.median([session.get_min_round_trip_s() for session in sample] or [0.0])
-        transit_s = _TYPICAL_TILE_BYTES / link_bytes_per_second + round_trip_s + _MIN_POLL_INTERVAL_S
+        tile_s = SLOWDOWN * _TYPICAL_TILE_BYTES / link_bytes_per_second
+        transit_s = tile_s + round_trip_s + _MIN_POLL_INTERVAL_S
         size_bytes = int(shard_bytes_per_second * transit_s)
         self._limit_bytes = min(max(size_bytes, _MIN_WINDOW_BYTES), _MAX_WINDOW_BYTES)
         self._max_exempt_count = int(MALICIOUS_FRACTION * len(sessions))
