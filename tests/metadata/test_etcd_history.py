@@ -11,8 +11,8 @@ from privmm.config import CoordinatorConfig, Endpoint, EtcdConfig
 from privmm.deploy.coordinator import open_store
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import Catalog
-from privmm.metadata.etcd import store as etcd_store
-from privmm.metadata.etcd.gateway import Reply
+from privmm.metadata.etcd import watch as etcd_watch
+from privmm.metadata.etcd.gateway import ALL_KEYS, Reply
 from privmm.metadata.records import RevocationRecord
 from privmm.metadata.store import Write
 from tests.metadata.etcd_cluster import TIMEOUT_S, EtcdCluster
@@ -54,14 +54,14 @@ async def write_records(catalog, names):
 @contextlib.contextmanager
 def delay_new_watches(catalog):
     """As in a paused coordinator, which others overtake."""
-    stream_changes, resumed = catalog.store._stream_changes, asyncio.Event()
+    open_response, resumed = catalog.store._router.gateway.open_response, asyncio.Event()
 
-    async def stream_after_delay(*arguments):
-        await resumed.wait()
-        async for entries in stream_changes(*arguments):
-            yield entries
+    async def open_after_delay(url, path, body):
+        if path == "watch":
+            await resumed.wait()
+        return await open_response(url, path, body)
 
-    catalog.store._stream_changes = stream_after_delay
+    catalog.store._router.gateway.open_response = open_after_delay
     yield
     resumed.set()
 
@@ -132,20 +132,20 @@ async def test_restore_is_noticed_after_later_writes_and_a_compaction(etcd, open
 async def test_deletion_of_all_keys_does_not_reach_the_mirror(open_catalog):
     catalog = await open_catalog()
     await write_records(catalog, "a")
-    await catalog.store._router.post_with_retries("kv/deleterange", etcd_store.ALL_KEYS, Reply)
+    await catalog.store._router.post_with_retries("kv/deleterange", ALL_KEYS, Reply)
     await check_divergence(catalog)
     assert set(catalog.get_all(RevocationRecord)) == {"a"}
 
 
 async def test_mirror_is_loaded_again_if_the_watch_skips_a_revision(open_catalog, monkeypatch):
-    catalog, parse_changes = await open_catalog(), etcd_store._parse_changes
+    catalog, parse_changes = await open_catalog(), etcd_watch._parse_changes
 
     def drop_revision(line, revision):
         entries = parse_changes(line, revision)
         skipped_revisions = {entry.revision for entry in entries if entry.key == "revocations/a"}
         return [entry for entry in entries if entry.revision not in skipped_revisions]
 
-    monkeypatch.setattr(etcd_store, "_parse_changes", drop_revision)
+    monkeypatch.setattr(etcd_watch, "_parse_changes", drop_revision)
     value = msgspec.msgpack.encode(RevocationRecord(revoked_at=1.0))
     await catalog.store.transact({}, [Write("revocations/a", value)])
     await write_records(catalog, "b")

@@ -141,6 +141,11 @@ async def find_metadata_error(context: Context) -> str | None:
                     f"etcd has raised {' and '.join(alarms)}, and refuses writes: "
                     "remove the cause, and run `etcdctl alarm disarm`"
                 )
+        if (etcd := context.config.etcd) and etcd.external_urls and (member_ids := store.diverged_member_ids):
+            return (
+                f"the database of etcd member {', '.join(member_ids)} differs from the majority's: run "
+                "`etcdctl member remove` with that ID, and add the member again with an empty data directory"
+            )
     return None
 
 

@@ -15,7 +15,7 @@ import xxhash
 
 from privmm.deploy.etcd.log import parse_fields
 from privmm.metadata.checksums import CorruptRecordError, has_checksum, verify_record
-from privmm.metadata.etcd.store import decode_key
+from privmm.metadata.etcd.gateway import decode_key
 
 _PAGE_HEADER = struct.Struct("=QHHI")
 """Page ID, type, element count, and count of overflow pages."""

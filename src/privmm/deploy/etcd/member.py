@@ -6,7 +6,7 @@ import logging
 import secrets
 import shutil
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 from privmm.config import CoordinatorConfig, EtcdConfig
@@ -25,10 +25,11 @@ from privmm.deploy.etcd.recovery import (
     load_revoked_names,
     poll_peers,
 )
-from privmm.deploy.etcd.verification import verify_copy, verify_database, verify_history
+from privmm.deploy.etcd.verification import verify_copy, verify_database
 from privmm.deploy.etcd.versions import check_external_versions, find_etcd
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.metadata.checksums import CorruptRecordError
+from privmm.metadata.etcd.diagnosis import check_external_setup
 from privmm.metadata.etcd.gateway import (
     EtcdError,
     EtcdGateway,
@@ -104,7 +105,8 @@ async def open_etcd_store(
             member = HostedMember(config, etcd, gateway, check_requested, gate)
             await member.check_uniqueness()
             urls += member.directory.other_client_urls.values()
-            stack.push_async_callback(cancel_tasks, [asyncio.create_task(member.run())])
+            task = asyncio.create_task(member.run(lambda: router.diverged_ids))
+            stack.push_async_callback(cancel_tasks, [task])
         local_url = member.client_url if member else None
         router = EtcdRouter(gateway, urls, local_url, min(2, len(etcd.members)), check_requested.set)
         store = EtcdStore(
@@ -117,6 +119,8 @@ async def open_etcd_store(
                 break
             except ClusterUnavailableError as error:
                 logger.warning("metadata_unavailable", extra={"error": str(error)})
+            if etcd.external_urls:
+                await check_external_setup(router)
         if member:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(member.has_started.wait(), JOIN_WAIT_S)
@@ -147,6 +151,7 @@ class HostedMember:
         self.has_started = asyncio.Event()
         self._local = Reconfigurator(gateway, self.client_url)
         self._restart_delay_s = MINIMUM_RESTART_DELAY_S
+        self._member_id = ""
         self._has_learner = False
         self._transfer_allowed_at = 0.0
 
@@ -162,7 +167,7 @@ class HostedMember:
                     f"another process runs the etcd member of {name} at {self.client_url}: stop it first"
                 )
 
-    async def run(self) -> None:
+    async def run(self, get_diverged_ids: Callable[[], set[str]] = set) -> None:
         """Keep a member running until cancelled, or until this coordinator's retired member is removed."""
         delay_s, failed_seed_count = 0.0, 0
         while True:
@@ -195,7 +200,7 @@ class HostedMember:
                     await run_until_stopped(
                         asyncio.Event(),
                         self._supervise_voter(process),
-                        self._scrub_database(path),
+                        self._scrub_database(path, get_diverged_ids),
                         self._monitor_quota(path),
                     )
             except (PrivmmError, OSError) as error:
@@ -221,10 +226,10 @@ class HostedMember:
         process = await stack.enter_async_context(
             run_etcd(self._program, self._config, self._etcd, path, options)
         )
-        member_id = await self._wait_until_serving(process, None)
+        self._member_id = await self._wait_until_serving(process, None)
         if seed.data_directory is not None:
             await self._local.delete_sharings()
-            await self._update_peer_url(member_id)
+            await self._update_peer_url(self._member_id)
             await self._verify_voter(path)
         await asyncio.to_thread(self.directory.mark_voter, path)
         await asyncio.to_thread(self.directory.delete_data_directories, path)
@@ -237,15 +242,13 @@ class HostedMember:
             await asyncio.to_thread(self.directory.mark_corrupt, path)
             raise
 
-    async def _scrub_database(self, path: Path) -> None:
+    async def _scrub_database(self, path: Path, get_diverged_ids: Callable[[], set[str]]) -> None:
         """Raise CorruptRecordError, so that the member starts again with a copy of another's database."""
         verified_at = settled_at = time.monotonic()
         while True:
             await asyncio.sleep(STUCK_JOIN_DURATION_S / 5)
-            with contextlib.suppress(EtcdError):
-                members = await self._gateway.list_members(self.client_url)
-                urls = [url for member in members for url in member.client_urls if url != self.client_url]
-                await verify_history(self._gateway, self.client_url, urls)
+            if self._member_id in get_diverged_ids():
+                raise CorruptRecordError("the etcd database differs from those of a majority of the members")
             now = time.monotonic()
             settled_at = settled_at if self._has_learner else now
             is_join_stuck = now > settled_at + STUCK_JOIN_DURATION_S and verified_at <= settled_at
@@ -308,7 +311,7 @@ class HostedMember:
             process = await stack.enter_async_context(
                 run_etcd(self._program, self._config, self._etcd, path, options)
             )
-            member_id = await self._wait_until_serving(process, quorum.url)
+            self._member_id = await self._wait_until_serving(process, quorum.url)
             try:
                 await verify_copy(self._gateway, self.client_url, quorum.url)
             except (CorruptRecordError, EtcdError):
@@ -321,7 +324,7 @@ class HostedMember:
             await asyncio.to_thread(self.directory.record_members, members, retired_names)
             # From here the log may hold acknowledged writes, even if the promotion's reply is lost.
             learner_stack.pop_all()
-            await self._promote_learner(process, remote, member_id)
+            await self._promote_learner(process, remote, self._member_id)
         await asyncio.to_thread(self.directory.mark_voter, path)
         await asyncio.to_thread(self.directory.delete_data_directories, path)
         logger.info("etcd_member_joined")

@@ -1,15 +1,13 @@
 """Checks the records in one member's database. A join copies one database, and deletes another."""
 
-import contextlib
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator
 
 import msgspec
 
 from privmm.metadata.catalog import get_record_types
 from privmm.metadata.checksums import CorruptRecordError, has_checksum, verify_record
-from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, KeyValue, RangeReply, Reply
-from privmm.metadata.etcd.history import LAST_WRITE_READ
-from privmm.metadata.etcd.store import ALL_KEYS, PAGE_ENTRY_COUNT, decode_key
+from privmm.metadata.etcd.gateway import ALL_KEYS, EtcdGateway, KeyValue, RangeReply, Reply, decode_key
+from privmm.metadata.etcd.store import PAGE_ENTRY_COUNT
 from privmm.metadata.records import Record
 
 PAGE_TIMEOUT_S = 60.0
@@ -36,23 +34,6 @@ async def verify_copy(gateway: EtcdGateway, url: str, voter_url: str) -> None:
     copied_keys = [item async for item in _read_items(gateway, url, serializable=True, **options)]
     if copied_keys != [item async for item in _read_items(gateway, voter_url, **options)]:
         raise CorruptRecordError(f"the copied etcd database differs from that of {voter_url}")
-
-
-async def verify_history(gateway: EtcdGateway, url: str, peer_urls: Iterable[str]) -> None:
-    """Raise CorruptRecordError if two peers have applied other transactions than the member at `url`."""
-    mismatch_count = 0
-    for peer_url in peer_urls:
-        with contextlib.suppress(EtcdError):
-            peer = await gateway.post(peer_url, "kv/range", LAST_WRITE_READ, RangeReply)
-            own = await gateway.post(url, "kv/range", LAST_WRITE_READ, RangeReply)
-            if own.header.revision > peer.header.revision:
-                request = LAST_WRITE_READ | {"revision": peer.header.revision}
-                own = await gateway.post(url, "kv/range", request, RangeReply)
-            if own.header.revision >= peer.header.revision and own.kvs == peer.kvs:
-                return
-            mismatch_count += 1
-    if mismatch_count > 1:
-        raise CorruptRecordError(f"the etcd database has diverged from those of {mismatch_count} members")
 
 
 async def verify_database(gateway: EtcdGateway, url: str) -> None:

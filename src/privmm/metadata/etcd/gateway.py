@@ -9,16 +9,23 @@ from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
+from cryptography import x509
+from yarl import URL
 
 from privmm.errors import ClusterUnavailableError
 from privmm.protocol.identity import create_client_context
 
 REQUEST_TIMEOUT_S = 2.0
 
+ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
+
 # gRPC status codes that no retry changes: InvalidArgument, NotFound, ResourceExhausted and OutOfRange.
 NOT_FOUND_CODE = 5
+RESOURCE_EXHAUSTED_CODE = 8
 OUT_OF_RANGE_CODE = 11
-_PERMANENT_CODES = {3, NOT_FOUND_CODE, 8, OUT_OF_RANGE_CODE}
+_PERMANENT_CODES = {3, NOT_FOUND_CODE, RESOURCE_EXHAUSTED_CODE, OUT_OF_RANGE_CODE}
+_OVERLOAD_MESSAGE = "too many requests"
+"""It also has RESOURCE_EXHAUSTED_CODE, but ends once the member has applied its backlog."""
 
 ReplyT = TypeVar("ReplyT")
 
@@ -29,7 +36,7 @@ class EtcdError(ClusterUnavailableError):
     def __init__(self, message: str, code: int = 0) -> None:
         super().__init__(message)
         self.code = code
-        self.is_permanent = code in _PERMANENT_CODES
+        self.is_permanent = code in _PERMANENT_CODES and _OVERLOAD_MESSAGE not in message
 
 
 # The gateway omits default values, and encodes 64-bit integers as strings and bytes as base64.
@@ -61,6 +68,10 @@ class _OperationReply(msgspec.Struct, frozen=True):
 class TransactionReply(Reply, frozen=True):
     succeeded: bool = False
     responses: list[_OperationReply] = []
+
+    @property
+    def ranges(self) -> list[RangeReply]:
+        return [item.response_range for item in self.responses]
 
 
 class Lease(Reply, frozen=True, rename={"id": "ID", "ttl_s": "TTL"}):
@@ -116,6 +127,10 @@ def create_prefix_range(prefix: bytes) -> dict[str, Any]:
     return {"key": prefix, "range_end": prefix + b"\xff", "keys_only": True}
 
 
+def decode_key(key: bytes) -> str:
+    return key.decode(errors="replace")
+
+
 def decode_reply(data: bytes, reply_type: type[ReplyT]) -> ReplyT:
     try:
         return msgspec.json.decode(data, type=reply_type, strict=False)
@@ -135,7 +150,7 @@ def translate_errors(url: str) -> Iterator[None]:
 
 class EtcdGateway:
     def __init__(self, credential_directory: Path) -> None:
-        context = create_client_context(credential_directory)
+        context = self._context = create_client_context(credential_directory)
         context.minimum_version = ssl.TLSVersion.TLSv1_2  # The highest version of etcd 3.4.23.
         context.check_hostname = True  # The CA of an external etcd may also sign other servers.
         # Callers bound their own concurrency. A pool limit would queue probes behind stalled requests.
@@ -153,7 +168,7 @@ class EtcdGateway:
                 return response
             async with response:
                 data = await response.read()
-        error = _ErrorReply(f"HTTP status {response.status}")
+        error = _ErrorReply(f"HTTP status {response.status}: {data[:200].decode(errors='replace').strip()}")
         with contextlib.suppress(EtcdError):
             error = decode_reply(data, _ErrorReply)
         raise EtcdError(f"{url}: {error.message}", error.code)
@@ -176,6 +191,13 @@ class EtcdGateway:
             request = self._session.get(f"{url.rstrip('/')}/{path}", allow_redirects=False)
             async with asyncio.timeout(REQUEST_TIMEOUT_S), request as response:
                 return await response.read()
+
+    async def fetch_certificate(self, url: str) -> x509.Certificate:
+        with translate_errors(url):
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                _, writer = await asyncio.open_connection(URL(url).host, URL(url).port, ssl=self._context)
+        with contextlib.closing(writer):
+            return x509.load_der_x509_certificate(writer.get_extra_info("ssl_object").getpeercert(True))
 
     async def list_members(self, url: str) -> list[Member]:
         """Return the membership that this member has applied. It answers without a quorum too."""

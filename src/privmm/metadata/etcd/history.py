@@ -1,7 +1,7 @@
 """Detects that etcd has lost writes which this process has seen, as after a restore or a forced recovery.
 
 A revision alone does not show that: later writes, or a restore's --bump-revision, raise it again. So every
-transaction that stores a record also writes a history key, which has a random name and one writer. Each write
+transaction also writes a history key, which has a random name and one writer. Each write
 of that key requires the previous one. A store in which the key has reached a revision therefore holds the
 write at that revision and all before it, and no compaction removes that proof. Only linearizable replies are
 checked, so a member that lags raises no alarm.
@@ -10,7 +10,7 @@ checked, so a member that lags raises no alarm.
 import asyncio
 import secrets
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.etcd.gateway import KeyValue, RangeReply
@@ -41,6 +41,16 @@ class Position(NamedTuple):
     last_write: KeyValue = _NO_WRITE
     """The last write of any history key up to `revision`."""
 
+    def is_included(self, revision: int, reply: RangeReply) -> bool:
+        """Return whether a member's history includes this position, which was taken before the request.
+
+        `reply` holds the key of `last_write`, as of `revision`.
+        """
+        stored = reply.kvs[0] if reply.kvs else _NO_WRITE
+        return revision >= self.revision and (
+            stored.mod_revision > self.revision or stored == self.last_write
+        )
+
 
 class HistoryGuard:
     def __init__(self) -> None:
@@ -55,20 +65,11 @@ class HistoryGuard:
             last_write, prefix = self.position.last_write, HISTORY_PREFIX.decode()
             for entry in entries:
                 if entry.key.startswith(prefix) and entry.value is None:  # Someone has emptied the store.
-                    self.has_diverged.set()
-                    raise ClusterUnavailableError(ROLLBACK_MESSAGE)
+                    self.raise_rollback()
                 if entry.key.startswith(prefix) and entry.revision > last_write.mod_revision:
                     last_write = KeyValue(entry.key.encode(), entry.value or b"", entry.revision)
             self.position = Position(end_revision, last_write)
 
-    def check_reply(self, position: Position, revision: int, reply: RangeReply) -> None:
-        """Raise unless the store's history includes `position`, which was taken before the request.
-
-        `reply` holds the key of `position.last_write`, as of `revision`.
-        """
-        stored = reply.kvs[0] if reply.kvs else _NO_WRITE
-        is_later_write = stored.mod_revision > position.revision
-        if revision < position.revision or not (is_later_write or stored == position.last_write):
-            self.has_diverged.set()
-        if self.has_diverged.is_set():
-            raise ClusterUnavailableError(ROLLBACK_MESSAGE)
+    def raise_rollback(self) -> NoReturn:
+        self.has_diverged.set()
+        raise ClusterUnavailableError(ROLLBACK_MESSAGE)

@@ -1,4 +1,4 @@
-"""Chooses the etcd member that receives requests, and fails over when it stops answering.
+"""Chooses the etcd member that receives writes, and fails over when it stops answering.
 
 A paused or partitioned member refuses nothing, and a proposal that was forwarded to a dead leader gets no
 reply. A request's own timeout cannot tell either from a slow disk. So a monitor probes with linearizable
@@ -8,8 +8,9 @@ It probes while a request is overdue. Lease renewals are requests too, so idle p
 
 import asyncio
 import contextlib
+import logging
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence, Set
 from typing import NamedTuple, TypeVar
 
 from privmm.errors import ClusterUnavailableError
@@ -31,9 +32,13 @@ MEMBER_LIST_INTERVAL_S = 1.0
 LOCAL_PROBE_TIMEOUT_S = 0.25
 ATTEMPT_TIMEOUT_S = 5.0
 OPERATION_TIMEOUT_S = 10.0
+DIVERGENCE_EXPIRY_S = 30.0
+"""A member that still differs from the majority is reported again within this time."""
 PROBE_READ = {"key": b"\0", "count_only": True}
 
 ReplyT = TypeVar("ReplyT", bound=Reply | KeepAliveReply)
+
+_logger = logging.getLogger(__name__)
 
 
 class Route(NamedTuple):
@@ -58,13 +63,19 @@ class EtcdRouter:
         """The store's revision in the latest reply. That of a lease request may lag."""
         self.replied_at = time.monotonic()
         """When any member last answered a request or a probe."""
+        self.voter_ids: set[str] = set()
+        self.membership_events: set[asyncio.Event] = set()
+        """Each is set when `voter_ids` and `member_urls` have been read again."""
+        self._diverged_ids: set[str] = set()
+        self._diverged_at = 0.0
         self._initial_urls = list(urls)
         self._discovered_urls: list[str] = []
         self._members_listed_at = 0.0
         self._local_url = local_url
         self._minimum_voter_count = minimum_voter_count
         self._route = Route(local_url or urls[0], 0)
-        self._errors: dict[str, str] = {}
+        self.errors: dict[str, str] = {}
+        """By URL, why the last request failed."""
         self._is_healthy = asyncio.Event()
         self._probe_requested = asyncio.Event()
         self._request_timeouts: set[asyncio.Timeout] = set()
@@ -77,9 +88,25 @@ class EtcdRouter:
         return {*self._initial_urls, *self._discovered_urls}
 
     @property
-    def other_hosted_urls(self) -> list[str]:
-        """The voters beside the route's. Those of an external etcd are omitted: they may be unreachable."""
-        return [url for url in self._discovered_urls if url != self._route.url and self._minimum_voter_count]
+    def raft_term(self) -> int:
+        return self._route.raft_term
+
+    @property
+    def diverged_ids(self) -> set[str]:
+        """The voters that a majority has contradicted. They get no writes, but their votes still count."""
+        return self._diverged_ids if time.monotonic() < self._diverged_at + DIVERGENCE_EXPIRY_S else set()
+
+    def report_diverged_members(self, member_ids: Set[str]) -> None:
+        """`member_ids` replace the earlier ones, so every majority has a member that can be the route."""
+        voter_ids = self.voter_ids & member_ids
+        if 0 < 2 * len(voter_ids) < len(self.voter_ids):
+            for member_id in voter_ids - self.diverged_ids:
+                _logger.error("etcd_member_diverged", extra={"member_id": f"{int(member_id):x}"})
+            self._diverged_ids, self._diverged_at = voter_ids, time.monotonic()
+            self.request_probe()
+
+    def request_probe(self) -> None:
+        self._probe_requested.set()
 
     async def close(self) -> None:
         await cancel_tasks(self._tasks)
@@ -102,7 +129,7 @@ class EtcdRouter:
             async with asyncio.timeout(OPERATION_TIMEOUT_S):
                 yield
         except TimeoutError:
-            causes = "; ".join(self._errors.values()) or "no answer"
+            causes = "; ".join(self.errors.values()) or "no majority of its members gave equal answers"
             raise ClusterUnavailableError(
                 f"the metadata store had no quorum for {OPERATION_TIMEOUT_S:g} s ({causes})"
             ) from None
@@ -122,7 +149,7 @@ class EtcdRouter:
                         self._request_timeouts.discard(timeout)
         except EtcdError as error:
             if not error.is_permanent and route == self._route:
-                self._errors[route.url] = str(error)
+                self.errors[route.url] = str(error)
                 self._is_healthy.clear()
                 self._probe_requested.set()
             raise
@@ -191,7 +218,7 @@ class EtcdRouter:
                 return tasks[0].result() if current_url == self._route.url else self._route
             self._on_failover()
             urls = self.member_urls
-            self._errors = {url: self._errors.get(url, f"{url}: no answer") for url in sorted(urls)}
+            self.errors = {url: self.errors.get(url, f"{url}: no answer") for url in sorted(urls)}
             tasks += [asyncio.create_task(self._probe_until_healthy(url)) for url in urls]
             for task in asyncio.as_completed(tasks):
                 with contextlib.suppress(EtcdError):
@@ -205,7 +232,7 @@ class EtcdRouter:
             try:
                 return await self._probe_member(url)
             except EtcdError as error:
-                self._errors[url] = str(error)
+                self.errors[url] = str(error)
             await asyncio.sleep(RETRY_DELAY_S)
 
     async def _probe_member(self, url: str) -> Route:
@@ -217,6 +244,12 @@ class EtcdRouter:
                 raise EtcdError(f"{url}: the only voting member, waiting for a second")
             self._discovered_urls = [url for member in voters for url in member.client_urls]
             self._members_listed_at = time.monotonic()
+            if self.voter_ids != (voter_ids := {member.id for member in voters}):
+                self.voter_ids, self._diverged_ids = voter_ids, set()
+            for event in self.membership_events:
+                event.set()
+        if header.member_id in self.diverged_ids:
+            raise EtcdError(f"{url}: its database differs from the majority's")
         self.revision = header.revision
-        self._errors.pop(url, None)
+        self.errors.pop(url, None)
         return route

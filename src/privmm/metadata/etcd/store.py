@@ -3,16 +3,14 @@
 import asyncio
 import contextlib
 import re
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from typing import Any
 
-import msgspec
-
-from privmm.errors import ClusterUnavailableError
-from privmm.metadata.etcd.confirmation import WriteConfirmer
 from privmm.metadata.etcd.gateway import (
+    ALL_KEYS,
     NOT_FOUND_CODE,
     OUT_OF_RANGE_CODE,
+    RESOURCE_EXHAUSTED_CODE,
     EtcdError,
     KeepAliveReply,
     KeyValue,
@@ -23,48 +21,28 @@ from privmm.metadata.etcd.gateway import (
     Reply,
     StatusReply,
     TransactionReply,
-    decode_reply,
+    decode_key,
 )
-from privmm.metadata.etcd.history import (
-    LAST_WRITE_READ,
-    ROLLBACK_MESSAGE,
-    HistoryGuard,
-    Position,
-    generate_history_key,
-)
+from privmm.metadata.etcd.history import LAST_WRITE_READ, HistoryGuard, generate_history_key
+from privmm.metadata.etcd.majority import MajorityReader
 from privmm.metadata.etcd.processes import read_start_times
-from privmm.metadata.etcd.router import PROBE_READ, RETRY_DELAY_S, EtcdRouter, Route
+from privmm.metadata.etcd.router import ATTEMPT_TIMEOUT_S, PROBE_READ, RETRY_DELAY_S, EtcdRouter
+from privmm.metadata.etcd.watch import MajorityWatch
 from privmm.metadata.store import Checkpoint, Entry, Write
 
 PAGE_ENTRY_COUNT = 2000
-WATCH_LAG_TIMEOUT_S = 2.0
+DELIVERY_TIMEOUT_S = 0.15
+"""How long a transaction waits for the watch to deliver its history key, before it reads that key."""
 MAX_CONCURRENT_TRANSACTIONS = 8
 """Each needs its own TLS connection. More handshakes at once make a busy member miss the router's probes."""
 EPOCH_KEY = b"etcd/epoch"
-ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
-
-
-class _Event(msgspec.Struct):
-    kv: KeyValue
-    type: str = "PUT"
-
-
-class _WatchResult(msgspec.Struct):
-    events: list[_Event] = []
-    canceled: bool = False
-    compact_revision: int = 0
-
-
-class _WatchMessage(msgspec.Struct):
-    result: _WatchResult
-
-
-class _CompactedError(ClusterUnavailableError):
-    pass
 
 
 class EtcdStore:
-    """A MetadataStore.
+    """A MetadataStore whose every result is that of a majority of etcd's voters.
+
+    One member proposes a transaction, and its reply is only a hint. The transaction has been applied if a
+    majority holds its write of a history key.
 
     An abandoned attempt can wait in a paused member and be applied long after its retry. To prevent that,
     every transaction compares the revision of EPOCH_KEY, and a retry first writes that key.
@@ -74,10 +52,13 @@ class EtcdStore:
         """`on_change` gets each key that a watch delivers."""
         self._on_change = on_change
         self._router = router
-        self._confirmer = WriteConfirmer(router.gateway)
+        self._reader = MajorityReader(router)
         self.history = HistoryGuard()
         self.ended_watch_count = 0
-        """A restart of etcd ends the watch, and so does a failover or a lag."""
+        """Counts the members' streams. A member's restart ends its stream, and so does a lag."""
+        self._open_watch_count = 0
+        self._deliveries: dict[str, tuple[int, asyncio.Future[int]]] = {}
+        """By history key with a write in flight: its revision before that write, and the one after it."""
         self._idle_history_keys: list[KeyValue] = []
         """This process's keys with no write in flight. One whose write has an unknown outcome is dropped."""
         self._epoch = 0
@@ -89,19 +70,22 @@ class EtcdStore:
         return Checkpoint(last_write.key.decode(), last_write.mod_revision)
 
     async def includes_checkpoint(self, checkpoint: Checkpoint) -> bool:
-        request = {"key": checkpoint.writer_id.encode()}
-        reply = await self._router.post_with_retries("kv/range", request, RangeReply)
-        return sum(item.mod_revision for item in reply.kvs) >= checkpoint.revision
+        async with self._router.limit_operation():
+            [revision] = await self._read_key_revisions([checkpoint.writer_id.encode()])
+        return revision >= checkpoint.revision
 
     async def get_revision(self) -> int:
-        position = self.history.position
-        reply = await self._router.post_with_retries("kv/range", {"key": position.last_write.key}, RangeReply)
-        self.history.check_reply(position, reply.header.revision, reply)
-        return reply.header.revision
+        async with self._router.limit_operation():
+            return await self._read_revision()
 
     @property
     def replied_at(self) -> float:
         return self._router.replied_at
+
+    @property
+    def diverged_member_ids(self) -> list[str]:
+        """In hexadecimal, as `etcdctl` takes them."""
+        return sorted(f"{int(member_id):x}" for member_id in self._router.diverged_ids)
 
     async def list_members(self) -> list[Member]:
         await self.get_revision()  # A member list is current only after a linearizable read.
@@ -130,10 +114,11 @@ class EtcdStore:
 
     async def read_all(self) -> tuple[list[Entry], int]:
         revision = await self._verify_history()
-        request = {**ALL_KEYS, "limit": PAGE_ENTRY_COUNT, "revision": revision}
+        request = {**ALL_KEYS, "limit": PAGE_ENTRY_COUNT}
         entries: list[Entry] = []
         while True:
-            page = await self._router.post_with_retries("kv/range", request, RangeReply)
+            async with self._router.limit_operation():
+                [page] = await self._reader.read_ranges([request], revision)
             entries += [Entry(decode_key(item.key), item.value, item.mod_revision) for item in page.kvs]
             if not page.more:
                 self.history.observe_entries(entries, 0, revision)
@@ -144,66 +129,32 @@ class EtcdStore:
         comparisons = [
             _create_comparison(key.encode(), revision) for key, revision in expected_revisions.items()
         ]
-        operations = [_create_operation(write) for write in writes]
-        has_puts = any(write.value is not None for write in writes)  # Past its quota, etcd only deletes.
         async with self._router.limit_operation(), self._transaction_slots:
-            while True:
-                epoch, position, idle_keys = self._epoch, self.history.position, self._idle_history_keys
-                own_write = idle_keys.pop() if idle_keys else KeyValue(generate_history_key())
-                last_write = position.last_write
-                request = {
-                    "compare": [
-                        _create_comparison(EPOCH_KEY, epoch),
-                        _create_comparison(last_write.key, last_write.mod_revision - 1, "GREATER"),
-                        _create_comparison(own_write.key, own_write.mod_revision),
-                        *comparisons,
-                    ],
-                    "success": operations + [{"request_put": {"key": own_write.key}}] * has_puts,
-                    "failure": [
-                        {"request_range": {"key": key}} for key in (EPOCH_KEY, last_write.key, own_write.key)
-                    ],
-                }
-                try:
-                    reply = await self._router.post_once("kv/txn", request, TransactionReply)
-                except EtcdError as error:
-                    if error.is_permanent:
-                        raise
-                    await self._advance_epoch(epoch)
-                    continue
-                revision = reply.header.revision
-                if reply.succeeded:
-                    if has_puts:
-                        own_write = KeyValue(own_write.key, b"", revision)
-                        if await self._confirmer.is_write_disputed(own_write, self._router.other_hosted_urls):
-                            self.history.has_diverged.set()  # The mirror would confirm the write to a retry.
-                            raise ClusterUnavailableError(ROLLBACK_MESSAGE)
-                    idle_keys.append(own_write)
-                    return revision
-                idle_keys.append(own_write)
-                epoch_reply, last_reply, own_reply = (item.response_range for item in reply.responses)
-                self.history.check_reply(position, revision, last_reply)
-                if own_write.mod_revision:
-                    self.history.check_reply(Position(own_write.mod_revision, own_write), revision, own_reply)
-                stored_epoch = sum(item.mod_revision for item in epoch_reply.kvs)
-                if stored_epoch == epoch:
-                    return None
-                self._epoch = stored_epoch
+            try:
+                return await self._commit_writes(comparisons, writes)
+            except EtcdError as error:
+                if error.code != RESOURCE_EXHAUSTED_CODE or any(write.value is not None for write in writes):
+                    raise
+            return await self._delete_past_quota(comparisons, writes)
 
     async def watch(self, revision: int) -> AsyncIterator[list[Entry]]:
-        while True:
-            route = await self._router.get_route()
-            try:
-                async with contextlib.aclosing(self._stream_changes(route, revision)) as changes:
-                    async for entries in changes:
-                        revision = entries[-1].revision
-                        for entry in entries:
-                            self._on_change(entry.key)
-                        yield entries
-            except EtcdError:
-                pass
-            finally:
-                self.ended_watch_count += 1
-            await asyncio.sleep(RETRY_DELAY_S)
+        def count_ended_stream() -> None:
+            self.ended_watch_count += 1
+
+        watch = MajorityWatch(self._router, revision, self._verify_member, count_ended_stream)
+        self._open_watch_count += 1
+        try:
+            async with contextlib.aclosing(watch.stream_changes()) as changes:
+                async for entries in changes:
+                    self.history.observe_entries(entries, revision, entries[-1].revision)
+                    revision = entries[-1].revision
+                    for entry in entries:
+                        self._on_change(entry.key)
+                        if entry.key in self._deliveries and entry.revision > self._deliveries[entry.key][0]:
+                            self._deliveries.pop(entry.key)[1].set_result(entry.revision)
+                    yield entries
+        finally:
+            self._open_watch_count -= 1
 
     async def grant_lease(self, ttl_s: int) -> int:
         return (await self._router.post_with_retries("lease/grant", {"TTL": ttl_s}, Lease)).id
@@ -220,91 +171,150 @@ class EtcdStore:
                 raise
 
     async def close(self) -> None:
-        await self._confirmer.close()
+        await self._reader.close()
         await self._router.close()
+
+    async def _commit_writes(self, comparisons: list[dict[str, Any]], writes: Sequence[Write]) -> int | None:
+        idle_keys = self._idle_history_keys
+        own_write = idle_keys.pop() if idle_keys else KeyValue(generate_history_key())
+        key, previous_revision = own_write.key, own_write.mod_revision
+        comparisons = [_create_comparison(key, previous_revision), *comparisons]
+        delivery: asyncio.Future[int] = asyncio.Future()
+        self._deliveries[key.decode()] = previous_revision, delivery
+        try:
+            while True:
+                epoch = self._epoch
+                reply = await self._propose_writes(epoch, comparisons, [*writes, Write(key.decode(), b"")])
+                if reply and reply.succeeded and self._open_watch_count and not delivery.done():
+                    await asyncio.wait([delivery], timeout=DELIVERY_TIMEOUT_S)
+                if delivery.done():
+                    revision = delivery.result()
+                else:
+                    revision, self._epoch = await self._read_key_revisions([key, EPOCH_KEY])
+                if revision < previous_revision:
+                    self.history.raise_rollback()
+                is_applied = revision > previous_revision
+                if reply and reply.succeeded != is_applied:
+                    self._router.report_diverged_members({reply.header.member_id})
+                if is_applied or (reply and not reply.succeeded and self._epoch == epoch):
+                    idle_keys.append(KeyValue(key, b"", revision))
+                    return revision if is_applied else None
+        finally:
+            self._deliveries.pop(key.decode(), None)
+
+    async def _delete_past_quota(
+        self, comparisons: list[dict[str, Any]], deletions: Sequence[Write]
+    ) -> int | None:
+        """etcd then refuses the write of a history key, so the keys' absence confirms the transaction."""
+        keys = [EPOCH_KEY, *(write.key.encode() for write in deletions)]
+        while True:
+            epoch = self._epoch
+            reply = await self._propose_writes(epoch, comparisons, deletions)
+            self._epoch, *revisions = await self._read_key_revisions(keys)
+            if reply and reply.succeeded and not any(revisions):
+                return await self._read_revision()
+            if reply and self._epoch == epoch:
+                return None
+
+    async def _propose_writes(
+        self, epoch: int, comparisons: list[dict[str, Any]], writes: Sequence[Write]
+    ) -> TransactionReply | None:
+        """Return one member's reply, or None without one. Either way, the attempt's outcome is final."""
+        last_write = self.history.position.last_write
+        request = {
+            "compare": [
+                _create_comparison(EPOCH_KEY, epoch),
+                _create_comparison(last_write.key, last_write.mod_revision - 1, "GREATER"),
+                *comparisons,
+            ],
+            "success": [_create_operation(write) for write in writes],
+        }
+        try:
+            return await self._router.post_once("kv/txn", request, TransactionReply)
+        except EtcdError as error:
+            if error.is_permanent:
+                raise
+        await self._advance_epoch(epoch)
+        return None
 
     async def _advance_epoch(self, abandoned_epoch: int) -> None:
         """Concurrent retries share one write, because each further write would fail the others' attempts."""
         await asyncio.sleep(RETRY_DELAY_S)
         async with self._epoch_lock:
             if self._epoch <= abandoned_epoch:
-                reply = await self._router.post_with_retries("kv/put", {"key": EPOCH_KEY}, Reply)
-                self._epoch = reply.header.revision
+                await self._router.post_with_retries("kv/put", {"key": EPOCH_KEY}, Reply)
+                [self._epoch] = await self._read_key_revisions([EPOCH_KEY])
+
+    async def _read_key_revisions(self, keys: Sequence[bytes]) -> list[int]:
+        """Return the revision of each key's last write, or 0 if it is absent."""
+        replies = await self._reader.read_ranges([{"key": key} for key in keys], await self._read_revision())
+        return [sum(item.mod_revision for item in reply.kvs) for reply in replies]
+
+    async def _read_revision(self) -> int:
+        """Return the highest revision of a majority, which has an intact member and so misses no write.
+
+        A diverged member's revision can be one that the others never reach. That member is then left out.
+        """
+        position, ignored_ids = self.history.position, set[str]()
+
+        def includes_position(reply: TransactionReply) -> bool | None:
+            is_ignored = reply.header.member_id in ignored_ids
+            return None if is_ignored else position.is_included(reply.header.revision, reply.ranges[0])
+
+        while True:
+            ranges = [{"key": position.last_write.key}]
+            replies, minority_ids = await self._reader.collect_votes(ranges, includes_position)
+            if not includes_position(replies[0]) or self.history.has_diverged.is_set():
+                self.history.raise_rollback()
+            self._router.report_diverged_members(minority_ids | ignored_ids)
+            lowest, *_ = headers = sorted((reply.header for reply in replies), key=lambda item: item.revision)
+            revision = headers[-1].revision
+            agreed_revision = max(lowest.revision, self.history.position.revision)
+            if revision <= agreed_revision or await self._is_revision_reached(revision):
+                self._router.revision = revision
+                return revision
+            ignored_ids.add(headers[-1].member_id)
+
+    async def _is_revision_reached(self, revision: int) -> bool:
+        replies, _ = await self._reader.collect_votes(
+            [PROBE_READ], lambda reply: reply.header.revision >= revision
+        )
+        return replies[0].header.revision >= revision
 
     async def _verify_history(self) -> int:
-        """Return the revision. A rollback ends the watch, so each new watch or snapshot calls this first."""
+        """Return the revision. Raise if the majority's history lacks a write that this process has seen."""
         position = self.history.position
-        revision = await self.get_revision()
-        request = {**LAST_WRITE_READ, "revision": position.revision}
-        try:
-            reply = await self._router.post_with_retries("kv/range", request, RangeReply)
-        except EtcdError as error:
-            if error.code != OUT_OF_RANGE_CODE:  # If it is compacted, a new snapshot follows.
-                raise
-        else:
-            self.history.check_reply(position, position.revision, reply)
+        async with self._router.limit_operation():
+            revision = await self._read_revision()
+            with _ignore_compaction():
+                if position.revision:
+                    [reply] = await self._reader.read_ranges([LAST_WRITE_READ], position.revision)
+                    if not position.is_included(position.revision, reply):
+                        self.history.raise_rollback()
         return revision
 
-    async def _stream_changes(self, route: Route, revision: int) -> AsyncGenerator[list[Entry], None]:
-        # The stream starts at `revision` itself: a compaction at exactly the start revision removes that
-        # revision's deletions, and etcd reports no error for it.
-        request = {"create_request": {**ALL_KEYS, "start_revision": revision}}
-        async with self._router.guard_route(route):
-            response = await self._router.gateway.open_response(route.url, "watch", request)
-        with contextlib.closing(response):
-            await self._verify_history()
-            buffer = bytearray()
-            while True:
-                is_behind = self._router.revision > revision
-                async with self._router.guard_route(route):
-                    try:
-                        async with asyncio.timeout(WATCH_LAG_TIMEOUT_S):
-                            data = await response.content.readany()
-                    except TimeoutError:
-                        if is_behind:
-                            raise
-                        data = None
-                    if data == b"":
-                        raise EtcdError(f"{route.url}: the watch was closed")
-                if data is None:
-                    if self._router.revision < revision:  # A replaced machine closes no connection.
-                        await self.get_revision()
-                    continue
-                buffer += data
-                if b"\n" not in data:
-                    continue
-                *lines, buffer = buffer.split(b"\n")
-                entries = [entry for line in lines for entry in _parse_changes(bytes(line), revision)]
-                if entries:
-                    _check_continuity(entries, revision)
-                    self.history.observe_entries(entries, revision, entries[-1].revision)
-                    revision = entries[-1].revision
-                    yield entries
+    async def _verify_member(self, url: str) -> None:
+        """Raise if the member at `url` lacks a write that this process has seen."""
+        position, gateway = self.history.position, self._router.gateway
+        for request in ({"key": position.last_write.key}, {**LAST_WRITE_READ, "revision": position.revision}):
+            with _ignore_compaction():
+                reply = await gateway.post(url, "kv/range", request, RangeReply, ATTEMPT_TIMEOUT_S)
+                if self.history.has_diverged.is_set() or not position.is_included(
+                    reply.header.revision, reply
+                ):
+                    await self._verify_history()
+                    self._router.report_diverged_members({reply.header.member_id})
+                    raise EtcdError(f"{url}: its database differs from the majority's")
 
 
-def _parse_changes(line: bytes, revision: int) -> list[Entry]:
-    result = decode_reply(line, _WatchMessage).result
-    if result.compact_revision:
-        raise _CompactedError(f"the changes after revision {revision} have been compacted")
-    if result.canceled:
-        raise EtcdError("etcd cancelled the watch")
-    return [
-        Entry(
-            decode_key(event.kv.key), event.kv.value if event.type == "PUT" else None, event.kv.mod_revision
-        )
-        for event in result.events
-        if event.kv.mod_revision > revision
-    ]
-
-
-def _check_continuity(entries: Sequence[Entry], revision: int) -> None:
-    """Every revision changes a key. At a compaction, etcd can silently skip those of a slow watch."""
-    if len({entry.revision for entry in entries}) != entries[-1].revision - revision:
-        raise _CompactedError(f"the watch has skipped changes after revision {revision}")
-
-
-def decode_key(key: bytes) -> str:
-    return key.decode(errors="replace")
+@contextlib.contextmanager
+def _ignore_compaction() -> Iterator[None]:
+    """A position that is compacted needs no check by revision, because a new snapshot follows."""
+    try:
+        yield
+    except EtcdError as error:
+        if error.code != OUT_OF_RANGE_CODE:
+            raise
 
 
 def _create_comparison(key: bytes, revision: int, relation: str = "EQUAL") -> dict[str, Any]:
