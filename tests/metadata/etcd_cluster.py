@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import functools
+import mmap
 import os
+import re
 import shutil
 import signal
 import sys
@@ -19,7 +21,7 @@ from privmm.deploy.etcd.recovery import WaitingState, poll_peers
 from privmm.deploy.ports import PortReserver
 from privmm.metadata.access_state import COORDINATOR_FILE_NAME, AccessState, save_access_state
 from privmm.metadata.catalog import Catalog
-from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, StatusReply
+from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, RangeReply, Reply, StatusReply
 from privmm.protocol.operations_api import Revocation
 from tests.waiting import wait_until_async
 
@@ -90,6 +92,30 @@ def save_revoked_names(cluster, names):
     save_access_state(
         cluster.credential_directory / COORDINATOR_FILE_NAME, AccessState(revocations=revocations)
     )
+
+
+async def flip_database_bits(gateway, url, database_path, pattern):
+    """Flip the lowest bit of the byte after each match of `pattern`, in the running member at `url`."""
+    await gateway.post(url, "maintenance/hash", {}, Reply, TIMEOUT_S)  # It commits the database.
+    with database_path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        offsets = [match.end() for match in re.finditer(pattern, mapping[:])]
+        assert offsets
+        for offset in offsets:
+            mapping[offset] ^= 1
+
+
+async def flip_revision_bit(gateway, url, database_path, key):
+    """Write `key`, and return its revision. The member at `url` then stores that revision XOR 1."""
+    request = {"key": key, "value": bytes(2000)}  # bbolt reads a smaller bucket from a copy in memory.
+    revision = (await gateway.post(url, "kv/put", request, Reply, TIMEOUT_S)).header.revision
+    await flip_database_bits(gateway, url, database_path, key + rb"\x10[\x80-\xff]*[\x00-\x7f]\x18")
+
+    async def is_flip_visible():
+        stored = await gateway.post(url, "kv/range", {"key": key}, RangeReply, TIMEOUT_S)
+        return stored.kvs[0].mod_revision != revision
+
+    await wait_until_async(is_flip_visible)
+    return revision
 
 
 class EtcdCluster:

@@ -31,10 +31,9 @@ from privmm.metadata.etcd.gateway import (
     cancel_tasks,
     translate_errors,
 )
-from privmm.metadata.etcd.history import HISTORY_PREFIX
 from privmm.metadata.records import ExclusionRecord, RetirementRecord
 from privmm.metadata.store import Write
-from tests.metadata.etcd_cluster import EtcdCluster
+from tests.metadata.etcd_cluster import EtcdCluster, flip_revision_bit
 from tests.waiting import wait_until_async
 
 RECORD = ExclusionRecord(worker_name="worker", excluded_at=1.0, evidence="original evidence")
@@ -289,20 +288,10 @@ async def test_transfer_request_counts_if_it_times_out_but_not_if_it_is_refused(
 async def diverge_member(cluster, node):
     """Flip a bit of a row's revision on `node`, and commit a transaction that compares that revision."""
     key, peer = b"data/flipped", next(other for other in cluster.nodes if other is not node)
-    reply = await cluster.gateway.post(node.client_url, "kv/put", {"key": key}, Reply, 60)
-    await cluster.gateway.post(node.client_url, "maintenance/hash", {}, Reply, 60)  # It commits the database.
     [path] = list_directories(node, "data-*/member/snap/db")
-    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-        for match in re.finditer(key + rb"\x10[\x80-\xff]*[\x00-\x7f]\x18", mapping[:]):
-            mapping[match.end()] ^= 1
-
-    async def is_flip_visible():
-        stored = await cluster.gateway.post(node.client_url, "kv/range", {"key": key}, RangeReply, 60)
-        return stored.kvs[0].mod_revision != reply.header.revision
-
-    await wait_until_async(is_flip_visible)
+    revision = await flip_revision_bit(cluster.gateway, node.client_url, path, key)
     request = {
-        "compare": [{"key": key, "target": "MOD", "mod_revision": reply.header.revision}],
+        "compare": [{"key": key, "target": "MOD", "mod_revision": revision}],
         "success": [{"request_put": {"key": b"data/later"}}],
     }
     reply = await cluster.gateway.post(peer.client_url, "kv/txn", request, Reply, 60)
@@ -324,15 +313,19 @@ async def open_store_at_member(cluster, node):
     return store
 
 
-async def test_diverged_member_confirms_no_write_and_joins_again(cluster, monkeypatch):
-    monkeypatch.setattr("privmm.metadata.etcd.confirmation.READ_TIMEOUT_S", 60.0)
+async def test_diverged_member_loses_no_write_and_joins_again(cluster, monkeypatch):
     monkeypatch.setattr("privmm.metadata.etcd.router.FAILOVER_DELAY_S", 60.0)
     node = cluster.nodes[0]
     store = await open_store_at_member(cluster, node)
     node.process.send_signal(signal.SIGSTOP)  # Its etcd runs on, with no check of its history.
     await diverge_member(cluster, node)
-    with pytest.raises(ClusterUnavailableError, match="has lost writes"):
-        await store.transact({}, [Write("data/lost", b"x")])
+    assert await store.transact({"data/later": 0}, [Write("data/lost", b"x")]) is None
+    revision = await store.transact({}, [Write("data/kept", b"x")])
+    for peer in cluster.nodes[1:]:
+        stored = await cluster.gateway.post(
+            peer.client_url, "kv/range", {"key": b"data/kept"}, RangeReply, 60
+        )
+        assert [item.mod_revision for item in stored.kvs] == [revision]
     node.process.send_signal(signal.SIGCONT)
 
     async def has_later_record():
@@ -344,18 +337,22 @@ async def test_diverged_member_confirms_no_write_and_joins_again(cluster, monkey
     await wait_until_async(has_later_record)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the confirming read is linearizable")
 async def test_write_needs_no_second_round_trip_to_the_leader(cluster, monkeypatch):
     """A linearizable read waits for the leader's current fsync, so a slow disk delays each."""
-    store = await open_store_at_member(cluster, cluster.nodes[0])
+    monkeypatch.setattr("privmm.metadata.etcd.store.DELIVERY_TIMEOUT_S", 60.0)
+    store = (await cluster.open_catalog()).store
     post = AsyncMock(wraps=store._router.gateway.post)
     monkeypatch.setattr(store._router.gateway, "post", post)
-    await store.transact({}, [Write("data/key", b"x")])
-    reads = [call.args[2] for call in post.call_args_list if call.args[1] == "kv/range"]
-    assert all(read.get("serializable") for read in reads if read["key"].startswith(HISTORY_PREFIX))
+
+    async def is_write_one_request():
+        """The start of a stream, a probe or an election adds requests."""
+        post.reset_mock()
+        await store.transact({}, [Write("data/key", b"x")])
+        return post.await_count == 1
+
+    await wait_until_async(is_write_one_request)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read asks one member")
 async def test_diverged_member_answers_no_stale_read_before_its_check(cluster, monkeypatch):
     monkeypatch.setattr("privmm.metadata.etcd.router.FAILOVER_DELAY_S", 60.0)
     node = cluster.nodes[0]

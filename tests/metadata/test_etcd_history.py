@@ -7,8 +7,6 @@ import signal
 import msgspec
 import pytest
 
-from privmm.config import CoordinatorConfig, Endpoint, EtcdConfig
-from privmm.deploy.coordinator import open_store
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.etcd import watch as etcd_watch
@@ -16,7 +14,7 @@ from privmm.metadata.etcd.gateway import ALL_KEYS, Reply
 from privmm.metadata.records import RevocationRecord
 from privmm.metadata.store import Write
 from tests.metadata.etcd_cluster import TIMEOUT_S, EtcdCluster
-from tests.metadata.external_etcd import ExternalEtcd
+from tests.metadata.external_etcd import ExternalEtcd, open_external_store
 
 
 @pytest.fixture
@@ -27,18 +25,10 @@ def etcd(tmp_path):
 
 @pytest.fixture
 async def open_catalog(etcd):
-    config = CoordinatorConfig(
-        name="observer",
-        endpoint=Endpoint("127.0.0.1", 1),
-        credential_directory=etcd.credential_directory,
-        data_directory=etcd.directory / "observer",
-        collusion_threshold=1,
-        etcd=EtcdConfig(credential_directory=etcd.credential_directory, external_urls=[etcd.url]),
-    )
     async with contextlib.AsyncExitStack() as stack:
 
         async def open_next_catalog():
-            catalog = Catalog(await stack.enter_async_context(open_store(config)))
+            catalog = Catalog(await stack.enter_async_context(open_external_store(etcd)))
             await catalog.start()
             stack.push_async_callback(catalog.close)
             return catalog

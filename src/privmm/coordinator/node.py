@@ -13,6 +13,7 @@ from privmm.coordinator.context import Context
 from privmm.coordinator.control.access.policy import admit_coordinator, wait_for_founders
 from privmm.coordinator.control.access.revocations import restore_access_state
 from privmm.coordinator.control.jobs.holders import HistoryWitness
+from privmm.coordinator.control.jobs.mask_keys import load_mask_key_cipher
 from privmm.coordinator.control.maintenance import run_maintenance
 from privmm.coordinator.control.membership.erasure import (
     check_not_revoked,
@@ -44,6 +45,7 @@ async def serve_coordinator(
     """Serve until cancelled. `on_ready` runs once the start can no longer fail, before the registration."""
     catalog, chunks = Catalog(store), ChunkReplicator(config)
     try:
+        load_mask_key_cipher(config)
         await retry_until_available(catalog.start)
         await check_name_is_unique(config, catalog)
         await _check_external_etcd(config, store)

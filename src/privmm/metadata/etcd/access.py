@@ -49,7 +49,7 @@ async def check_anonymous_access(etcd: EtcdConfig, urls: Iterable[str]) -> None:
     if open_urls := sorted(readable_urls.union(*listeners)):
         raise InvalidInputError(
             f"the etcd at {', '.join(open_urls)} answers reads without a client certificate, so anyone who "
-            "reaches it gets the mask keys: start it with --client-cert-auth and --trusted-ca-file, "
+            "reaches it can change the policy: start it with --client-cert-auth and --trusted-ca-file, "
             "and with https:// client URLs only"
         )
 

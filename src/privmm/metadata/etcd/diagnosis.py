@@ -18,7 +18,7 @@ _CAUSES_BY_MESSAGE = {
     "CommonName": _AUTHENTICATION_CAUSE,
     "user name is empty": _AUTHENTICATION_CAUSE,
     "HTTP status 404": (
-        "does not serve the JSON gateway, which is off by default with --config-file: "
+        "does not serve the JSON gateway, which --config-file turns off by default in etcd 3.4: "
         "set `enable-grpc-gateway: true`, and restart it"
     ),
 }

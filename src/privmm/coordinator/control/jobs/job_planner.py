@@ -11,6 +11,7 @@ from privmm.coding.parameters import Partition
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.jobs import job_records
 from privmm.coordinator.control.jobs.holders import count_eligible_workers
+from privmm.coordinator.control.jobs.mask_keys import encrypt_mask_keys
 from privmm.coordinator.control.jobs.sharing_index import SharingIndex
 from privmm.coordinator.messages import FleetReport, get_holder_id
 from privmm.errors import PrivmmError
@@ -171,18 +172,17 @@ class JobPlanner:
             for record in sets:
                 if (record.matrix_id, record.partition) == (matrix_id, partition):
                     return record.id
-            new_sets.append(
-                SharingSetRecord(
-                    id=secrets.token_hex(16),
-                    matrix_id=matrix_id,
-                    partition=partition,
-                    expires_at=now + self._config.sharing_lifetime_s,
-                    keys=draw_keys(partition.sharing_count),
-                    holder_ids=b"".join(self._holder_ids),
-                    holder_limit=int(policy.max_holder_ratio * len(self._holder_ids)),
-                )
+            record = SharingSetRecord(
+                id=secrets.token_hex(16),
+                matrix_id=matrix_id,
+                partition=partition,
+                expires_at=now + self._config.sharing_lifetime_s,
+                keys=draw_keys(partition.sharing_count),
+                holder_ids=b"".join(self._holder_ids),
+                holder_limit=int(policy.max_holder_ratio * len(self._holder_ids)),
             )
-            return new_sets[-1].id
+            new_sets.append(encrypt_mask_keys(self._config, record))
+            return record.id
 
         a, b = problem.get_factors(choice.layout.a.transposed)
         plan = Plan(
