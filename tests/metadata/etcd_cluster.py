@@ -106,8 +106,11 @@ async def flip_database_bits(gateway, url, database_path, pattern):
 
 async def flip_revision_bit(gateway, url, database_path, key):
     """Write `key`, and return its revision. The member at `url` then stores that revision XOR 1."""
-    request = {"key": key, "value": bytes(2000)}  # bbolt reads a smaller bucket from a copy in memory.
-    revision = (await gateway.post(url, "kv/put", request, Reply, TIMEOUT_S)).header.revision
+    # etcd serves the first row of its last batch from memory, also after the commit.
+    request = {
+        "success": [{"request_put": {"key": item, "value": bytes(2000)}} for item in (b"data/filler", key)]
+    }
+    revision = (await gateway.post(url, "kv/txn", request, Reply, TIMEOUT_S)).header.revision
     await flip_database_bits(gateway, url, database_path, key + rb"\x10[\x80-\xff]*[\x00-\x7f]\x18")
 
     async def is_flip_visible():

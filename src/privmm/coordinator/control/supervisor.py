@@ -17,6 +17,7 @@ from privmm.coordinator.control.children import Child
 from privmm.coordinator.control.jobs import job_records
 from privmm.coordinator.control.jobs.dispatcher import Dispatcher
 from privmm.coordinator.control.jobs.holders import add_holders
+from privmm.coordinator.control.jobs.mask_keys import decrypt_mask_keys
 from privmm.coordinator.control.jobs.mask_writer import delete_set_if_masks_lost
 from privmm.coordinator.control.jobs.streams import Streams
 from privmm.coordinator.control.membership.api_probe import ApiProbe
@@ -360,9 +361,9 @@ class Supervisor:
         self._context.check_witness()  # The mirror may have followed a restored store since the last check.
         sharing_set = catalog.get(SharingSetRecord, request.set_id)
         matrix = catalog.get(MatrixRecord, sharing_set.matrix_id) if sharing_set else None
-        operand = (
-            messages.Operand(matrix.chunks, sharing_set) if sharing_set and matrix and matrix.chunks else None
-        )
+        operand = None
+        if sharing_set and matrix and matrix.chunks:
+            operand = messages.Operand(matrix.chunks, decrypt_mask_keys(self._context.config, sharing_set))
         send_reply(messages.OperandReply(request.request_id, operand))
 
     def _start_task(self, step: Callable[[], Awaitable[None]]) -> asyncio.Task[None]:

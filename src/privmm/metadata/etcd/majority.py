@@ -59,23 +59,26 @@ class MajorityReader:
         return replies[0].ranges
 
     async def collect_votes(
-        self, ranges: Ranges, get_vote: Callable[[TransactionReply], object]
+        self,
+        ranges: Ranges,
+        get_vote: Callable[[TransactionReply], object],
+        known_replies: Sequence[TransactionReply] = (),
     ) -> tuple[list[TransactionReply], set[str]]:
         """Read `ranges` linearizably until `get_vote` is equal for a majority.
 
         Return that majority's replies, and the IDs of the members that voted otherwise. Raise a permanent
-        EtcdError that a majority has returned.
+        EtcdError that a majority has returned. The members of `known_replies` are not asked.
         """
         router, request = self._router, {"success": [{"request_range": item} for item in ranges]}
-        votes: dict[str, object] = {}
-        replies: dict[str, TransactionReply] = {}
+        replies = {reply.header.member_id: reply for reply in known_replies}
+        votes = {member_id: get_vote(reply) for member_id, reply in replies.items()}
         refusals: dict[str, EtcdError] = {}
         tasks: dict[tuple[str, int], asyncio.Task[None]] = {}
 
         async def request_vote(url: str) -> None:
             try:
                 async with self._read_slots.setdefault(url, asyncio.Semaphore(MAX_CONCURRENT_READS)):
-                    if tasks:
+                    if tasks:  # Otherwise the call has ended.
                         reply = await self._post_read(url, request)
                         replies[reply.header.member_id] = reply
                         votes[reply.header.member_id] = get_vote(reply)
@@ -120,12 +123,13 @@ class MajorityReader:
         return list(urls.values())[: len(self._router.voter_ids) // 2 + 1]
 
     async def _post_read(self, url: str, request: object) -> TransactionReply:
-        started_at, self._latencies_s[url] = time.monotonic(), self._latencies_s.get(url, math.inf)
+        started_at = time.monotonic()
+        # A read that is overdue or fails ranks `url` last.
         timer = asyncio.get_running_loop().call_later(
             HEDGE_DELAY_S, self._latencies_s.update, {url: math.inf}
         )
         reply = await self._router.gateway.post(url, "kv/txn", request, TransactionReply, ATTEMPT_TIMEOUT_S)
-        timer.cancel()  # It ranks `url` last after a failure too.
+        timer.cancel()
         self._member_ids[url], self._latencies_s[url] = reply.header.member_id, time.monotonic() - started_at
         self._router.errors.pop(url, None)
         return reply

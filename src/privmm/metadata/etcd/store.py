@@ -41,7 +41,7 @@ EPOCH_KEY = b"etcd/epoch"
 class EtcdStore:
     """A MetadataStore whose every result is that of a majority of etcd's voters.
 
-    One member proposes a transaction, and its reply is only a hint. The transaction has been applied if a
+    One member proposes a transaction, and its reply is only one vote. The transaction has been applied if a
     majority holds its write of a history key.
 
     An abandoned attempt can wait in a paused member and be applied long after its retry. To prevent that,
@@ -189,6 +189,8 @@ class EtcdStore:
                     await asyncio.wait([delivery], timeout=DELIVERY_TIMEOUT_S)
                 if delivery.done():
                     revision = delivery.result()
+                elif reply and reply.succeeded and await self._is_write_confirmed(key, reply):
+                    revision = reply.header.revision
                 else:
                     revision, self._epoch = await self._read_key_revisions([key, EPOCH_KEY])
                 if revision < previous_revision:
@@ -201,6 +203,16 @@ class EtcdStore:
                     return revision if is_applied else None
         finally:
             self._deliveries.pop(key.decode(), None)
+
+    async def _is_write_confirmed(self, key: bytes, proposer_reply: TransactionReply) -> bool:
+        """Return whether a majority, which may include the proposer, wrote `key` at the reply's revision."""
+        expected = [KeyValue(key, b"", proposer_reply.header.revision)]
+
+        def has_write(reply: TransactionReply) -> bool:
+            return reply is proposer_reply or reply.ranges[0].kvs == expected
+
+        replies, _ = await self._reader.collect_votes([{"key": key}], has_write, [proposer_reply])
+        return has_write(replies[0])
 
     async def _delete_past_quota(
         self, comparisons: list[dict[str, Any]], deletions: Sequence[Write]
