@@ -97,16 +97,6 @@ def test_failed_batch_stays_in_view_for_a_day(harness, client):
     assert client.list_products(state="failed").products[0].cause == "a cause"
 
 
-def test_rerun_under_a_new_id_resolves_a_batch_in_parts(harness, client):
-    for index in range(2):
-        report_batch(harness, "first", FAILURE, (index, 2), 2)
-    report_batch(harness, "second", SUCCESS, (0, 2), 2, ledger_id="first-0")
-    assert count_problems(harness, client) == (2, 2)
-    assert client.list_products(batch_id="second").unlisted_count == 1
-    report_batch(harness, "second", SUCCESS, (1, 2), 2, ledger_id="first-1")
-    assert count_problems(harness, client) == (0, 0)
-
-
 def test_count_of_a_killed_client_is_a_lower_bound(harness, client):
     report_batch(harness, "killed", [*SUCCESS, ("b", "w", "pending", None)], state="running")
     assert client.get_cluster_status().batch_problems == []

@@ -136,23 +136,18 @@ def intercept_once(monkeypatch, owner, name, action, predicate=lambda instance: 
 
 
 @pytest.mark.parametrize(
-    ("suffix", "is_in_flight", "is_kept", "has_equal_record"),
+    ("suffix", "is_in_flight", "has_equal_record"),
     [
-        ("csv", False, True, False),
-        ("npy", False, True, False),
-        ("csv", True, False, False),
-        ("csv", True, False, True),
-        ("csv", True, True, False),
-        ("csv", True, True, True),
-        ("npy", True, True, False),
+        ("csv", False, False),
+        ("npy", False, False),
+        ("csv", True, False),
+        ("csv", True, True),
+        ("npy", True, False),
     ],
 )
 def test_superseded_run_leaves_no_old_scores(
-    client, s3, bucket_url, monkeypatch, suffix, is_in_flight, is_kept, has_equal_record
+    client, s3, bucket_url, monkeypatch, suffix, is_in_flight, has_equal_record
 ):
-    """Without `is_kept`, the credential may not abort uploads, so the late write is deleted."""
-    if not is_kept:
-        deny_abort(monkeypatch)
     url, reporters, contents = f"{bucket_url}/scores", [], []
     output_url, hold_lease = f"{url}/a__m.{suffix}", PartReporter.hold_lease
     if has_equal_record:
@@ -174,24 +169,29 @@ def test_superseded_run_leaves_no_old_scores(
             return send_report(self)
 
     monkeypatch.setattr(PartReporter, "send_report", send_unless_suspended)
-    monkeypatch.setattr(PartReporter, "hold_lease", lambda self: reporters.append(self) or hold_lease(self))
+    monkeypatch.setattr(
+        PartReporter, "hold_lease", lambda self, check: reporters.append(self) or hold_lease(self, check)
+    )
     method = (s3fs.S3File, "commit") if is_in_flight else (RemoteLocation, "open_output")
     intercept_once(monkeypatch, *method, lose_lease, lambda file: output_url.endswith(file.path))
     with pytest.raises(PrivmmError, match="took over"):
         run_with_weight(client, url, 1, format=suffix)
-    assert [s3.cat(output_url)] == contents if is_kept else not s3.exists(output_url)
+    assert [s3.cat(output_url)] == contents
 
 
-def test_outputs_are_checked_again_after_another_run(client, s3, bucket_url, monkeypatch):
-    run_with_weight(client, url := f"{bucket_url}/scores", 1)
+def test_run_that_is_superseded_before_its_first_report_is_refused(client, s3, bucket_url, monkeypatch):
+    batch_id = run_with_weight(client, url := f"{bucket_url}/scores", 1).batch_id
     intercept_once(monkeypatch, PartReporter, "hold_lease", lambda: run_with_weight(client, url, 2))
-    assert client.run_batch({"a": [[1]]}, {"m": [[1]], "n": [[3]]}, url).computed_count == 2
-    assert np.load(io.BytesIO(s3.cat(f"{url}/a__m.npy"))).tolist() == [[1]]
+    with pytest.raises(InvalidInputError, match="another privmm process runs this part"):
+        client.run_batch({"a": [[1]]}, {"m": [[1]], "n": [[3]]}, url)
+    assert np.load(io.BytesIO(s3.cat(f"{url}/a__m.npy"))).tolist() == [[2]]
+    assert client.get_batch_status(batch_id).state == "succeeded"
 
 
 def test_run_is_found_while_its_ledger_is_merged(monkeypatch):
     plan = create_plan(*INPUTS, "scores", {})
     ledger, store = Ledger(plan), LedgerStore(plan.output_directory, (0, 1))
+    store.location.create_directory()
     for run_id in ("first", "second"):
         store.write_entries({f"run/{run_id}": True})
     intercept_once(
@@ -220,10 +220,6 @@ def read_outputs(url):
         "metadata",
         "complete_outputs",
         "deleted_directory",
-        pytest.param(
-            "denied_abort",
-            marks=pytest.mark.xfail(strict=True, reason="the write in flight lands", raises=AssertionError),
-        ),
     ],
 )
 def test_run_on_another_cluster_stops_the_writes_in_flight(
@@ -244,8 +240,6 @@ def test_run_on_another_cluster_stops_the_writes_in_flight(
 
     if case == "complete_outputs":
         run_on_other_cluster()
-    if case == "denied_abort":
-        deny_abort(monkeypatch)
     suffix, bits = ("-metadata.json", 2) if case == "metadata" else (".csv", 1)
     intercept_once(
         monkeypatch, s3fs.S3File, "commit", run_on_other_cluster, lambda file: file.path.endswith(suffix)
@@ -296,17 +290,45 @@ def list_uploads(s3, url):
     return {upload["Key"].rpartition("/")[2] for upload in page.get("Uploads", [])}
 
 
-@pytest.mark.parametrize("has_lease", [False, True])
-def test_only_a_takeover_aborts_the_uploads_of_recorded_outputs_that_no_part_has(
-    client, s3, bucket_url, has_lease
-):
-    url, names = f"{bucket_url}/scores", {"a__o.npy", "a__unrecorded.npy", "a__z.npy"}
-    client.run_batch({"a": [[1]]}, {"o": [[1]], "z": [[1]]}, url)
-    start_uploads(s3, url, names)
-    if has_lease:
-        s3.pipe(f"{url}/.privmm-batch-2/other.lease", b"held")
-    assert client.run_batch({"a": [[1]]}, {"n": [[1]], "o": [[1]]}, url, part="0/2").computed_count == 1
-    assert list_uploads(s3, url) == (names - {"a__z.npy"} if has_lease else names)
+def start_part(url, part, models):
+    """Return the context of a run that holds its lease."""
+    return open_ledger(create_plan({"a": [[1]]}, {name: [[3]] for name in models}, url, {"part": part}))
+
+
+@pytest.mark.parametrize("weight", [1, 2], ids=["complete", "changed"])
+def test_takeover_that_cannot_abort_writes_needs_force(client, bucket_url, monkeypatch, weight):
+    deny_abort(monkeypatch)
+    run_with_weight(client, url := f"{bucket_url}/scores", 1)
+    with start_part(url, "0/1", "m") as ledger:
+        for _ in range(2):
+            with pytest.raises(InvalidInputError, match=r"cannot abort.*force_takeover"):
+                run_with_weight(client, url, weight)
+        with pytest.raises(PrivmmError, match="took over"):
+            ledger.verify_lease()
+        assert run_with_weight(client, url, weight, force_takeover=True).computed_count == weight - 1
+        assert run_with_weight(client, url, weight).skipped_count == 1
+
+
+def test_flag_forces_a_takeover_from_an_earlier_release(client, run_cli, s3, bucket_url, monkeypatch):
+    deny_abort(monkeypatch)
+    Path("inputs").mkdir()
+    np.save("inputs/a.npy", [[2]])
+    s3.pipe(f"{bucket_url}/.privmm-batch-2/other.lease", b"held")
+    arguments = ("batch", "--features=inputs", "--weights=inputs", "--output", bucket_url)
+    assert "--force-takeover" in run_cli(*arguments, exit_code=1).stderr and not read_outputs(bucket_url)
+    run_cli(*arguments, "--force-takeover")
+    assert list(read_outputs(bucket_url)) == ["a__a.npy"]
+
+
+def test_takeover_leaves_other_claimed_uploads_to_the_run_that_needs_them(client, s3, bucket_url):
+    url = f"{bucket_url}/scores"
+    client.run_batch({"a": [[1]]}, {"m": [[1]], "n": [[1]]}, url)
+    with start_part(url, "0/1", "mn"):
+        start_uploads(s3, url, ["a__m.npy", "a__n.npy"])
+        for model, expected in [("m", {"a__n.npy"}), ("n", set())]:
+            assert client.run_batch({"a": [[1]]}, {model: [[1]]}, url).skipped_count == 1
+            assert list_uploads(s3, url) == expected
+        assert not s3.glob(f"{url}/*/*.lease")
 
 
 def test_takeover_leaves_the_uploads_of_a_running_part_with_other_inputs(client, s3, bucket_url):
@@ -370,65 +392,49 @@ def test_reassigned_output_that_is_replaced_before_the_aborts_is_recomputed(
 ):
     run_with_weight(client, url := f"{bucket_url}/scores", 2, part="0/2")
     intercept_once(monkeypatch, RemoteLocation, "abort_writes", lambda: s3.pipe(f"{url}/a__m.npy", b"old"))
-    assert run_reassigned_part(client, url, is_cluster_temporary).computed_count == 1
+    with start_part(url, "0/2", "m") as ledger:
+        s3.pipe(f"{url}/.privmm-batch-2.part-0-of-2/{ledger.run_id}.lease", b"revoked")
+        assert run_reassigned_part(client, url, is_cluster_temporary).computed_count == 1
     assert np.load(io.BytesIO(s3.cat(f"{url}/a__m.npy"))).item() == 2
 
 
-def test_complete_part_leaves_the_uploads_of_a_later_run(client, s3, bucket_url, monkeypatch):
+def test_superseded_takeover_leaves_the_uploads_of_its_successor(client, s3, bucket_url, monkeypatch):
     def start_later_run():
-        s3.pipe(f"{url}/.privmm-batch-2.part-1-of-2/other.lease", b"held")
+        resources.enter_context(start_part(url, "1/2", "lm")).take_over()
         start_uploads(s3, url, ["a__m.npy"])
 
-    run_with_weight(client, url := f"{bucket_url}/scores", 2, part="0/2")
-    start_uploads(s3, url, ["a__l.npy"])
-    intercept_once(monkeypatch, RemoteLocation, "abort_writes", start_later_run)
-    assert run_reassigned_part(client, url).skipped_count == 1
-    assert list_uploads(s3, url) == {"a__l.npy", "a__m.npy"}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="complete_part_aborts_running_part")
-def test_complete_part_leaves_the_upload_of_a_running_part_with_other_models(client, s3, bucket_url):
-    run_with_weight(client, url := f"{bucket_url}/scores", 2, part="0/2")
-    s3.pipe(f"{url}/.privmm-batch-2.part-0-of-2/other.lease", b"held")
-    start_uploads(s3, url, ["a__m.npy"])
-    run_reassigned_part(client, url)
+    with contextlib.ExitStack() as resources, pytest.raises(PrivmmError, match="took over"):
+        resources.enter_context(start_part(url := f"{bucket_url}/scores", "1/2", "lm"))
+        intercept_once(monkeypatch, RemoteLocation, "abort_writes", start_later_run)
+        run_reassigned_part(client, url)
     assert list_uploads(s3, url) == {"a__m.npy"}
+
+
+@pytest.mark.parametrize("is_cluster_temporary", [False, True])
+def test_complete_part_leaves_the_upload_of_a_running_part_with_other_models(
+    client, s3, bucket_url, monkeypatch, is_cluster_temporary
+):
+    def run_complete_part():
+        with pytest.raises(InvalidInputError, match=r"part 0/2 was started|another privmm process"):
+            run_reassigned_part(client, url, is_cluster_temporary)
+
+    run_with_weight(client, url := f"{bucket_url}/scores", 2, part="0/2")
+    intercept_once(
+        monkeypatch, s3fs.S3File, "commit", run_complete_part, lambda file: file.path.endswith("m.npy")
+    )
+    assert run_with_weight(client, url, 3, part="0/2").computed_count == 1
+    assert np.load(io.BytesIO(s3.cat(f"{url}/a__m.npy"))).item() == 3
 
 
 def test_part_runs_while_its_earlier_outputs_are_moved_away(client, tmp_path, monkeypatch):
     weights, directory = {name: [[2]] for name in "mnopqrst"}, tmp_path / "scores"
     for part in ("0/2", "1/2"):
         client.run_batch({"a": [[1]]}, weights, directory, part=part)
-    paths, fence_other_runs = [directory / f"a__{name}.npy" for name in "moqs"], Ledger.fence_other_runs
-
-    def delete_output_and_fence(*arguments):
-        paths.pop().unlink()
-        return fence_other_runs(*arguments)
-
-    monkeypatch.setattr(Ledger, "fence_other_runs", delete_output_and_fence)
+    intercept_once(monkeypatch, Ledger, "take_over", (directory / "a__m.npy").unlink)
     assert client.run_batch({"a": [[1]], "b": [[3]]}, weights, directory, part="0/2").computed_count == 4
     assert [np.load(path).item() for path in directory.glob("b__*")] == [6] * 4
 
 
-def test_part_runs_while_the_metadata_of_its_earlier_outputs_is_moved_away(client, tmp_path, monkeypatch):
-    def run_part(features, part):
-        options = {"part": part, "format": "csv", "weights_fractional_bits": 2}
-        return client.run_batch(
-            features, {name: [[2]] for name in "mnopqrst"}, tmp_path / "scores", **options
-        )
-
-    def delete_metadata_and_fence(*arguments):
-        (tmp_path / f"scores/a__{names.pop()}.csv-metadata.json").unlink()
-        return fence_other_runs(*arguments)
-
-    for part in ("0/2", "1/2"):
-        run_part({"a": [[1]]}, part)
-    names, fence_other_runs = list("moqs"), Ledger.fence_other_runs
-    monkeypatch.setattr(Ledger, "fence_other_runs", delete_metadata_and_fence)
-    assert run_part({"a": [[1]], "b": [[3]]}, "0/2").computed_count == 4
-
-
-@pytest.mark.xfail(strict=True, raises=(OSError, PrivmmError), reason="moved_output_fails_hash")
 def test_output_that_is_moved_before_its_hash_is_recomputed(client, tmp_path, monkeypatch):
     def get_status_and_delete(*arguments):
         monkeypatch.setattr(Ledger, "_get_status", get_status)
@@ -440,18 +446,6 @@ def test_output_that_is_moved_before_its_hash_is_recomputed(client, tmp_path, mo
     get_status = Ledger._get_status
     monkeypatch.setattr(Ledger, "_get_status", get_status_and_delete)
     assert client.run_batch({"a": [[1]]}, {"m": [[2]]}, tmp_path / "scores").computed_count == 1
-
-
-def test_deferred_aborts_run_once_no_other_part_has_a_lease(client, s3, bucket_url):
-    url = f"{bucket_url}/scores"
-    client.run_batch({"a": [[1]]}, {"z": [[1]]}, url)
-    start_uploads(s3, url, ["a__z.npy"])
-    for index in range(2):
-        s3.pipe(f"{url}/.privmm-batch-2.part-{index}-of-2/other.lease", b"held")
-    for part, expected in [("0/2", {"a__z.npy"}), ("1/2", set()), ("0/2", set())]:
-        assert client.run_batch({"a": [[1]]}, {"n": [[1]], "o": [[1]]}, url, part=part).failures == {}
-        assert list_uploads(s3, url) == expected
-    assert not s3.glob(f"{url}/*/*.lease")
 
 
 @pytest.mark.parametrize("is_persistent", [False, True])
@@ -489,11 +483,8 @@ def test_run_on_another_host_stops_a_rename_on_a_shared_disk(client, other_clien
 
 def test_write_that_precedes_the_revocation_is_replaced(client, s3, bucket_url, monkeypatch):
     run_with_weight(client, url := f"{bucket_url}/scores", 2, format="csv")
-
-    def write_as_other_run():
-        s3.pipe({f"{url}/.privmm-batch-2/other.lease": b"held", f"{url}/a__m.csv": b"1\n"})
-
-    intercept_once(monkeypatch, Client, "get_batch_status", write_as_other_run)
+    s3.pipe(f"{url}/.privmm-batch-2/other.lease", b"held")
+    intercept_once(monkeypatch, Ledger, "take_over", lambda: s3.pipe(f"{url}/a__m.csv", b"1\n"))
     assert run_with_weight(client, url, 2, format="csv").computed_count == 1
     assert s3.cat(f"{url}/a__m.csv") == b"2\n"
 
@@ -544,7 +535,7 @@ def test_writer_that_outlives_its_run_keeps_its_output(client):
     run_with_weight(client, "scores", 1)
     plan = create_plan({"a": [[1]]}, {"m": [[2]]}, "scores", {})
     with open_ledger(plan) as ledger:
-        ledger.record_started_run("interrupted")
+        ledger.record_started_run()
         np.save("scores/a__m.npy", [[2]])
     with pytest.raises(PrivmmError):
         ledger.record_output(plan.products[0], 0.0, 0)

@@ -4,7 +4,6 @@ import fcntl
 import os
 import shutil
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from pathlib import Path
@@ -14,11 +13,10 @@ import pytest
 import zarr
 
 from privmm import Client, ClusterUnavailableError, InvalidInputError, Job, JobFailedError
-from privmm.client.batch.ledger import open_ledger
+from privmm.client.batch.ledger import Ledger, open_ledger
 from privmm.client.batch.plan import create_plan
 from privmm.client.formats import parse_location
 from privmm.client.formats.locations import delete_if_abandoned
-from tests.waiting import wait_until
 
 WEIGHTS = {"m": np.array([[1], [2]]), "n": np.array([[3], [4]])}
 
@@ -88,41 +86,25 @@ def test_part_whose_outputs_were_replaced_counts_as_not_started(run_part):
     assert [get_outcome(run_part(part)) for part in ("1/2", "0/2")] == [("incomplete", 1), ("succeeded", 2)]
 
 
-def change_boot_id(monkeypatch):
-    read_bytes = Path.read_bytes
-    monkeypatch.setattr(
-        Path, "read_bytes", lambda path: b"other" if path.name == "boot_id" else read_bytes(path)
-    )
-
-
-def test_machines_with_one_host_name_and_output_path_form_one_batch(run_part, monkeypatch):
+@pytest.mark.parametrize("is_other_host", [False, True])
+def test_part_whose_directory_was_deleted_counts_as_not_started(
+    client, name, run_part, monkeypatch, is_other_host
+):
     save_cohort(1)
     run_part("0/2")
     shutil.rmtree("scores")
-    change_boot_id(monkeypatch)
-    assert get_outcome(run_part("1/2")) == ("succeeded", 2)
-
-
-@pytest.mark.parametrize(
-    "has_restarted",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, reason="two machines send the same reports", raises=AssertionError
-            ),
-        ),
-    ],
-)
-def test_part_whose_directory_was_deleted_counts_as_not_started(run_part, monkeypatch, has_restarted):
-    save_cohort(1)
-    run_part("0/2")
-    shutil.rmtree("scores")
-    if has_restarted:
-        change_boot_id(monkeypatch)
+    if is_other_host:
+        monkeypatch.setattr("socket.gethostname", lambda: "other-host")
     assert get_outcome(run_part("1/2")) == ("incomplete", 1)
     assert get_outcome(run_part("0/2")) == ("succeeded", 2)
+    assert len(list_problems(client, name)) == len(client.list_matrices()) == is_other_host
+
+
+def test_batch_id_joins_the_directories_at_one_path_on_two_machines(run_part):
+    save_cohort(1)
+    run_part("0/2", batch_id="two_machines")
+    shutil.rmtree("scores")
+    assert get_outcome(run_part("1/2", batch_id="two_machines")) == ("succeeded", 2)
 
 
 @pytest.mark.parametrize("trial_part", ["0/2", "1/2"])
@@ -164,14 +146,16 @@ def test_part_does_not_complete_the_batch_of_an_earlier_night(run_part):
     assert get_outcome(run_part("0/2", "tuesday")) == ("succeeded", 2)
 
 
-def test_copies_that_differ_in_their_bytes_form_one_batch_each_night(run_part):
-    for night in range(2):
-        for index, dtype in enumerate([np.int16, np.int32]):
-            save_cohort(dtype(night), f"machine{index}")
-        # The cluster knows the age of an input only to within the latency of a report.
-        wait_until(lambda: time.time() > os.stat("machine1/a.npy").st_ctime + 2)
-        outcomes = [get_outcome(run_part((index, 2), f"out{index}", f"machine{index}")) for index in range(2)]
-        assert outcomes == [("incomplete", 1), ("succeeded", 2)]
+@pytest.mark.parametrize("directories", [["shared", "shared"], ["first", "second"]], ids="+".join)
+def test_batch_id_joins_copies_that_differ_in_their_bytes(client, run_part, directories):
+    for index, dtype in enumerate([np.int16, np.int32]):
+        save_cohort(dtype(1), f"machine{index}")
+    statuses = [
+        run_part((index, 2), directories[index], f"machine{index}", batch_id=directories[0])
+        for index in range(2)
+    ]
+    assert list(map(get_outcome, statuses)) == [("incomplete", 1), ("succeeded", 2)]
+    assert statuses[1].id == directories[0] and client.list_matrices() == []
 
 
 def test_other_site_leaves_a_failure_in_view(client, name, run_part):
@@ -220,15 +204,9 @@ def test_concurrent_runs_share_no_consumer_and_no_job(client, run_part, monkeypa
     assert [np.load(f"{site}-scores/a__m.npy")[0, 0] for site in ("east", "west")] == [3, 6]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    reason="two sites with one name look like two machines with different copies",
-    raises=AssertionError,
-)
 def test_parts_of_two_sites_with_one_name_form_no_batch(run_part):
     for value, site in enumerate(["east", "west"]):
         save_cohort(value, site)
-    wait_until(lambda: time.time() > os.stat("west/a.npy").st_ctime + 2)
     run_part("0/2", "east-scores", "east")
     assert get_outcome(run_part("1/2", "west-scores", "west")) == ("incomplete", 1)
 
@@ -349,18 +327,6 @@ def test_repair_of_the_consumer_resolves_an_unnamed_batch_in_memory(client, name
     assert consume_batch(client, {name: cohort}, {"m": WEIGHTS["m"]}) == -1
 
 
-@pytest.mark.xfail(strict=True, reason="a lazy source is not read to identify it", raises=AssertionError)
-def test_repair_of_the_consumer_resolves_an_unnamed_batch_of_a_lazy_source(client, name):
-    features, weights = {name: zarr.array(np.ones((2, 2), np.int16))}, {"m": WEIGHTS["m"]}
-
-    def fail_product(product, blocks):
-        raise JobFailedError("planted failure")
-
-    if len(client.run_batch(features, weights, consumer=fail_product).failures) != 1:
-        pytest.fail("the first batch must fail")
-    assert consume_batch(client, features, weights) == -1
-
-
 def test_unnamed_batch_reads_a_lazy_source_as_often_as_a_named_one(client, name, monkeypatch):
     cohort, read_counts, read_values = zarr.array(np.ones((2, 2), np.int16)), [], zarr.Array.__getitem__
 
@@ -375,24 +341,70 @@ def test_unnamed_batch_reads_a_lazy_source_as_often_as_a_named_one(client, name,
     assert read_counts[0] == read_counts[1] > 0
 
 
-@pytest.mark.xfail(
-    strict=True, reason="nothing tells this repair from a batch of another model", raises=AssertionError
-)
-def test_repair_of_the_weights_resolves_an_unnamed_batch_in_memory(client, name):
-    if consume_batch(client, {name: [[1, 1]]}, {"m": np.full((2, 1), np.nan)}) != 1:
-        pytest.fail("the first batch must fail")
-    assert consume_batch(client, {name: [[1, 1]]}, {"m": WEIGHTS["m"]}) == -1
+@pytest.mark.parametrize("create_source", [np.array, lambda values: lambda: values], ids=["array", "lazy"])
+def test_repair_with_its_batch_id_resolves_an_unnamed_batch(client, name, create_source):
+    invalid, repaired = ({name: create_source(np.array([[value, 1.0]]))} for value in (np.nan, 1))
+    summary = client.run_batch(invalid, WEIGHTS, consumer=lambda product, blocks: list(blocks))
+    assert consume_batch(client, repaired, batch_id=summary.batch_id) == -2
+    assert client.get_batch_status(summary.batch_id).state == "succeeded"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="nothing tells this repair from a batch of another cohort", raises=AssertionError
-)
-def test_repair_of_an_unnamed_batch_in_memory_resolves_it(client, name):
-    cohort = np.array([[np.nan, 1]])
-    if consume_batch(client, {name: cohort}) != 2:
-        pytest.fail("the first batch must fail")
-    cohort[0, 0] = 1
-    assert consume_batch(client, {name: cohort}) == -2
+@pytest.mark.parametrize("part_count", [1, 2])
+@pytest.mark.parametrize("other_site", ["cohorts", "other"])
+def test_other_cohorts_in_one_directory_leave_a_failure_in_view(
+    client, name, run_part, part_count, other_site
+):
+    def run_cohort(site, stem, value):
+        shutil.rmtree(site, ignore_errors=True)
+        os.mkdir(site)
+        np.save(f"{site}/{stem}.npy", np.full((2, 2), value))
+        return [run_part((index, part_count), site=site) for index in range(part_count)][-1]
+
+    failed = run_cohort("cohorts", "a", np.nan)
+    assert run_cohort(other_site, "b", 1).state == "succeeded"
+    assert client.get_batch_status(failed.id).state == "failed" and list_problems(client, name)
+    assert run_cohort("cohorts", "a", 1).id == failed.id and not list_problems(client, name)
+
+
+@pytest.mark.parametrize("part_count", [1, 2])
+@pytest.mark.parametrize("repair", ["removal", "addition", "selection"])
+def test_run_with_every_missing_product_resolves_a_batch(client, name, run_part, part_count, repair):
+    def run_parts(site="cohorts"):
+        for index in range(part_count):
+            run_part((index, part_count), site=site)
+        return list_problems(client, name)
+
+    save_cohort(np.nan)
+    np.save("cohorts/b.npy", np.ones((2, 2), int))
+    assert run_parts() and run_parts({"b": "cohorts/b.npy"})
+    os.remove("cohorts/a.npy") if repair == "removal" else save_cohort(1)
+    if repair == "addition":
+        shutil.copy("cohorts/b.npy", "cohorts/c.npy")
+    assert not run_parts({"a": "cohorts/a.npy"} if repair == "selection" else "cohorts")
+
+
+def test_run_whose_manifest_is_not_committed_does_not_succeed(client, name, run_part, monkeypatch):
+    def write_unless_committed(ledger, is_committed):
+        if is_committed:
+            raise OSError("No space left on device")
+        write_manifest(ledger, is_committed)
+
+    save_cohort(1)
+    write_manifest = Ledger.write_manifest
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="No space"):
+        patch.setattr(Ledger, "write_manifest", write_unless_committed)
+        run_part("0/1")
+    assert [batch.state for batch in client.list_batches() if batch.name == name] == ["incomplete"]
+    assert run_part("0/1").state == "succeeded" and not list_problems(client, name)
+
+
+@pytest.mark.parametrize("change", ["touch", "rewrite", "move"])
+def test_input_with_the_same_bytes_is_not_recomputed(client, change):
+    save_cohort(1)
+    client.run_batch("cohorts", WEIGHTS, "scores")
+    os.utime("cohorts/a.npy", (1e9, 1e9)) if change == "touch" else save_cohort(1)
+    site = shutil.move("cohorts", "moved") if change == "move" else "cohorts"
+    assert client.run_batch(site, WEIGHTS, "scores").skipped_count == 2
 
 
 def test_repair_of_one_consumer_keeps_the_other_part(run_part):
@@ -400,7 +412,9 @@ def test_repair_of_one_consumer_keeps_the_other_part(run_part):
     with pytest.raises(ZeroDivisionError):
         run_part("0/2", None, consumer=lambda product, blocks: 1 / 0)
     run_part("1/2", None)
-    assert [get_outcome(run_part(part, None)) for part in ("0/2", "1/2")] == [("succeeded", 2)] * 2
+    assert get_outcome(status := run_part("0/2", None)) == ("succeeded", 2)
+    assert get_outcome(run_part("1/2", None, batch_id=status.id)) == ("succeeded", 2)
+    assert get_outcome(run_part("1/2", None)) == ("incomplete", 1)
 
 
 def test_complete_part_needs_no_cluster(client, name, run_part, monkeypatch):
@@ -536,21 +550,8 @@ def test_save_survives_a_cleanup_before_its_lock(monkeypatch):
     assert Path("other.npy").read_bytes() == b"scores"
 
 
-@pytest.mark.parametrize(
-    ("replacing_part", "is_renamed"),
-    [
-        ("0/2", False),
-        ("0/1", False),
-        ("0/1", True),
-        pytest.param(
-            "0/2",
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, reason="the cohort keeps its change time", raises=AssertionError
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_renamed", [False, True])
+@pytest.mark.parametrize("replacing_part", ["0/1", "0/2"])
 def test_part_with_outputs_of_a_reverted_cohort_counts_as_not_started(run_part, replacing_part, is_renamed):
     save_cohort(1)
     for part in ("0/2", "1/2"):
@@ -564,7 +565,6 @@ def test_part_with_outputs_of_a_reverted_cohort_counts_as_not_started(run_part, 
     assert get_outcome(run_part("0/2")) == ("succeeded", 2)
 
 
-@pytest.mark.xfail(strict=True, reason="an input behind a URL has no change time", raises=AssertionError)
 def test_part_with_outputs_of_a_reverted_url_counts_as_not_started(run_part, tmp_path):
     url = f"memory://{tmp_path.name}"
     for value, parts in [(1, ["0/2", "1/2"]), (2, ["0/2"]), (1, ["1/2"])]:
@@ -572,14 +572,6 @@ def test_part_with_outputs_of_a_reverted_url_counts_as_not_started(run_part, tmp
         (parse_location(url) / "a.npy").write_bytes(Path("cohorts/a.npy").read_bytes())
         outcomes = [get_outcome(run_part(part, site=url)) for part in parts]
     assert outcomes == [("incomplete", 1)]
-
-
-def test_copies_that_differ_in_their_bytes_may_share_an_output_directory(run_part):
-    for index, dtype in enumerate([np.int16, np.int32]):
-        save_cohort(dtype(1), f"machine{index}")
-    wait_until(lambda: time.time() > os.stat("machine1/a.npy").st_ctime + 2)
-    outcomes = [get_outcome(run_part((index, 2), site=f"machine{index}")) for index in range(2)]
-    assert outcomes == [("incomplete", 1), ("succeeded", 2)]
 
 
 def test_refusal_with_stored_weights_is_not_repeated(client):

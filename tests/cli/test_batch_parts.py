@@ -173,8 +173,8 @@ def test_batch_resumes_with_another_number_of_parts(client):
 
 def test_part_never_uses_another_copy_of_a_cohort(client):
     other = FEATURES | {"f1": FEATURES["f2"]}
-    client.run_batch(other, WEIGHTS, "first", part="0/2", name="copies")
-    client.run_batch(FEATURES, WEIGHTS, "second", part="1/2", name="copies")
+    client.run_batch(other, WEIGHTS, "first", part="0/2", batch_id="copies")
+    client.run_batch(FEATURES, WEIGHTS, "second", part="1/2", batch_id="copies")
     np.testing.assert_array_equal(
         np.load("second/f1__w1.npy"), FEATURES["f1"].astype(np.int64) @ WEIGHTS["w1"]
     )
@@ -328,7 +328,6 @@ def test_scaled_parts_survive_a_liar_a_lost_coordinator_and_a_killed_part(start_
         )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="changed_batch_in_parts_leaves_cohorts")
 def test_rerun_with_another_model_deletes_the_matrices_of_the_unfinished_run():
     features, weights = save_inputs("inputs")
     with LocalCluster(4, 1) as cluster, cluster.connect() as client:

@@ -94,24 +94,12 @@ def test_zarr_array_without_a_listing_is_identified_by_its_values(client, site_u
     check_each_version_is_scored_once(client, publish_cohort)
 
 
-def test_small_http_input_that_is_replaced_within_its_second_is_not_stale(client, site_url, monkeypatch):
-    """The server's date is constant, so only a write that precedes the end of the wait can be seen."""
+def test_http_input_that_is_replaced_at_the_same_size_and_date_is_not_stale(client, site_url):
+    def publish_cohort(values):
+        np.save("a.npy", values)
+        return f"{site_url}/a.npy"
 
-    def replace_during_wait(first_seen_at):
-        np.save("a.npy", VERSIONS[1])
-
-    np.save("a.npy", VERSIONS[0])
-    monkeypatch.setattr("privmm.client.formats.remote_locations.wait_for_next_second", replace_during_wait)
-    assert client.run_batch({"a": f"{site_url}/a.npy"}, MODEL, "scores").failures == {}
-    np.testing.assert_array_equal(np.load("scores/a__m.npy"), VERSIONS[1] @ MODEL["m"])
-
-
-def test_batch_waits_once_for_the_version_of_a_small_http_input(client, site_url, monkeypatch):
-    waits = []
-    np.save("a.npy", VERSIONS[0])
-    monkeypatch.setattr("privmm.client.formats.remote_locations.wait_for_next_second", waits.append)
-    assert client.run_batch({"a": f"{site_url}/a.npy"}, MODEL, "scores").computed_count == 1
-    assert len(waits) == 1
+    check_each_version_is_scored_once(client, publish_cohort)
 
 
 def test_urls_that_differ_only_in_their_query_are_told_apart(client, site_url):
@@ -450,7 +438,7 @@ def test_key_of_a_large_npz_file_needs_no_reader(monkeypatch):
     np.savez("a.npz", VERSIONS[0])
     monkeypatch.setattr(inputs, "_MAX_UNCHECKED_BYTES", 0)
     monkeypatch.delattr("privmm.client.scoring.factors.open_source")
-    assert inputs.FileInput("a", LocalLocation(Path("a.npz")), "features", {}).get_keys().portable
+    assert inputs.FileInput("a", LocalLocation(Path("a.npz")), "features", {}).content_key
 
 
 def test_batch_keeps_its_id_without_the_first_ledger_file_of_its_last_run(client, monkeypatch):

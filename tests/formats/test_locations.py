@@ -221,9 +221,7 @@ def test_http_and_file_urls(tmp_path, monkeypatch):
             with pytest.raises(InvalidInputError, match="can only be read"):
                 check_output_path(url)
             monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 350)
-            with pytest.raises(InvalidInputError, match=r"(ignores|to support) range requests") as error:
-                read_matrix(url)
-            assert "secret" not in str(error.value)
+            assert read_matrix(url)[0] == VALUES.tolist()  # This server ignores range requests.
         finally:
             server.shutdown()
 

@@ -5,8 +5,10 @@ import numpy as np
 import pandas as pd
 import pyarrow.parquet as pq
 import pytest
+from fsspec.implementations.memory import MemoryFileSystem
 
 from privmm.client.formats import OUTPUT_SUFFIXES, check_output_path, table_writers, write_matrix
+from privmm.client.formats.remote_locations import RemoteLocation
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
 
@@ -131,3 +133,37 @@ def test_fixed_point_csv_says_that_it_is_scaled(tmp_path):
     assert read_matrix(path)[0] == [[2]]
     write_matrix(path, (1, 1), [np.array([[8]])], fractional_bits=2, as_float=True, column_names=["risk"])
     assert (list(tmp_path.iterdir()), read_matrix(path)[0]) == ([path], [[2]])
+
+
+class EagerFileSystem(MemoryFileSystem):
+    """Like adlfs, it is an object store whose files commit on `close`, whatever `autocommit` says."""
+
+    async_impl, mirror_sync_methods = True, False
+
+    def _open(self, path, mode="rb", **options):
+        file = super()._open(path, mode, **options)
+        if mode == "wb":
+            del self.store[file.path]
+            file.close = file.commit
+        return file
+
+
+@pytest.fixture
+def eager_output(tmp_path):
+    location = RemoteLocation(EagerFileSystem(), f"/{tmp_path.name}/a.npy", f"abfs://{tmp_path.name}/a.npy")
+    location.write_bytes(b"complete")
+    return location
+
+
+def test_failed_write_publishes_nothing_where_close_commits(eager_output):
+    with pytest.raises(ZeroDivisionError), eager_output.open_output() as file:
+        file.write(b"partial")
+        raise ZeroDivisionError
+    assert (eager_output.read_bytes(), eager_output.parent.list_children()) == (b"complete", [eager_output])
+
+
+def test_pending_write_can_be_aborted_where_close_commits(eager_output):
+    location = eager_output.copy_with_write_check(lambda: eager_output.parent.abort_writes({"a.npy"}))
+    with pytest.raises(FileNotFoundError):
+        location.write_bytes(b"superseded")
+    assert eager_output.read_bytes() == b"complete"

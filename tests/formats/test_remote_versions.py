@@ -1,7 +1,6 @@
-"""Each response must have the version that a HEAD or a listing reported before the read."""
+"""A remote input that changes while it is read gives one whole version, or is refused."""
 
 import gzip
-import hashlib
 import http.server
 import pickle
 import re
@@ -10,21 +9,21 @@ import time
 from types import SimpleNamespace
 
 import numpy as np
+import pandas as pd
 import pytest
 import s3fs
 import xarray as xr
 import zarr
 
 from privmm.client.batch.inputs import FileInput
-from privmm.client.formats import parse_location, remote_locations, zarr_stores
+from privmm.client.formats import http_downloads, parse_location, remote_locations, zarr_stores
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
 VALUES = np.arange(1, 161).reshape(40, 4)
-OLD_DATE, NEW_DATE = ({"Last-Modified": f"{day} Jan 2026 00:00:00 GMT"} for day in ("Mon, 05", "Tue, 06"))
-OLD_ETAG, NEW_ETAG = {"ETag": '"old"'}, {"ETag": '"new"'}
+NEW_ETAG = {"ETag": '"new"'}
 ZARR_OPENERS = {
     "url": lambda url: url,
     "array": lambda url: zarr.open_group(url, mode="r")["x"],
@@ -65,16 +64,12 @@ def server(tmp_path):
         listener.shutdown()
 
 
-@pytest.fixture(params=["whole", "ranges"])
+@pytest.fixture(params=["memory", "disk"])
 def file_url(request, server, tmp_path, monkeypatch):
     np.save(tmp_path / "a.npy", VALUES)
-    if request.param == "ranges":
-        monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 512)
+    if request.param == "disk":
+        monkeypatch.setattr(http_downloads, "_MAX_MEMORY_BYTES", 0)
     return f"{server.url}/a.npy"
-
-
-def is_first_range(request):
-    return request.command == "GET" and request.headers.get("Range", "bytes=0-").startswith("bytes=0-")
 
 
 def write_zarr(store, zarr_format=3, **encoding):
@@ -88,49 +83,8 @@ def assert_refused(source):
         read_matrix(source)
 
 
-@pytest.mark.parametrize(
-    ("current", "stale"),
-    [
-        (NEW_ETAG | NEW_DATE, OLD_ETAG | OLD_DATE),
-        (NEW_ETAG, OLD_ETAG),
-        (NEW_DATE, OLD_DATE),
-        (NEW_ETAG | NEW_DATE, OLD_DATE),
-        ({"ETag": 'W/"new"'} | NEW_DATE, {"ETag": 'W/"old"'} | OLD_DATE),
-        pytest.param(
-            NEW_ETAG | NEW_DATE,
-            OLD_ETAG | NEW_DATE,
-            marks=pytest.mark.xfail(strict=True, reason="A cluster sends these headers for one version."),
-        ),
-    ],
-)
-def test_stale_response_is_refused(server, file_url, current, stale):
-    server.get_headers = lambda request: stale if is_first_range(request) else current
-    assert_refused(file_url)
-
-
-@pytest.mark.parametrize(
-    ("head_headers", "get_headers"),
-    [
-        ({}, {}),
-        ({}, NEW_ETAG | NEW_DATE),
-        (NEW_ETAG | NEW_DATE, {}),
-        (NEW_DATE, NEW_ETAG),
-        (NEW_ETAG, {"ETag": 'W/"new"'}),
-        ({"ETag": 'W/"new"'}, {"ETag": "new"}),
-        (NEW_ETAG, {"ETag": '"new-gzip"', "Content-Encoding": "gzip"}),
-        ({"ETag": '"inode1"'} | NEW_DATE, {"ETag": '"inode2"'} | NEW_DATE),
-        (NEW_ETAG | OLD_DATE, NEW_ETAG | NEW_DATE),
-        (NEW_DATE, {"Last-Modified": "Tuesday, 06-Jan-26 00:00:00 GMT"}),
-        ({"ETag": f'"{hashlib.sha1().hexdigest()}"'}, NEW_ETAG),
-    ],
-)
-def test_unchanged_file_with_differing_validators_is_read(server, file_url, head_headers, get_headers):
-    server.get_headers = lambda request: head_headers if request.command == "HEAD" else get_headers
-    assert read_matrix(file_url)[0] == VALUES.tolist()
-
-
-def test_weak_etag_of_each_range_is_ignored(server, file_url):
-    server.get_headers = lambda request: {"ETag": f'W/"{request.headers["Range"]}"'}
+def test_compressed_response_is_read(server, file_url):
+    server.get_headers = lambda request: {} if request.command == "HEAD" else {"Content-Encoding": "gzip"}
     assert read_matrix(file_url)[0] == VALUES.tolist()
 
 
@@ -159,17 +113,6 @@ def test_redirect_to_a_signed_url_is_read(server, file_url, methods):
 
 
 @pytest.mark.parametrize(
-    ("file_url", "methods"), [("ranges", ["GET"]), ("whole", ["GET", "HEAD"])], indirect=["file_url"]
-)
-def test_stale_response_after_a_redirect_is_refused(server, file_url, methods):
-    server.get_headers = create_redirect(
-        lambda request: OLD_ETAG if is_first_range(request) else NEW_ETAG, methods
-    )
-    assert_refused(file_url)
-
-
-@pytest.mark.parametrize("headers", [None, OLD_ETAG], ids=["absent", "stale"])
-@pytest.mark.parametrize(
     ("opener", "key", "options"),
     [
         *((opener, "x/c/2/0", {}) for opener in ZARR_OPENERS),
@@ -178,11 +121,11 @@ def test_stale_response_after_a_redirect_is_refused(server, file_url, methods):
         ("url", "patient_id/c/1", {}),
     ],
 )
-def test_http_chunk_that_differs_from_its_head_is_refused(server, tmp_path, opener, key, options, headers):
+def test_http_chunk_that_vanishes_after_its_head_is_refused(server, tmp_path, opener, key, options):
     write_zarr(tmp_path / "a.zarr", **options)
     source = ZARR_OPENERS[opener](f"{server.url}/a.zarr")
     server.get_headers = lambda request: (
-        headers if request.command == "GET" and request.path.endswith(key) else NEW_ETAG
+        None if request.command == "GET" and request.path.endswith(key) else NEW_ETAG
     )
     assert_refused(source)
     server.get_headers = lambda _: NEW_ETAG
@@ -225,13 +168,13 @@ def test_batch_detects_an_identical_rewrite_of_a_directory_and_keeps_its_key(buc
     location = parse_location(f"{bucket_url}/a.zarr")
     write_zarr(str(location))
     item = FileInput("a", location, "features", {})
-    keys = item.get_keys()
+    key = item.key
     item.verify_key()
     time.sleep(1.1)  # LastModified counts whole seconds.
     write_zarr(str(location))
     with pytest.raises(InvalidInputError, match="changed while the batch ran"):
         item.verify_key()
-    assert FileInput("a", location, "features", {}).get_keys() == keys
+    assert FileInput("a", location, "features", {}).key == key
 
 
 def test_batch_accepts_an_identical_rewrite_of_a_file(bucket_url):
@@ -258,38 +201,40 @@ def test_s3_file_that_is_replaced_and_restored_during_its_read_is_refused(s3, bu
     assert_refused(str(location))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only the size can show a change.")
-def test_replaced_file_without_validators_is_refused(server, tmp_path, monkeypatch):
+@pytest.mark.parametrize("max_memory_bytes", [0, 1 << 20])
+@pytest.mark.parametrize("suffix", ["npy", "csv", "parquet"])
+def test_file_that_is_replaced_after_each_response_is_read_in_one(
+    server, tmp_path, monkeypatch, suffix, max_memory_bytes
+):
+    path, versions = tmp_path / f"a.{suffix}", [VALUES]
+
+    def save_version():
+        table = pd.DataFrame(versions[-1], columns=list("abcd"))
+        np.save(path, versions[-1]) if suffix == "npy" else getattr(table, f"to_{suffix}")(path, index=False)
+
     def replace_file(request):
-        if request.command == "GET" and not is_first_range(request):
-            np.save(temporary_path := tmp_path / f"{threading.get_ident()}.npy", -VALUES)
-            temporary_path.replace(tmp_path / "a.npy")
-        return {}
+        if request.command == "GET":
+            save_version()
+            versions.append(versions[-1][::-1])
+        return NEW_ETAG
 
-    np.save(tmp_path / "a.npy", VALUES)
-    monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 512)
+    save_version()
+    monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 64)
+    monkeypatch.setattr(http_downloads, "_MAX_MEMORY_BYTES", max_memory_bytes)
     server.get_headers = replace_file
-    assert_refused(f"{server.url}/a.npy")
+    assert (read_matrix(f"{server.url}/a.{suffix}")[0], len(versions)) == (VALUES.tolist(), 2)
 
 
-@pytest.mark.parametrize(
-    ("opener", "key", "zarr_format"),
-    [
-        *((opener, "x/zarr.json", 3) for opener in ZARR_OPENERS),
-        ("url", "x/.zarray", 2),
-        ("url", "x/.zattrs", 2),
-        ("url", "patient_id/zarr.json", 3),
-    ],
-)
-def test_http_metadata_that_differs_from_its_head_is_refused(server, tmp_path, opener, key, zarr_format):
-    write_zarr(tmp_path / "a.zarr", zarr_format)
-    source = ZARR_OPENERS[opener](f"{server.url}/a.zarr")
-    server.get_headers = lambda request: (
-        OLD_ETAG if request.command == "GET" and request.path.endswith(key) else NEW_ETAG
-    )
-    assert_refused(source)
+def test_batch_identifies_an_http_file_by_the_bytes_that_it_scores(server, file_url, tmp_path):
+    def open_input():
+        return FileInput("a", parse_location(file_url), "features", {})
+
     server.get_headers = lambda _: NEW_ETAG
-    assert read_matrix(source)[0] == VALUES.tolist()
+    item = open_input()
+    assert item.key == open_input().key
+    np.save(tmp_path / "a.npy", -VALUES)
+    assert item.key != open_input().key
+    assert read_matrix(item.source)[0] == VALUES.tolist()
 
 
 def test_stale_http_metadata_that_expires_before_its_head_is_refused(server, tmp_path):
@@ -309,55 +254,6 @@ def test_http_zarr_without_an_attribute_file_is_read(server, tmp_path):
     (tmp_path / "a.zarr/.zattrs").unlink()
     server.get_headers = lambda _: NEW_ETAG
     assert read_matrix(f"{server.url}/a.zarr")[0] == VALUES.tolist()
-
-
-@pytest.mark.parametrize("opener", ["url", "array"])
-@pytest.mark.parametrize("owner", ["", "site/"])
-@pytest.mark.parametrize(("zarr_format", "key"), [(2, ".zattrs"), (3, "zarr.json")])
-def test_http_group_labels_that_differ_from_their_head_are_refused(
-    server, tmp_path, zarr_format, key, owner, opener
-):
-    group = zarr.create_group(tmp_path / "a.zarr", zarr_format=zarr_format)
-    group["site/x"] = VALUES
-    (group["site"] if owner else group).attrs.update(feature_names=list("abcd"), means=[np.nan] * 4)
-    zarr.consolidate_metadata(group.store)
-    url = f"{server.url}/a.zarr"
-    source = url if opener == "url" else zarr.open_group(url, mode="r")["site/x"]
-    server.get_headers = lambda request: (
-        OLD_ETAG if request.command == "GET" and request.path == f"/a.zarr/{owner}{key}" else NEW_ETAG
-    )
-    assert_refused(source)
-    server.get_headers = lambda _: NEW_ETAG
-    assert read_matrix(source)[1].column_names == list("abcd")
-
-
-def write_group(path, **attributes):
-    group = zarr.create_group(path, attributes=attributes)
-    group["x"] = VALUES
-    return zarr.consolidate_metadata(group.store)
-
-
-def test_http_group_whose_labels_are_reordered_after_it_was_opened_is_refused(server, tmp_path):
-    def get_headers(request):
-        if request.command == "HEAD" and request.path.endswith("c/0/0"):
-            group.attrs["feature_names"] = list("dcba")
-        return NEW_ETAG
-
-    group = write_group(tmp_path / "a.zarr", feature_names=list("abcd"))
-    server.get_headers = get_headers
-    assert_refused(f"{server.url}/a.zarr")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="An edit of another attribute gives the same responses."
-)
-def test_stale_http_group_without_labels_is_refused(server, tmp_path):
-    """The version that HEAD reports may have `feature_names`."""
-    write_group(tmp_path / "a.zarr")
-    server.get_headers = lambda request: (
-        OLD_ETAG if request.command == "GET" and request.path == "/a.zarr/zarr.json" else NEW_ETAG
-    )
-    assert_refused(f"{server.url}/a.zarr")
 
 
 def test_http_zarr_whose_labels_are_reordered_after_it_was_opened_is_refused(server, tmp_path):

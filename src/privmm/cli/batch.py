@@ -44,6 +44,10 @@ _INPUT_DIRECTORY = PathOrUrlType(exists=True, file_okay=False)
     "--part", metavar="I/N", default="0/1", help="Compute part I, from 0, of N. Parts divide the weights."
 )
 @click.option("--name", help="Shown by `batch list`. The parts of a batch must agree on it.")
+@click.option("--batch-id", help="The batch to start, join or repeat. Default: that of the output directory.")
+@click.option(
+    "--force-takeover", is_flag=True, help="Take over from a stopped run whose writes cannot be aborted."
+)
 @add_option(
     "--window",
     type=POSITIVE_INTEGER,
@@ -81,7 +85,7 @@ def group(as_json: bool, dry_run: bool, **arguments: Any) -> None:
         if path is None:
             raise click.UsageError(f"Missing option '--{name}'.")
     scoring, display = pop_scoring_options(arguments, "features", "weights"), ProgressDisplay()
-    names = ("format", "part", "name", "window", "result_space", "deadline_s")
+    names = ("format", "part", "name", "batch_id", "force_takeover", "window", "result_space", "deadline_s")
     options = BatchOptions(progress=display.show_progress, **{name: arguments.pop(name) for name in names})
     plan = BatchPlan(paths["features"], paths["weights"], paths["output"], scoring, options)
     for path in plan.ignored_paths:

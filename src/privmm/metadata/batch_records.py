@@ -21,6 +21,8 @@ class BatchRecord(Record, frozen=True, kw_only=True):
     product_count: int
     shared_id: str | None = None
     """That of its parts' PartIdentity. None stands for `id`."""
+    is_resolved: bool = False
+    """Since this batch's last run started, another batch has taken over its missing products."""
 
 
 class BatchPartRecord(Record, frozen=True, kw_only=True):
@@ -38,9 +40,7 @@ class BatchPartRecord(Record, frozen=True, kw_only=True):
     """False in a record of version 0.1.0, whose causes of failure may quote row IDs and values."""
     identity: PartIdentity | None = None
     is_outdated: bool = False
-    """Another part has since started with newer inputs. Once this run has ended, it counts as not started."""
-    is_repair: bool = False
-    """The run has a consumer, and follows one that failed or stopped."""
+    """The newest part has other inputs, or found outputs lost. Once ended, this run does not count."""
 
     def redact_causes(self) -> "BatchPartRecord":
         failures = [replace(item, cause=redact_cause(item.cause)) for item in self.progress.failures]

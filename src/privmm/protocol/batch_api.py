@@ -10,6 +10,7 @@ from privmm.protocol.api import MAX_NAME_LENGTH, Reply, Request
 
 MAX_PART_COUNT = 64
 MAX_BATCH_COUNT = 1000
+MAX_KEY_COUNT = 1000
 MAX_CAUSE_COUNT = 20
 MAX_CAUSE_LENGTH = 1000
 MAX_EXAMPLE_COUNT = 10
@@ -20,12 +21,15 @@ PAGE_PRODUCT_COUNT = 1000
 MAX_PAGE_COUNT = 10_000
 MAX_LISTED_PRODUCT_COUNT = 10_000
 PART_LEASE_S = 15.0
-BATCH_MATRIX_NAME_PATTERN = re.compile(r"batch-(?P<id>[0-9a-f]+)-(?P<name>.+)-[0-9a-f]{24}(?:[+-].*)?")
+BATCH_ID_PATTERN = "[0-9A-Za-z_]{1,32}"
+BATCH_MATRIX_NAME_PATTERN = re.compile(
+    rf"batch-(?P<id>{BATCH_ID_PATTERN})-(?P<name>.+)-[0-9a-f]{{24}}(?:[+-].*)?"
+)
 """The ID is that of the batch or of a part's ledger, and the name is that of the input."""
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 Key = Annotated[str, msgspec.Meta(max_length=32)]
-Keys = Annotated[list[Key], msgspec.Meta(max_length=1000)]
+Keys = Annotated[list[Key], msgspec.Meta(max_length=MAX_KEY_COUNT)]
 Name = Annotated[str, msgspec.Meta(max_length=MAX_NAME_LENGTH)]
 FileName = Annotated[str, msgspec.Meta(max_length=MAX_FILE_NAME_LENGTH)]
 Examples = Annotated[list[FileName], msgspec.Meta(max_length=MAX_EXAMPLE_COUNT)]
@@ -90,28 +94,26 @@ class PartProgress(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class PartIdentity(msgspec.Struct, frozen=True, kw_only=True):
-    """Tells a run from those of other sites and nights. It stays the same during the run."""
+    """A run's inputs, and what it found in its output directory. It stays the same during the run."""
 
     shared_id: Key
     """A key of the names and options, on which the parts agree."""
     destination_key: Key
-    """Of the output directory. For a consumer, of the batch's name and of the products that it selects."""
-    is_resumable: bool
-    """Whether the batch has an output directory."""
+    """Of the output directory's path."""
     input_keys: Annotated[list[Key], msgspec.Meta(max_length=MAX_PART_COUNT)]
     """For each part, a key of the output format and of the content of its inputs on this client's machine."""
-    source_key: Key | None
-    """Of the batch's name, or else of its features' directories."""
-    input_age_s: Annotated[float, msgspec.Meta(ge=0)]
-    """The time from the last change of an input to the start of the run."""
-    lost_run_ids: Annotated[list[Key], msgspec.Meta(max_length=MAX_PART_COUNT)] = []
-    """The finished runs of other parts whose outputs have since left this run's output directory."""
+    call_key: Key | None = None
+    """The same for a repetition of the call, which resolves this batch even if it finds no manifest."""
     is_run_recorded: bool = False
-    """Whether the output directory holds the run's ID. Only such runs are checked for conflicts."""
-    mount_key: Key | None = None
-    """Of this boot and the mounts above the output directory. Two machines may have one `destination_key`."""
-    ledger_part_indexes: Annotated[list[int], msgspec.Meta(max_length=MAX_PART_COUNT)] = []
-    """The parts that have a ledger in the output directory."""
+    """Whether an output directory holds the run's ID. The fields below describe that directory."""
+    ledger_ids: Keys = []
+    """Of all parts that have run there."""
+    rival_run_ids: Keys = []
+    """The runs whose leases this run revokes once the cluster has admitted it."""
+    lost_run_ids: Keys = []
+    """The committed runs of other parts whose outputs have since been deleted or replaced."""
+    covered_batch_ids: Keys = []
+    """The earlier batches of which this batch has every missing product."""
 
 
 class PartReport(Request, frozen=True, kw_only=True):
@@ -165,16 +167,19 @@ class BatchStatus(BatchInfo, frozen=True, kw_only=True):
 
 
 class RunConflict(Reply, frozen=True):
-    """Another run with the `ledger_id` or `destination_key` of a run that starts or has lost its lease."""
+    """A rival of a run that starts or has lost its lease, or another run with its `ledger_id`."""
 
     batch_id: str
     part: PartStatus
-    has_same_destination: bool
+    is_successor: bool = False
+    """Whether that run was admitted to take over from the reporting one."""
 
 
 class PartReply(BatchStatus, frozen=True, kw_only=True):
     conflict: RunConflict | None = None
     """If set, the report was not stored, and the other fields describe the other run's batch."""
+    covered_batch_ids: list[str] = msgspec.field(default_factory=list)
+    """In the reply to a run's last report: the earlier batches whose shared matrices it may delete."""
 
 
 class ProductQuery(Request, frozen=True):

@@ -10,18 +10,15 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, wait
-from typing import TYPE_CHECKING
 
 from privmm.client.batch.budget import MAX_HELD_JOB_COUNT, JobBudget
 from privmm.client.batch.detachable_job import DetachableJob, ScratchFile
 from privmm.client.batch.plan import BatchPlan
 from privmm.client.batch.streamed_job import StreamedJob
+from privmm.client.core import CoreClient
 from privmm.client.job import Job
 from privmm.errors import PrivmmError
 from privmm.protocol.api import DEFAULT_DEADLINE_S
-
-if TYPE_CHECKING:
-    from privmm.client.client import Client
 
 STALL_TIMEOUT_S = 5.0
 """No call has started, read a block or returned for this long."""
@@ -39,7 +36,7 @@ _BLOCKED_DELAY_S = 0.5
 class ConsumerCalls:
     """Thread-safe."""
 
-    def __init__(self, client: "Client", budget: JobBudget, plan: BatchPlan) -> None:
+    def __init__(self, client: CoreClient, budget: JobBudget, plan: BatchPlan) -> None:
         self._client, self._budget = client, budget
         # A slow call looks like a deadlocked one, and a short deadline_s is meant for jobs, not for calls.
         self._max_wait_s = max(plan.options.deadline_s, DEFAULT_DEADLINE_S)

@@ -5,7 +5,7 @@ import tempfile
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import CancelledError, wait
 from contextlib import closing, nullcontext, suppress
-from typing import TYPE_CHECKING, NamedTuple, cast
+from typing import NamedTuple, cast
 
 from privmm.chunks.manifests import Matrix
 from privmm.client.batch.budget import JobBudget
@@ -19,6 +19,7 @@ from privmm.client.batch.packs import PackedProduct
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.spool import Spool, create_spool, translate_denied_replacement
 from privmm.client.batch.streamed_job import StreamedJob
+from privmm.client.core import CoreClient
 from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.suffixes import TEXT_SUFFIXES
@@ -29,9 +30,6 @@ from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, JobFailedError
 from privmm.protocol.api import JobStatus
 from privmm.tolerance import ToleranceError
-
-if TYPE_CHECKING:
-    from privmm.client.client import Client
 
 _PRODUCT_ERRORS = (JobFailedError, CancelledError, InvalidInputError)
 """They fail one job's products. Any other error ends the batch."""
@@ -53,7 +51,7 @@ class Deliverer:
 
     def __init__(
         self,
-        client: "Client",
+        client: CoreClient,
         plan: BatchPlan,
         ledger: Ledger,
         preparer: Preparer,

@@ -22,7 +22,7 @@ def hash_files(files: Mapping[str, FileStatus]) -> bytes:
     digest = xxhash.xxh3_128()
     for name, status in files.items():
         digest.update(ascii((name.partition("/")[2], status.size_bytes)).encode())
-        with status.location.open_input() as file:
+        with status.location.open_input(status) as file:
             for _ in range(0, status.size_bytes, _READ_SIZE_BYTES):
                 digest.update(file.read(_READ_SIZE_BYTES))
     return digest.digest()
@@ -65,18 +65,17 @@ def hash_matrix(factor: Factor) -> tuple[object, ...] | None:
     return None
 
 
-def is_version_known(location: Location, files: Mapping[str, FileStatus]) -> bool:
-    """Return whether `location` and the content or versions of `files` determine what a reader returns."""
-    if not files or any(status.version == ("None",) for status in files.values()):
+def is_content_in_files(location: Location, files: Mapping[str, FileStatus]) -> bool:
+    """Return whether the content of `files` determines what a reader returns."""
+    if not files:
         return False
     is_zarr_node = any(f"{location.name}/{name}" in files for name in (".zarray", "zarr.json"))
     if is_zarr_node and not location.resolve().name.endswith(".zarr"):
         return False  # The groups above it hold its labels.
     if isinstance(location, LocalLocation):
         return get_suffix(location) not in HDF5_SUFFIXES or not _refers_to_other_files(location)
-    # An HTTP server need not list all chunks of an array, and a query may select the content.
-    is_http = str(location).startswith("http")
-    return not (is_http and (get_suffix(location) == ".zarr" or "?" in getattr(location, "path", "")))
+    # An HTTP server need not list all chunks of an array.
+    return not (str(location).startswith("http") and get_suffix(location) == ".zarr")
 
 
 def _refers_to_other_files(location: LocalLocation) -> bool:

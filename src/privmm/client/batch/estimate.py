@@ -4,7 +4,7 @@ import math
 import time
 from collections import Counter
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
@@ -17,6 +17,7 @@ from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.packs import open_input, pack_products
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.summary import measure_blas_speed
+from privmm.client.core import CoreClient
 from privmm.client.scoring.factors import iterate_blocks
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.transport import create_path
@@ -29,9 +30,6 @@ from privmm.planning.cost_model import JOB_LATENCY_S, Estimate, FleetSummary, es
 from privmm.planning.factors import create_factor
 from privmm.protocol.api import check_inner_dimension
 from privmm.scheduling.job_queue import get_size_class
-
-if TYPE_CHECKING:
-    from privmm.client.client import Client
 
 _MIN_TIMED_READ_S = 0.25
 _TIME_MARGIN = 2.0
@@ -109,7 +107,7 @@ def _estimate_job(choice: planner.Choice, fleet: FleetSummary) -> Estimate:
 class _Estimator:
     """Adds up the planner's estimates. All parts are assumed to be of this size, and to run together."""
 
-    def __init__(self, client: "Client", plan: BatchPlan, estimate: BatchEstimate) -> None:
+    def __init__(self, client: CoreClient, plan: BatchPlan, estimate: BatchEstimate) -> None:
         self._connection, self._plan, self._estimate = client._connection, plan, estimate
         self._status = client.get_cluster_status()
         self._fleet = client._connection.request("GET", create_path("fleet"), FleetSummary)
@@ -209,7 +207,7 @@ class _Estimator:
         self._mac_count += math.prod(shape)
 
 
-def estimate_batch(plan: BatchPlan, client: "Client") -> BatchEstimate:
+def estimate_batch(plan: BatchPlan, client: CoreClient) -> BatchEstimate:
     ledger = Ledger(plan)
     products = [product for product in plan.products if not ledger.is_complete(product)]
     estimate = BatchEstimate(

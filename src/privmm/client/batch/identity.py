@@ -1,11 +1,7 @@
-"""What tells one run of a batch from others whose inputs have the same names."""
+"""What a run tells the cluster about its inputs, and about the other runs in its output directory."""
 
 import contextlib
-import os
-import re
 import socket
-import time
-from pathlib import Path
 
 import numpy as np
 
@@ -13,81 +9,70 @@ from privmm.chunks.manifests import Matrix
 from privmm.client.batch.digests import hash_matrix
 from privmm.client.batch.inputs import FileInput, Input, InputListing, compute_key
 from privmm.client.batch.ledger import Ledger
-from privmm.client.batch.ledger_store import list_part_indexes
+from privmm.client.batch.manifests import RunManifest, list_covered_batches, read_manifests
 from privmm.client.batch.plan import BatchPlan
-from privmm.client.formats import Location
 from privmm.client.formats.source import ReadError
-from privmm.protocol.batch_api import PartIdentity
+from privmm.protocol.batch_api import MAX_KEY_COUNT, PartIdentity
 
-_MAX_INPUT_AGE_S = 12 * 3600.0
-"""A part that started earlier is of another night, whatever the times of the input files."""
 _KEY_LENGTH = 12
 
 
 def create_identity(plan: BatchPlan, ledger: Ledger) -> PartIdentity:
-    lost_run_ids = ledger.list_runs_with_lost_outputs(plan)
-    features_keys = [item.get_keys().portable for item in plan.features]
-    weights_keys = [item.get_keys().portable for item in plan.weights]
-    source = plan.options.name or _list_directories(plan.features)
-    files = [item for item in (*plan.features, *plan.weights) if isinstance(item, FileInput)]
-    age_s = time.time() - max((item.changed_at for item in files), default=0.0)
-    shared_directory = plan.output_directory if plan.part_count > 1 else None
+    directory, stores = plan.output_directory, ledger.read_current_stores()
+    manifests = read_manifests(stores)
+    features_keys, weights_keys = (
+        [item.content_key for item in side] for side in (plan.features, plan.weights)
+    )
     return PartIdentity(
         shared_id=plan.shared_id,
-        destination_key=_compute_destination_key(plan, ledger),
-        is_resumable=plan.output_directory is not None,
+        destination_key=compute_key(directory and str(directory.resolve())),
+        call_key=_compute_call_key(plan, ledger),
         input_keys=[
             compute_key(features_keys, weights_keys[index :: plan.part_count], plan.options.format)[
                 :_KEY_LENGTH
             ]
             for index in range(plan.part_count)
         ],
-        source_key=compute_key(source) if source else None,
-        input_age_s=min(max(0.0, age_s), _MAX_INPUT_AGE_S),
-        lost_run_ids=lost_run_ids,
-        is_run_recorded=plan.output_directory is not None,
-        mount_key=_compute_mount_key(shared_directory) if shared_directory else None,
-        ledger_part_indexes=list_part_indexes(shared_directory, plan.part_count) if shared_directory else [],
+        is_run_recorded=directory is not None,
+        ledger_ids=[ledger.id, *(entries["batch_id"] for entries in stores if "batch_id" in entries)][
+            :MAX_KEY_COUNT
+        ],
+        rival_run_ids=ledger.lease.rival_run_ids[:MAX_KEY_COUNT] if ledger.lease else [],
+        lost_run_ids=_list_lost_runs(plan, ledger, manifests)[-MAX_KEY_COUNT:],
+        covered_batch_ids=list_covered_batches(plan, manifests)[-MAX_KEY_COUNT:],
     )
 
 
-def _compute_mount_key(directory: Location) -> str | None:
-    """Cloned machines differ in their boot IDs, and containers of one machine in their mounts."""
-    try:
-        boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes()
-        mounts = [line.split(b" ") for line in Path("/proc/self/mountinfo").read_bytes().split(b"\n") if line]
-    except OSError:
-        return None
-    path = re.sub(
-        rb"[ \t\n\\]", lambda match: b"\\%03o" % ord(match[0]), os.fsencode(f"{directory.resolve()}/")
-    )
-    # The device, the root, the mount point, and the options, which name an overlay's directories.
-    fields = [[*mount[2:5], mount[-1]] for mount in mounts if path.startswith(mount[4].rstrip(b"/") + b"/")]
-    return compute_key(boot_id, fields)
+def _list_lost_runs(plan: BatchPlan, ledger: Ledger, manifests: list[RunManifest]) -> list[str]:
+    """Return the other parts' committed runs that have an output which was since deleted or replaced."""
+    manifests = [item for item in manifests if item.is_committed and item.shared_id == plan.shared_id]
+    if not (plan.output_directory and plan.other_products and manifests):
+        return []
+    names = {location.name for location in plan.output_directory.list_children()}
+    lost_products = [product for product in plan.other_products if product.output_name not in names]
+    if not plan.options.batch_id:  # With it, each part may have its own copy of the inputs.
+        lost_products += ledger.list_outdated_products(plan.other_products)
+    part_indexes = {item: index % plan.part_count for index, item in enumerate(plan.weights)}
+    lost_pairs = [set[tuple[str, str]]() for _ in range(plan.part_count)]
+    for product in lost_products:
+        lost_pairs[part_indexes[product.weights]].add(product.names)
+    return [item.run_id for item in manifests if lost_pairs[item.part[0]].difference(item.missing_pairs)]
 
 
-def _list_directories(inputs: list[Input]) -> list[str]:
-    return sorted({str(item.source.parent.resolve()) for item in inputs if isinstance(item, FileInput)})
-
-
-def _compute_destination_key(plan: BatchPlan, ledger: Ledger) -> str:
-    """A consumer has no location, so its batch is known by `name` and by the products that it selects."""
+def _compute_call_key(plan: BatchPlan, ledger: Ledger) -> str:
+    """A call repeats another if it writes the same files, or has a consumer and the same name and inputs."""
     if directory := plan.output_directory:
-        return compute_key(None if directory.is_remote else socket.gethostname(), str(directory.resolve()))
+        host_name = None if directory.is_remote else socket.gethostname()
+        return compute_key(host_name, str(directory.resolve()), sorted(plan.output_names))
     name, pairs = plan.options.name, sorted(map(tuple, plan.options.pairs or ()))
     sides = [_describe_listing(listing, bool(name)) for listing in plan.listings]
-    if name:
-        return compute_key(name, sides, pairs)
-    # A name such as "cohort" does not identify features in memory, so their content must.
+    if name or plan.options.batch_id:
+        return compute_key(name or plan.options.batch_id, sides, pairs)
     versions = [
-        item.get_keys().portable if plan.part_count > 1 else _describe_content(item) or ledger.id
-        for item in plan.features
+        item.content_key if plan.part_count > 1 else _describe_content(item) or ledger.id
+        for item in (*plan.features, *plan.weights)
         if not isinstance(item, FileInput)
     ]
-    if versions and plan.part_count == 1:  # Nor does a name such as "model" identify weights.
-        versions += [
-            _describe_content(item) or ledger.id for item in plan.weights if not isinstance(item, FileInput)
-        ]
     has_local_file = any(isinstance(item, FileInput) and not item.source.is_remote for item in plan.features)
     return compute_key(has_local_file and socket.gethostname(), sides, pairs, versions)
 

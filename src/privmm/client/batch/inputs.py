@@ -8,11 +8,11 @@ import re
 import secrets
 from collections.abc import Collection, Mapping
 from functools import cached_property
-from typing import Any, NamedTuple, cast
+from typing import Any
 
 from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
-from privmm.client.batch.digests import check_size, hash_files, hash_matrix, is_version_known
+from privmm.client.batch.digests import check_size, hash_files, hash_matrix, is_content_in_files
 from privmm.client.formats import INPUT_SUFFIXES, FileStatus, Location, get_stem, parse_location
 from privmm.client.formats.directories import check_directory
 from privmm.client.formats.locations import LocalLocation
@@ -31,7 +31,7 @@ _MAX_COUNTED_ENTRY_COUNT = 1 << 22
 """A table that does not state its row count is read this far to count its rows. A longer one has no size."""
 _MAX_UNCHECKED_BYTES = 1 << 30
 """A larger input is hashed only if its shape is within the limits."""
-_READER_VERSION = 4
+_READER_VERSION = 5
 """Part of every key. Increment it when a release reads or scores an unchanged input differently, so that the
 outputs, spools, jobs and matrices of earlier releases are not used."""
 
@@ -58,20 +58,14 @@ def describe_options(options: Mapping[str, Any]) -> list[tuple[str, object]]:
     return [(name, describe_value(options[name])) for name in sorted(options)]
 
 
-class InputKeys(NamedTuple):
-    local: str
-    """Differs whenever the values, the labels or the options do."""
-    portable: str | None
-    """Also the same for a copy of the input on another machine. None if the input cannot be read."""
-
-
 class Input(Factor):
     """A matrix in memory, a function that returns one, or a Matrix."""
 
     def __init__(self, name: str, source: Any, side: str, options: Mapping[str, Any]) -> None:
         super().__init__(name, source, side, options)
         self.description = name
-        self._keys: InputKeys | None = None
+        self._key: str | None = None
+        self._random_key = compute_key(secrets.token_hex())
 
     @cached_property
     def size_bytes(self) -> int | None:
@@ -86,16 +80,20 @@ class Input(Factor):
 
     @property
     def key(self) -> str:
-        return self.get_keys().local
+        """Of the content, the options and the reader's version. The first use reads the whole input.
 
-    def get_keys(self) -> InputKeys:
-        """The first call reads the whole input."""
-        if self._keys is None:
+        It is random if the input cannot be read, so the upload is tried, and reports the cause.
+        """
+        if self._key is None:  # In Python 3.11, a cached_property would hash one input at a time.
             try:
-                self._keys = self._compute_keys()
+                self._key = self._compute_key() or self._random_key
             except (OSError, MatrixSizeError, ReadError):
-                self._keys = _create_random_keys()
-        return self._keys
+                self._key = self._random_key
+        return self._key
+
+    @property
+    def content_key(self) -> str | None:
+        return None if self.key == self._random_key else self.key
 
     def load_source(self) -> Any:
         """An error of the caller's function fails only this input's products."""
@@ -105,18 +103,13 @@ class Input(Factor):
     def verify_key(self) -> None:
         """Raise InvalidInputError unless the input still has the key that it had before its other reads."""
         self.check_unchanged()
-        if self.get_keys().portable is not None:
-            with translate_read_errors(self.description):
-                if self._compute_keys() != self._keys:
-                    raise InvalidInputError(f"{self.description} changed while the batch ran")
+        with translate_read_errors(self.description):
+            if self.content_key is not None and self._compute_key() != self.content_key:
+                raise InvalidInputError(f"{self.description} changed while the batch ran")
 
-    def _compute_keys(self) -> InputKeys:
+    def _compute_key(self) -> str | None:
         if (version := self._get_version()) is None:
-            return _create_random_keys()
-        key = self._compute_key(version)
-        return InputKeys(key, key)
-
-    def _compute_key(self, version: object) -> str:
+            return None
         return compute_key(_READER_VERSION, self.side, version, self._describe_options())
 
     def _describe_options(self) -> list[tuple[str, object]]:
@@ -136,11 +129,6 @@ class Input(Factor):
         return self.source.id if isinstance(self.source, Matrix) else hash_matrix(self)
 
 
-def _create_random_keys() -> InputKeys:
-    """An unknown version is a new one. If the input stays unreadable, its upload reports the cause."""
-    return InputKeys(compute_key(secrets.token_hex()), None)
-
-
 class TransientInput(Input):
     """An input in memory that no later run and no other part must recognize, so it is not hashed."""
 
@@ -156,9 +144,6 @@ class FileInput(Input):
         self.description = location.name
         self._location = location
         self._files = self._list_files()
-        ctimes_ns = [] if location.is_remote else [status.version[1] for status in self._files.values()]
-        self.changed_at = max(cast(list[int], ctimes_ns), default=0) / 1e9
-        """The latest ctime of a local input, or else 0."""
 
     @cached_property
     def size_bytes(self) -> int | None:
@@ -194,23 +179,19 @@ class FileInput(Input):
         ):
             raise InvalidInputError(f"{self._location} changed while the batch ran")
 
-    def _compute_keys(self) -> InputKeys:
-        """Sizes and times do not identify a local file: a write through a memory map may change neither."""
-        if not is_version_known(self._location, self._files):
-            return super()._compute_keys()
-        versions = [(name, status.size_bytes, *status.version) for name, status in self._files.items()]
-        if not isinstance(self._location, LocalLocation):
-            if self._keys is None:  # The key outlives the read, so it must show any later write.
-                for status in self._files.values():
-                    status.location.wait_for_stable_version(status)
-            key = self._compute_key((str(self._location), versions))
-            return InputKeys(key, key)
+    def _get_version(self) -> object:
+        """Sizes, times and HTTP validators do not identify content: a write may change none of them."""
+        if not is_content_in_files(self._location, self._files):
+            return super()._get_version()
+        if all(status.is_object_version for status in self._files.values()):
+            return str(self._location), [
+                (name, item.size_bytes, item.version) for name, item in self._files.items()
+            ]
         size_bytes = sum(status.size_bytes for status in self._files.values())
         # Opening a .npz file may load all of it.
         if size_bytes > _MAX_UNCHECKED_BYTES and get_suffix(self._location) != ".npz":
             check_size(self)
-        portable_key = self._compute_key((get_suffix(self._location), hash_files(self._files)))
-        return InputKeys(compute_key(portable_key, os.path.realpath(self._location), versions), portable_key)
+        return get_suffix(self._location), hash_files(self._files)
 
     def _list_files(self) -> dict[str, FileStatus]:
         """Return the files by their paths, which start with the input's own name."""

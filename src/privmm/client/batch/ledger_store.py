@@ -36,30 +36,30 @@ def _get_part_suffix(part: tuple[int, int]) -> str:
     return "" if part[1] == 1 else f".part-{part[0]}-of-{part[1]}"
 
 
-def _parse_part(name: str) -> tuple[int, int]:
+def parse_store_part(name: str) -> tuple[int, int]:
     return (int(match[1]), int(match[2])) if (match := _PART_PATTERN.search(name)) else (0, 1)
 
 
-def _list_files(directory: Location, *, lists_leases: bool = False) -> dict[str, list[Location]]:
+def get_store_location(directory: Location, part: tuple[int, int]) -> Location:
+    return directory / f"{STORE_NAME}{_get_part_suffix(part)}"
+
+
+def _list_files(
+    directory: Location, suffixes: tuple[str, ...] = (".json", ".sqlite", ".tmp")
+) -> dict[str, list[Location]]:
     """Return the files of each store in `directory`, oldest first, by the suffix of the store's part."""
     files: dict[str, list[Location]] = {}
     for store in directory.list_children() if directory.is_directory() else []:
         if match := _STORE_PATTERN.fullmatch(store.name):
             children = [store] if store.name.endswith(".sqlite") else store.list_children()
             files.setdefault(match["part_suffix"], []).extend(
-                child
-                for child in children
-                if child.name != _SPOOL_NAME and child.name.endswith(LEASE_SUFFIX) == lists_leases
+                child for child in children if child.name.endswith(suffixes)
             )
     return files
 
 
-def list_part_indexes(directory: Location, part_count: int) -> list[int]:
-    """Return the indexes of those of `part_count` parts that have a store in `directory`."""
-    names = {child.name for child in directory.list_children()}
-    return [
-        index for index in range(part_count) if STORE_NAME + _get_part_suffix((index, part_count)) in names
-    ]
+def list_leases(directory: Location) -> list[Location]:
+    return [file for files in _list_files(directory, (LEASE_SUFFIX,)).values() for file in files]
 
 
 def _read_file(location: Location) -> Entries:
@@ -78,15 +78,6 @@ def _read_files(locations: list[Location]) -> Entries:
     return {key: value for entries in map_in_threads(_read_file, locations) for key, value in entries.items()}
 
 
-def read_current_stores(directory: Location) -> list[Entries]:
-    """Unlike `read_stores`, omit no store because of a merge or a failed request."""
-    stores = []
-    for suffix, locations in _list_files(directory).items():
-        with contextlib.suppress(PermissionError, InvalidInputError):
-            stores.append(_read_store(directory, suffix, locations)[1])
-    return stores
-
-
 def _read_store(
     directory: Location, suffix: str, locations: list[Location]
 ) -> tuple[list[Location], Entries]:
@@ -101,12 +92,12 @@ def _read_store(
 
 
 def read_stores(directory: Location, excluded_part: tuple[int, int] | None = None) -> list[Entries]:
-    """A store that is unreadable, or that its part is merging, only costs a recomputation."""
+    """A store that is unreadable only costs a recomputation."""
     stores = []
     for suffix, locations in _list_files(directory).items():
         if excluded_part is None or suffix != _get_part_suffix(excluded_part):
-            with contextlib.suppress(OSError, InvalidInputError):
-                stores.append(_read_files(locations))
+            with contextlib.suppress(PermissionError, InvalidInputError):
+                stores.append(_read_store(directory, suffix, locations)[1])
     return stores
 
 
@@ -114,8 +105,7 @@ class LedgerStore:
     """The store of one part. The caller serializes its writes."""
 
     def __init__(self, directory: Location, part: tuple[int, int]) -> None:
-        self.location = directory / f"{STORE_NAME}{_get_part_suffix(part)}"
-        self.location.create_directory()
+        self.location = get_store_location(directory, part)
         self.spool_directory = self.location / _SPOOL_NAME
         suffix = _get_part_suffix(part)
         self._files, self.entries = _read_store(directory, suffix, _list_files(directory).get(suffix, []))
@@ -127,24 +117,6 @@ class LedgerStore:
         location.write_bytes(json.dumps(entries).encode())
         self._files.append(location)
         self.entries.update(entries)
-
-    def list_overlapping_leases(self) -> list[Location]:
-        """Return the lease files of all parts that have an output in common with this part."""
-        return [
-            file
-            for suffix, files in _list_files(self.location.parent, lists_leases=True).items()
-            if have_common_products(_parse_part(suffix), _parse_part(self.location.name))
-            for file in files
-        ]
-
-    def list_disjoint_leases(self) -> list[Location]:
-        """Return the lease files of all parts that have no output in common with this part."""
-        return [
-            file
-            for suffix, files in _list_files(self.location.parent, lists_leases=True).items()
-            if not have_common_products(_parse_part(suffix), _parse_part(self.location.name))
-            for file in files
-        ]
 
     def merge_files(self) -> None:
         """Replace the store's files with one. A credential may be allowed to write and not to delete."""
@@ -175,7 +147,7 @@ def lock_part(directory: Path, part: tuple[int, int]) -> Iterator[None]:
             (path, os.O_RDONLY, fcntl.LOCK_SH)
             for path in directory.glob(f"{STORE_NAME}.part-*.lock")
             if path != own_path
-            and have_common_products(_parse_part(path.name), part)
+            and have_common_products(parse_store_part(path.name), part)
             and os.access(path, os.R_OK)
         ]
         for path, flags, mode in own_locks + other_locks:

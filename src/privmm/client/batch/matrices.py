@@ -8,7 +8,7 @@ import math
 import re
 import threading
 from collections.abc import Iterable
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
@@ -16,15 +16,13 @@ from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.packs import open_input
 from privmm.client.batch.plan import BatchPlan, Product
+from privmm.client.core import CoreClient
 from privmm.client.formats.names import format_names
 from privmm.client.labels import describe_lost_ids
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.upload import upload_source
 from privmm.errors import InvalidInputError
 from privmm.protocol.batch_api import replace_unprintable
-
-if TYPE_CHECKING:
-    from privmm.client.client import Client
 
 MAX_LABEL_LENGTH = 100
 LIFETIME_S = 7 * 24 * 3600.0
@@ -56,7 +54,7 @@ class Slot(NamedTuple):
 class BatchMatrices:
     """Serves a batch without parts. Thread-safe."""
 
-    def __init__(self, client: "Client", plan: BatchPlan, ledger: Ledger, preparer: Preparer) -> None:
+    def __init__(self, client: CoreClient, plan: BatchPlan, ledger: Ledger, preparer: Preparer) -> None:
         self.uploaded_sizes: list[int] = []
         self._names_by_notice: dict[str, list[str]] = {}
         self.preparer = preparer

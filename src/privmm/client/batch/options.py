@@ -2,18 +2,19 @@
 
 import dataclasses
 import numbers
+import re
 from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import Any, NamedTuple
 
 from numpy.typing import NDArray
 
 from privmm.chunks.manifests import Matrix
-from privmm.client.arguments import check_duration
+from privmm.client.arguments import check_duration, check_flag
 from privmm.client.formats import OUTPUT_SUFFIXES
 from privmm.client.job import Job
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import DEFAULT_DEADLINE_S, check_name
-from privmm.protocol.batch_api import MAX_PART_COUNT
+from privmm.protocol.batch_api import BATCH_ID_PATTERN, MAX_PART_COUNT
 
 
 class BatchProduct(NamedTuple):
@@ -46,6 +47,8 @@ class BatchOptions:
         part: (index, count). This client computes the products of every count-th right factor.
         pairs: The (features, weights) names to multiply. The default is every pair.
         name: Shown in listings. The parts of a batch must agree on it.
+        batch_id: The batch that this run starts, joins or repeats. The default is stored with the outputs.
+        force_takeover: Take over from an earlier run even if its pending writes cannot be aborted.
         window: The groups of left factors that are on the cluster at once. None follows the disks.
         result_space: The limit in bytes on products that the cluster stores and does not stream.
         download_count: The stored products that are delivered at once. Streamed ones are not limited.
@@ -58,6 +61,8 @@ class BatchOptions:
     part: tuple[int, int] = (0, 1)
     pairs: Collection[tuple[str, str]] | None = None
     name: str | None = None
+    batch_id: str | None = None
+    force_takeover: bool = False
     deadline_s: float = DEFAULT_DEADLINE_S
     window: int | None = None
     result_space: int | None = None
@@ -75,6 +80,13 @@ class BatchOptions:
         check_duration("deadline_s", self.deadline_s)
         if self.name is not None:
             check_name("name", self.name)
+        check_flag("force_takeover", self.force_takeover)
+        if self.batch_id is not None and not (
+            isinstance(self.batch_id, str) and re.fullmatch(BATCH_ID_PATTERN, self.batch_id)
+        ):
+            raise InvalidInputError(
+                f"batch_id must be 1 to 32 ASCII letters, digits or underscores, not {self.batch_id!r}"
+            )
         for name, minimum in (("window", 1), ("download_count", 1), ("result_space", 0)):
             value = getattr(self, name)
             if value is not None and not (isinstance(value, numbers.Integral) and int(value) >= minimum):

@@ -10,7 +10,7 @@ from importlib.metadata import version
 from typing import Any
 
 from privmm.chunks.manifests import Matrix
-from privmm.client.batch.inputs import Input, InputKeys, InputListing, compute_key, describe_options
+from privmm.client.batch.inputs import Input, InputListing, compute_key, describe_options
 from privmm.client.batch.options import BatchOptions
 from privmm.client.formats import PathOrUrl, parse_location
 from privmm.client.formats.parallel import map_in_threads
@@ -48,11 +48,8 @@ class Product:
         return compute_key(self.features.key, self.weights.key, *self.scoring.list_job_settings())
 
     @property
-    def output_keys(self) -> InputKeys:
-        """Each joins the inputs' keys of its kind with the options."""
-        settings = (self.scoring.as_float, *self.scoring.list_job_settings())
-        pairs = zip(self.features.get_keys(), self.weights.get_keys(), strict=True)
-        return InputKeys(*(compute_key(*pair, *settings) for pair in pairs))
+    def output_key(self) -> str:
+        return compute_key(self.job_key, self.scoring.as_float)
 
 
 def count_products_per_job(products: Sequence[Product]) -> float:
@@ -131,11 +128,11 @@ class BatchPlan:
     def compute_keys(self) -> None:
         """Call it before any other read, so that `Input.verify_key` detects a change after that read."""
         for inputs in (self.weights, self.features):  # Reading features may read the weights' row IDs.
-            list(map_in_threads(Input.get_keys, inputs))
+            list(map_in_threads(lambda item: item.key, inputs))
 
     def compute_verdict_key(self, product: Product) -> str:
         """Return a key of all that decides whether `product` meets the tolerance."""
-        return compute_key(product.output_keys.local, self._shared_verdict_key)
+        return compute_key(product.output_key, self._shared_verdict_key)
 
     @cached_property
     def _shared_verdict_key(self) -> str:

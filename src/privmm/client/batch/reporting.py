@@ -6,20 +6,19 @@ A product has succeeded once the ledger has recorded it, so an interrupted run r
 import asyncio
 import concurrent.futures
 import contextlib
-import secrets
 import threading
 from collections.abc import Callable, Iterator
 from typing import Any
 
 import msgspec
 
-from privmm.client.batch.arbitration import ConcurrentRunError, OutdatedLedgerError, RunArbiter
+from privmm.client.batch.arbitration import RunArbiter
 from privmm.client.batch.delivery import Delivery
 from privmm.client.batch.identity import create_identity
-from privmm.client.batch.inputs import FileInput, compute_key
+from privmm.client.batch.inputs import FileInput
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan, Product
-from privmm.client.batch.write_lease import TakeoverError
+from privmm.client.batch.write_lease import ConcurrentRunError, TakeoverError
 from privmm.client.connection import CLEANUP_TIMEOUT_S, Connection
 from privmm.client.transport import create_path
 from privmm.errors import PrivmmError
@@ -29,7 +28,6 @@ from privmm.protocol.batch_api import (
     MAX_REJECTED_NAME_COUNT,
     PAGE_PRODUCT_COUNT,
     PART_LEASE_S,
-    BatchStatus,
     FailureCause,
     PartIdentity,
     PartProgress,
@@ -41,11 +39,6 @@ from privmm.protocol.batch_api import (
 from privmm.protocol.failure_kinds import FailureGroups, redact_cause
 
 REPORT_PERIOD_S = PART_LEASE_S / 7
-
-
-def compute_report_key(plan: BatchPlan) -> str:
-    """Return a key of what the last report says if every product has succeeded."""
-    return compute_key(sorted(plan.output_names), sorted(plan.input_failures))
 
 
 def _truncate_text(text: str, length: int = MAX_FILE_NAME_LENGTH) -> str:
@@ -65,7 +58,7 @@ class PartReporter:
         self._failures = FailureGroups()
         self._progress = PartProgress(
             ledger_id=ledger.id,
-            run_id=secrets.token_hex(8),
+            run_id=ledger.run_id,
             sequence_number=0,
             state="running",
             has_consumer=plan.options.consumer is not None,
@@ -73,9 +66,10 @@ class PartReporter:
             rejected_inputs=list(map(_truncate_text, sorted(plan.input_failures)[:MAX_REJECTED_NAME_COUNT])),
         )
         self._identity: PartIdentity | None = None
-        self._batch_id, self._is_joining = ledger.batch_id, plan.part_count > 1
+        self._batch_id, self._is_joining = ledger.batch_id, plan.part_count > 1 and not plan.options.batch_id
         self._arbiter = RunArbiter(plan, ledger)
         self._takeover_error: TakeoverError | None = None
+        self.covered_batch_ids: list[str] = []
         self.abort_run: Callable[[], None] = lambda: None
         """Called on another thread once another run has taken over the part."""
         self._lock = threading.Lock()
@@ -107,22 +101,20 @@ class PartReporter:
         with self._lock:
             self._progress = msgspec.structs.replace(self._progress, **fields)
 
-    def send_report(self) -> BatchStatus:
+    def send_report(self) -> PartReply:
         while conflict := (reply := self._connection.run(self._send_changes())).conflict:
             self._arbiter.resolve_conflict(conflict)
-            if self._arbiter.started_at is None:  # The ledger may have a new ID.
-                self._batch_id = self._ledger.batch_id
+            if self._progress.ledger_id != self._ledger.id:
+                self._batch_id, self._identity = (
+                    self._ledger.batch_id,
+                    create_identity(self._plan, self._ledger),
+                )
                 self.update_progress(ledger_id=self._ledger.id)
         return reply
 
-    def _is_ledger_current(self) -> bool:
-        with contextlib.suppress(TakeoverError):  # Another run was admitted while this one started.
-            return not self._arbiter.has_waited and self._ledger.fence_other_runs(self._products)
-        return False
-
     @contextlib.contextmanager
-    def hold_lease(self) -> Iterator[None]:
-        """Report at the start, periodically, and at the end."""
+    def hold_lease(self, check_outputs: Callable[[], None]) -> Iterator[None]:
+        """Report at the start, periodically, and after the commit. `check_outputs` follows a takeover."""
         stop = threading.Event()
 
         def report_periodically() -> None:
@@ -136,16 +128,21 @@ class PartReporter:
                 except (PrivmmError, OSError):
                     continue
 
-        self._ledger.record_started_run(self._progress.run_id)
-        self._identity = create_identity(self._plan, self._ledger)  # Its input_age_s is relative to now.
         try:
-            self._ledger.record_batch_id(self.send_report().id, self._progress.run_id)
+            self._ledger.record_started_run()
+        except TakeoverError as error:
+            raise self._arbiter.create_refusal() from error
+        self._identity = create_identity(self._plan, self._ledger)
+        try:
+            self._ledger.batch_id = self.send_report().id
             threading.Thread(target=report_periodically, name="privmm-batch-report", daemon=True).start()
-            if not self._is_ledger_current():
-                raise OutdatedLedgerError(
-                    f"another privmm process runs this part in {self._plan.output_directory}"
-                )
+            if self._ledger.take_over(self._arbiter.ignored_run_ids):
+                check_outputs()
+                with self._lock:
+                    self._changed_page_indexes.update(self._page_indexes.values())
+            self._ledger.write_manifest(is_committed=False)
             yield
+            self._ledger.write_manifest(is_committed=True)
         except BaseException as error:
             if isinstance(error, ConcurrentRunError) and self._arbiter.started_at is None:
                 raise
@@ -164,11 +161,8 @@ class PartReporter:
             raise
         finally:
             stop.set()
-        self._ledger.record_finished_run(self._progress.run_id, self._plan)
         self.update_progress(state="finished")
-        self.send_report()
-        if not self._causes:
-            self._ledger.record_report_key(compute_report_key(self._plan))
+        self.covered_batch_ids = self.send_report().covered_batch_ids
 
     async def _send_changes(self) -> PartReply:
         """Send the progress with each page that has changed, or once without a page."""

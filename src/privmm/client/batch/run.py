@@ -2,27 +2,27 @@
 
 import contextlib
 import math
-import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
-from typing import TYPE_CHECKING
 
-from privmm.client.batch.arbitration import ConcurrentRunError, OutdatedLedgerError
 from privmm.client.batch.budget import choose_result_limit, get_free_bytes, get_result_size
 from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.delivery import Delivery
 from privmm.client.batch.ledger import Ledger, open_ledger
+from privmm.client.batch.manifests import read_manifests
 from privmm.client.batch.matrices import BatchMatrices
 from privmm.client.batch.options import BatchProgress
 from privmm.client.batch.packs import pack_products
 from privmm.client.batch.plan import BatchPlan, Product, count_products_per_job
-from privmm.client.batch.reporting import PartReporter, compute_report_key
+from privmm.client.batch.reporting import PartReporter
 from privmm.client.batch.runner import BatchRunner
-from privmm.client.batch.shared_matrices import SharedMatrices
+from privmm.client.batch.shared_matrices import SharedMatrices, delete_shared_matrices
 from privmm.client.batch.spool import TextFormatter, recover_spooled_products
 from privmm.client.batch.summary import BatchSummary, CpuMeter, measure_blas_speed
+from privmm.client.batch.write_lease import ConcurrentRunError, TakeoverError
+from privmm.client.core import CoreClient
 from privmm.client.formats import OUTPUT_SUFFIXES
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.scoring.preparation import Preparer
@@ -30,90 +30,81 @@ from privmm.client.threads import ThreadPool
 from privmm.client.transport import NotFoundError, create_path
 from privmm.errors import ClusterUnavailableError, PrivmmError
 
-if TYPE_CHECKING:
-    from privmm.client.client import Client
-
-Connector = Callable[[bool], AbstractContextManager["Client"]]
+Connector = Callable[[bool], AbstractContextManager[CoreClient]]
 """Gets whether there is anything to compute. It is not called if the cluster is not needed."""
-_MAX_ADMISSION_COUNT = 3
 
 
 def run_batch(plan: BatchPlan, connect: Connector, is_cluster_temporary: bool = False) -> BatchSummary:
     started_at, initial_cpu_s = time.monotonic(), time.process_time()
-    for remaining_count in reversed(range(_MAX_ADMISSION_COUNT)):
-        try:
-            summary = _run_once(plan, connect, is_cluster_temporary)
-            break
-        except OutdatedLedgerError:
-            if not remaining_count:
-                raise
+    with open_ledger(plan) as ledger:
+        plan.compute_keys()
+        if is_cluster_temporary:  # It knows nothing of the rivals.
+            ledger.take_over()
+        run = _Run(plan, ledger)
+        is_reported = not (run.missing or is_cluster_temporary) and run.update_cluster_status(connect)
+        if not run.missing and ledger.take_over():  # A suspended run must not replace the complete outputs.
+            run.check_outputs()
+        if run.missing and not is_reported:
+            with connect(True) as client:
+                run.compute_missing(client)
+        ledger.verify_lease()
+        if not run.missing:
+            recover_spooled_products(ledger, [])  # Empties the spool, also without a cluster.
+        summary = run.summarize_outputs()
     summary.elapsed_s = time.monotonic() - started_at
     summary.client_cpu_s = time.process_time() - initial_cpu_s
     return summary
 
 
-def _run_once(plan: BatchPlan, connect: Connector, is_cluster_temporary: bool) -> BatchSummary:
-    with open_ledger(plan) as ledger:
-        plan.compute_keys()
-        run = _Run(plan, ledger)
-        if run.missing:
-            with connect(True) as client:
-                run.compute_missing(client)
-        else:
-            if not is_cluster_temporary:
-                run.update_cluster_status(connect)
-            if ledger.has_unfenced_leases():  # A suspended run must not replace the complete outputs.
-                ledger.create_lease(secrets.token_hex(8))
-                is_current = ledger.fence_other_runs(plan.products)
-            else:
-                is_current = ledger.abort_reassigned_writes(plan.products)
-            if not is_current:
-                raise OutdatedLedgerError(f"another privmm process runs this part in {plan.output_directory}")
-            recover_spooled_products(ledger, [])  # Empties the spool, also without a cluster.
-        return run.summarize_outputs()
-
-
 class _Run:
     def __init__(self, plan: BatchPlan, ledger: Ledger) -> None:
-        outcomes = zip(plan.products, map_in_threads(ledger.is_complete, plan.products), strict=True)
-        self.missing = [product for product, is_complete in outcomes if not is_complete]
         self._plan = plan
         self._ledger = ledger
         self._lock = threading.Lock()
         self._finished_count = self._mac_count = 0
-        skipped_count = len(plan.products) - len(self.missing)
         self._summary = BatchSummary(
             batch_id=ledger.batch_id,
-            succeeded_count=skipped_count,
+            succeeded_count=0,
             computed_count=0,
-            skipped_count=skipped_count,
+            skipped_count=0,
             failures=dict(plan.input_failures),
             ignored_paths=plan.ignored_paths,
             elapsed_s=0.0,
         )
+        self.check_outputs()
 
-    def update_cluster_status(self, connect: Connector) -> None:
-        """Replace the report and delete leftovers, as after a restore. The outputs need no cluster."""
+    def check_outputs(self) -> None:
+        products = self._plan.products
+        outcomes = zip(products, map_in_threads(self._ledger.is_complete, products), strict=True)
+        self.missing: list[Product] = [product for product, is_complete in outcomes if not is_complete]
+        self._summary.succeeded_count = self._summary.skipped_count = len(products) - len(self.missing)
+
+    def update_cluster_status(self, connect: Connector) -> bool:
+        """Replace the report and delete leftovers. Return False if that fails and no output is missing."""
         try:
             with connect(False) as client:
-                # Only a report shows whether the holder of another lease still runs.
-                if self._ledger.has_unfenced_leases() or not self._is_report_current(client):
+                if not self._is_report_current(client):
                     self.compute_missing(client)
-        except ConcurrentRunError:
-            raise
         except PrivmmError as error:
+            if self.missing or isinstance(error, ConcurrentRunError | TakeoverError):
+                raise
             self._summary.notices = [f"The cluster's status of this batch was not updated: {error}"]
-
-    def _is_report_current(self, client: "Client") -> bool:
-        """The cluster may have been restored since that report, or may be another one."""
-        if self._ledger.has_other_stores:  # Only a later report resolves a batch of which some parts ran.
             return False
-        if self._plan.part_count == 1 and self._ledger.report_key == compute_report_key(self._plan):
+        return True
+
+    def _is_report_current(self, client: CoreClient) -> bool:
+        """Return whether the directory has one run, which the cluster shows. A restore may lose it."""
+        plan, ledger = self._plan, self._ledger
+        manifests = read_manifests(ledger.read_current_stores())
+        if [item.shared_id for item in manifests] != [plan.shared_id] or plan.input_failures:
+            return False
+        if plan.part_count == 1 and not (ledger.lease and ledger.lease.rival_run_ids):
             with contextlib.suppress(NotFoundError):
-                return client.get_batch_status(self._ledger.batch_id).state == "succeeded"
+                status = client.get_batch_status(ledger.batch_id)
+                return status.state == "succeeded" and status.parts[0].progress.run_id == manifests[0].run_id
         return False
 
-    def compute_missing(self, client: "Client") -> None:
+    def compute_missing(self, client: CoreClient) -> None:
         plan, ledger, summary = self._plan, self._ledger, self._summary
         status = client.get_cluster_status()
         reporter, meter = PartReporter(client._connection, plan, ledger), CpuMeter(client)
@@ -133,7 +124,7 @@ class _Run:
         with (
             ThreadPool(1) as executor,
             meter.measure_cpu(status),
-            reporter.hold_lease(),
+            reporter.hold_lease(self.check_outputs),
             formatter.finish_outputs(),
             self._delete_unless_resumable(client),
             type(client)(
@@ -144,6 +135,7 @@ class _Run:
             blas_speed = executor.submit(measure_blas_speed)
             self._report_progress("")
             reporter.abort_run = own_client.close
+            ledger.abort_unclaimed_writes(self.missing)
             # Only the holder of the lease may delete from the spool.
             spooled = recover_spooled_products(ledger, self.missing)
             for product, spool in spooled.items():
@@ -170,6 +162,7 @@ class _Run:
             BatchRunner(own_client, plan, ledger, matrices, order_checker, limit, report_delivery).run(
                 products
             )
+        delete_shared_matrices(client, reporter.covered_batch_ids)
         summary.uploaded_bytes, summary.trusted_cpu_s = sum(matrices.uploaded_sizes), meter.cpu_s
         summary.notices = matrices.list_notices()
         summary.local_cpu_s = self._mac_count / blas_speed.result()
@@ -204,7 +197,7 @@ class _Run:
         ]
 
     @contextlib.contextmanager
-    def _delete_unless_resumable(self, client: "Client") -> Iterator[None]:
+    def _delete_unless_resumable(self, client: CoreClient) -> Iterator[None]:
         """Without an output directory no ledger is stored, so no run could adopt what this one leaves."""
         try:
             yield

@@ -8,7 +8,6 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import CancelledError, Future
 from contextlib import suppress
-from typing import TYPE_CHECKING
 
 from privmm.chunks.manifests import Matrix
 from privmm.client.batch.budget import MAX_HELD_JOB_COUNT, JobBudget
@@ -23,14 +22,12 @@ from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.stream import BlockStream
 from privmm.client.batch.streamed_job import StreamedJob
 from privmm.client.connection import CLEANUP_TIMEOUT_S
+from privmm.client.core import CoreClient
 from privmm.client.job import Job
 from privmm.client.threads import ThreadPool, wait_for_futures
 from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.protocol.api import QUEUE_FULL_MESSAGE, Consumer
-
-if TYPE_CHECKING:
-    from privmm.client.client import Client
 
 _UPLOAD_THREAD_COUNT = 2
 _MAX_UPLOAD_ATTEMPT_COUNT = 3
@@ -60,7 +57,7 @@ class BatchRunner:
 
     def __init__(
         self,
-        client: "Client",
+        client: CoreClient,
         plan: BatchPlan,
         ledger: Ledger,
         matrices: BatchMatrices,

@@ -7,8 +7,7 @@ copy is the same. The reports of the parts only save work: a part uploads again 
 import re
 import threading
 import time
-from collections.abc import Iterable
-from typing import TYPE_CHECKING
+from collections.abc import Collection, Iterable
 
 from privmm.chunks.manifests import Matrix
 from privmm.client.batch.inputs import Input, compute_key
@@ -16,17 +15,22 @@ from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.matrices import BatchMatrices, Slot, create_name, get_stored_size
 from privmm.client.batch.plan import BatchPlan
 from privmm.client.batch.reporting import PartReporter
+from privmm.client.core import CoreClient
 from privmm.client.scoring.preparation import Preparer
 from privmm.errors import InvalidInputError
 from privmm.protocol.batch_api import BatchStatus, PartStatus
-
-if TYPE_CHECKING:
-    from privmm.client.client import Client
 
 POLL_PERIOD_S = 0.25
 TAKEOVER_DELAY_S = 2.0
 """How long the part that is assigned an upload has to claim it, once another part needs the matrix."""
 _END_INDEX = 2**62
+_NAME_PATTERN = re.compile(r"batch-(?P<batch_id>[^-]+)-.*-[0-9a-f]{24}-(?P<group_index>[0-9]+)")
+
+
+def delete_shared_matrices(client: CoreClient, batch_ids: Collection[str]) -> None:
+    for matrix in client.list_matrices() if batch_ids else ():
+        if (match := _NAME_PATTERN.fullmatch(matrix.name)) and match["batch_id"] in batch_ids:
+            client.delete(matrix)
 
 
 class SharedMatrices(BatchMatrices):
@@ -34,7 +38,7 @@ class SharedMatrices(BatchMatrices):
 
     def __init__(
         self,
-        client: "Client",
+        client: CoreClient,
         plan: BatchPlan,
         ledger: Ledger,
         preparer: Preparer,
@@ -76,7 +80,7 @@ class SharedMatrices(BatchMatrices):
     def _obtain_matrix(self, slot: Slot) -> Matrix:
         if (item := slot.item) not in self._uploaders:
             return super()._obtain_matrix(slot)
-        key = compute_key(item.name, slot.variant, item.get_keys().portable or item.key)
+        key = compute_key(item.name, slot.variant, item.key)
         name = create_name(self._prefix, item.name, f"{key}-{self._group_indexes[item]}")
         takeover_at = time.monotonic() + TAKEOVER_DELAY_S
         while (matrix := self._client.find_matrix(name)) is None:
@@ -124,10 +128,12 @@ class SharedMatrices(BatchMatrices):
         """Delete what every part is done with, and what exceeds the space for parts that are not running."""
         spare_bytes = self._spare_bytes
         for matrix in self._client.list_matrices():
-            if not (match := re.fullmatch(rf"{self._prefix}.*-([0-9]+)", matrix.name)):
+            if not (match := _NAME_PATTERN.fullmatch(matrix.name)) or match["batch_id"] != status.id:
                 continue
             states = [
-                part.progress.state for part in status.parts if part.progress.group_index <= int(match[1])
+                part.progress.state
+                for part in status.parts
+                if part.progress.group_index <= int(match["group_index"])
             ]
             if "running" in states:
                 continue

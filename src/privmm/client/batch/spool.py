@@ -49,7 +49,7 @@ class SpoolIndex(msgspec.Struct):
 
 
 def _get_key(product: Product) -> str:
-    return compute_key(product.output_name, product.output_keys.local)
+    return compute_key(product.output_name, product.output_key)
 
 
 @contextmanager

@@ -7,15 +7,12 @@ import subprocess
 import sys
 import threading
 from collections.abc import Iterator
-from typing import TYPE_CHECKING
 
 import msgspec
 
+from privmm.client.core import CoreClient
 from privmm.errors import PrivmmError
 from privmm.protocol.operations_api import ClusterStatus
-
-if TYPE_CHECKING:
-    from privmm.client.client import Client
 
 SAMPLE_PERIOD_S = 10.0
 _BLAS_SIZE = 768
@@ -73,7 +70,7 @@ def measure_blas_speed() -> float:
 class CpuMeter:
     """Sums the coordinators' CPU time. It samples, so most of a killed coordinator's time is kept."""
 
-    def __init__(self, client: "Client") -> None:
+    def __init__(self, client: CoreClient) -> None:
         self.cpu_s = 0.0
         self._client = client
         self._previous: dict[str, float] = {}

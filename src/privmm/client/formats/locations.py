@@ -14,14 +14,11 @@ from collections.abc import Callable, Iterator, Set
 from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, BinaryIO
+from typing import BinaryIO
 
 from privmm.errors import InvalidInputError
 from privmm.paths import is_remote_url, parse_local_path
 from privmm.private_files import synchronize_directory
-
-if TYPE_CHECKING:
-    from privmm.client.formats.http_versions import HttpVersion
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,10 +26,11 @@ class FileStatus:
     location: "Location"
     size_bytes: int
     version: tuple[object, ...]
-    """Differs after any write: the mtime and ctime of a local file in nanoseconds, or an object's ETag."""
+    """The mtime and ctime of a local file in nanoseconds, or an object's ETag."""
     modified_at: int | None = field(default=None, compare=False)
     """An S3 object's LastModified in whole seconds. Unlike its ETag, it shows a rewrite of the same bytes."""
-    http_version: "HttpVersion | None" = field(default=None, compare=False)
+    is_object_version: bool = False
+    """Whether an object store guarantees that other content has another `version`."""
 
 
 class Location(ABC):
@@ -81,9 +79,6 @@ class Location(ABC):
         """Return this file, or every file below this directory, in no particular order."""
         return [status] if (status := self.get_status()) else list(filter(None, self.list_tree().values()))
 
-    def wait_for_stable_version(self, status: FileStatus) -> None:  # noqa: B027
-        """Return once any later write of this file would change the version in `status`."""
-
     def resolve(self) -> "Location":
         """Return the absolute location, without symbolic links."""
         return self
@@ -114,7 +109,8 @@ class Location(ABC):
         with suppress(PermissionError):
             for child in self.list_children():
                 if child.name[:prefix_length] in prefixes:
-                    child.copy_with_write_check(self.verify_write).delete_file()
+                    with suppress(FileNotFoundError):  # The write has just ended.
+                        child.copy_with_write_check(self.verify_write).delete_file()
             return True
         return False
 

@@ -3,6 +3,7 @@
 import io
 import posixpath
 import re
+import threading
 from collections.abc import Iterator, Set
 from contextlib import contextmanager, suppress
 from datetime import datetime
@@ -12,15 +13,15 @@ from typing import Any, BinaryIO, cast
 import fsspec
 import fsspec.asyn
 
-from privmm.client.formats.http_dates import record_date, wait_for_next_second
-from privmm.client.formats.http_versions import HttpVersion
+from privmm.client.formats.http_downloads import HttpDownload
 from privmm.client.formats.locations import FileStatus, Location, create_temporary_name
 from privmm.client.formats.parallel import map_in_threads, replace_default_executor
 from privmm.errors import InvalidInputError
 
 REQUEST_SIZE_BYTES = 8 << 20
 """A sequential read stays four requests ahead. A file of up to two is fetched whole, with no range."""
-_VERSION_FIELDS = ("ETag", "etag", "generation", "LastModified", "Last-Modified", "mtime", "created")
+_OBJECT_VERSION_FIELDS = ("ETag", "etag", "generation")
+_VERSION_FIELDS = (*_OBJECT_VERSION_FIELDS, "LastModified", "Last-Modified", "mtime", "created")
 _QUERY_PATTERN = re.compile(r"\?\S+=\S*")  # It may hold a signature.
 _DENIED_STATUSES = (400, 401, 403, 409)
 """What HTTP servers answer to a request that lacks a signature."""
@@ -46,7 +47,9 @@ def parse_url(text: str) -> Location:
         raise InvalidInputError(f"Cannot open {scheme}:// URLs: {error}.{hint}") from error
     replace_default_executor(fsspec.asyn.get_loop())  # It resolves host names.
     url = re.sub(r"(?<=://)([^/:@]*):[^/]*@", r"\1@", url)
-    return RemoteLocation(file_system, path, url.partition("?")[0] if scheme.startswith("http") else url)
+    if scheme.startswith("http"):
+        return _HttpLocation(file_system, path, url.partition("?")[0])
+    return RemoteLocation(file_system, path, url)
 
 
 def _check_key(url: str, error_type: type[Exception]) -> None:
@@ -64,8 +67,9 @@ class RemoteLocation(Location):
         self.file_system = file_system
         self.path = path.rstrip("/")
         self._url = url.rstrip("/")
-        # fsspec's asynchronous file systems are object stores: they have atomic uploads and no directories.
+        # fsspec's asynchronous file systems are object stores: they have no directories.
         self._is_object_store: bool = file_system.async_impl
+        self._is_s3 = url.startswith("s3:")
 
     def __str__(self) -> str:
         return self._url
@@ -75,10 +79,10 @@ class RemoteLocation(Location):
         if "/" not in self.path:  # A bucket is a root.
             return self
         path = self.path.partition("?")[0] if self._url.startswith("http") else self.path
-        return RemoteLocation(self.file_system, posixpath.dirname(path), posixpath.dirname(self._url))
+        return type(self)(self.file_system, posixpath.dirname(path), posixpath.dirname(self._url))
 
     def __truediv__(self, name: str) -> Location:
-        return RemoteLocation(self.file_system, f"{self.path}/{name}", f"{self._url}/{name}")
+        return type(self)(self.file_system, f"{self.path}/{name}", f"{self._url}/{name}")
 
     def get_status(self) -> FileStatus | None:
         info = self._read_info()
@@ -101,7 +105,7 @@ class RemoteLocation(Location):
         return [self / name for name in sorted({path[len(self.path) :].strip("/") for path in paths}) if name]
 
     def is_listed(self) -> bool:
-        if not self._url.startswith("s3:"):
+        if not self._is_s3:
             return super().is_listed()
         bucket, _, key = self.path.partition("/")
         with self.make_request():
@@ -123,36 +127,26 @@ class RemoteLocation(Location):
         if (status := status or self.get_status()) is None:
             raise FileNotFoundError(f"{self} does not exist")
         if status.size_bytes <= 2 * REQUEST_SIZE_BYTES:
-            if len(data := self.fetch_bytes(status.http_version)) != status.size_bytes:
+            if len(data := self.read_bytes()) != status.size_bytes:
                 raise OSError(
                     f"{self} changed while it was read, or its transfer ended early: "
                     f"received {len(data)} of {status.size_bytes} bytes"
                 )
             return io.BytesIO(data)
-        self.wait_for_stable_version(status)  # Only the version's final check shows a write between ranges.
         cache = {"cache_type": "background", "cache_options": {"maxblocks": 4}} if reads_ahead else {}
         return cast(BinaryIO, _InputFile(self, status, **cache))
 
-    def wait_for_stable_version(self, status: FileStatus) -> None:
-        if status.http_version and status.http_version.first_seen_at is not None:
-            wait_for_next_second(status.http_version.first_seen_at)
-
-    def read_bytes(self) -> bytes:
-        return self.fetch_bytes(None)
-
-    def fetch_bytes(self, http_version: HttpVersion | None, **bounds: int) -> bytes:
-        """`bounds` are the `start` and `end` of a range. The response must have `http_version`, if given."""
+    def read_bytes(self, **bounds: int) -> bytes:
+        """`bounds` are the `start` and `end` of a range."""
         with self.make_request():
-            if http_version is None:
-                return bytes(self.file_system.cat_file(self.path, **bounds))
-            arguments = http_version.fetch_bytes, self.file_system, self.path
-            return bytes(fsspec.asyn.sync(self.file_system.loop, *arguments, **bounds))
+            return bytes(self.file_system.cat_file(self.path, **bounds))
 
     @contextmanager
     def open_output(self) -> Iterator[BinaryIO]:
+        """Only s3fs is known to defer a commit that `abort_writes` can stop. adlfs commits on `close`."""
         temporary_path = posixpath.join(posixpath.dirname(self.path), create_temporary_name(self.name))
         with self.make_request():
-            if self._is_object_store:
+            if self._is_s3:
                 file = self.file_system.open(self.path, "wb", autocommit=False)
             else:
                 file = self.file_system.open(temporary_path, "wb")
@@ -163,11 +157,11 @@ class RemoteLocation(Location):
                 file.close()
             self.verify_write()
             with self.make_request():
-                file.commit() if self._is_object_store else self.file_system.mv(temporary_path, self.path)
+                file.commit() if self._is_s3 else self.file_system.mv(temporary_path, self.path)
         except BaseException:
             for clean_up in (
                 file.close,
-                file.discard if self._is_object_store else lambda: self.file_system.rm_file(temporary_path),
+                file.discard if self._is_s3 else lambda: self.file_system.rm_file(temporary_path),
             ):
                 with suppress(Exception):
                     clean_up()
@@ -200,10 +194,8 @@ class RemoteLocation(Location):
 
     def abort_writes(self, names: Set[str]) -> bool:
         """In S3, each write of `open_output` is a multipart upload. MinIO lists them only by exact key."""
-        if not self._is_object_store:
+        if not self._is_s3:
             return super().abort_writes(names)
-        if not self._url.startswith("s3:"):
-            return False
         bucket, _, directory_key = f"{self.path}/".partition("/")
         keys = {directory_key + name for name in names}
 
@@ -252,13 +244,34 @@ class RemoteLocation(Location):
             raise error_type(f"{self}: {_QUERY_PATTERN.sub('', str(error))}") from error
 
 
+class _HttpLocation(RemoteLocation):
+    """All calls of `open_input` return the bytes of one response, since two responses may differ."""
+
+    def __init__(self, file_system: Any, path: str, url: str) -> None:
+        super().__init__(file_system, path, url)
+        self._download: HttpDownload | None = None
+        self._lock = threading.Lock()
+
+    def open_input(self, status: FileStatus | None = None, *, reads_ahead: bool = True) -> BinaryIO:
+        with self._lock:
+            if self._download is None:
+                if (status := status or self.get_status()) is None:
+                    raise FileNotFoundError(f"{self} does not exist")
+                with self.make_request():
+                    self._download = HttpDownload(self.file_system, self.path, status.size_bytes)
+            return self._download.open_input()
+
+    def _read_info(self) -> dict[str, Any]:
+        return {"type": "file", "size": self._download.size_bytes} if self._download else super()._read_info()
+
+
 class _InputFile(fsspec.spec.AbstractBufferedFile):  # type: ignore[misc]
     """Unlike a file system's own class, it makes no request to open, and its errors hold no signature."""
 
     def __init__(
         self, location: RemoteLocation, status: FileStatus, cache_type: Any = "none", **options: Any
     ) -> None:
-        self._location, self._http_version = location, status.http_version
+        self._location = location
         super().__init__(
             location.file_system,
             location.path,
@@ -279,7 +292,7 @@ class _InputFile(fsspec.spec.AbstractBufferedFile):  # type: ignore[misc]
         return b"".join(map_in_threads(self._fetch_piece, map(range, offsets, stops)))
 
     def _fetch_piece(self, piece: range) -> bytes:
-        data = self._location.fetch_bytes(self._http_version, start=piece.start, end=piece.stop)
+        data = self._location.read_bytes(start=piece.start, end=piece.stop)
         if len(data) != len(piece):
             raise OSError(f"{self._location} changed while it was read, or its server ignores range requests")
         return data
@@ -290,9 +303,11 @@ def _create_status(location: Location, info: dict[str, Any]) -> FileStatus:
         raise OSError("its server does not state its size")
     version, date = get_version(info), info.get("LastModified")
     modified_at = int(date.timestamp()) if isinstance(date, datetime) else None  # A HEAD has no fraction.
-    first_seen_at = record_date(str(location), info["Last-Modified"]) if "Last-Modified" in info else None
-    http_version = HttpVersion(version, info, first_seen_at) if str(location).startswith("http") else None
-    return FileStatus(location, info["size"], (version,), modified_at, http_version)
+    if isinstance(location, _HttpLocation):  # Its validators prove nothing.
+        return FileStatus(location, info["size"], (None,))
+    return FileStatus(
+        location, info["size"], (version,), modified_at, any(map(info.get, _OBJECT_VERSION_FIELDS))
+    )
 
 
 def get_version(info: dict[str, Any]) -> str:

@@ -8,7 +8,6 @@ from typing import Any
 
 import numpy as np
 
-from privmm.client.formats.http_dates import parse_date, record_date, wait_for_next_second
 from privmm.client.formats.locations import LocalLocation
 from privmm.errors import InvalidInputError
 
@@ -122,16 +121,13 @@ def read_chunk_versions(array: Any) -> list[object]:
         return [status and status.version for status in statuses]
     if not isinstance(store, FsspecStore):
         return []
-    from privmm.client.formats.http_versions import HttpVersion
     from privmm.client.formats.remote_locations import get_version
 
     root = store.path.rstrip("/")
     # fsspec lists an HTTP directory with serial requests for each file.
     if root.startswith(("http://", "https://")):
         responses = request_chunks(array, indexes, _request_info)
-        if dates := {info["Last-Modified"] for info in responses if info and "Last-Modified" in info}:
-            wait_for_next_second(record_date(root, max(dates, key=lambda date: parse_date(date) or 0)))
-        return [info and HttpVersion(get_version(info), info) for info in responses]
+        return [info and get_version(info) for info in responses]
     infos = {}
     clear_listings(store)
     with allow_unlisted():
@@ -142,41 +138,42 @@ def read_chunk_versions(array: Any) -> list[object]:
 
 
 def add_chunk_checks(array: Any, chunk_versions: list[object]) -> Any:
-    """Return a copy of a remote `array` whose reads fail if a chunk in `chunk_versions` is absent or stale.
+    """Return a copy of a remote `array` whose reads fail if a chunk in `chunk_versions` is absent.
 
     Zarr reads an absent chunk as the fill value, and a chunk that is written again may have its old ETag.
     """
     if not any(chunk_versions) or not hasattr(array.store, "fs"):
         return array
+    import zarr
+
     keys = _get_chunk_keys(array, np.ndindex(*get_grid_shape(array.shape, array.shards or array.chunks)))
-    return _add_version_checks(array, keys, chunk_versions)
+    store = copy.copy(array.store)
+    paths = (f"{store.path.rstrip('/')}/{key.path}" for key in keys)
+    store.fs = _CheckedFileSystem(store.fs, dict(zip(paths, chunk_versions, strict=True)), array.name)
+    store_path = zarr.storage.StorePath(store, array.path)
+    return zarr.Array(zarr.AsyncArray(array.metadata, store_path, getattr(array, "config", None)))
+
+
+def _is_http(store: Any) -> bool:
+    return hasattr(store, "fs") and store.path.startswith(("http://", "https://"))
 
 
 def check_http_metadata(array: Any, chunk_versions: list[object]) -> None:
-    """Refuse an HTTP `array` whose metadata came from a cache that holds another version than its server."""
-    if not any(chunk_versions) or not hasattr(array.store, "fs"):
-        return
-    from privmm.client.formats.http_versions import HttpVersion
-
-    if any(isinstance(version, HttpVersion) for version in chunk_versions):
-        names = ["zarr.json"] if array.metadata.zarr_format > 2 else [".zarray", ".zattrs"]
-        keys = [array.store_path / name for name in names]
-        current = check_metadata(_add_version_checks(array, keys, list(map(_read_http_version, keys))))
-        _check_same_attributes(array, current)
+    """Refuse an HTTP `array` that was rewritten since it was opened, which no listing would show."""
+    if any(chunk_versions) and _is_http(array.store):
+        _check_same_attributes(array, check_metadata(array))
 
 
 def check_http_group(group: Any) -> None:
-    """Refuse an HTTP `group` whose attributes came from a cache that holds another version."""
+    """Refuse an HTTP `group` whose attributes were rewritten since it was opened."""
     import zarr
 
-    store, zarr_format = group.store, group.metadata.zarr_format
-    if not isinstance(store, zarr.storage.FsspecStore) or not store.path.startswith(("http://", "https://")):
-        return
-    key = group.store_path / ("zarr.json" if zarr_format > 2 else ".zattrs")
-    store_path = _create_checked_path(group, [key], [_read_http_version(key)])
-    with allow_unlisted():
-        current = zarr.open_group(store_path, mode="r", zarr_format=zarr_format, use_consolidated=False)
-        _check_same_attributes(group, current)
+    if _is_http(group.store):
+        with allow_unlisted():
+            current = zarr.open_group(
+                group.store_path, mode="r", zarr_format=group.metadata.zarr_format, use_consolidated=False
+            )
+            _check_same_attributes(group, current)
 
 
 def _check_same_attributes(node: Any, current: Any) -> None:
@@ -186,33 +183,6 @@ def _check_same_attributes(node: Any, current: Any) -> None:
             f"The attributes of the Zarr node {node.name!r} changed while it was read. Wait for its writer, "
             "and open it again."
         )
-
-
-def _read_http_version(key: Any) -> object:
-    from zarr.core.sync import sync
-
-    from privmm.client.formats.http_versions import HttpVersion
-    from privmm.client.formats.remote_locations import get_version
-
-    info = sync(_request_info(key))
-    return info and HttpVersion(get_version(info), info)
-
-
-def _add_version_checks(array: Any, keys: list[Any], versions: list[object]) -> Any:
-    import zarr
-
-    store_path = _create_checked_path(array, keys, versions)
-    return zarr.Array(zarr.AsyncArray(array.metadata, store_path, getattr(array, "config", None)))
-
-
-def _create_checked_path(node: Any, keys: list[Any], versions: list[object]) -> Any:
-    """Return a StorePath of `node` whose reads of `keys` must have `versions`."""
-    import zarr
-
-    store = copy.copy(node.store)
-    paths = (f"{store.path.rstrip('/')}/{key.path}" for key in keys)
-    store.fs = _CheckedFileSystem(store.fs, dict(zip(paths, versions, strict=True)), node.name)
-    return zarr.storage.StorePath(store, node.path)
 
 
 class _CheckedFileSystem:
@@ -227,12 +197,8 @@ class _CheckedFileSystem:
         return getattr(object.__getattribute__(self, "_file_system"), name)
 
     async def _cat_file(self, path: str, **options: Any) -> Any:
-        from privmm.client.formats.http_versions import HttpVersion
-
         version = self._versions_by_path.get(path)
         try:
-            if isinstance(version, HttpVersion):
-                return await version.fetch_bytes(self._file_system, path, **options)
             return await self._file_system._cat_file(path, **options)
         except FileNotFoundError as error:
             if version is None:

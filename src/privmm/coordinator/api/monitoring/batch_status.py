@@ -1,6 +1,5 @@
 """The status of a batch, from the last reports of its parts."""
 
-import itertools
 import time
 from collections.abc import Mapping
 
@@ -81,27 +80,13 @@ def describe_running_batches(catalog: Catalog) -> list[BatchStatus]:
 
 
 def find_unresolved_batches(catalog: Catalog, batches: list[BatchStatus]) -> Mapping[str, BatchStatus]:
-    """Return, by ID, those of `describe_batches` that had a failure or stopped in the last day.
-
-    A rerun replaces the reports of its batch. But it gets a new ID with a new ledger, and in parts also when
-    an input is added or removed. So a batch is also resolved once later batches have run with the ledger or
-    the destination of each of its parts.
-    """
-    unresolved, min_updated_at = {}, time.time() - PROBLEM_LIFETIME_S
-    later_ledger_ids, start_times = set[str](), dict[str, float]()
-
-    def has_rerun(part: BatchPartRecord) -> bool:
-        started_at = start_times.get(part.identity.destination_key, 0.0) if part.identity else 0.0
-        return part.progress.ledger_id in later_ledger_ids or started_at > part.updated_at
-
-    for batch in itertools.takewhile(lambda batch: batch.updated_at > min_updated_at, batches):
-        parts = _list_parts(catalog, batch.id)
-        has_problem = batch.failed_count or batch.rejected_input_count or has_stopped_part(batch)
-        if has_problem and not all(map(has_rerun, parts)):
-            unresolved[batch.id] = batch
-        for part in parts:
-            later_ledger_ids.add(part.progress.ledger_id)
-            if part.identity:
-                key = part.identity.destination_key
-                start_times[key] = max(part.started_at, start_times.get(key, 0.0))
-    return unresolved
+    """Return, by ID, those of `batches` that had a failure or stopped in the last day, and have no rerun."""
+    min_updated_at = time.time() - PROBLEM_LIFETIME_S
+    resolved_ids = {record.id for record in catalog.get_all(BatchRecord).values() if record.is_resolved}
+    return {
+        batch.id: batch
+        for batch in batches
+        if batch.updated_at > min_updated_at
+        and batch.id not in resolved_ids
+        and (batch.failed_count or batch.rejected_input_count or has_stopped_part(batch))
+    }

@@ -10,8 +10,9 @@ from privmm.coordinator.api.monitoring.batch_membership import (
     choose_batch_id,
     derive_batch_id,
     is_displaced,
-    is_made_outdated,
-    is_repair,
+    is_outdated,
+    is_running_elsewhere,
+    list_covered_batch_ids,
 )
 from privmm.coordinator.api.monitoring.batch_status import (
     describe_batch,
@@ -33,6 +34,7 @@ from privmm.protocol.batch_api import (
     MAX_BATCH_COUNT,
     BatchInfo,
     BatchStatus,
+    PartIdentity,
     PartReply,
     PartReport,
     RunConflict,
@@ -42,6 +44,8 @@ from privmm.scheduling.fleet import measure_pace, summarize_fleet
 
 MAX_PRODUCT_LIST_BYTES = 16 << 20
 """Of the compressed pages of all batches. Every coordinator holds them in memory, and a search reads them."""
+_MAX_RESOLVED_BATCH_COUNT = 16
+"""Of one report, which bounds the size of its transaction."""
 
 routes = RouteTable()
 
@@ -60,7 +64,7 @@ def _admit_report(
         return batch_id, None
     if identity and identity.is_run_recorded and not (previous and is_running(previous)):
         transaction.get(PartAdmissionRecord, "last")
-        if conflict := find_conflict(transaction.catalog, report, identity, previous):
+        if conflict := find_conflict(transaction.catalog, report, identity):
             return conflict.batch_id, conflict
         transaction.put("last", PartAdmissionRecord(run_id=run_id))
     _store_report(transaction, batch_id, report, actor)
@@ -79,30 +83,30 @@ def _store_report(transaction: Transaction, batch_id: str, report: PartReport, a
     stored = transaction.get(BatchRecord, batch_id)
     if stored is not None and stored.part_count != batch.part_count:
         raise InvalidInputError(f"batch {batch_id!r} has {stored.part_count} parts, not {batch.part_count}")
-    if stored != batch:
-        transaction.put(batch_id, batch)
-    previous = transaction.get(BatchPartRecord, name)
-    if report.is_joining and report.identity and previous and is_displaced(previous, report):
-        # Its own directory still lacks the other parts, so its report stays in view.
-        new_id = derive_batch_id(transaction.catalog, report.identity)
-        if transaction.get(BatchRecord, new_id) is None:
-            transaction.put(new_id, replace(batch, id=new_id))
-            transaction.put(f"{new_id}/{previous.index}", previous)
-        previous = None
-    if previous is not None and previous.progress.run_id == progress.run_id:
-        record, is_new_run = previous, False
-    else:
-        record, is_new_run = (
-            BatchPartRecord(
-                index=report.part_index,
-                started_at=now,
-                updated_at=now,
-                progress=progress,
-                identity=report.identity,
-                is_repair=is_repair(previous, report),
-            ),
-            True,
+    record = transaction.get(BatchPartRecord, name)
+    is_new_run = record is None or record.progress.run_id != progress.run_id
+    if record is None or is_new_run:
+        if report.identity:
+            if record and is_running_elsewhere(record, report):
+                raise InvalidInputError(
+                    f"another client runs part {report.part_index} of batch {batch_id!r}: "
+                    "choose another batch_id"
+                )
+            if record and is_displaced(record, report):  # Its own directory still lacks the other parts.
+                new_id = derive_batch_id(transaction.catalog, report.identity)
+                if transaction.get(BatchRecord, new_id) is None:
+                    transaction.put(new_id, replace(batch, id=new_id))
+                    transaction.put(f"{new_id}/{record.index}", record)
+            _resolve_batches(transaction, batch_id, report.identity)
+        record = BatchPartRecord(
+            index=report.part_index,
+            started_at=now,
+            updated_at=now,
+            progress=progress,
+            identity=report.identity,
         )
+    if stored != batch and (stored is None or is_new_run):
+        transaction.put(batch_id, batch)
     if is_new_run or progress.claimed_keys:
         for index in set(range(report.part_count)) - {report.part_index}:
             other_name = f"{batch_id}/{index}"
@@ -111,14 +115,28 @@ def _store_report(transaction: Transaction, batch_id: str, report: PartReport, a
             if is_running(other):
                 keys = [key for key in progress.claimed_keys if key not in other.progress.claimed_keys]
                 progress = replace(progress, claimed_keys=keys)
-            if is_new_run and not other.is_outdated and is_made_outdated(other, previous, report):
-                transaction.put(other_name, replace(other, is_outdated=True))
+            if is_new_run and other.is_outdated != is_outdated(other, report):
+                transaction.put(other_name, replace(other, is_outdated=not other.is_outdated))
     transaction.put(name, replace(record, updated_at=now, progress=progress, actor=actor, is_redacted=True))
     if report.page:
         page = ProductPageRecord.encode_page(progress.run_id, report.page)
         if len(page.products) > MAX_MANIFEST_BYTES:
             raise InvalidInputError(f"the compressed page exceeds {MAX_MANIFEST_BYTES} bytes")
         transaction.put(f"{batch_id}/{report.part_index:02}/{report.page.index:04}", page)
+
+
+def _resolve_batches(transaction: Transaction, batch_id: str, identity: PartIdentity) -> None:
+    catalog = transaction.catalog
+    covered_ids = list_covered_batch_ids(catalog, batch_id, identity)
+    records = filter(None, (catalog.get(BatchRecord, key) for key in covered_ids))
+    unresolved_ids = [
+        record.id
+        for record in records
+        if not record.is_resolved and describe_batch(catalog, record).state != "succeeded"
+    ]
+    for key in unresolved_ids[:_MAX_RESOLVED_BATCH_COUNT]:
+        if record := transaction.get(BatchRecord, key):
+            transaction.put(key, replace(record, is_resolved=True))
 
 
 def _find_obsolete_records(catalog: Catalog) -> list[RecordKey]:
@@ -157,6 +175,8 @@ async def report_part(call: Call, batch_id: str, body: PartReport) -> PartReply:
         lambda transaction: _admit_report(transaction, batch_id, body, call.actor)
     )
     status = replace(project_record(require_batch(catalog, batch_id), PartReply), conflict=conflict)
+    if body.identity and body.progress.state == "finished":
+        status = replace(status, covered_batch_ids=list_covered_batch_ids(catalog, batch_id, body.identity))
     if body.progress.sequence_number == 1 or body.progress.state != "running":
         while (keys := _find_obsolete_records(catalog)) and await delete_records(catalog, keys):
             pass
