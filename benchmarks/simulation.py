@@ -69,7 +69,9 @@ def print_ratios(options, pool):
 
 
 def print_nights(options, pool):
-    changes = {name: value for name, value in vars(options).items() if name in Night._fields and value}
+    changes = {
+        name: value for name, value in vars(options).items() if name in Night._fields and value is not None
+    }
     night = (MEASURED_RUN if options.measured else Night())._replace(**changes)
     nights = [
         night._replace(splits=splits, fleet=fleet)
@@ -122,6 +124,7 @@ def parse_options():
     add("--link-factor", type=float, help="multiplies the coordinators' rates")
     add("--workers", dest="worker_count", type=int, help="T is a tenth of this")
     add("--loss-at-s", type=float, help="when a further tenth of the fleet vanishes")
+    add("--worker-cpu-s-per-gb", type=float, help="for the bytes that a worker sends or receives")
     add("--seed", type=int)
     return parser.parse_args()
 

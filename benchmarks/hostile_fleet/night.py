@@ -42,11 +42,19 @@ class Night(NamedTuple):
     loss_at_s: float | None = None
     """When a further tenth of the fleet vanishes."""
     seed: int = 0
+    worker_cpu_s_per_gb: float = 1e9 * WORKER.cpu_s_per_byte
 
     @property
     def settings(self):
         rates = build_coordinator_rates(self.link_factor * RAW_RATES.total)
         return Settings(self.worker_count // 10, 4 * len(rates), 3328 << 20, rates)
+
+    def build_profile(self, slowdown, behavior):
+        return WORKER._replace(
+            macs_per_second=WORKER.macs_per_second / slowdown,
+            behavior=behavior,
+            cpu_s_per_byte=slowdown * self.worker_cpu_s_per_gb / 1e9,
+        )
 
 
 MEASURED_RUN = Night(2, 10, splits=(27, 1, 2), client_count=4, client_bytes_per_second=75e6)
@@ -59,10 +67,7 @@ class NightRun:
         self._night, self._random = night, random.Random(night.seed)
         fleet = list_fleet(night.worker_count, "honest" if night.fleet == "healthy" else "random")
         profiles = [
-            WORKER._replace(
-                macs_per_second=WORKER.macs_per_second / (slowdown if night.fleet == "fixed" else 1),
-                behavior=behavior,
-            )
+            night.build_profile(slowdown if night.fleet == "fixed" else 1, behavior)
             for slowdown, behavior in fleet
         ]
         cluster = self.cluster = SimulatedCluster(night.settings, profiles, night.seed)
@@ -137,8 +142,8 @@ class NightRun:
         clock, workers = self.cluster.clock, list(self.cluster.workers.values())
         slowed = self._random.sample(workers, len(workers) // 2)
         for worker in workers:
-            speed = WORKER.macs_per_second / (SLOWDOWN if worker in slowed else 1)
-            worker.set_profile(worker.profile._replace(macs_per_second=speed))
+            slowdown = SLOWDOWN if worker in slowed else 1
+            worker.set_profile(self._night.build_profile(slowdown, worker.profile.behavior))
         clock.call_at(clock.now + self._night.swing_period_s, self._redraw_speeds)
 
     def _remove_tenth(self):

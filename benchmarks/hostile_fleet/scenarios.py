@@ -12,7 +12,7 @@ import numpy as np
 
 from privmm.coding.parameters import Code
 from privmm.planning import planner
-from privmm.planning.cost_model import LinkRates
+from privmm.planning.cost_model import WORKER_CPU_S_PER_BYTE, LinkRates
 from privmm.testing.profile import Behavior
 from privmm.testing.simulator.cluster import PRIME_COUNT, SimulatedCluster, SimulatedJob
 from privmm.testing.simulator.worker import EVASIVE_BEHAVIORS, TIMED_BEHAVIORS, SimulatedProfile
@@ -127,6 +127,7 @@ def build_profile(case, slowdown, behavior="honest", index=0):
         (case.link_bytes_per_second or UNTHROTTLED_BYTES_PER_SECOND) / slowdown,
         behavior,
         thread_count,
+        cpu_s_per_byte=slowdown * WORKER_CPU_S_PER_BYTE,
     )
 
 

@@ -139,7 +139,9 @@ def test_small_jobs_overtake_a_large_one():
 
 
 def test_all_shards_stay_busy_when_they_are_the_limit():
-    cluster = SimulatedCluster(SMALL._replace(shard_count=96), [SimulatedProfile(4e13, 1e11)] * WORKER_COUNT)
+    cluster = SimulatedCluster(
+        SMALL._replace(shard_count=96), [SimulatedProfile(4e13, 1e11, cpu_s_per_byte=1e-12)] * WORKER_COUNT
+    )
     duration_s = cluster.run_jobs([SimulatedJob("a", "b", (100_000, 4000, 2000))])
     busy_s = sum(shard.processor.busy_s for shard in cluster.shards.values())
     assert busy_s >= 0.7 * len(cluster.shards) * duration_s

@@ -5,7 +5,7 @@ import pytest
 
 from privmm.protocol.messages import Echo
 from privmm.testing.throttling import ThrottledConnection, ThrottledLink
-from privmm.worker.meters import LinkMeter
+from privmm.worker.meters import LinkMeter, TrafficCostMeter
 
 
 def measure_rate(transfers):
@@ -42,3 +42,13 @@ async def test_every_payload_that_a_throttled_link_queues_ends_its_transfer(is_c
         for _ in range(3):
             await delivered.get()
     assert listener.link.begin_transfer.call_count == listener.link.end_transfer.call_count == 3
+
+
+def test_only_intervals_of_bulk_traffic_set_the_cpu_time_per_byte():
+    meter, costs_s = TrafficCostMeter(), []
+    for thread_time_s, sizes in enumerate(([1 << 20], [1 << 14] * 2048, [1 << 20] * 512, []), 1):
+        for size_bytes in sizes:
+            meter.add_payload(size_bytes)
+        meter.end_interval(thread_time_s)
+        costs_s.append(meter.get_cpu_s_per_byte())
+    assert costs_s == [0, 0, 2**-29, 2**-29]

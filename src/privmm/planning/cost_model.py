@@ -44,6 +44,9 @@ _S_PER_MAC = 1e-11
 S_PER_MESSAGE = 1e-4
 _TRUSTED_CORE_PRICE = 20  # In workers.
 
+WORKER_CPU_S_PER_BYTE = 2e-9
+"""For a byte sent or received, until the workers report their own. See journal/distributor-state.md."""
+
 _CELL_FRACTIONS = np.linspace(0, 1, 41)
 
 
@@ -72,6 +75,7 @@ class FleetSummary(NamedTuple):
     """The larger of a worker's memory and disk."""
     shard_rates: LinkRates | None = None
     """What one shard's part of its coordinator's link carries. None if it has not been probed."""
+    worker_cpu_s_per_byte: float = WORKER_CPU_S_PER_BYTE
 
     @property
     def has_slow_coordinator_links(self) -> bool:
@@ -140,8 +144,13 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
     first_fractions = np.c_[[item.first_fraction for item in workloads]]
     link_s = np.maximum(first_fractions * sending_s, first_fractions * download_s[:, 0] + download_s[:, 1])
     link_s += (1 - first_fractions) * np.maximum(sending_s, download_s[:, 0])
+    traffic_bytes = fleet.link_bytes_per_second * (
+        download_s.sum(axis=1) + np.outer(upload_s, _CELL_FRACTIONS)
+    )
+    cpu_s = np.outer(compute_s, _CELL_FRACTIONS) + fleet.worker_cpu_s_per_byte * traffic_bytes
     # By workload, thread count and fraction: a full-speed worker's time for that fraction of the cells.
-    busy_s = np.multiply.outer(np.outer(compute_s, 1 / np.array(fleet.thread_counts)), _CELL_FRACTIONS)
+    busy_s = cpu_s[:, None] / np.c_[list(fleet.thread_counts)]
+    arithmetic_s = compute_s / fleet.thread_counts[0]
     worker_s = np.maximum(startup_s[:, None, None] + busy_s, link_s[:, None])
     excess_s = s_per_residue * np.c_[[_count_misplaced_residues(item) for item in workloads]]
     slow_s = SLOWDOWN * np.maximum(worker_s, (download_s.sum(axis=1) + excess_s)[:, None])
@@ -155,7 +164,7 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
     classes = [(_SWINGING_FRACTION, worker_s), (_SWINGING_FRACTION, slow_s)]
     swinging_s = np.maximum(healthy_s, _find_finish_times(classes, fractions))
     degraded_s += _TAIL_TASK_COUNT * task_s / job_counts
-    latency_s = (download_s[:, :, -1].sum(axis=1) + busy_s[:, 0, -1] + upload_s) / cell_counts
+    latency_s = (download_s[:, :, -1].sum(axis=1) + arithmetic_s + upload_s) / cell_counts
     tail_s = _TRUSTED_TAIL_TASK_COUNT * latency_s / job_counts
     estimates = []
     for index, workload in enumerate(workloads):
@@ -171,7 +180,7 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
         # Where processors are the limit, every worker gets every reused share. A slow one must have the time.
         reused_count = sum(side.residue_count for side in (workload.a, workload.b) if side.cell_count > 1)
         transfer_s = max(link_s[index, -1], SLOWDOWN * reused_count * s_per_residue)
-        limit: Limit = "link" if transfer_s > busy_s[index, 0, -1] else "compute"
+        limit: Limit = "link" if transfer_s > arithmetic_s[index] else "compute"
         trusted_s = _estimate_trusted_time(workload, fleet, *usage)
         times_s = (max(time_s[index], trusted_s) for time_s in (healthy_s, swinging_s))
         hostile_s = max(degraded_s[index], trusted_s + tail_s[index])

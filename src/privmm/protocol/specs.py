@@ -104,3 +104,5 @@ class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
     """Of all its threads, summed over primes. 0 until measured."""
     link_bytes_per_second: Rate = 0.0
     is_draining: bool = False
+    cpu_s_per_byte: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
+    """Its CPU time for each payload byte that it sends or receives. 0 until measured."""

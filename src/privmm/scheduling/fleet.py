@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from privmm.planning.cost_model import FleetSummary
+from privmm.planning.cost_model import WORKER_CPU_S_PER_BYTE, FleetSummary
 from privmm.planning.memory import CELL_MEMORY_FRACTION
 from privmm.protocol.specs import WorkerStatus
 from privmm.scheduling import tuning
@@ -54,6 +54,8 @@ class Pace(NamedTuple):
     thread_counts: tuple[int, ...]
     effective_thread_counts: tuple[int, ...] = ()
     """For plans. If most machines of one size are slow, they count as the threads that they equal."""
+    cpu_s_per_byte: float = WORKER_CPU_S_PER_BYTE
+    """Of a worker at full speed."""
 
     def get_thread_count(self, worker: FleetWorker) -> int:
         return min(max(worker.status.thread_count, self.thread_counts[0]), self.thread_counts[-1])
@@ -66,6 +68,7 @@ def measure_pace(statuses: Sequence[WorkerStatus]) -> Pace:
 
     speeds = [item.macs_per_second / item.thread_count for item in statuses if item.macs_per_second >= 1]
     link_speeds = [item.link_bytes_per_second for item in statuses if item.link_bytes_per_second >= 1]
+    byte_costs_s = [item.cpu_s_per_byte for item in statuses if item.cpu_s_per_byte]
     cache_sizes = [float(max(item.memory_bytes, item.disk_bytes)) for item in statuses]
     min_cache_bytes = tuning.MIN_CACHE_FRACTION * get_quantile(cache_sizes, 0.5, 0)
     cache_sizes = [size_bytes for size_bytes in cache_sizes if size_bytes >= min_cache_bytes]
@@ -83,6 +86,7 @@ def measure_pace(statuses: Sequence[WorkerStatus]) -> Pace:
         int(get_quantile(cache_sizes, tuning.CAPACITY_QUANTILE, 0)),
         quantiles,
         tuple(sorted(effective_counts[count] for count in quantiles)),
+        get_quantile(byte_costs_s, 1 - tuning.FULL_SPEED_QUANTILE, WORKER_CPU_S_PER_BYTE),
     )
 
 
@@ -107,6 +111,7 @@ def summarize_fleet(
         shard_memory_bytes,
         pace.effective_thread_counts or pace.thread_counts,
         pace.cache_bytes,
+        worker_cpu_s_per_byte=2.0 ** round(math.log2(pace.cpu_s_per_byte)),
     )
 
 

@@ -54,7 +54,9 @@ class WorkerProfile:
 def falsify_status(status: WorkerStatus, point: int) -> WorkerStatus:
     """Return what a worker with the behavior `misreport` says of itself."""
     speeds = (1e15, 1.0) if point % 2 else (1.0, 1e15)
-    return WorkerStatus(status.memory_bytes, status.disk_bytes, 1 + 999 * (point % 3), *speeds)
+    return WorkerStatus(
+        status.memory_bytes, status.disk_bytes, 1 + 999 * (point % 3), *speeds, cpu_s_per_byte=1 / speeds[0]
+    )
 
 
 def save_profile(path: Path, profile: WorkerProfile) -> None:

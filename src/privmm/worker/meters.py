@@ -1,6 +1,7 @@
 """A worker's measurements of its own speed."""
 
 _DECAY = 0.8
+_MIN_BULK_PAYLOAD_BYTES, _MIN_BULK_SAMPLE_BYTES = 1 << 17, 1 << 24
 
 
 class RateMeter:
@@ -42,3 +43,26 @@ class LinkMeter(RateMeter):
             if 2 * self._exact_bytes > self._size_bytes or self._size_bytes > self.get_rate() * duration_s:
                 self.add_sample(self._size_bytes, duration_s)
             self._size_bytes, self._exact_bytes, self._started_at = 0, 0, now
+
+
+class TrafficCostMeter:
+    """The CPU time of the event loop's thread for each payload byte: system calls, TLS and unpacking."""
+
+    def __init__(self) -> None:
+        self._rate = RateMeter()
+        self._size_bytes = self._payload_count = 0
+        self._thread_time_s = 0.0
+
+    def add_payload(self, size_bytes: int) -> None:
+        self._size_bytes += size_bytes
+        self._payload_count += 1
+
+    def end_interval(self, thread_time_s: float) -> None:
+        """An interval with few bytes or small payloads is ignored, since messages took most of its time."""
+        if self._size_bytes >= max(_MIN_BULK_SAMPLE_BYTES, self._payload_count * _MIN_BULK_PAYLOAD_BYTES):
+            self._rate.add_sample(self._size_bytes, thread_time_s - self._thread_time_s)
+        self._size_bytes, self._payload_count, self._thread_time_s = 0, 0, thread_time_s
+
+    def get_cpu_s_per_byte(self) -> float:
+        """Return 0 until an interval has had bulk traffic."""
+        return 1 / rate if (rate := self._rate.get_rate()) else 0.0

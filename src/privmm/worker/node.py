@@ -23,7 +23,7 @@ from privmm.protocol.specs import ShareSpec, WorkerStatus
 from privmm.runtime import configure_logging, run_service, run_until_stopped
 from privmm.worker.budgets import choose_budgets
 from privmm.worker.connector import Connector, CoordinatorConnection
-from privmm.worker.meters import LinkMeter
+from privmm.worker.meters import LinkMeter, TrafficCostMeter
 from privmm.worker.replica_file import ReplicaFile
 from privmm.worker.share_files import ShareFiles
 from privmm.worker.share_store import ShareStore
@@ -51,7 +51,7 @@ class Worker:
         self._executor = ThreadPoolExecutor(2)
         self._cancellations: dict[WorkerTask, threading.Event] = {}
         """Of the running tasks."""
-        self.link = LinkMeter()
+        self.link, self._traffic_cost = LinkMeter(), TrafficCostMeter()
         self._is_draining = self._has_probed_link = False
         self._is_refused = asyncio.Event()
         self._refusal = ""
@@ -95,9 +95,11 @@ class Worker:
             budgets.thread_count,
             *speeds,
             self._is_draining,
+            self._traffic_cost.get_cpu_s_per_byte(),
         )
 
     def store_tile(self, spec: ShareSpec, tile_index: int, payload: memoryview) -> None:
+        self._traffic_cost.add_payload(payload.nbytes)
         self._store.add_tile(spec, tile_index, payload)
 
     def compute_piece(self, a: Residues, b: PackedMatrix, cancelled: threading.Event) -> Bytes:
@@ -107,6 +109,7 @@ class Worker:
         return piece
 
     def send_piece(self, shard: str, task: commands.Task, piece: Bytes) -> None:
+        self._traffic_cost.add_payload(piece.nbytes)
         self.connector.shards[shard].send_payload(messages.Piece(task.cell_id), piece.data)
 
     # The WorkerState's other actions.
@@ -191,6 +194,7 @@ class Worker:
 
     async def _send_statuses(self) -> None:
         while True:
+            self._traffic_cost.end_interval(time.thread_time())
             # Idle workers report at the same wall time, which costs the scheduler a third of the CPU time.
             idle_delay_s = 0.1 + -(time.time() + 0.1) % messages.IDLE_STATUS_INTERVAL_S
             await asyncio.sleep(messages.STATUS_INTERVAL_S if self._state.tasks else idle_delay_s)

@@ -77,7 +77,7 @@ class SimulatedSession:
 
     def _deliver_tile(self, message: Tile, size_bytes: int) -> None:
         self._queued_bytes -= size_bytes
-        self._worker.receive_tile(message)
+        self._worker.receive_tile(message, size_bytes)
         if not self.is_writable and self.get_write_buffer_size() <= _WRITE_LOW_WATER_BYTES:
             self.is_writable = True
             self._shard.distributor.state.resume_session(self)

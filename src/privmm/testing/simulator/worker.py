@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, NamedTuple
 
 from privmm.coordinator.messages import get_holder_id
+from privmm.planning.cost_model import WORKER_CPU_S_PER_BYTE
 from privmm.protocol import messages
 from privmm.protocol.commands import Message, Task, WorkerCommand
 from privmm.protocol.identity import Identity
@@ -39,6 +40,13 @@ class SimulatedProfile(NamedTuple):
     thread_count: int = 1
     memory_bytes: int = 5 << 29
     disk_bytes: int = 16 << 30
+    cpu_s_per_byte: float = WORKER_CPU_S_PER_BYTE
+    """Of one thread, for each byte of a tile or a piece."""
+
+    @property
+    def transfer_bytes_per_second(self) -> float:
+        """One thread handles all bytes, so it limits a faster link."""
+        return self.link_bytes_per_second / max(1.0, self.link_bytes_per_second * self.cpu_s_per_byte)
 
 
 class SimulatedWorker:
@@ -58,6 +66,8 @@ class SimulatedWorker:
         self.state: WorkerState = WorkerState(self, self.cache, cluster.shards)
         self.state.record_speed_probe(profile.macs_per_second)
         self._downlink, self._disk = Resource(self._clock), Resource(self._clock)
+        self._traffic_s = 0.0
+        """The time that all bytes so far have taken of the whole processor. They preempt a task."""
         self._uploads = deque[tuple[str, Task]]()
         self._piece_count, self._reported_at, self._reconnect_at = 0, 0.0, 0.0
 
@@ -78,10 +88,10 @@ class SimulatedWorker:
 
     def download_bytes(self, size_bytes: int) -> float:
         """Queue bytes on the downlink, and return when the last arrives."""
-        duration_s = self._clock.add_jitter(size_bytes / self.profile.link_bytes_per_second)
-        return self._downlink.reserve_time(duration_s)
+        return self._downlink.reserve_time(self._draw_transfer_time(size_bytes))
 
-    def receive_tile(self, tile: messages.Tile) -> None:
+    def receive_tile(self, tile: messages.Tile, size_bytes: int) -> None:
+        self._charge_traffic(size_bytes)
         spec, tiles = tile.share, range(tile.tile_index, tile.tile_index + 1)
         if self.profile.behavior == "refetch":
             self.send_report(messages.ShareLost(spec.sharing_id))
@@ -111,10 +121,16 @@ class SimulatedWorker:
 
     def get_status(self) -> WorkerStatus:
         profile = self.profile
-        speeds = self.state.compute_rate.get_rate(), profile.link_bytes_per_second
+        speeds = self.state.compute_rate.get_rate(), profile.transfer_bytes_per_second
         if profile.behavior == "misreport_memory":
             return WorkerStatus(64, 0, profile.thread_count, *speeds)
-        status = WorkerStatus(profile.memory_bytes, self.cache.disk_bytes, profile.thread_count, *speeds)
+        status = WorkerStatus(
+            profile.memory_bytes,
+            self.cache.disk_bytes,
+            profile.thread_count,
+            *speeds,
+            cpu_s_per_byte=profile.cpu_s_per_byte,
+        )
         return falsify_status(status, int(self.key)) if profile.behavior == "misreport" else status
 
     def start_computation(self, task: WorkerTask, a: None, b: None) -> None:
@@ -122,7 +138,8 @@ class SimulatedWorker:
         duration_s = self._clock.add_jitter(
             duration_s * (STALL_FACTOR if self.profile.behavior == "stall" else 1)
         )
-        self._clock.call_at(self._clock.now + duration_s, self._finish_computation, task, duration_s)
+        now = self._clock.now
+        self._clock.call_at(now + duration_s, self._finish_computation, task, now, self._traffic_s)
 
     def cancel_computation(self, task: WorkerTask) -> None:
         """The kernel cannot be interrupted."""
@@ -153,9 +170,19 @@ class SimulatedWorker:
     def _reserve_disk(self, share: CachedShare) -> float:
         return self._disk.reserve_time(share.spec.resident_bytes / _DISK_BYTES_PER_SECOND)
 
-    def _finish_computation(self, task: WorkerTask, duration_s: float) -> None:
-        if self.profile.behavior != "paused":
-            self.state.finish_computation(task, b"", duration_s)
+    def _draw_transfer_time(self, size_bytes: int) -> float:
+        return self._clock.add_jitter(size_bytes / self.profile.transfer_bytes_per_second)
+
+    def _charge_traffic(self, size_bytes: int) -> None:
+        self._traffic_s += size_bytes * self.profile.cpu_s_per_byte / self.profile.thread_count
+
+    def _finish_computation(self, task: WorkerTask, started_at: float, counted_traffic_s: float) -> None:
+        """The task's duration so far includes `_traffic_s` up to `counted_traffic_s`."""
+        now = self._clock.now
+        if delay_s := self._traffic_s - counted_traffic_s:
+            self._clock.call_at(now + delay_s, self._finish_computation, task, started_at, self._traffic_s)
+        elif self.profile.behavior != "paused":
+            self.state.finish_computation(task, b"", now - started_at)
             if self._clock.now > self._reported_at + messages.STATUS_INTERVAL_S:
                 self._reported_at = self._clock.now
                 self.state.report_status()
@@ -171,7 +198,7 @@ class SimulatedWorker:
         assignment = cell.assignments[worker]
         late_at, overdue_at = scheduler.deadlines.get_deadlines(cell, assignment)
         deadline = overdue_at if self.profile.behavior == "stall_until_overdue" else late_at
-        upload_s = get_piece_size(cell.task.a, cell.task.b) / self.profile.link_bytes_per_second
+        upload_s = get_piece_size(cell.task.a, cell.task.b) / self.profile.transfer_bytes_per_second
         wait_s = deadline - 0.05 * (deadline - assignment.assigned_at) - upload_s - self._clock.now
         if wait_s > MESSAGE_LATENCY_S:  # The deadline may move while it waits.
             self._clock.call_at(self._clock.now + wait_s / 4 + MESSAGE_LATENCY_S, retry, *arguments)
@@ -182,7 +209,8 @@ class SimulatedWorker:
             shard, task = self._uploads[0]
             size_bytes = get_piece_size(task.a, task.b)
             carried_at = self._cluster.shards[shard].begin_piece(self.key, task.cell_id, size_bytes)
-            duration_s = self._clock.add_jitter(size_bytes / self.profile.link_bytes_per_second)
+            duration_s = self._draw_transfer_time(size_bytes)
+            self._charge_traffic(size_bytes)
             self._clock.call_at(self._clock.now + duration_s, self._finish_upload, carried_at)
 
     def _finish_upload(self, carried_at: float) -> None:
