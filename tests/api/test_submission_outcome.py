@@ -5,9 +5,9 @@ import json
 import time
 from unittest.mock import AsyncMock
 
+import msgspec
 import pandas as pd
 import pytest
-from msgspec.structs import replace
 
 from privmm.coordinator.api import submission
 from privmm.errors import InvalidInputError
@@ -198,15 +198,13 @@ def test_default_or_exact_job_of_a_removed_input_is_returned(client, removal, we
     assert client.submit(a, b, job_id="fine").info.run_id == job.info.run_id
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/resubmission_skips_default_tolerance.md"
-)
 def test_imprecise_job_of_an_earlier_version_is_not_returned_under_the_default_tolerance(harness, client):
     a, b = client.upload([[100], [300]]), client.upload([[0.37]], fractional_bits=2)
     client.submit(a, b, job_id="coarse", tolerance=float("inf"))
-    # A record without the field decodes to its default.
-    record = replace(harness.get_records(JobRecord)["coarse"], has_explicit_tolerance=False)
+    fields = msgspec.to_builtins(harness.get_records(JobRecord)["coarse"])
+    del fields["has_default_tolerance"]
+    record = msgspec.convert(fields, JobRecord)
     assert harness.run(harness.catalog.transact({}, {(JobRecord, record.id): record}))
     client.delete(a)
-    with pytest.raises(InvalidInputError, match="tolerance"):
+    with pytest.raises(InvalidInputError, match="get_job"):
         client.submit(a, b, job_id="coarse")

@@ -35,17 +35,12 @@ def test_multiply_refuses_an_oversized_product_before_any_upload(client, monkeyp
         client.multiply(np.ones((300_000, 1), np.int8), np.ones((1, 300_000), np.int8))
 
 
-@pytest.mark.parametrize("has_default_names", [False, True])
-def test_row_ids_are_checked_only_if_needed_and_outside_the_event_loop(
-    client, monkeypatch, has_default_names
-):
+def test_equal_labels_are_compared_once_and_outside_the_event_loop(client, monkeypatch):
     running_loops = []
     monkeypatch.setattr(
-        label_checks,
-        "_are_unsorted_positions",
-        lambda labels: bool(labels and running_loops.append(asyncio._get_running_loop())),
+        label_checks, "is_matched_by_name", lambda *axes: running_loops.append(asyncio._get_running_loop())
     )
-    features = pd.DataFrame([[1, 2]]) if has_default_names else [[1, 2]]
-    weights = pd.DataFrame({"risk": [1, 2]}, ["rs1", "rs2"])
-    client.submit(client.upload(features), client.upload(weights))
-    assert running_loops == [None] * has_default_names
+    cohorts = [client.upload([[1, value]]) for value in range(2)]
+    models = [client.upload(pd.Series({"rs1": 1, "rs2": value})) for value in range(2)]
+    client.submit_grid(cohorts, models)
+    assert running_loops == [None]
