@@ -137,15 +137,15 @@ def test_labels_of_a_grid_are_read_once_for_each_matrix(harness, client, monkeyp
 def test_matrix_that_is_replaced_during_the_checks_is_checked_too(
     harness, client, monkeypatch, order, expected_status
 ):
-    weights, check_labels = pd.DataFrame({"risk": [1, 2, 3]}), submission.check_one_sided_labels
+    weights, check_labels = pd.DataFrame({"risk": [1, 2, 3]}), submission.check_labels
     client.upload(pd.DataFrame([[1, 10, 100]]), name="a"), client.upload(weights, name="b")
 
     async def check_and_overwrite(*arguments):
         await check_labels(*arguments)
-        monkeypatch.setattr(submission, "check_one_sided_labels", check_labels)
+        monkeypatch.setattr(submission, "check_labels", check_labels)
         await asyncio.to_thread(client.upload, weights.loc[order], name="b", overwrite=True)
 
-    monkeypatch.setattr(submission, "check_one_sided_labels", check_and_overwrite)
+    monkeypatch.setattr(submission, "check_labels", check_and_overwrite)
     assert submit_jobs(harness, JOBS[:1])[0] == expected_status
     expected_ids = [client.get_matrix("b").id] if expected_status == 200 else []
     assert [job.b_id for job in harness.get_records(JobRecord).values()] == expected_ids

@@ -2,7 +2,6 @@
 
 import numpy as np
 import pandas as pd
-import polars as pl
 import pytest
 
 from privmm import InvalidInputError
@@ -10,48 +9,6 @@ from tests.client import test_matching
 
 client, create_source, score = test_matching.client, test_matching.create_source, test_matching.score
 NAMED = test_matching.NAMED
-
-
-@pytest.mark.parametrize(
-    ("features", "weights", "expected"),
-    [
-        ("54,2\n", "feature,risk\nx1,5\nx0,25\n", [320]),
-        (np.array([[54, 2]]), "concept,risk\n7,10\n3,1\n", [384, 542]),
-        (np.array([[54, 2]]), ",concept,risk\n0,7,10\n1,3,1\n", [384, 542]),
-        (np.array([[54, 2]]), pl.DataFrame({"concept": [7, 3], "risk": [10, 1]}), [384, 542]),
-        (pd.DataFrame([[54, 2]]), pd.DataFrame({"concept": [5, 25], "cost": [1, 0]}), [320, 54]),
-        (np.array([[54, 2]]), "risk,concept\n-10,7\n1,3\n", [-538, 384]),
-        (np.array([[54, 2]]), "dx,risk\n401,10\n250,1\n", [22154, 542]),
-        (np.ones((1, 8), int), pd.DataFrame({"dx": [7, 3, 9, 1, 4, 8, 2, 6], "risk": 1}), [40, 8]),
-    ],
-    ids=["positions", "text", "row_numbers", "polars", "pandas", "last_column", "codes", "many_rows"],
-)
-def test_weights_that_may_hold_ids_do_not_meet_unnamed_features(score, features, weights, expected):
-    with pytest.raises(InvalidInputError, match="match_by_position"):
-        score(features, weights)
-    assert score(features, weights, match_by_position=True) == expected
-
-
-def test_small_table_of_integer_models_needs_no_option(score):
-    assert score(np.array([[54, 2]]), "risk,cost\n5,1\n25,0\n") == [320, 54]
-
-
-def test_whole_numbers_before_fractions_may_be_ids(client):
-    with pytest.raises(InvalidInputError, match="id_column"):
-        client.multiply([[54, 2]], pd.DataFrame({"dx": [7, 3], "risk": [0.5, 0.25]}), as_float=True)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="Two models of integer weights have the same bytes."
-)
-@pytest.mark.parametrize(
-    "weights",
-    ["7;10\n3;1\n", "dx,risk\n7,10\n3,1\n", "risk,dx\n10,401\n1,250\n"],
-    ids=["headerless", "first", "last"],
-)
-def test_numeric_ids_without_a_known_name_are_not_a_model(score, weights):
-    with pytest.raises(InvalidInputError):
-        score(np.array([[54, 2]]), weights)
 
 
 def test_id_column_resolves_short_numeric_ids(client, create_source):

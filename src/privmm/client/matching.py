@@ -19,7 +19,7 @@ def get_row_order(features: Axis, weights: Axis, match_by_position: bool) -> lis
         return None
     if is_by_name:
         return _order_by_name(names, row_ids)
-    if not match_by_position:
+    if (names or row_ids) and not match_by_position:
         raise InvalidInputError(
             f"The feature names ({format_names(names)}) and the weights' row IDs ({format_names(row_ids)}) "
             f"have nothing in common. {_PARTITION_ADVICE}. Transpose weights that have a column for each "

@@ -14,10 +14,10 @@ from privmm.metadata.records import MatrixRecord
 
 
 def _is_aligned(features: Axis, weights: Axis, match_by_position: bool) -> bool:
-    if is_matched_by_name(features, weights):
-        labels = features.labels or ()
-        return labels == weights.labels and len(set(labels)) == len(labels)
-    return match_by_position or features.labels is None or weights.labels is None
+    is_by_name, names, row_ids = is_matched_by_name(features, weights), features.labels, weights.labels
+    if names is None or row_ids is None or (match_by_position and not is_by_name):
+        return True
+    return names == row_ids and len(set(names)) == len(names)
 
 
 async def check_labels(
