@@ -84,6 +84,8 @@ def test_disjoint_labels_need_match_by_position(score, features, weights, expect
         (NAMED, "age,visits\n1,2\n3,4\n", False, [60, 116]),
         (FROM_ZERO, '"","x"\n"1",2\n"2",3\n"3",1\n', False, [132]),
         (NUMBERED, "risk,k\n2,3\n3,1\n1,2\n", "k", [213]),
+        (NUMBERED, "k,risk\n3,2\n1,3\n2,1\n", "k", [213]),
+        ("id,2,0,1\np1,1,10,100\n", pd.Series([2, 3, 1]), False, [132]),
         (ARRAY, "risk,cost\n5,1\n25,0\n", False, [320, 54]),
         (ARRAY, "dx,risk\n7,10\n3,1\n", "dx", [542]),
         (ARRAY, "risk,dx\n10,401\n1,250\n", "dx", [542]),
@@ -113,7 +115,6 @@ def test_weights_without_proven_ids_need_id_column(score, features, weights, id_
         (pd.DataFrame(ARRAY), pd.DataFrame({"risk": [5, 25], "cost": [2, 0]}), [320, 108]),
         (FROM_ZERO, pd.DataFrame([[2, 0], [3, 0], [1, 1]]), [132, 100]),
         (FROM_ZERO, pd.Series([2, 3, 1], name="risk"), [132]),
-        ("id,2,0,1\np1,1,10,100\n", pd.Series([2, 3, 1]), [321]),
         (NUMBERED, ",risk,cost\n2,4,7\n1,2,5\n3,1,5\n", [142, 575]),
         ("# age,visits\n54,2\n", "feature,risk\nvisits,25\nage,5\n", [320]),
         ("site,48,50\nnorth,54,2\n", pd.Series({50: 25, 48: 5}), [320]),
@@ -127,14 +128,17 @@ def test_unambiguous_pair_needs_no_option(score, features, weights, expected):
 @pytest.mark.parametrize(
     "weights",
     [
-        "k,risk\n3,2\n1,3\n2,1\n",
-        ",k,risk\n0,3,2\n1,1,3\n2,2,1\n",
-        pd.DataFrame({"k": [3, 1, 2], "risk": [2, 3, 1]}),
+        "k,risk\n5,2\n7,3\n3,1\n",
+        ",k,risk\n0,5,2\n1,7,3\n2,3,1\n",
+        pd.DataFrame({"k": [5, 7, 3], "risk": [2, 3, 1]}),
     ],
     ids=get_first_line,
 )
 def test_first_column_holds_the_ids_only_in_a_complete_match(client, create_source, tmp_path, weights):
-    features, weights = create_source(NUMBERED, "features"), create_source(weights, "weights")
+    features, weights = (
+        create_source("id,7,3,5\np1,1,10,100\n", "features"),
+        create_source(weights, "weights"),
+    )
     assert client.multiply(features, weights).tolist() == [[213]]
     cohorts = {"named": features, "bare": np.array([[1, 10, 100]])}
     failures = client.run_batch(cohorts, {"model": weights}, tmp_path / "scores").failures

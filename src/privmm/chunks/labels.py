@@ -23,6 +23,8 @@ class Axis(NamedTuple):
     """Raised by a match by position."""
     is_vector: bool = False
     """Whether the weights have one column. It cannot hold IDs, so bare features need no complete match."""
+    is_default: bool = False
+    """Whether the labels are pandas' default index. Nobody chose it, so it proves only the same order."""
 
 
 class Refusals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -42,9 +44,16 @@ class Refusals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     def create_feature_axis(self, labels: tuple[str, ...] | None) -> Axis:
         return Axis(labels, self.undeclared_columns, self.unproven_columns)
 
-    def create_weight_axis(self, labels: tuple[str, ...] | None, column_count: int) -> Axis:
-        undeclared = self.unproven_columns or self.undeclared_rows or self.competing_row_ids
-        return Axis(labels, undeclared, self.unproven_rows, is_vector=column_count == 1)
+    def create_weight_axis(
+        self, row_ids: tuple[str, ...] | None, shape: tuple[int, int], has_default_index: bool
+    ) -> Axis:
+        return Axis(
+            _create_default_labels(shape[0]) if has_default_index else row_ids,
+            self.unproven_columns or self.undeclared_rows or self.competing_row_ids,
+            self.unproven_rows,
+            is_vector=shape[1] == 1,
+            is_default=has_default_index,
+        )
 
 
 class Labels(msgspec.Struct, frozen=True, kw_only=True):
@@ -68,7 +77,8 @@ def is_matched_by_name(features: Axis, weights: Axis) -> bool:
     names, row_ids = set(features.labels or ()), set(weights.labels or ())
     is_by_name = not names.isdisjoint(row_ids)
     refusal = features.undeclared or weights.undeclared
-    if not (is_by_name and names == row_ids):
+    is_complete = features.labels == weights.labels if weights.is_default else names == row_ids
+    if not (is_by_name and is_complete):
         refusal = refusal or features.unproven
         if features.labels is not None or not weights.is_vector:
             refusal = refusal or weights.unproven
@@ -79,7 +89,7 @@ def is_matched_by_name(features: Axis, weights: Axis) -> bool:
     return is_by_name
 
 
-def create_default_labels(count: int) -> tuple[str, ...]:
+def _create_default_labels(count: int) -> tuple[str, ...]:
     return tuple(map(str, range(count)))
 
 
@@ -115,7 +125,7 @@ def decode_feature_axis(data: bytes, shape: tuple[int, int]) -> Axis:
     stored = msgspec.msgpack.decode(data, type=_StoredColumns) if data else _StoredColumns()
     names = stored.column_names
     if stored.has_default_column_names:
-        names = stored.default_column_names or create_default_labels(shape[1])
+        names = stored.default_column_names or _create_default_labels(shape[1])
     elif names is None and (stored.may_hide_ids or stored.is_headerless):
         names = ()  # Unknown names: beside named weights, they need match_by_position.
     axis = stored.refusals.create_feature_axis(names)
@@ -128,11 +138,9 @@ def decode_weight_axis(data: bytes, shape: tuple[int, int]) -> Axis:
     if stored.has_id_like_column:
         return Axis(undeclared="A column of the weights may hold row IDs. Upload them again with id_column.")
     row_ids = stored.row_ids
-    if stored.has_default_index:
-        row_ids = create_default_labels(shape[0])
-    elif row_ids is None and stored.may_hide_ids:
+    if row_ids is None and stored.may_hide_ids:
         row_ids = ()  # Unknown IDs: beside named features, they need match_by_position.
-    axis = stored.refusals.create_weight_axis(row_ids, shape[1])
+    axis = stored.refusals.create_weight_axis(row_ids, shape, stored.has_default_index)
     return _apply_coordinates(axis, stored.row_coordinates, "row_ids")
 
 

@@ -38,7 +38,7 @@ class Pairer:
     def specify_job(self, job_id: str, a: Matrix, b: Matrix) -> JobSpecification:
         """The coordinator checks a pair that needs no reordering."""
         b_id, digest = b.id, b.row_labels
-        if digest != a.column_labels or (digest and digest.has_duplicates):
+        if digest and (digest != a.column_labels or digest.has_duplicates):
             if (key := (a.column_labels or a.id, b.id)) not in self._aligned_ids:
                 self._aligned_ids[key] = self._align_weights(a, b)
             b_id = self._aligned_ids[key]
@@ -58,9 +58,7 @@ class Pairer:
         if copy := self._find_matrix(name):
             return copy.id
         try:
-            labels = msgspec.structs.replace(
-                decode_labels(weight_data), row_ids=list(columns.labels or ()), has_default_index=False
-            )
+            labels = msgspec.structs.replace(decode_labels(weight_data), row_ids=list(columns.labels or ()))
             return self._copy_rows(b, manifest, order, labels, name).id
         except InvalidInputError:
             if copy := self._find_matrix(name):

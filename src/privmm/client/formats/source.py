@@ -10,7 +10,7 @@ from typing import Any, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.chunks.labels import Axis, Refusals, create_default_labels
+from privmm.chunks.labels import Axis, Refusals
 from privmm.client.formats.missing import FillValue, Substitutes
 from privmm.client.formats.names import Coordinate
 from privmm.client.formats.options import ReadOptions
@@ -156,9 +156,8 @@ class MatrixSource:
     def get_weight_axis(self) -> Axis:
         """Its labels are complete after the pass."""
         row_ids = None if self.row_ids is None else tuple(self.row_ids)
-        if self.has_default_index:
-            row_ids = create_default_labels(self.row_count or 0)
-        axis = self.refusals.create_weight_axis(row_ids, self.column_count)
+        shape = (self.row_count or 0, self.column_count)
+        axis = self.refusals.create_weight_axis(row_ids, shape, self.has_default_index)
         return axis._replace(reordered=self._reader.reordered_labels)
 
     @property

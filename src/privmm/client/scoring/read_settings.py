@@ -44,14 +44,19 @@ class UsedColumns:
 
 
 def _read_name_sets(features: Sequence[Factor]) -> set[frozenset[str]]:
-    """Return the column names of each readable source. No model is consulted, so no column counts as used."""
+    """Return the column names of each readable source, unless small integer weights could equal them.
+
+    No model is consulted, so no column counts as used.
+    """
     name_sets = set()
     for factor in features:
         with (
             contextlib.suppress(InvalidInputError),
             factor.open_unchecked(True, used_columns=(), listed_columns=None) as source,
         ):
-            name_sets.add(frozenset(source.column_names or ()))
+            names = sorted(source.column_names or (), key=lambda name: (len(name), name))
+            if not is_counter(names):
+                name_sets.add(frozenset(names))
     return name_sets
 
 
@@ -61,18 +66,17 @@ def _choose_id_column(weights: Factor, get_name_sets: Callable[[], set[frozenset
     Each pair still needs a complete match, so another cohort can never change a pair's scores.
     """
 
-    def holds_names(source: MatrixSource) -> bool:
+    def read_row_ids(source: MatrixSource) -> frozenset[str]:
         collections.deque(iterate_blocks(source), 0)
-        row_ids = source.get_weight_axis().labels
-        return any(row_ids and names.issuperset(row_ids) for names in get_name_sets())
+        return frozenset(source.get_weight_axis().labels or ())
 
     with contextlib.suppress(InvalidInputError):  # The caller's own read reports it.
         with weights.open_unchecked(True) as source:
-            if source.column_count < 2 or holds_names(source):
+            if source.column_count < 2 or not get_name_sets() or read_row_ids(source) in get_name_sets():
                 return None
         id_column = source.column_names[0] if source.column_names else 0
         with weights.open_unchecked(True, id_column=id_column) as source:
-            return id_column if holds_names(source) else None
+            return id_column if read_row_ids(source) in get_name_sets() else None
     return None
 
 
