@@ -3,7 +3,6 @@
 import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import NamedTuple
 
 from privmm.client.formats.options import ReadSettings
 from privmm.errors import InvalidInputError
@@ -14,38 +13,10 @@ _MISSING_IDS = frozenset(
 )
 """What R, pandas, SQL, SAS and spreadsheets write for a null. The case matters: Na is sodium."""
 FEATURE_ID_NAME_PATTERN = re.compile(r"(feature|variable|covariate)(.?(name|id))?", re.IGNORECASE)
-CODE_NAME_PATTERN = re.compile(
-    r"(.*[\W_])?(concept|code|icd.?(9|10)?|loinc|snomed|rxnorm|cpt|item|feature|variable|covariate|predictor"
-    r"|term|index|key|position|column|field|label|name)(.?(no\.?|num|number|code))?",
-    re.IGNORECASE,
-)
-"""Names of a column of weights that may hold the codes of features."""
 
 
 class DefaultNames(list[str]):
     """The column names 0, 1, ... of a pandas frame. They take part in alignment, but no output has them."""
-
-
-class Coordinate(NamedTuple):
-    """A vector of distinct labels along the features' axis of an array."""
-
-    name: str
-    labels: tuple[str, ...]
-    is_declared: bool = True
-    """Whether it is the dimension's own, or has a name of IDs or codes. Any other may be a statistic."""
-
-
-def may_be_positions(labels: Iterable[str], count: int) -> bool:
-    """Return whether `labels` may number `count` features, from 0 or from 1."""
-    return all(label.isdecimal() and float(label) <= count for label in labels)
-
-
-def has_ids(coordinates: Iterable[Coordinate], count: int) -> bool:
-    """Return whether a coordinate holds labels that are neither positions nor possibly a statistic."""
-    return any(
-        not may_be_positions(labels, count) and (is_declared or not all(map(str.isdecimal, labels)))
-        for _, labels, is_declared in coordinates
-    )
 
 
 def format_label(label: object) -> str:

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from privmm.chunks.labels import Axis, Refusals
 from privmm.client.formats.missing import FillValue, Substitutes
-from privmm.client.formats.names import Coordinate
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError, PrivmmError
@@ -41,24 +40,10 @@ class MatrixReader:
     column_names: list[str] | None = None
     row_ids: list[str] | None = None
     row_id_name: str | None = None
-    may_hide_ids: bool = False
-    """Whether the source is a table that may have row IDs which the default rules did not recognize."""
-    is_headerless: bool = False
-    """Whether the source is text without a header."""
-    may_hide_header: bool = False
-    """Whether the first row of such text has an ID that may be the name of the ID column."""
     fill_value: FillValue = None
     unused_names: Collection[str] = ()
     vector_names: Collection[str] = ()
     """The vectors of a container, which column_names and row_ids may name."""
-    row_coordinates: tuple[Coordinate, ...] | None = None
-    column_coordinates: tuple[Coordinate, ...] | None = None
-    selections: tuple[Coordinate, ...] = ()
-    """Vectors such as `input_features`: codes, or indexes into a wider matrix. They are not uploaded."""
-    may_hide_feature_labels: bool = False
-    """Whether the features have no labels, but an unlisted or denied member of a Zarr group may hold them."""
-    replaced_labels: dict[str, list[list[str]]] = field(default_factory=dict)
-    """By option name, the container's own labels that the option's value replaces."""
     has_default_index: bool = False
     """Whether the rows have pandas' labels 0, 1, ..., which are matched but are not row IDs."""
     reordered_labels: str | None = None

@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 
 from privmm.chunks.manifests import Matrix
 from privmm.client.formats import MatrixSource
+from privmm.client.formats.names import is_counter
 from privmm.client.scoring.factors import Factor, iterate_blocks
 from privmm.client.scoring.options import ScoringOptions
 from privmm.errors import InvalidInputError
