@@ -27,7 +27,7 @@ def read_scores():
 
 def test_every_command_takes_match_by_position(client, run_cli):
     write_inputs("cohorts", a=COHORT)
-    write_inputs("models", m="risk\n2\n1\n")
+    write_inputs("models", m="feature,risk\nAlter,2\nKMI,1\n")
     run_cli("matrix", "upload", "cohorts/a.csv", "--name", "a")
     run_cli("matrix", "upload", "models/m.csv", "--name", "m")
     commands = [
@@ -74,7 +74,7 @@ def test_cohorts_with_other_names_need_match_by_position(client, run_cli):
     assert read_scores() == {"a__m": [130], "b__m": [130]}
 
 
-@pytest.mark.parametrize("cohort", [np.array([[54, 22]]), "54,22\n"], ids=["npy", "csv"])
+@pytest.mark.parametrize("cohort", [np.array([[54, 22]]), "5.4e+01,2.2e+01\n"], ids=["npy", "csv"])
 def test_cohort_without_names_needs_one_row_order(client, run_cli, cohort):
     write_inputs("cohorts", bare=cohort, named=COHORT)
     write_inputs("models", m="feature,risk\nage,2\nbmi,1\n", n="feature,risk\nbmi,1\nage,2\n")
@@ -84,7 +84,7 @@ def test_cohort_without_names_needs_one_row_order(client, run_cli, cohort):
 
 CLINICAL = pd.DataFrame(
     {
-        "PATID": [977, 12],
+        "PAT_ID": [977, 12],
         "sex": ["F", None],
         "age": [54, 61],
         "admitted": pd.to_datetime(["2026-01-02", None]),
@@ -125,10 +125,9 @@ def test_columns_that_no_model_uses_may_hold_anything(client, run_cli, suffix):
     [
         ("age,bmi", MODEL, {}),
         ("age,bmi", "feature,risk\nAlter,2\nKMI,1\n", {"match_by_position": True}),
-        ("0,1", "risk\n2\n1\n", {}),
-        ("0,1", "row,risk\n1,2\n2,1\n", {}),
+        ("0,1", ",risk\n0,2\n1,1\n", {}),
     ],
-    ids=["array", "other_names", "no_ids", "row_numbers"],
+    ids=["array", "other_names", "row_numbers"],
 )
 def test_model_that_is_matched_by_position_uses_every_column(client, names, model, options):
     write_inputs("cohorts", a=COHORT.replace("age,bmi", names))
@@ -170,6 +169,7 @@ def test_changed_fill_values_recompute_the_scores(client):
 def test_decimal_commas_are_not_two_models(client, run_cli):
     write_inputs("inputs", a=np.array([[10, 100]]), b="1,3\n2,7\n")
     command = ("multiply", "inputs/a.npy", "inputs/b.csv", "--as-float", "-o", "c.npy")
+    command += ("--b-option", "header=false")
     assert "--b-option decimal=" in run_cli(*command, exit_code=1).output
     run_cli(*command, "--b-option", "decimal=,")
     assert np.load("c.npy").tolist() == [[pytest.approx(283)]]
@@ -189,14 +189,17 @@ def test_scores_do_not_lose_their_ids_without_notice(client, run_cli):
     assert (read_table("a__m"), read_table("b__m")) == ([["p1", 130]], [[977, 130]])
 
 
-def test_batch_refuses_only_the_model_whose_selection_has_another_order(client):
+def test_batch_refuses_an_undeclared_axis_where_it_is_matched_or_written(client, run_cli):
     write_inputs("cohorts")
-    write_inputs("models")
-    np.savez("cohorts/a.npz", x=[[54, 22]], input_features=[31, 12])
-    np.savez("models/m.npz", x=MODEL, input_features=[31, 12])
-    np.savez("models/n.npz", x=MODEL[::-1], input_features=[12, 31])
-    failures = client.run_batch("cohorts", "models", "scores").failures
-    assert read_scores() == {"a__m": [130]} and "'input_features' in two orders" in failures["a__n.npy"]
+    write_inputs("models", m="feature,risk\n12,1\n31,2\n")
+    np.savez("cohorts/a.npz", x=[[54, 22]], itemid=[31, 12], mrn=[907])
+    assert "--features-option column_names=" in run_cli(*BATCH, exit_code=1).output
+    command = (*BATCH, "--features-option", "column_names=itemid", "--features-option", "row_count=1")
+    run_cli(*command)
+    assert read_scores() == {"a__m": [130]}
+    assert "--features-option row_ids=" in run_cli(*command, "--format", "csv", exit_code=1).output
+    run_cli(*command, "--format", "csv", "--features-option", "row_ids=mrn")
+    assert read_table("a__m") == [[907, 130]]
 
 
 def test_number_that_is_a_name_and_another_index_is_refused(client, run_cli):

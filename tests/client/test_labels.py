@@ -75,6 +75,10 @@ def test_unrecognized_numeric_ids_of_weights_are_not_matched_by_position(harness
     path = tmp_path / "weights.csv"
     path.write_text(f"{header}205,10\n101,100\n")
     with pytest.raises(InvalidInputError, match="id_column"):
-        client.submit(features, client.upload(path))
-    assert client.submit(features, client.upload(path, id_column=0)).result().tolist() == [[120]]
-    assert client.submit(features, client.upload(path, id_column=False)).result().tolist() == [[407, 210]]
+        client.submit(features, client.upload(path, header=bool(header)))
+    assert client.submit(
+        features, client.upload(path, header=bool(header), id_column=0)
+    ).result().tolist() == [[120]]
+    assert client.submit(
+        features, client.upload(path, header=bool(header), id_column=False)
+    ).result().tolist() == [[407, 210]]

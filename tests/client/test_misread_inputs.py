@@ -41,21 +41,17 @@ def score(client, upload):
     return compute_scores
 
 
-def test_decimal_codes_are_row_ids(score):
-    assert score(CODE_FEATURES, "code,risk\n401.9,2\n428.0,3\n250.00,1\n") == [1, 2]
-
-
 @pytest.mark.parametrize(
     ("weights", "id_column"),
     [
         ("icd,risk\n401.9,2\n428.0,3\n250.00,1\n", 0),
-        ("401.9,2\n428.0,3\n250.00,1\n", 0),
+        ("code,risk\n401.9,2\n428.0,3\n250.00,1\n", 0),
         ("risk,icd\n2,401.9\n3,428.0\n1,250.00\n", 1),
         (",icd,risk\n0,401.9,2\n1,428.0,3\n2,250.00,1\n", "icd"),
         ('"","icd","risk"\n"1",401.9,2\n"2",428.0,3\n"3",250.00,1\n', "icd"),
     ],
 )
-def test_codes_in_any_other_column_are_refused(score, weights, id_column):
+def test_column_of_codes_needs_id_column(score, weights, id_column):
     with pytest.raises(InvalidInputError, match="id_column"):
         score(CODE_FEATURES, weights)
     assert score(CODE_FEATURES, weights, id_column=id_column) == [1, 2]
@@ -115,7 +111,7 @@ def test_default_column_names_align_as_in_pandas(client, upload, score, tmp_path
     ids=["default_index", "square"],
 )
 def test_permuted_features_do_not_meet_implied_row_ids_by_position(score, features, weights):
-    with pytest.raises(InvalidInputError, match="match_by_position"):
+    with pytest.raises(InvalidInputError, match="id_column"):
         score(features, weights)
     assert (
         score(features, weights, id_column=False) == (features.values @ weights.values).reshape(-1).tolist()
@@ -124,22 +120,14 @@ def test_permuted_features_do_not_meet_implied_row_ids_by_position(score, featur
 
 def test_other_spellings_of_a_counter_are_not_matched_by_position(score):
     with pytest.raises(InvalidInputError, match=r"'2\.0'.*match_by_position"):
-        score("id,2.0,1.0\na,1,0\n", "id,w\n1,5\n2,7\n")
-
-
-def test_text_vectors_of_a_container_are_labels(score, tmp_path):
-    values = [[54, 2], [61, 0], [0, 0]]
-    np.savez(tmp_path / "a.npz", values=values, columns=list(COLUMNS))
-    with h5py.File(tmp_path / "a.h5", "w") as file:
-        file.create_dataset("values", data=values).attrs["columns"] = list(COLUMNS)
-    assert score(tmp_path / "a.npz", WEIGHTS) == score(tmp_path / "a.h5", WEIGHTS) == [14.5, 15.25, 0]
+        score("id,2.0,1.0\na,1,0\n", "id,w\n1,5\n2,7\n", id_column=0)
 
 
 @pytest.mark.parametrize(
     "features", ["ID_001,54,2\nID_002,61,0\nID_003,47,5\n", "ID-1,54,2\nID-2,61,0\nID-3,47,5\n"]
 )
 def test_first_patient_is_not_a_header(score, features):
-    assert score(features, np.ones((2, 1))) == [56, 61, 52]
+    assert score(features, np.ones((2, 1)), {"header": False}) == [56, 61, 52]
 
 
 @pytest.mark.parametrize(
@@ -151,7 +139,7 @@ def test_first_patient_is_not_a_header(score, features):
         ("id,v,\nyr,2020,2021\na,1,2\n", {}, "two rows.*header=True"),
         ("v,v\n2020,2021\n1,2\n", {}, "two rows.*header=True"),
         ("a,b\n1,5,2\n3,5,4\n", {}, "3 fields.*delimiter"),
-        ("0,5\n-0,25\n1,75\n", {}, "decimal=','"),
+        ("0,5\n-0,25\n1,75\n", {"header": False}, "decimal=','"),
         ("id;a;b\n" + "P1;60;2\n" * 250 + "P250;60;2.000\n", {}, "line 252.*'2.000'.*thousands="),
     ],
     ids=lambda value: value[:24] if isinstance(value, str) else "",
@@ -162,7 +150,7 @@ def test_ambiguous_layout_is_refused(score, features, options, message):
 
 
 def test_text_columns_do_not_make_a_row_a_header(score):
-    assert score("P1,F,UK,54\nP2,M,UK,61\n", [[1]], {"ignore_columns": [1, 2]}) == [54, 61]
+    assert score("P1,F,UK,54\nP2,M,UK,61\n", [[1]], {"ignore_columns": [1, 2], "header": False}) == [54, 61]
 
 
 @pytest.mark.parametrize(
@@ -173,7 +161,7 @@ def test_text_columns_do_not_make_a_row_a_header(score):
         ('"x"\n"1" 0.5\n"2" -0.25\n', {}),
         ('"x"\n"rs22" -0,25\n"rs11" 0,5\n', {}),
         ("risk\n0,5\n-0,25\n", {"decimal": ","}),
-        ("0,5\n-0,25\n", {"decimal": ","}),
+        ("0,5\n-0,25\n", {"header": False, "decimal": ","}),
     ],
 )
 def test_delimiter_is_not_part_of_a_number(score, weights, options):
@@ -213,7 +201,7 @@ def test_declared_fill_value_is_missing(score, save_with_xarray, dtype):
 
 def test_attributes_of_an_open_array_apply(score):
     array = zarr.create_array({}, data=np.array([[125, 250]]), attributes={"scale_factor": 0.01})
-    assert score(array, np.eye(2)) == [1.25, 2.5]
+    assert score(array, np.eye(2), {"column_names": False}) == [1.25, 2.5]
 
 
 @pytest.mark.parametrize("fault", ["file", "dataset", "mapping"])

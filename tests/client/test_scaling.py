@@ -170,8 +170,9 @@ def test_scaling_hides_no_labels_that_were_read_as_values(client, tmp_path):
         client.multiply(tmp_path / "a.csv", tmp_path / "b.csv", as_float=True)
     features = pd.DataFrame([[1, 0, 0.5]], columns=["250", "401", "428"])
     weights = pd.DataFrame({"x": [401, 428, 250], "risk": [2.5, 3, 1]})
-    with pytest.raises(InvalidInputError, match="no row IDs of the weights"):
-        client.multiply(features, weights, as_float=True)
+    assert client.multiply(features, weights, as_float=True).item() == pytest.approx(2.5)
+    with pytest.raises(InvalidInputError, match="id_column"):
+        client.multiply(features, weights[["risk", "x"]], as_float=True)
 
 
 def test_public_matrix_shows_nothing_of_the_private_one(client):

@@ -44,7 +44,7 @@ def test_coordinator_refuses_ambiguous_axes_even_with_match_by_position(post_job
         ("# age,visits\n54,2\n", ARRAY, "header"),
         (FEATURES, "risk\n5\n25\n", "id_column"),
         (FEATURES.values, "dx,risk\n7,5\n3,25\n", "id_column"),
-        (FEATURES, "const,1\nage,5\nvisits,25\n", "header"),
+        (FEATURES, "const,7\nage,5\nvisits,25\n", "header"),
         (pd.DataFrame(FEATURES.values), pd.Series({1: 25, 0: 5}), "aligns them by name"),
     ]:
         status, body = post_job(features, weights, match_by_position=True)

@@ -132,7 +132,7 @@ def test_bound_is_never_below_the_true_error(harness, client, tmp_path, monkeypa
 
 
 def test_text_that_float64_puts_on_the_grid_is_not_exact(client, tmp_path):
-    (tmp_path / "b.csv").write_text("0.1\n")
+    (tmp_path / "b.csv").write_text("risk\n0.1\n")
     job = client.submit(client.upload([[1]]), client.upload(tmp_path / "b.csv", fractional_bits=55))
     assert job.info.error_bound >= abs(Fraction(0.1) - Fraction(1, 10)) > 0
 

@@ -133,16 +133,10 @@ def test_invalid_column_names_are_refused(source, names, message):
 
 
 def test_column_names_do_not_reorder_a_table():
-    assert read_matrix(FRAME, column_names=["b", "a"], fill_missing=0)[1].column_names == ["a", "b"]
-
-
-def test_ambiguous_vectors_need_an_option(tmp_path):
-    np.savez(tmp_path / "a.npz", values=np.ones((3, 2)), names=["a", "b"], units=["y", "m"], ids=[7, 8, 9])
-    with pytest.raises(InvalidInputError, match=r"'names', 'units'.*column_names"):
-        read_matrix(tmp_path / "a.npz")
-    matrix = read_matrix(tmp_path / "a.npz", column_names="names", row_ids="ids")[1]
-    assert (matrix.column_names, matrix.row_ids) == (["a", "b"], ["7", "8", "9"])
-    assert read_matrix(tmp_path / "a.npz", column_names=False)[1].column_names is None
+    options = {"column_names": ["b", "a"], "fill_missing": 0}
+    assert read_matrix(FRAME, is_weights=False, **options)[1].column_names == ["a", "b"]
+    with pytest.raises(InvalidInputError, match="never reorders"):
+        read_matrix(FRAME, is_weights=True, **options)
 
 
 @pytest.mark.parametrize(

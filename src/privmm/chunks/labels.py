@@ -79,9 +79,9 @@ def is_matched_by_name(features: Axis, weights: Axis) -> bool:
     refusal = features.undeclared or weights.undeclared
     is_complete = features.labels == weights.labels if weights.is_default else names == row_ids
     if not (is_by_name and is_complete):
-        refusal = refusal or features.unproven
-        if features.labels is not None or not weights.is_vector:
-            refusal = refusal or weights.unproven
+        needs_ids = features.labels is not None or not weights.is_vector
+        causes = features.unproven, weights.unproven if needs_ids else None
+        refusal = refusal or " ".join(filter(None, causes))
     if not is_by_name and weights.labels != ():  # A model with only an intercept has no order.
         refusal = refusal or features.reordered or weights.reordered
     if refusal:

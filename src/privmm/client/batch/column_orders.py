@@ -50,9 +50,9 @@ class OrderChecker:
             for index, name in enumerate(other_order):
                 if name in names and order[index] != name:
                     return f"{subject} have {name!r} at different positions"
-            if not self._plan.scoring.match_by_position:
+            if factor.side == "features" and not self._plan.scoring.match_by_position:
                 return (
-                    f"{subject} have different feature names, "
+                    f"{subject} have different column names, "
                     "and match_by_position=True does not declare that they mean the same"
                 )
         return None

@@ -45,6 +45,8 @@ def drop_labels(source: MatrixSource, options: ReadSettings) -> None:
         source.column_names = None
     if options.get("row_ids") is False:
         source.row_ids = source.row_id_name = None
+    if options.get("id_column") is False:
+        source.has_default_index = False
 
 
 def _read_labels(name: str, value: Any, options: ReadSettings) -> list[str]:

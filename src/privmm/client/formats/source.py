@@ -115,6 +115,8 @@ class MatrixSource:
         """None once it is consumed or closed, which frees the reader and its buffers."""
         del reader.read_blocks  # Its closure refers to `reader`, and that cycle would keep the input alive.
         self._reader = reader
+        self._has_tentative_ids = False
+        """Whether the ID column may be one more column of values."""
         self.converter = converter
         self._resources = resources
         self.check_pass: PassChecker = lambda source, blocks: blocks
@@ -132,7 +134,7 @@ class MatrixSource:
 
     def require_complete_match(self, refusal: str) -> None:
         """Mark row IDs as unproven, because the caller and not the user chose their column."""
-        self._reader.unproven_rows = refusal
+        self._reader.unproven_rows, self._has_tentative_ids = refusal, True
 
     def get_feature_axis(self) -> Axis:
         names = None if self.column_names is None else tuple(self.column_names)
@@ -141,7 +143,7 @@ class MatrixSource:
     def get_weight_axis(self) -> Axis:
         """Its labels are complete after the pass."""
         row_ids = None if self.row_ids is None else tuple(self.row_ids)
-        shape = (self.row_count or 0, self.column_count)
+        shape = (self.row_count or 0, self.column_count + self._has_tentative_ids)
         axis = self.refusals.create_weight_axis(row_ids, shape, self.has_default_index)
         return axis._replace(reordered=self._reader.reordered_labels)
 
