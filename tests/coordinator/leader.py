@@ -19,6 +19,7 @@ from privmm.metadata.records import Chunk, CoordinatorRecord, JobRecord, MatrixR
 from privmm.metadata.sqlite import SqliteStore
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.protocol.specs import WorkerStatus
+from privmm.scheduling import events
 from privmm.scheduling.fleet import measure_pace
 
 TIMEOUT_S = 120
@@ -81,7 +82,7 @@ class Leader:
         return await self.wait_for_start(job.run_id)
 
     def list_specs(self, run_id):
-        specs = (item.spec for item in self.commands if isinstance(item, messages.StartJob))
+        specs = (item.spec for item in self.commands if isinstance(item, events.StartJob))
         return [spec for spec in specs if spec.run.run_id == run_id]
 
     async def wait_for_start(self, run_id, index=0):

@@ -18,6 +18,7 @@ from privmm.coordinator.stored_masks import count_mask_bytes
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord
 from privmm.metadata.records import Chunk, JobRecord, SharingSetRecord
 from privmm.protocol.counters import Counters
+from privmm.scheduling import events
 from privmm.scheduling.job_queue import MAX_RUNNING_JOB_COUNT
 from tests.coordinator.leader import start_leader
 
@@ -264,12 +265,12 @@ async def test_running_jobs_that_lack_workers_block_no_job_with_a_public_input(l
     leader.set_fleet(range(1, usable_count + 1))
     stall = messages.PlanStalled(leader.epoch, specs[0].run, 2)
     leader.dispatcher.receive_report(stall)
-    assert messages.StopJob(jobs[0].run_id) not in leader.commands
+    assert events.StopJob(jobs[0].run_id) not in leader.commands
     a, b = await leader.create_inputs(TINY_SHAPE)
     await leader.write_records([replace(b, public=True)])
     [public_job] = await leader.submit_jobs((a, b))
     leader.dispatcher.receive_report(stall)
-    stop = messages.StopJob(jobs[0].run_id)
+    stop = events.StopJob(jobs[0].run_id)
     if usable_count == 5:  # Connected workers may only be slow, so the preemption waits.
         await leader.wait_until(lambda: leader.dispatcher.receive_report(stall) or stop in leader.commands)
     assert stop in leader.commands
@@ -294,7 +295,7 @@ async def test_job_on_slow_workers_is_preempted_ever_later_and_only_for_a_blocke
             clock.now += 1
             leader.dispatcher.receive_report(messages.TrafficReport(leader.epoch, traffic))
             leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, run, 2))
-            if leader.commands[-1] == messages.StopJob(run.run_id):
+            if leader.commands[-1] == events.StopJob(run.run_id):
                 return count
         return None
 
@@ -332,7 +333,7 @@ async def test_failing_jobs_regain_their_priority_one_after_another(tmp_path, mo
                 await fail_plan(leader, await leader.wait_for_start(job.run_id, index))
         for job in jobs:
             spec = leader.list_specs(job.run_id)[0]
-            expected = messages.PromoteJob(job.run_id, spec.size_class, spec.group)
+            expected = events.PromoteJob(job.run_id, spec.size_class, spec.group)
             await leader.wait_until(lambda expected=expected: expected in leader.commands)
 
 
@@ -402,9 +403,9 @@ async def test_waiting_job_regains_its_code_when_silent_workers_answer_again(lea
     leader.set_fleet(range(1, 41), unresponsive_points=range(6, 41))
     second = await leader.stall_job(first, 5)
     leader.set_fleet(range(1, 21))
-    assert leader.commands[-1] == messages.StartJob(second)
+    assert leader.commands[-1] == events.StartJob(second)
     leader.set_fleet(range(1, 41))
-    assert leader.commands[-1] == messages.StopJob(first.run.run_id)
+    assert leader.commands[-1] == events.StopJob(first.run.run_id)
     assert (await leader.wait_for_start(first.run.run_id, 2)).layout.code == first.layout.code
 
 

@@ -13,6 +13,7 @@ from privmm.coordinator.control.jobs import blocked_jobs, disk_space, dispatcher
 from privmm.coordinator.control.jobs.link_rates import LinkRateKeeper
 from privmm.metadata.records import JobRecord
 from privmm.protocol.counters import Counters
+from privmm.scheduling import events
 from tests.coordinator.leader import start_leader
 from tests.coordinator.test_admission import PRODUCT_BYTES, SHAPE, TINY_SHAPE, fail_plan, set_free_bytes
 
@@ -140,7 +141,7 @@ async def test_blocks_that_await_their_commit_do_not_suspend_their_job(leader):
     report_pieces(leader, spec, len(spec.block_indexes))
     set_free_bytes(leader, 0.03 * PRODUCT_BYTES)
     await run_reviews(leader)
-    assert messages.StopJob(spec.run.run_id) not in leader.commands
+    assert events.StopJob(spec.run.run_id) not in leader.commands
 
 
 async def test_scheduler_learns_which_disks_the_started_jobs_need(leader, monkeypatch):

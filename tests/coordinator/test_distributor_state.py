@@ -8,11 +8,11 @@ import pytest
 
 from privmm.coding.geometry import SharingGeometry
 from privmm.coding.parameters import Partition
-from privmm.coordinator.messages import TransferAborted
 from privmm.coordinator.shard import transfer as steps
 from privmm.coordinator.shard.distributor_state import DistributorState
 from privmm.protocol.commands import CancelSegment
 from privmm.protocol.counters import Counters
+from privmm.scheduling.events import TransferAborted
 from privmm.testing.simulator.clock import Clock
 from privmm.testing.simulator.distributor import EncodedTile
 from tests.coordinator.distribution import (

@@ -9,6 +9,7 @@ from privmm.coordinator import messages
 from privmm.coordinator.scheduler.shards import ShardLinks
 from privmm.coordinator.silence import MIN_MISSED_HEARTBEAT_COUNT, SilenceLimit
 from privmm.protocol.specs import WorkerStatus
+from privmm.scheduling import events
 from privmm.scheduling.scheduler import Scheduler
 
 EPOCH = 7
@@ -22,14 +23,20 @@ class Fleet:
         self.scheduler, self.table = Scheduler(Mock()), Mock(received_at=0.0, lossy_keys=set())
         self.table.count_queueing_intervals.return_value = 0
         self.table.probe_keys.return_value = []
-        self.links = ShardLinks(EPOCH, self.scheduler, Mock(table=self.table), Mock())
+        self.links = ShardLinks(
+            EPOCH,
+            self.scheduler,
+            Mock(table=self.table),
+            lambda event: self.scheduler.handle_event(event, 0.0),
+            Mock(),
+        )
         for name in "abc":
             connection = Mock(missed_heartbeat_count=0, failed_probe_count=0, worker_silence_s=0.0)
             connection.get_min_round_trip_s.return_value = 0.0
             connection.identity.name = name
             self.links.receive_event(connection, messages.ShardHello(f"{name}/0", EPOCH, 1 << 30))
             for key in map(str, range(worker_count)):
-                self.scheduler.add_worker(key, WorkerStatus(1 << 30, 0), [])
+                self.scheduler.handle_event(events.WorkerJoined(key, WorkerStatus(1 << 30, 0), []), 0.0)
                 self.links.receive_event(connection, messages.LinkChanged(key, True))
         self.scheduler.advance(1.0)
         for shard in self.scheduler.fleet.shards.values():

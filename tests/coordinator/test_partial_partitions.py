@@ -22,8 +22,9 @@ from privmm.coordinator.shard.peer_monitor import PeerMonitor
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S, SUSPICION_S, SilenceLimit
 from privmm.coordinator.telemetry import Telemetry
 from privmm.metadata.records import CoordinatorRecord
-from privmm.protocol.messages import Heartbeat
+from privmm.protocol.messages import Heartbeat, StatusReport
 from privmm.protocol.specs import WorkerStatus
+from privmm.scheduling import events
 from privmm.scheduling.scheduler import Scheduler
 from tests.scheduling.harness import build_spec
 from tests.waiting import wait_until_async
@@ -71,18 +72,23 @@ class Cluster:
         self.clock, self.scheduler = clock, Scheduler(Mock())
         self.keys = [f"worker-{index}/0" for index in range(worker_count)]
         self.tables = {name: SessionTable(Mock(), Heartbeat) for name in (SCHEDULER, *"abc")}
-        self.links = shards.ShardLinks(1, self.scheduler, Mock(table=self.tables[SCHEDULER]), Mock())
+        self.links = shards.ShardLinks(
+            1, self.scheduler, Mock(table=self.tables[SCHEDULER]), self.send_event, Mock()
+        )
         self.links.registered_names, self.links.reachability.min_worker_count = set("abc"), min_worker_count
         self.heartbeat_fields = {name: {} for name in "abc"}
         self.isolated_worker_count = None
         for table in self.tables.values():
             table.active = {key: Session(key, clock) for key in self.keys}
         for key, point in itertools.zip_longest(self.keys, points):
-            self.scheduler.add_worker(key, WorkerStatus(1 << 30, 0), [], point)
+            self.send_event(events.WorkerJoined(key, WorkerStatus(1 << 30, 0), [], point))
         for name in "abc":
             self.connect_shard(name, self.keys)
-        self.scheduler.add_job(build_spec("job", 3))
+        self.send_event(events.StartJob(build_spec("job", 3)))
         self.run_intervals(2)
+
+    def send_event(self, event):
+        self.scheduler.handle_event(event, self.clock.now)
 
     def connect_shard(self, name, keys):
         connection = Mock(missed_heartbeat_count=0, failed_probe_count=0, worker_silence_s=0.0)
@@ -151,7 +157,7 @@ def test_shard_that_many_workers_do_not_reach_gets_no_work_until_they_do(
 def test_shard_whose_connections_to_half_of_the_workers_are_closed_gets_no_work(clock):
     cluster = Cluster(clock, 20, 3)
     for key in cluster.keys[:10]:
-        cluster.scheduler.set_link("b/0", key, False)
+        cluster.send_event(events.ShardLinkChanged("b/0", key, False))
     assert cluster.run_intervals(reachability.CONNECTION_INTERVAL_COUNT + 4) == "ac"
     assert len(cluster.scheduler.fleet.usable) == 20
 
@@ -242,7 +248,7 @@ def test_unresponsive_workers_cause_no_verdict_that_would_enable_no_job(clock, p
 
 def test_worker_that_fits_no_share_does_not_count_toward_the_minimum(clock):
     cluster = Cluster(clock, 12, 9)
-    cluster.scheduler.update_worker(cluster.keys[0], WorkerStatus(1 << 10, 0), clock.now)
+    cluster.send_event(events.WorkerReported(cluster.keys[0], StatusReport(WorkerStatus(1 << 10, 0))))
     cluster.cut_links("b", cluster.keys[9:])
     assert cluster.run_intervals(2 * DETECTION_INTERVAL_COUNT) == "ac"
 
@@ -250,7 +256,7 @@ def test_worker_that_fits_no_share_does_not_count_toward_the_minimum(clock):
 @pytest.mark.parametrize(("process", "expected"), [("b", ("ac", None)), (SCHEDULER, ("abc", 9))])
 def test_worker_too_small_for_a_job_without_a_plan_does_not_count(clock, process, expected):
     cluster = Cluster(clock, 12, 9)
-    cluster.scheduler.update_worker(cluster.keys[0], WorkerStatus(1 << 25, 0), clock.now)
+    cluster.send_event(events.WorkerReported(cluster.keys[0], StatusReport(WorkerStatus(1 << 25, 0))))
     cluster.cut_links(process, cluster.keys[9:])
     assert cluster.collect_verdicts(2 * DETECTION_INTERVAL_COUNT) == {("abc", None)}
     cluster.links.reachability.record_memory_shortage(1 << 26)
@@ -278,7 +284,7 @@ def test_scheduler_that_one_worker_reaches_is_isolated(clock):
     assert cluster.isolated_worker_count == 1
     for key in cluster.keys[1:]:  # Their control connections time out.
         del cluster.tables[SCHEDULER].active[key]
-        cluster.scheduler.remove_worker(key)
+        cluster.send_event(events.WorkerLeft(key))
     cluster.run_intervals(2)
     assert cluster.isolated_worker_count == 1
 
@@ -287,7 +293,7 @@ def test_further_processes_with_one_credential_isolate_no_scheduler(clock):
     cluster = Cluster(clock, 3, 3)
     for key in (f"worker-0/{index}" for index in range(1, 4)):
         cluster.tables["b"].active[key] = Session(key, clock)
-        cluster.scheduler.set_link("b/0", key, True)
+        cluster.send_event(events.ShardLinkChanged("b/0", key, True))
     cluster.run_intervals(40)
     assert cluster.isolated_worker_count is None
 

@@ -10,6 +10,7 @@ from privmm.chunks.routing import ChunkRouter
 from privmm.coordinator import messages
 from privmm.coordinator.scheduler.slow_links import MEASUREMENT_INTERVAL_COUNT, RECOVERY_INTERVAL_COUNT
 from privmm.coordinator.shard.peer_rates import PeerRateMeter, send_filler
+from privmm.scheduling import events
 from tests.coordinator.test_partial_partitions import RECORDS, Cluster, clock
 
 __all__ = ["clock"]
@@ -53,7 +54,7 @@ def test_coordinator_on_a_slow_link_gets_no_work_until_it_is_repaired(clock, slo
     assert all("link" in cluster.links.faults[f"{name}/0"] for name in set("abc") - set(expected))
     busy_rate = 1.1 * MIN_COMPLETE_RATE
     assert set(run_intervals(cluster, 100, slow_paths.split(), busy_rate, busy_rate)) == {expected}
-    cluster.scheduler.remove_job("job")
+    cluster.scheduler.handle_event(events.StopJob("job"), cluster.clock.now)
     assert run_intervals(cluster, RECOVERY_INTERVAL_COUNT + 2)[-1] == "abc"
 
 

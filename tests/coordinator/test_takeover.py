@@ -13,6 +13,7 @@ from privmm.coordinator.shard.process import Shard
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.metadata.records import CoordinatorRecord
 from privmm.protocol.specs import WorkerStatus
+from privmm.scheduling import events
 
 RECORDS = {name: CoordinatorRecord(name=name, endpoint=Endpoint(name, 1000), shard_count=1) for name in "abc"}
 WORKER_KEYS = [f"worker-{index}/0" for index in range(3)]
@@ -34,7 +35,7 @@ async def test_new_leader_waits_for_all_shards_except_those_of_its_predecessor(
     new_term = process._term
     monkeypatch.setattr(new_term._workers, "list_reports", list)
     for key in WORKER_KEYS:
-        new_term._scheduler.add_worker(key, WorkerStatus(1 << 30, 0), [])
+        new_term._scheduler.handle_event(events.WorkerJoined(key, WorkerStatus(1 << 30, 0), []), 0.0)
     for name in connected_names:
         connection = Mock()
         new_term._shards.receive_event(connection, messages.ShardHello(f"{name}/0", 2, 1 << 30))

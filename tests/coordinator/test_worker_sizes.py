@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from privmm.coordinator import messages
+from privmm.scheduling import events
 from privmm.scheduling.sizing import get_task_bytes
 from tests.coordinator.leader import start_leader
 
@@ -49,7 +50,7 @@ async def test_a_stalled_plan_gives_up_cached_shares_that_no_worker_can_hold(lea
 @pytest.mark.parametrize("size_bytes", [TINY_BYTES, 1 << 16])
 async def test_a_small_report_among_the_first_workers_decides_no_plan(leader, monkeypatch, size_bytes):
     for module in "job_planner", "starter":
-        monkeypatch.setattr(f"privmm.coordinator.control.{module}.SETTLE_TIMEOUT_S", 3600.0)
+        monkeypatch.setattr(f"privmm.coordinator.control.jobs.{module}.SETTLE_TIMEOUT_S", 3600.0)
     leader.set_fleet(range(1, 4), {1: size_bytes})
     [job] = await leader.submit_jobs(await leader.create_inputs(SHAPE))
     assert "memory" in await wait_for_delay_cause(leader, job)
@@ -90,7 +91,7 @@ async def test_jobs_keep_using_unresponsive_workers_if_the_others_include_a_tiny
     spec = await leader.start_job(await leader.create_inputs(SHAPE))
     leader.set_fleet(range(1, 7), {1: TINY_BYTES}, unresponsive_points=range(4, 7))
     leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, spec.run, 3))
-    assert messages.StopJob(spec.run.run_id) not in leader.commands
+    assert events.StopJob(spec.run.run_id) not in leader.commands
     await leader.start_job(await leader.create_inputs(SHAPE))
 
 
@@ -103,7 +104,7 @@ async def test_jobs_that_need_the_memory_of_a_silent_worker_block_no_other(leade
     leader.set_fleet(range(1, 7), {1: TINY_BYTES}, unresponsive_points=range(4, 7))
     later_spec = await leader.start_job(await leader.create_inputs((1, 1, 1)))
     leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, specs[0].run, 3))
-    assert all(messages.StopJob(job.run_id) in leader.commands for job in jobs)
+    assert all(events.StopJob(job.run_id) in leader.commands for job in jobs)
     for spec in specs:
         next_spec = await leader.wait_for_start(spec.run.run_id, 1)
         assert next_spec.run == spec.run and next_spec.group > later_spec.group
@@ -112,7 +113,7 @@ async def test_jobs_that_need_the_memory_of_a_silent_worker_block_no_other(leade
     for elapsed_s in range(50, 1000, 50):
         clock.monotonic.return_value = started_at + elapsed_s
         leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, run, 3))
-        if leader.commands.count(messages.StopJob(run.run_id)) > 1 + len(preemption_times):
+        if leader.commands.count(events.StopJob(run.run_id)) > 1 + len(preemption_times):
             preemption_times.append(elapsed_s)
             await leader.wait_for_start(run.run_id, 1 + len(preemption_times))
     assert preemption_times == [50, 150, 350, 700]

@@ -7,7 +7,9 @@ from msgspec.structs import replace
 
 from privmm.coding.parameters import Code, Layout, Partition
 from privmm.protocol.commands import Cancel, OpenCell, SendSegment, Task
+from privmm.protocol.messages import ShareHeld
 from privmm.protocol.specs import JobSpec, Run, WorkerStatus
+from privmm.scheduling import events
 from privmm.scheduling.scheduler import Scheduler
 
 CODE = Code(2, 1, 1, 2, 2, 4)
@@ -34,13 +36,13 @@ def build_spec(
 class Harness:
     def __init__(self, worker_count=20, shard_count=1, shard_memory_bytes=1 << 30, held=(), **status):
         """Every worker starts with the shares in `held`. `status` holds fields of WorkerStatus."""
-        self.scheduler, self.now, self.wakeup_at = Scheduler(self), 100.0, 0.0
+        self.scheduler, self.now = Scheduler(self), 100.0
         self.commands, self.stalls, self.cell_ids = [], [], []
         self._unconfirmed_ids = []
         self.status = replace(STATUS, **status)
         self.keys = [f"w{index}" for index in range(worker_count)]
         for index in range(shard_count):
-            self.scheduler.add_shard(f"c/{index}", shard_memory_bytes)
+            self.send_event(events.ShardJoined(f"c/{index}", shard_memory_bytes))
         for key in self.keys:
             self.add_worker(key, held)
         self.advance()
@@ -57,30 +59,34 @@ class Harness:
     def report_stall(self, run, responsive_count):
         self.stalls.append(responsive_count)
 
+    def send_event(self, event):
+        self.scheduler.handle_event(event, self.now)
+
     def add_worker(self, key, held=(), **status):
-        self.scheduler.add_worker(key, replace(self.status, **status), held)
+        self.send_event(events.WorkerJoined(key, replace(self.status, **status), held))
         for name in self.scheduler.fleet.shards:
-            self.scheduler.set_link(name, key, True)
+            self.send_event(events.ShardLinkChanged(name, key, True))
 
     def add_job(self, *arguments, **options):
-        self.scheduler.add_job(build_spec(*arguments, **options))
+        self.send_event(events.StartJob(build_spec(*arguments, **options)))
         self.advance()
 
     def advance(self, duration_s=0.0):
         """Run the scheduler now, and at each time within `duration_s` that it asks for."""
         deadline = self.now + duration_s
         while True:
-            self.wakeup_at = self.scheduler.advance(self.now)
+            self.scheduler.advance(self.now)
+            self.scheduler.validate_state()
             if self._unconfirmed_ids:
                 while self._unconfirmed_ids:
-                    self.scheduler.confirm_cell(self._unconfirmed_ids.pop(), self.now)
+                    self.send_event(events.CellOpened(self._unconfirmed_ids.pop()))
             elif self.now < deadline:
-                self.now = min(deadline, max(self.wakeup_at, self.now + 0.001))
+                self.now = min(deadline, self.scheduler.advance_at)
             else:
                 return
 
     def deliver_pieces(self, keys, cell_index=0, is_backlogged=False):
-        self.scheduler.record_pieces(self.cell_ids[cell_index], keys, [], is_backlogged, self.now)
+        self.send_event(events.PiecesChecked(self.cell_ids[cell_index], keys, [], is_backlogged))
         self.advance()
 
     def deliver_shares(self, keys=None):
@@ -90,7 +96,7 @@ class Harness:
             delivered |= pending
             for key, sharing_id in sorted(pending):
                 if keys is None or key in keys:
-                    self.scheduler.add_share(key, sharing_id)
+                    self.send_event(events.WorkerReported(key, ShareHeld(sharing_id)))
             self.advance()
 
     def list_commands(self, kind):

@@ -8,18 +8,20 @@ import pytest
 from privmm.coordinator.scheduler.workers import WorkerLinks
 from privmm.coordinator.sessions import WorkerAccount
 from privmm.protocol import messages
+from privmm.protocol.messages import Release
+from privmm.scheduling import events
 from privmm.scheduling.scheduler import Scheduler
 from tests.scheduling.harness import RECOVERY_THRESHOLD as R
 from tests.scheduling.harness import STATUS, Harness, list_sharing_ids
 
 
 def release_task(harness, key, cell_index=0):
-    harness.scheduler.release_task(key, harness.cell_ids[cell_index])
+    harness.send_event(events.WorkerReported(key, Release(harness.cell_ids[cell_index])))
 
 
 def reset_link(harness, key):
     for is_connected in False, True:
-        harness.scheduler.set_link("c/0", key, is_connected)
+        harness.send_event(events.ShardLinkChanged("c/0", key, is_connected))
 
 
 def reconnect_worker(harness, key):
@@ -71,7 +73,7 @@ def test_tasks_that_are_released_together_make_no_worker_overdue():
 
 def restart_worker(harness, name, instance):
     """The new process has an empty cache."""
-    harness.scheduler.remove_worker(f"{name}/{instance - 1}")
+    harness.send_event(events.WorkerLeft(f"{name}/{instance - 1}"))
     harness.add_worker(f"{name}/{instance}")
     harness.advance()
 
@@ -133,7 +135,7 @@ def test_an_untested_duplicate_hides_no_hang():
     harness.advance(10.0)
     fleet = harness.scheduler.fleet
     assert fleet.workers["w0"] in fleet.unresponsive
-    harness.scheduler.record_pieces(harness.cell_ids[1], [], ["w0"], False, harness.now)
+    harness.send_event(events.PiecesChecked(harness.cell_ids[1], [], ["w0"], False))
     assert fleet.workers["w0"] in fleet.unresponsive
 
 

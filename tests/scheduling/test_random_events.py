@@ -11,6 +11,8 @@ import pytest
 from msgspec.structs import replace
 
 from privmm.protocol import commands
+from privmm.protocol.messages import PieceHeld, Release, ShareHeld, ShareLost
+from privmm.scheduling import events
 from privmm.scheduling.scheduler import Scheduler
 from tests.scheduling.harness import RECOVERY_THRESHOLD, STATUS, build_spec
 
@@ -36,6 +38,9 @@ class Model:
             self.add_shard()
         for _ in range(12):
             self.add_worker()
+
+    def send_event(self, event):
+        self.scheduler.handle_event(event, self.now)
 
     # The scheduler's Outbox.
 
@@ -80,37 +85,39 @@ class Model:
         is_twin = self.points and self.random.random() < 0.2
         self.points[key] = self.random.choice(list(self.points.values())) if is_twin else key
         self.held[key], self.tasks[key] = set(), {}
-        self.scheduler.add_worker(key, self._status, [], int(self.points[key]))
+        self.send_event(events.WorkerJoined(key, self._status, [], int(self.points[key])))
         for shard in sorted(self.shards):
-            self.scheduler.set_link(shard, key, True)
+            self.send_event(events.ShardLinkChanged(shard, key, True))
 
     def remove_worker(self):
         if key := self._choose(self.points):
-            self.scheduler.remove_worker(key)
+            self.send_event(events.WorkerLeft(key))
             del self.points[key], self.held[key], self.tasks[key]
 
     def reconnect_worker(self):
         if key := self._choose(self.points):
-            self.scheduler.add_worker(key, self._status, sorted(self.held[key]), int(self.points[key]))
+            self.send_event(
+                events.WorkerJoined(key, self._status, sorted(self.held[key]), int(self.points[key]))
+            )
             self.refusals = {item for item in self.refusals if item[0] != key}
 
     def reconnect_link(self):
         if (key := self._choose(self.points)) and (shard := self._choose(self.shards)):
             self.transfers = {item for item in self.transfers if (item[0], item[2]) != (key, shard)}
-            self.scheduler.set_link(shard, key, False)
-            self.scheduler.set_link(shard, key, True)
+            self.send_event(events.ShardLinkChanged(shard, key, False))
+            self.send_event(events.ShardLinkChanged(shard, key, True))
 
     def lose_share(self):
         if (key := self._choose(self.points)) and (sharing_id := self._choose(self.held[key])):
             self.held[key].remove(sharing_id)
-            self.scheduler.drop_share(key, sharing_id, self.now)
+            self.send_event(events.WorkerReported(key, ShareLost(sharing_id)))
 
     def abort_transfer(self):
         if transfer := self._choose(self.transfers):
             self.transfers.remove(transfer)
             is_refused = self.random.random() < 0.5
             self.refusals |= {transfer[:2]} if is_refused else set()
-            self.scheduler.abort_transfer(transfer[1], [transfer[0]], is_refused)
+            self.send_event(events.TransferAborted(transfer[1], [transfer[0]], is_refused))
 
     def release_task(self):
         if (key := self._choose(self.points)) and (cell_id := self._choose(self.tasks[key])):
@@ -118,20 +125,20 @@ class Model:
                 return
             del self.tasks[key][cell_id]
             self.pieces.discard((key, cell_id))
-            self.scheduler.release_task(key, cell_id)
+            self.send_event(events.WorkerReported(key, Release(cell_id)))
 
     def add_shard(self):
         name = f"c/{next(self._names)}"
         self.shards.add(name)
-        self.scheduler.add_shard(name, SHARD_MEMORY_BYTES)
+        self.send_event(events.ShardJoined(name, SHARD_MEMORY_BYTES))
         for key in self.points:
-            self.scheduler.set_link(name, key, True)
+            self.send_event(events.ShardLinkChanged(name, key, True))
 
     def remove_shard(self):
         if name := self._choose(self.shards):
             self.shards.remove(name)
             self.transfers = {item for item in self.transfers if item[2] != name}
-            self.scheduler.remove_shard(name)
+            self.send_event(events.ShardLeft(name))
 
     def add_job(self):
         """A set's name fixes its partition, so jobs share sets."""
@@ -149,17 +156,17 @@ class Model:
             limit=self.random.choice(["compute", "link", "trusted"]),
         )
         self.jobs[name] = spec, set(spec.block_indexes)
-        self.scheduler.add_job(spec)
+        self.send_event(events.StartJob(spec))
 
     def remove_job(self):
         if name := self._choose(self.jobs):
-            self.scheduler.remove_job(name)
+            self.send_event(events.StopJob(name))
             del self.jobs[name]
 
     def forget_set(self):
         if name := self._choose(self.jobs):
             set_id = self.jobs[name][0].run.b_set_id
-            self.scheduler.forget_sets([set_id])
+            self.send_event(events.SetsDeleted([set_id]))
             self.jobs = {key: job for key, job in self.jobs.items() if job[0].run.b_set_id != set_id}
             self.refusals = {item for item in self.refusals if not item[1].startswith(set_id)}
             for key, held in self.held.items():
@@ -167,7 +174,7 @@ class Model:
 
     def lose_block(self):
         if block_id := self._choose(self.scheduler.window.blocks):
-            self.scheduler.release_block(block_id, is_lost=True)
+            self.send_event(events.ReleaseBlock(block_id, is_lost=True))
 
     # Progress.
 
@@ -179,11 +186,11 @@ class Model:
 
         for cell_id in sample(self.unconfirmed_ids):
             self.unconfirmed_ids.remove(cell_id)
-            self.scheduler.confirm_cell(cell_id, self.now)
+            self.send_event(events.CellOpened(cell_id))
         for key, sharing_id, shard in sample(self.transfers):
             self.transfers.remove((key, sharing_id, shard))
             self.held[key].add(sharing_id)
-            self.scheduler.add_share(key, sharing_id)
+            self.send_event(events.WorkerReported(key, ShareHeld(sharing_id)))
         for key, tasks in self.tasks.items():
             for cell_id in sample(tasks):
                 task = tasks[cell_id]
@@ -192,11 +199,11 @@ class Model:
                     self._deliver_piece(key, tasks.pop(cell_id).cell_id)
                 elif {task.a.sharing_id, task.b.sharing_id} <= self.held[key]:
                     self.pieces.add((key, cell_id))
-                    self.scheduler.hold_piece(key, cell_id)
+                    self.send_event(events.WorkerReported(key, PieceHeld(cell_id)))
         for cell_id in sample(self.cells):
             if len(self.cells[cell_id][2]) == RECOVERY_THRESHOLD:
                 self.decoded_counts[self.cells.pop(cell_id)[1].block_id] += 1
-                self.scheduler.close_cell(cell_id)
+                self.send_event(events.CellClosed(cell_id))
         for block_id in sample(self.scheduler.window.blocks):
             self._consume_block(self.scheduler.window.blocks.get(block_id))
 
@@ -204,7 +211,7 @@ class Model:
         points = self.cells[cell_id][2]
         keys = ([], [key]) if self.points[key] in points else ([key], [])
         points.add(self.points[key])
-        self.scheduler.record_pieces(cell_id, *keys, False, self.now)
+        self.send_event(events.PiecesChecked(cell_id, *keys, False))
 
     def _consume_block(self, block):
         """A consumer takes a job's blocks in order."""
@@ -212,9 +219,9 @@ class Model:
             run, unfinished = block.job.spec.run, self.jobs[block.job.spec.run.run_id][1]
             if not run.consumer_id or block.index == min(unfinished):
                 unfinished.remove(block.index)
-                self.scheduler.release_block(block.id)
+                self.send_event(events.ReleaseBlock(block.id))
             if not unfinished:
-                self.scheduler.remove_job(run.run_id)
+                self.send_event(events.StopJob(run.run_id))
                 del self.jobs[run.run_id]
 
     def _choose(self, items):
@@ -222,14 +229,16 @@ class Model:
 
     def advance(self, duration_s):
         self.now += duration_s
-        assert self.scheduler.advance(self.now) > self.now
+        self.scheduler.validate_state()
+        self.scheduler.advance(self.now)
+        self.scheduler.validate_state()
         window = self.scheduler.window
         assert window.cells.keys() == self.cells.keys()
         for cell_id, cell in (window.cells | window.early_cells).items():
             keys = {key for key, tasks in self.tasks.items() if cell_id in tasks}
             assert {worker.key for worker in cell.assignments} == keys
-            is_collecting = cell_id in self.cells and len(self.cells[cell_id][2]) < RECOVERY_THRESHOLD
-            assert (cell in window.collecting) == is_collecting
+            is_incomplete = cell_id in self.cells and len(self.cells[cell_id][2]) < RECOVERY_THRESHOLD
+            assert (cell in window.incomplete) == is_incomplete
         for key, tasks in self.tasks.items():
             available = self.held[key] | {item[1] for item in self.transfers if item[0] == key}
             unfinished = [task for cell_id, task in tasks.items() if (key, cell_id) not in self.pieces]
@@ -266,6 +275,7 @@ def test_invariants_hold_under_random_events_and_every_job_then_finishes(seed):
             list(EVENT_WEIGHTS), EVENT_WEIGHTS.values(), k=model.random.randrange(3)
         ):
             event(model)
+            model.scheduler.validate_state()
         model.make_progress(0.4)
         model.advance(model.random.choice([0.01, 0.3, 3.0]))
     if not model.shards:
@@ -274,8 +284,11 @@ def test_invariants_hold_under_random_events_and_every_job_then_finishes(seed):
     while len({point for key, point in model.points.items() if key not in refused_keys}) < RECOVERY_THRESHOLD:
         model.add_worker()
     for _ in range(3000):
+        if not model.jobs:
+            break
         model.make_progress(1.0)
         model.advance(0.3)
     assert not model.jobs and not model.scheduler.window.early_cells
-    assert model.scheduler.advance(model.now + 60) == float("inf")
+    model.advance(60)
+    assert model.scheduler.advance_at == float("inf")
     assert not any(shard.reserved_bytes for shard in model.scheduler.fleet.shards.values())

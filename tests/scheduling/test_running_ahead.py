@@ -4,6 +4,8 @@ from msgspec.structs import replace
 
 from benchmarks.hostile_fleet.scenarios import Swings, build_coordinator_rates, force_splits
 from privmm.protocol.commands import Cancel, Task
+from privmm.protocol.messages import PieceHeld, ShareLost, StatusReport
+from privmm.scheduling import events
 from privmm.testing.simulator.cluster import Settings, SimulatedCluster, SimulatedJob
 from privmm.testing.simulator.worker import SimulatedProfile
 from tests.scheduling.harness import RECOVERY_THRESHOLD as R
@@ -24,7 +26,7 @@ def start_job(verified_count, **status):
 
 def finish_open_cell(harness):
     harness.deliver_pieces(harness.keys, -1)
-    harness.scheduler.release_block(*harness.scheduler.window.blocks)
+    harness.send_event(events.ReleaseBlock(*harness.scheduler.window.blocks))
     harness.advance()
 
 
@@ -42,7 +44,7 @@ def claim_pieces(harness, key):
     claimed_ids = set()
     while new_ids := set(list_early_ids(harness, key)) - claimed_ids:
         for cell_id in new_ids:
-            harness.scheduler.hold_piece(key, cell_id)
+            harness.send_event(events.WorkerReported(key, PieceHeld(cell_id)))
         claimed_ids |= new_ids
         harness.advance()
     return len(claimed_ids)
@@ -79,9 +81,9 @@ def test_a_held_piece_outlives_its_shares_and_a_data_connection():
     harness = start_job(50)
     claim_pieces(harness, "w0")
     early_ids = list_early_ids(harness, "w0")
-    harness.scheduler.drop_share("w0", "jb-0", harness.now)
-    harness.scheduler.set_link("c/0", "w0", False)
-    harness.scheduler.set_link("c/0", "w0", True)
+    harness.send_event(events.WorkerReported("w0", ShareLost("jb-0")))
+    harness.send_event(events.ShardLinkChanged("c/0", "w0", False))
+    harness.send_event(events.ShardLinkChanged("c/0", "w0", True))
     harness.advance()
     assert set(early_ids) <= set(list_early_ids(harness, "w0"))
 
@@ -89,7 +91,7 @@ def test_a_held_piece_outlives_its_shares_and_a_data_connection():
 def test_a_draining_worker_need_not_wait_until_its_early_cells_open():
     harness = start_job(50)
     claim_pieces(harness, "w0")
-    harness.scheduler.update_worker("w0", replace(harness.status, is_draining=True), harness.now)
+    harness.send_event(events.WorkerReported("w0", StatusReport(replace(harness.status, is_draining=True))))
     harness.advance()
     assert list_early_ids(harness, "w0") == []
 
@@ -98,8 +100,8 @@ def test_unfinished_early_tasks_keep_no_worker_from_an_open_cell():
     harness = start_job(5)
     harness.deliver_pieces(harness.keys, -1)
     harness.add_job("urgent", a="ja", b="jb", reused="ab", group=(-1,))
-    harness.scheduler.promote_job("j", 2, ())
-    harness.scheduler.release_block(*harness.scheduler.window.blocks)
+    harness.send_event(events.PromoteJob("j", 2, ()))
+    harness.send_event(events.ReleaseBlock(*harness.scheduler.window.blocks))
     harness.advance()
     assert sorted(set(harness.list_assignees(-1))) == harness.keys
 

@@ -3,7 +3,9 @@
 import collections
 
 from privmm.protocol.commands import CancelSegment, Forget, OpenCell, PlaceSegments, SendSegment, Task
+from privmm.protocol.messages import ShareHeld, ShareLost
 from privmm.protocol.specs import SegmentSpec
+from privmm.scheduling import events
 from tests.scheduling.harness import RECOVERY_THRESHOLD as R
 from tests.scheduling.harness import SHARE_BYTES, Harness, build_spec, list_sharing_ids
 
@@ -17,7 +19,7 @@ def add_grid(harness, a_count, b_count, **options):
     for a in range(a_count):
         for b in range(b_count):
             spec = build_spec(f"j{a}.{b}", a=f"a{a}", b=f"b{b}", reused="ab", limit="link", **options)
-            harness.scheduler.add_job(spec)
+            harness.send_event(events.StartJob(spec))
     harness.advance()
 
 
@@ -62,7 +64,7 @@ def test_a_late_holder_within_the_margin_sends_no_share():
     harness.advance(1.4)
     harness.deliver_pieces(harness.list_assignees()[-1:])
     for key in harness.list_assignees()[1:4]:
-        harness.scheduler.remove_worker(key)
+        harness.send_event(events.WorkerLeft(key))
     harness.add_job("k", a="ja", b="jb", reused="ab", limit="trusted")
     assert harness.list_recipients("ja-0") == []
 
@@ -72,7 +74,7 @@ def test_holders_that_evict_a_share_get_it_again_and_no_other_worker_gets_any():
     harness.add_job("j", reused="ab", limit="trusted")
     harness.deliver_shares()
     for key in "w0", "w1":
-        harness.scheduler.drop_share(key, "ja-0", harness.now)
+        harness.send_event(events.WorkerReported(key, ShareLost("ja-0")))
     harness.advance()
     assert harness.list_recipients("ja-0") == [*harness.keys[: R + 1], "w0", "w1"]
     assert harness.list_recipients("jb-0") == harness.keys[: R + 1]
@@ -81,7 +83,7 @@ def test_holders_that_evict_a_share_get_it_again_and_no_other_worker_gets_any():
 def test_a_holder_that_is_refused_the_cells_other_share_does_not_count():
     harness = Harness()
     harness.add_job("j", reused="b", limit="trusted")
-    harness.scheduler.abort_transfer("ja-0", harness.keys[: R + 1], is_refused=True)
+    harness.send_event(events.TransferAborted("ja-0", harness.keys[: R + 1], is_refused=True))
     harness.advance(0.01)
     assert harness.list_recipients("jb-0") == harness.keys[: 2 * R + 1]
 
@@ -117,7 +119,7 @@ def test_holders_that_are_late_elsewhere_do_not_count():
     harness.deliver_shares(recipients)
     for index in 0, 1:  # Each cell completes at once, although none of the silent holders ever answers.
         harness.deliver_pieces([key for key in harness.list_assignees(index) if key in recipients], index)
-    assert not harness.scheduler.window.collecting and harness.list_recipients("ja-0") == recipients
+    assert not harness.scheduler.window.incomplete and harness.list_recipients("ja-0") == recipients
 
 
 def test_a_slow_link_carries_one_share_at_a_time():
@@ -189,9 +191,11 @@ def test_workers_that_choose_together_spread_over_the_shares():
 
 def test_a_near_cell_outweighs_two_distant_ones():
     harness = Harness(1, held=["b0-0"], link_bytes_per_second=1e6)
-    harness.scheduler.add_job(build_spec("near", 500, b="b0", reused="ab", limit="link"))
+    harness.send_event(events.StartJob(build_spec("near", 500, b="b0", reused="ab", limit="link")))
     for name in ("far1", "far2"):
-        harness.scheduler.add_job(build_spec(name, a="far", b="b0", reused="ab", limit="link", group=(1,)))
+        harness.send_event(
+            events.StartJob(build_spec(name, a="far", b="b0", reused="ab", limit="link", group=(1,)))
+        )
     harness.advance()
     assert harness.list_ordered_shares("w0") == ["neara-0"]
 
@@ -199,7 +203,7 @@ def test_a_near_cell_outweighs_two_distant_ones():
 def test_of_two_equally_useful_shares_the_smaller_goes_first():
     harness = Harness(1, held=["largeb-0", "smallb-0"], link_bytes_per_second=1e6)
     for name, inner in ("large", 2000), ("small", 1000):
-        harness.scheduler.add_job(build_spec(name, inner=inner, reused="ab", limit="link"))
+        harness.send_event(events.StartJob(build_spec(name, inner=inner, reused="ab", limit="link")))
     harness.advance()
     assert harness.list_ordered_shares("w0") == ["smalla-0"]
 
@@ -213,17 +217,17 @@ def test_a_worker_without_shares_starts_with_the_one_that_most_cells_use():
 def test_an_evicted_share_is_sent_again_only_once_a_job_has_finished_with_it():
     harness = Harness(held=list_sharing_ids("j"))
     harness.add_job("j", reused="ab")
-    harness.scheduler.drop_share("w19", "jb-0", harness.now)
+    harness.send_event(events.WorkerReported("w19", ShareLost("jb-0")))
     harness.add_job("k", 20, b="jb", reused="b")
     assert "w19" not in harness.list_recipients("jb-0")
-    harness.scheduler.remove_job("j")
+    harness.send_event(events.StopJob("j"))
     harness.advance()
     assert "w19" in harness.list_recipients("jb-0")
 
 
 def lose_share(harness, count):
     for _ in range(count):
-        harness.scheduler.drop_share("w0", "ja-0", harness.now)
+        harness.send_event(events.WorkerReported("w0", ShareLost("ja-0")))
         harness.advance()
 
 
@@ -271,7 +275,7 @@ def test_another_shard_sends_what_a_lost_one_was_sending():
     harness.add_job("j", reused="ab")
     lost, command = harness.list_commands(SendSegment)[0]
     harness.commands.clear()
-    harness.scheduler.remove_shard(lost)
+    harness.send_event(events.ShardLeft(lost))
     harness.advance()
     assert harness.list_recipients(command.segment.sharing_id) == harness.keys
     assert lost not in dict(harness.list_commands(SendSegment))
@@ -280,22 +284,22 @@ def test_another_shard_sends_what_a_lost_one_was_sending():
 def test_a_removed_job_stops_the_transfers_that_no_other_job_needs():
     harness = Harness()
     harness.add_job("j", reused="b")
-    harness.scheduler.remove_job("j")
+    harness.send_event(events.StopJob("j"))
     assert {command.segment.sharing_id for _, command in harness.list_commands(CancelSegment)} == {"ja-0"}
 
 
 def test_only_the_holders_of_a_deleted_set_are_told_to_forget_it():
     harness = Harness()
     harness.add_worker("holder", ["old-0"])
-    harness.scheduler.forget_sets(["old"])
+    harness.send_event(events.SetsDeleted(["old"]))
     assert harness.list_commands(Forget) == [("holder", Forget(["old"]))]
 
 
 def test_a_worker_whose_transfer_was_cancelled_is_told_to_forget_the_part_that_arrived():
     harness = Harness()
     harness.add_job("j")
-    harness.scheduler.remove_job("j")
-    harness.scheduler.forget_sets(["ja"])
+    harness.send_event(events.StopJob("j"))
+    harness.send_event(events.SetsDeleted(["ja"]))
     assert {key for key, _ in harness.list_commands(Forget)} == set(harness.list_recipients("ja-0")) != set()
 
 
@@ -307,7 +311,7 @@ def test_a_large_share_of_side_a_is_split_so_that_few_shares_in_transit_use_all_
 
 def start_large_job():
     harness = Harness(300, shard_count=8, shard_memory_bytes=1 << 33, memory_bytes=1 << 33)
-    harness.scheduler.set_shard_backlog("c/3", 1 << 40)
+    harness.send_event(events.ShardBacklogChanged("c/3", 1 << 40))
     harness.add_job("j", inner=400_000, reused="ab")
     return harness
 
@@ -317,7 +321,8 @@ def test_a_long_segment_waits_for_a_free_shard_and_open_cells_learn_the_owners()
     assert sorted(shard for shard, _ in harness.list_commands(SendSegment)) == [
         f"c/{index}" for index in range(8) if index != 3
     ]
-    while harness.scheduler.set_shard_backlog("c/5", 0):
+    while harness.scheduler._shares.dispatcher.waiting:
+        harness.send_event(events.ShardBacklogChanged("c/5", 0))
         harness.advance()
     assert {shard for shard, _ in harness.list_commands(SendSegment)[7:]} == {"c/5"}
     ((cell_shard, cell),) = harness.list_commands(OpenCell)
@@ -331,11 +336,11 @@ def test_a_long_segment_waits_for_a_free_shard_and_open_cells_learn_the_owners()
 
 def test_a_waiting_segment_goes_once_to_those_that_then_await_the_share():
     harness = start_large_job()
-    harness.scheduler.remove_worker("w0")
-    harness.scheduler.remove_shard("c/3")
+    harness.send_event(events.WorkerLeft("w0"))
+    harness.send_event(events.ShardLeft("c/3"))
     harness.advance()
     harness.commands.clear()
-    harness.scheduler.set_shard_backlog("c/5", 0)
+    harness.send_event(events.ShardBacklogChanged("c/5", 0))
     harness.advance()
     ((_, command),) = harness.list_commands(SendSegment)
     assert command.worker_keys == harness.keys[1:]
@@ -344,7 +349,7 @@ def test_a_waiting_segment_goes_once_to_those_that_then_await_the_share():
 def test_open_cells_learn_where_a_lost_shards_segments_have_moved():
     harness = Harness(300, shard_count=4)
     harness.add_job("j", 4)
-    harness.scheduler.remove_shard("c/0")
+    harness.send_event(events.ShardLeft("c/0"))
     placements = [command.segments for _, command in harness.list_commands(PlaceSegments)]
     owners = {segment.shard for item in placements for segment in item if segment.sharing_id == "jb-0"}
     assert owners == {"c/1", "c/2", "c/3"}
@@ -353,7 +358,7 @@ def test_open_cells_learn_where_a_lost_shards_segments_have_moved():
 def test_a_new_scheduler_leaves_projections_where_they_are_and_fills_the_gaps():
     harness = Harness(shard_count=4, held=["jb-0"])
     kept = [SegmentSpec("c/3", "jb-0", 0, 1), SegmentSpec("c/1", "jb-0", 2, 3)]
-    harness.scheduler.add_projections([*kept, SegmentSpec("lost/0", "jb-0", 1, 2)])
+    harness.send_event(events.ProjectionsKept([*kept, SegmentSpec("lost/0", "jb-0", 1, 2)]))
     harness.add_job("j", reused="b")
     ((_, cell),) = harness.list_commands(OpenCell)
     tiles = [tile for segment in cell.b_segments for tile in range(segment.first_tile, segment.stop_tile)]
@@ -366,7 +371,7 @@ def test_a_wave_waits_for_a_third_of_the_workers_and_then_includes_those_slightl
     harness.add_job("j", 40, reused="a")
     for index, key in enumerate(harness.keys[:7]):
         assert harness.list_recipients("ja-3") == [], index
-        harness.scheduler.add_share(key, "ja-0")
+        harness.send_event(events.WorkerReported(key, ShareHeld("ja-0")))
         harness.advance()
     assert harness.list_recipients("ja-3") == harness.keys
 
@@ -380,7 +385,7 @@ def test_workers_far_behind_get_a_later_wave():
 
 def test_a_share_that_was_evicted_while_no_cell_needed_it_is_sent_ahead_again():
     harness = Harness(held=["b-0"])
-    harness.scheduler.drop_share("w19", "b-0", harness.now)
+    harness.send_event(events.WorkerReported("w19", ShareLost("b-0")))
     harness.add_job("j", b="b", reused="ab")
     assert harness.list_recipients("b-0") == ["w19"]
 

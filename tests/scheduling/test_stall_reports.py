@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from privmm.scheduling import events
 from privmm.scheduling.fleet import measure_pace
 from tests.scheduling.harness import RECOVERY_THRESHOLD as R
 from tests.scheduling.harness import STATUS, Harness, list_sharing_ids
@@ -20,7 +21,7 @@ def add_refused_workers(harness, count):
     keys = [f"new{index}" for index in range(count)]
     for key in keys:
         harness.add_worker(key)
-    harness.scheduler.abort_transfer("ja-0", keys, True)
+    harness.send_event(events.TransferAborted("ja-0", keys, True))
     return keys
 
 
@@ -53,8 +54,8 @@ def start_with_shared_points(point_count):
     """Each point has two workers."""
     harness = Harness(0)
     for index in range(2 * point_count):
-        harness.scheduler.add_worker(f"w{index}", STATUS, list_sharing_ids("j"), index // 2)
-        harness.scheduler.set_link("c/0", f"w{index}", True)
+        harness.send_event(events.WorkerJoined(f"w{index}", STATUS, list_sharing_ids("j"), index // 2))
+        harness.send_event(events.ShardLinkChanged("c/0", f"w{index}", True))
     harness.add_job("j", reused="ab")
     return harness
 
@@ -107,7 +108,7 @@ def test_cell_of_a_shard_that_delivers_no_share_moves_to_an_idle_shard():
     harness = Harness(shard_count=2)
     harness.add_job("j", 2)
     harness.deliver_pieces(harness.list_assignees(0)[:R])
-    harness.scheduler.close_cell(harness.cell_ids[0])
+    harness.send_event(events.CellClosed(harness.cell_ids[0]))
     harness.advance(120.0)
     assert len(harness.cell_ids) > 2
 
@@ -140,7 +141,7 @@ def test_express_job_behind_others_that_finish_is_not_reported_as_stalled():
     for index in range(1, 11):
         harness.add_job(f"other{index}", size_class=0)
         harness.deliver_pieces(harness.keys, index)
-        harness.scheduler.remove_job(f"other{index}")
+        harness.send_event(events.StopJob(f"other{index}"))
         harness.advance(1.0)
     assert not harness.stalls
     harness.advance(10.0)

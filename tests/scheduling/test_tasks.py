@@ -3,6 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from privmm.protocol.messages import StatusReport
+from privmm.scheduling import events
 from tests.scheduling.harness import RECOVERY_THRESHOLD as R
 from tests.scheduling.harness import Harness, list_sharing_ids
 
@@ -39,14 +41,14 @@ def test_a_cell_gets_exactly_the_recovery_threshold():
 
 def test_a_second_piece_from_one_point_is_replaced():
     harness = start_cached_job()
-    harness.scheduler.record_pieces(harness.cell_ids[0], ["w0"], ["w1"], False, harness.now)
+    harness.send_event(events.PiecesChecked(harness.cell_ids[0], ["w0"], ["w1"], False))
     harness.advance()
     assert harness.list_assignees() == harness.keys[: R + 1]
 
 
 def test_a_lost_worker_is_replaced_at_once():
     harness = start_cached_job()
-    harness.scheduler.remove_worker("w0")
+    harness.send_event(events.WorkerLeft("w0"))
     harness.advance()
     assert harness.list_assignees()[R:] == ["w7"]
 
@@ -102,7 +104,7 @@ def test_a_worker_that_was_late_races_only_if_no_other_is_idle():
     harness.advance(0.4)
     harness.deliver_pieces(["w7"])
     for key in "w8", "w9":
-        harness.scheduler.remove_worker(key)
+        harness.send_event(events.WorkerLeft(key))
     for key in "new0", "new1":
         harness.add_worker(key, list_sharing_ids("j"))
     harness.add_job("k", a="ja", b="jb", reused="ab")
@@ -135,7 +137,7 @@ def test_no_task_is_late_while_the_others_were_as_slow():
 
 def test_an_idle_fleet_races_the_last_task_after_two_task_times_without_a_piece():
     harness = start_cached_job()
-    harness.scheduler.record_pieces(harness.cell_ids[0], [], [], True, harness.now)
+    harness.send_event(events.PiecesChecked(harness.cell_ids[0], [], [], True))
     harness.advance(20.0)
     harness.deliver_pieces(harness.keys[: R - 1])
     harness.advance(2.2)
@@ -195,7 +197,7 @@ def test_no_task_is_overdue_while_the_median_piece_was_as_slow():
 
 def test_an_overdue_worker_gets_one_task_that_does_not_count():
     harness = start_with_overdue_worker()
-    harness.scheduler.remove_job("j")
+    harness.send_event(events.StopJob("j"))
     harness.add_job("k", 20)
     [index] = [index for index in range(1, 21) if "w6" in harness.list_assignees(index)]
     assert len(harness.list_assignees(index)) == R + 1
@@ -204,7 +206,7 @@ def test_an_overdue_worker_gets_one_task_that_does_not_count():
 @pytest.mark.parametrize(("delay_s", "is_overdue"), [(1.0, False), (10.0, True)])
 def test_an_overdue_worker_counts_again_only_after_a_piece_in_time(delay_s, is_overdue):
     harness = start_with_overdue_worker()
-    harness.scheduler.remove_job("j")
+    harness.send_event(events.StopJob("j"))
     harness.add_job("k", 3)
     [index] = [index for index in range(1, 4) if "w6" in harness.list_assignees(index)]
     harness.advance(delay_s)
@@ -345,7 +347,7 @@ def test_a_cached_share_does_not_count_toward_the_express_queue(is_cached, expec
 
 def test_a_draining_worker_and_one_without_the_memory_get_no_task():
     harness = Harness()
-    harness.scheduler.update_worker("w0", replace(harness.status, is_draining=True), harness.now)
+    harness.send_event(events.WorkerReported("w0", StatusReport(replace(harness.status, is_draining=True))))
     harness.add_worker("w1", memory_bytes=1 << 20)
     harness.add_job("j", 10)
     assert harness.count_tasks("w0") == harness.count_tasks("w1") == 0
@@ -354,7 +356,7 @@ def test_a_draining_worker_and_one_without_the_memory_get_no_task():
 def test_a_worker_beyond_the_holder_limit_is_replaced_and_not_asked_again():
     harness = Harness(R + 1)
     harness.add_job("j")
-    harness.scheduler.abort_transfer("ja-0", ["w0", "w1"], True)
+    harness.send_event(events.TransferAborted("ja-0", ["w0", "w1"], True))
     harness.advance(0.6)
     assert harness.list_assignees()[R:] == ["w7"]
     assert harness.stalls[0] == R + 1
@@ -362,7 +364,7 @@ def test_a_worker_beyond_the_holder_limit_is_replaced_and_not_asked_again():
 
 def test_a_stall_is_reported_only_after_the_timeout():
     harness = start_cached_job(worker_count=R)
-    harness.scheduler.remove_worker("w0")
+    harness.send_event(events.WorkerLeft("w0"))
     harness.advance(1.9)
     assert not harness.stalls
     harness.advance(0.7)

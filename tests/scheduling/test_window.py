@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from privmm.protocol.commands import OpenCell, Preload
-from privmm.scheduling import tuning
+from privmm.scheduling import events, tuning
 from privmm.scheduling.fleet import measure_pace, summarize_fleet
 from tests.scheduling.harness import RECOVERY_THRESHOLD, STATUS, Harness, build_spec
 
@@ -22,7 +22,7 @@ def decode_cells(harness):
     """Decode cells until none opens. Their blocks stay, as if they awaited a consumer."""
     while cell_ids := list(harness.scheduler.window.cells):
         for cell_id in cell_ids:
-            harness.scheduler.close_cell(cell_id)
+            harness.send_event(events.CellClosed(cell_id))
         harness.advance()
 
 
@@ -54,7 +54,7 @@ def test_blocks_that_await_a_slow_disk_keep_further_cells_closed():
     [shard] = harness.scheduler.fleet.live_shards
     assert shard.reserved_bytes <= shard.capacity_bytes
     for block_id in list(harness.scheduler.window.blocks):
-        harness.scheduler.release_block(block_id)
+        harness.send_event(events.ReleaseBlock(block_id))
     harness.advance()
     assert shard.cell_count == 4
 
@@ -70,7 +70,7 @@ def test_jobs_of_one_group_advance_together_and_a_promoted_job_goes_first():
     harness = Harness(0, shard_memory_bytes=FOUR_CELL_MEMORY_BYTES)
     for name, group, stripes in ("a", (1,), 9), ("b", (1,), 9), ("c", (2,), 9), ("d", (3,), 1):
         harness.add_job(name, stripes, group=group)
-    harness.scheduler.promote_job("d", 1, (0,))
+    harness.send_event(events.PromoteJob("d", 1, (0,)))
     harness.add_worker("w")
     harness.advance()
     assert list_open_blocks(harness) == [("a", 0), ("a", 1), ("b", 0), ("d", 0)]
@@ -87,7 +87,7 @@ def test_a_stripe_returns_to_the_shard_that_has_its_projection():
 def test_successive_cells_open_on_different_coordinators():
     harness = Harness(0, shard_count=0)
     for name in ("c/0", "c/1", "d/0", "d/1"):
-        harness.scheduler.add_shard(name, 1 << 30)
+        harness.send_event(events.ShardJoined(name, 1 << 30))
     harness.add_worker("w")
     harness.add_job("j", 2)
     assert [shard for shard, _ in harness.list_commands(OpenCell)] == ["c/0", "d/0"]
@@ -112,7 +112,7 @@ def test_a_lost_block_is_computed_again_for_a_consumer_that_has_no_room():
     harness = Harness(shard_memory_bytes=FOUR_CELL_MEMORY_BYTES)
     harness.add_job("j", 100, groups=5, consumer="c")
     decode_cells(harness)
-    harness.scheduler.release_block(min(harness.scheduler.window.blocks), is_lost=True)
+    harness.send_event(events.ReleaseBlock(min(harness.scheduler.window.blocks), is_lost=True))
     harness.advance()
     assert ("j", 0) in list_open_blocks(harness)
 
@@ -138,7 +138,7 @@ def test_a_large_share_of_b_is_read_from_disk_ahead_of_its_tasks():
 def test_a_shard_is_used_once_nearly_all_workers_reach_it_and_until_half_do_not():
     harness = Harness()
     scheduler = harness.scheduler
-    scheduler.add_shard("new/0", 1 << 30)
+    harness.send_event(events.ShardJoined("new/0", 1 << 30))
     for keys, is_connected, live_count in (
         (harness.keys[:17], True, 1),
         (harness.keys[17:], True, 2),
@@ -146,7 +146,7 @@ def test_a_shard_is_used_once_nearly_all_workers_reach_it_and_until_half_do_not(
         (harness.keys[10:11], False, 1),
     ):
         for key in keys:
-            scheduler.set_link("new/0", key, is_connected)
+            harness.send_event(events.ShardLinkChanged("new/0", key, is_connected))
         harness.advance()
         assert len(scheduler.fleet.live_shards) == live_count
 
@@ -154,9 +154,9 @@ def test_a_shard_is_used_once_nearly_all_workers_reach_it_and_until_half_do_not(
 def test_an_idle_scheduler_asks_for_no_wakeup():
     harness = Harness()
     harness.add_job("j")
-    harness.scheduler.remove_job("j")
+    harness.send_event(events.StopJob("j"))
     harness.advance()
-    assert harness.wakeup_at == float("inf")
+    assert harness.scheduler.advance_at == float("inf")
 
 
 def test_a_tenth_that_misreports_cannot_set_the_pace():
@@ -186,7 +186,7 @@ def test_the_jobs_of_many_consumers_do_not_all_advance_together():
     for index in range(8):
         harness.add_job(f"j{index}", 100, group=(index,), consumer=f"c{index}")
     for block_id in list(harness.scheduler.window.blocks):
-        harness.scheduler.release_block(block_id)
+        harness.send_event(events.ReleaseBlock(block_id))
     harness.advance()
     assert len({run_id for run_id, _ in list_open_blocks(harness)}) <= 2
 
@@ -210,8 +210,8 @@ def finish_later_job(harness, name):
     harness.advance(3.0)
     keys = [worker.key for worker in cell.assignments if worker.key != "w0"]
     harness.deliver_pieces(keys, harness.cell_ids.index(cell.task.cell_id))
-    assert cell not in harness.scheduler.window.collecting, f"job {name} has tasks only on {keys}"
-    harness.scheduler.remove_job(name)
+    assert cell not in harness.scheduler.window.incomplete, f"job {name} has tasks only on {keys}"
+    harness.send_event(events.StopJob(name))
 
 
 @pytest.mark.parametrize("shard_memory_bytes", [1 << 30, 16 * FOUR_CELL_MEMORY_BYTES])
@@ -226,13 +226,13 @@ def test_job_that_needs_a_silent_worker_keeps_its_cells_and_blocks_no_later_job(
         finish_later_job(harness, f"later{index}")
     assert list(window.cells) == stalled_ids
     harness.deliver_pieces(["w0"])
-    assert window.cells[stalled_ids[0]] not in window.collecting
+    assert window.cells[stalled_ids[0]] not in window.incomplete
 
 
 def test_job_that_starts_together_with_a_stalled_one_is_not_blocked():
     harness = start_job_with_silent_worker()
     harness.advance(40.0)
-    harness.scheduler.add_job(build_spec("stalled", 1000, reused="ab"))
+    harness.send_event(events.StartJob(build_spec("stalled", 1000, reused="ab")))
     harness.add_job("later", inner=100, group=(1,), reused="ab")
     finish_later_job(harness, "later")
 

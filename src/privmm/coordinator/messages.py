@@ -2,6 +2,7 @@
 
 A main process has a private socket pair to each of its children: its scheduler and its shards. A shard has a
 mutual TLS connection to the leader's scheduler. Keys travel only from a main process to its own shards.
+The messages that the scheduler handles unchanged are in `scheduling.events`.
 """
 
 import asyncio
@@ -18,7 +19,8 @@ from privmm.protocol.commands import Message, ShardCommand
 from privmm.protocol.connection import Connection
 from privmm.protocol.counters import Counters
 from privmm.protocol.messages import AccessReplica, Heartbeat, Probe
-from privmm.protocol.specs import JobSpec, Run, SegmentSpec
+from privmm.protocol.specs import Run
+from privmm.scheduling.events import JobEvent, ProgressEvent
 from privmm.scheduling.fleet import Pace
 
 HOLDER_ID_BYTES = 8
@@ -44,10 +46,6 @@ class ViewConfirmed(Message, frozen=True):
     """On the monotonic clock, which a machine's processes share."""
 
 
-class SetsDeleted(Message, frozen=True):
-    set_ids: list[str]
-
-
 class Operand(msgspec.Struct, frozen=True):
     chunks: tuple[Chunk, ...]
     sharing_set: SharingSetRecord
@@ -59,20 +57,6 @@ class OperandReply(Message, frozen=True):
     """None if the sharing set has been deleted."""
 
 
-class StartJob(Message, frozen=True):
-    spec: JobSpec
-
-
-class PromoteJob(Message, frozen=True):
-    run_id: str
-    size_class: int
-    group: tuple[int, ...]
-
-
-class StopJob(Message, frozen=True):
-    run_id: str
-
-
 class RequiredDisks(Message, frozen=True):
     coordinators: list[str]
     """Those without whose disk the started jobs do not fit. They keep their work, even on a slow link."""
@@ -82,11 +66,6 @@ class MemoryShortage(Message, frozen=True):
     """A job has no plan, because too few usable workers have `min_memory_bytes`."""
 
     min_memory_bytes: int
-
-
-class ReleaseBlock(Message, frozen=True):
-    block_id: int
-    is_lost: bool
 
 
 # From a shard to its main process.
@@ -171,42 +150,12 @@ class LinkChanged(Message, frozen=True):
     is_connected: bool
 
 
-class ProjectionsKept(Message, frozen=True):
-    segments: list[SegmentSpec]
-
-
-class CellOpened(Message, frozen=True):
-    cell_id: int
-
-
-class PiecesChecked(Message, frozen=True):
-    cell_id: int
-    accepted_keys: list[str]
-    duplicate_keys: list[str]
-    is_backlogged: bool
-
-
-class PieceRejected(Message, frozen=True):
-    run_id: str
-    size_bytes: int
-
-
-class CellClosed(Message, frozen=True):
-    cell_id: int
-
-
 class BlockFinished(Message, frozen=True):
     block_id: int
     chunks: list[Chunk]
     """Durable, or in the shard's memory if the run has a consumer."""
     range_error: str | None = None
     """Why the block has no chunks: its product does not fit the job's bound."""
-
-
-class TransferAborted(Message, frozen=True):
-    sharing_id: str
-    worker_keys: list[str]
-    is_refused: bool
 
 
 # From the scheduler to its main process.
@@ -312,13 +261,9 @@ MainMessage = (
     | ViewConfirmed
     | AccessReplica
     | ReplicaMerged
-    | SetsDeleted
     | Heartbeat
     | OperandReply
-    | StartJob
-    | PromoteJob
-    | StopJob
-    | ReleaseBlock
+    | JobEvent
     | MemoryShortage
     | RequiredDisks
 )
@@ -335,19 +280,7 @@ ChildMessage = (
     | ReplicaReturned
     | SchedulerReport
 )
-ShardEvent = (
-    ShardHello
-    | ShardHeartbeat
-    | PeerRates
-    | LinkChanged
-    | ProjectionsKept
-    | CellOpened
-    | PiecesChecked
-    | PieceRejected
-    | CellClosed
-    | BlockFinished
-    | TransferAborted
-)
+ShardEvent = ShardHello | ShardHeartbeat | PeerRates | LinkChanged | ProgressEvent | BlockFinished
 SchedulerMessage = ShardCommand | SchedulerHeartbeat | MeasurePeerRates | Probe
 
 

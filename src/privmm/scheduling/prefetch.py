@@ -39,7 +39,7 @@ class Prefetcher:
         if self._shares.receptive_workers - self._satisfied:
             self._order_lookahead()
         if self._shares.receptive_workers:
-            cells = [cell for cell in self._window.collecting if cell.reused and cell.spare_count > 0]
+            cells = [cell for cell in self._window.incomplete if cell.reused and cell.spare_count > 0]
             if stalled_jobs := self._window.stalled_jobs:
                 self._order_cell_shares([cell for cell in cells if cell.job in stalled_jobs], now)
                 cells = [cell for cell in cells if cell.job not in stalled_jobs]
@@ -76,7 +76,7 @@ class Prefetcher:
         demands = itertools.chain(
             (
                 Demand(cell.job, cell.reused)
-                for cell in window.collecting
+                for cell in window.incomplete
                 if cell.spare_count > 0 and cell.job not in window.stalled_jobs
             ),
             (
@@ -148,7 +148,7 @@ class Prefetcher:
 
     def _may_wait(self, cell: Cell, now: float) -> bool:
         """Whether `cell` still awaits something, while its class advances and has more cells to open."""
-        peers = (other for other in self._window.collecting if other.task.size_class == cell.task.size_class)
+        peers = (other for other in self._window.incomplete if other.task.size_class == cell.task.size_class)
         return (
             self._window.has_pending_blocks
             and bool(cell.assignments or not cell.assigned)

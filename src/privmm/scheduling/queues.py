@@ -1,6 +1,7 @@
 """The tasks of each worker: how they begin and end, and how many it should hold."""
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from privmm.protocol.commands import Cancel, Outbox
@@ -9,8 +10,8 @@ from privmm.protocol.specs import count_task_macs
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet
 from privmm.scheduling.shares import ShareTracker
-from privmm.scheduling.state import Assignment, Cell, Timing
-from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker
+from privmm.scheduling.state import Assignment, Cell, CellState, Timing
+from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
 
 
 @dataclass(eq=False)
@@ -77,7 +78,7 @@ class TaskQueues:
             queue = self._queues[worker]
             queue.max_length = _choose_queue_length(cell, worker, assignment)
             queue.cells.add(cell)
-            if cell.block is None:
+            if cell.state is CellState.EARLY:
                 queue.early_cells.add(cell)
             queue.service_s += assignment.service_s
             assignment.expected_s = max(assignment.expected_s, queue.service_s)
@@ -114,7 +115,7 @@ class TaskQueues:
         self._queues[worker].credit_count += 1
         self._update_sets(worker)
 
-    def start_collection(self, cell: Cell, now: float) -> None:
+    def start_delivery(self, cell: Cell, now: float) -> None:
         """The cell's shard now takes pieces. Tasks that were assigned early are timed from now on."""
         for worker, assignment in cell.assignments.items():
             assignment.assigned_at = now
@@ -124,7 +125,7 @@ class TaskQueues:
 
     def revoke_early_tasks(self, worker: FleetWorker) -> None:
         queue = self._queues[worker]
-        for cell in [cell for cell in queue.cells | queue.held_cells if cell.block is None]:
+        for cell in [cell for cell in queue.cells | queue.held_cells if cell.state is CellState.EARLY]:
             self.revoke_task(cell, worker)
 
     def end_task(self, cell: Cell, worker: FleetWorker) -> Assignment:
@@ -180,6 +181,26 @@ class TaskQueues:
         self._fleet.overdue = self._fleet.overdue.with_membership(worker, is_overdue)
         self._update_sets(worker)
 
+    def validate_state(self, cells: Iterable[Cell]) -> None:
+        """Assert that the queues hold the assignments of `cells`, and no others."""
+        assigned = {worker: set[Cell]() for worker in self._fleet.workers.values()}
+        assert self._queues.keys() == assigned.keys()
+        for cell in cells:
+            for worker in cell.assignments:
+                assigned[worker].add(cell)
+        for worker, queue in self._queues.items():
+            queued_cells = queue.cells | queue.held_cells
+            assert queued_cells | queue.express_times_s.keys() <= assigned[worker], worker.key
+            assert all(cell.job.is_express for cell in assigned[worker] - queued_cells), worker.key
+            assert queue.held_cells == {c for c in queued_cells if c.assignments[worker].is_held}, worker.key
+            assert queue.early_cells == {c for c in queue.cells if c.state is not CellState.RECEIVING}, (
+                worker.key
+            )
+            assert queue.held_bytes == sum(cell.piece_bytes for cell in queue.held_cells), worker.key
+        assert self.idle == WorkerSet.from_workers(w for w, queue in self._queues.items() if not queue.cells)
+        registered = WorkerSet.from_workers(self._queues)
+        assert not (self.with_room | self.may_run_ahead | self.without_express_room) - registered
+
     def _estimate_task(self, cell: Cell, worker: FleetWorker, timing: Timing, now: float) -> Assignment:
         pace, task = self._fleet.pace, cell.task
         piece_bytes = cell.piece_bytes
@@ -229,7 +250,9 @@ def _choose_queue_length(cell: Cell, worker: FleetWorker, assignment: Assignment
         cell.piece_bytes + a.resident_bytes + b.resident_bytes / cell.a.geometry.partition.range_count
     )
     # A piece that the worker reports as held leaves the queue before it waits for the shard.
-    is_held = cell.may_hold_pieces and (cell.block is None or cell.piece_bytes >= MIN_GRANTED_BYTES)
+    is_held = cell.may_hold_pieces and (
+        cell.state is CellState.EARLY or cell.piece_bytes >= MIN_GRANTED_BYTES
+    )
     latency_s = assignment.unqueued_s + (0 if is_held else assignment.shard_s)
     busy_count = math.ceil(latency_s / assignment.service_s)
     fitting_count = int(tuning.QUEUE_MEMORY_FRACTION * worker.status.memory_bytes / task_bytes)

@@ -44,7 +44,7 @@ class PlanReviewer:
             if usable_count >= threshold or now > cell.progressed_at + tuning.STALL_TIMEOUT_S:
                 self._outbox.report_stall(run, usable_count)
         elif cell.progressed_at < (silent_since := now - self._get_timeout(cell)):
-            is_first = cell is self._window.collecting[0]
+            is_first = cell is self._window.incomplete[0]
             is_first_served = is_first and bool(cell.latencies_s)
             is_silent = self._is_fleet_silent(cell, silent_since)
             is_long = now - cell.progressed_at >= tuning.TRANSFER_TIMEOUT_S
@@ -144,7 +144,7 @@ class PlanReviewer:
     def _find_hung_workers(self, silent_since: float) -> WorkerSet:
         """Return those that deliver nothing, though they have a task, its shares, and a shard that works."""
         hung = NO_WORKERS
-        for cell in self._window.collecting:
+        for cell in self._window.incomplete:
             if cell.block and cell.block.shard.progressed_at > silent_since and not cell.is_backlogged:
                 silent = WorkerSet.from_workers(
                     worker

@@ -15,7 +15,7 @@ from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet, FleetShard
 from privmm.scheduling.history import WorkerHistory
 from privmm.scheduling.segments import SegmentDispatcher
-from privmm.scheduling.state import Holders, Job, Share, SharingSet
+from privmm.scheduling.state import Job, Share, SharePlacement, SharingSet
 from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
 
 _PACKED_FRACTION = 12 / 16
@@ -198,9 +198,33 @@ class ShareTracker:
         self.paused = WorkerSet.from_workers(workers)
         return min((worker.history.paused_until for worker in workers), default=math.inf)
 
-    def _get_holders(self, sharing_id: str) -> Holders:
+    def validate_state(self) -> None:
+        """Assert that the downlinks, the placements and `in_transit` describe the same transfers."""
+        assert self.downlinks.keys() == set(self._fleet.workers.values())
+        registered, recipients = (
+            WorkerSet.from_workers(self.downlinks),
+            defaultdict[Share, WorkerSet](WorkerSet),
+        )
+        for worker, downlink in self.downlinks.items():
+            assert downlink.size_bytes == sum(share.spec.packed_bytes for share in downlink.fetches), (
+                worker.key
+            )
+            for share in downlink.fetches:
+                recipients[share] |= worker.as_set
+        assert self.in_transit == recipients.keys()
+        assert self.transit_bytes == sum(downlink.size_bytes for downlink in self.downlinks.values())
+        assert not (self.free_links | self.open_links | self.paused) - registered
+        live_names = {shard.name for shard in self._fleet.live_shards}
+        for sharing_id, share in self._shares.items():
+            holders = share.holders
+            assert holders.pending == recipients[share], sharing_id
+            assert not holders.held - holders.held_or_pending, sharing_id
+            assert not (holders.held | holders.recipients | holders.ineligible) - registered, sharing_id
+            assert all(segment.shard in live_names for segment in share.segments), sharing_id
+
+    def _get_holders(self, sharing_id: str) -> SharePlacement:
         sharing_set = self._sets[get_set_id(sharing_id)]
-        return sharing_set.holders.setdefault(sharing_id, Holders(sharing_set))
+        return sharing_set.holders.setdefault(sharing_id, SharePlacement(sharing_set))
 
     def _end_fetch(self, worker: FleetWorker, share: Share) -> str:
         share.holders.held_or_pending -= worker.as_set

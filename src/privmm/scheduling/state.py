@@ -20,15 +20,15 @@ Priority = tuple[int, tuple[int, ...], int, int]
 class SharingSet:
     """The sharings of one matrix under one plan. They have one holder limit."""
 
-    holders: dict[str, "Holders"] = field(default_factory=dict)
+    holders: dict[str, "SharePlacement"] = field(default_factory=dict)
     """By sharing ID. Workers name sharings here before any job does."""
     refused: WorkerSet = NO_WORKERS
     """The workers beyond the holder limit."""
 
 
 @dataclass(eq=False)
-class Holders:
-    """The workers that have to do with one sharing."""
+class SharePlacement:
+    """Soft state of one sharing's cached and pending copies. It is not the durable holder set."""
 
     sharing_set: SharingSet
     held: WorkerSet = NO_WORKERS
@@ -52,7 +52,7 @@ class Holders:
 class Share:
     geometry: SharingGeometry
     spec: ShareSpec
-    holders: Holders
+    holders: SharePlacement
     segments: list[SegmentSpec] = field(default_factory=list)
     """Empty until the share is first needed."""
     run: Run | None = None
@@ -146,12 +146,28 @@ class Assignment:
     """Whether the worker claims to have finished the piece."""
 
 
+class CellState(enum.Enum):
+    """A cell passes through these in order. It skips to CLOSED if its job stops or its block is lost."""
+
+    EARLY = enum.auto()
+    """It has tasks but no shard yet, so the workers keep its pieces."""
+    OPENING = enum.auto()
+    """Its shard has been sent OpenCell. It gets no task until the shard confirms."""
+    RECEIVING = enum.auto()
+    """Its shard takes pieces, and its tasks have deadlines."""
+    DECODING = enum.auto()
+    """It has R verified pieces and no task, and still occupies its shard's memory."""
+    CLOSED = enum.auto()
+
+    @property
+    def is_incomplete(self) -> bool:
+        """Whether the cell has a shard, and lacks pieces."""
+        return self in (CellState.OPENING, CellState.RECEIVING)
+
+
 @dataclass(eq=False)
 class Cell:
-    """One sharing of side a times one of side b. It needs a piece from each of R workers.
-
-    An early cell has tasks but no shard yet, so the workers keep its pieces until it opens.
-    """
+    """One sharing of side a times one of side b. It needs a piece from each of R workers."""
 
     task: Task
     job: Job
@@ -165,11 +181,10 @@ class Cell:
     recovery_threshold: int
     missing_count: int
     """The tasks that it lacks."""
+    state: CellState = CellState.EARLY
     block: Block | None = None
     """None while it is early."""
     late_count: int = 0
-    is_ready: bool = False
-    """Whether its shard takes pieces."""
     is_backlogged: bool = False
     """Whether pieces wait for the shard, so that no delay is a worker's."""
     assigned: WorkerSet = NO_WORKERS

@@ -148,3 +148,6 @@ SLOW_LINK_FRACTION = 0.6
 """A worker counts as slow below this fraction of a fast one's link rate, or of the shares that it holds."""
 FIRST_SHARE_WEIGHT = 0.1
 """The part of a cell's weight that a share earns if the worker lacks the cell's other share."""
+
+MIN_ADVANCE_INTERVAL_S, MAX_ADVANCE_INTERVAL_S = 0.001, 0.008
+"""Events are gathered for this long after an `advance`. It doubles with the smallest job's size class."""

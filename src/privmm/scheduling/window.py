@@ -15,7 +15,7 @@ from privmm.protocol.specs import JobSpec
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet, FleetShard
 from privmm.scheduling.shares import ShareTracker
-from privmm.scheduling.state import Block, Cell, Job, Share
+from privmm.scheduling.state import Block, Cell, CellState, Job, Share
 
 
 class Window:
@@ -33,8 +33,8 @@ class Window:
         """By run ID."""
         self.blocks: dict[int, Block] = {}
         self.cells: dict[int, Cell] = {}
-        self.collecting: list[Cell] = []
-        """The cells that lack pieces, most urgent first."""
+        self.incomplete: list[Cell] = []
+        """The open cells that lack pieces, most urgent first."""
         self.early_cells: dict[int, Cell] = {}
         """By cell ID, oldest first."""
         self.may_open = False
@@ -134,11 +134,13 @@ class Window:
                 room_bytes -= cell.piece_bytes
 
     def remove_early_cell(self, cell: Cell) -> None:
+        cell.state = CellState.CLOSED
         del self.early_cells[cell.task.cell_id], cell.job.early_cells[cell.block_index]
 
     def close_cell(self, cell: Cell) -> None:
         """Free the cell's buffers. Its tasks must have ended."""
         assert cell.block
+        cell.state = CellState.CLOSED
         del self.cells[cell.task.cell_id]
         cell.block.cells.remove(cell)
         cell.block.shard.reserved_bytes -= cell.size_bytes
@@ -159,7 +161,7 @@ class Window:
 
     def _find_stalled_jobs(self) -> set[Job]:
         """Return none unless one has a cell open: only a task shows whether their workers answer again."""
-        if self._fleet.unresponsive and any(map(self._is_stalled, {cell.job for cell in self.collecting})):
+        if self._fleet.unresponsive and any(map(self._is_stalled, {cell.job for cell in self.incomplete})):
             return set(filter(self._is_stalled, self.jobs.values()))
         return set()
 
@@ -195,7 +197,7 @@ class Window:
 
     def _iterate_shards(self, size_bytes: int, job: Job) -> Iterator[FleetShard]:
         """Yield the live shards with room for `size_bytes`."""
-        is_urgent = bool(self.collecting) and self.collecting[-1].task.size_class > job.spec.size_class
+        is_urgent = bool(self.incomplete) and self.incomplete[-1].task.size_class > job.spec.size_class
         is_urgent |= bool(self.stalled_jobs) and job not in self.stalled_jobs
         fraction = 1 + tuning.URGENT_MEMORY_FRACTION if is_urgent else 1
         for shard in self._fleet.live_shards:
@@ -257,16 +259,16 @@ class Window:
 
     def _open_cell(self, block: Block) -> None:
         spec, shard = block.job.spec, block.shard
-        if cell := block.job.early_cells.get(block.index):
-            self.remove_early_cell(cell)
+        if cell := block.job.early_cells.pop(block.index, None):
+            del self.early_cells[cell.task.cell_id]
         else:
             cell = self._create_cell(block.job, block.index, block.opened_part_count)
             # An early cell gives no such notice: the shares of several jobs would evict those in use.
             if cell.b.spec.resident_bytes >= tuning.MIN_PRELOAD_BYTES and block.index == 0:
                 self._outbox.send_to_workers(self._fleet.list_keys(cell.b.holders.held), Preload(cell.b.spec))
-        cell.block, cell.task = block, replace(cell.task, shard=shard.name)
+        cell.state, cell.block, cell.task = CellState.OPENING, block, replace(cell.task, shard=shard.name)
         self.cells[cell.task.cell_id] = cell
-        bisect.insort(self.collecting, cell, key=lambda cell: cell.priority)
+        bisect.insort(self.incomplete, cell, key=lambda cell: cell.priority)
         block.cells.append(cell)
         block.opened_part_count += 1
         shard.reserved_bytes += cell.size_bytes

@@ -46,6 +46,7 @@ from privmm.protocol.identity import create_transport_context
 from privmm.protocol.messages import Heartbeat
 from privmm.protocol.tls_sockets import open_tls_connection
 from privmm.runtime import run_until_stopped, wait_for_event
+from privmm.scheduling import events
 
 VIEW_LIFETIME_S = 30.0
 """How long shards serve clients while the store does not answer, and so while a revocation may be unknown."""
@@ -174,7 +175,7 @@ class Supervisor:
 
     def _send_deletions(self) -> None:
         for child in (self._scheduler, *self._shards):
-            child.send_message(messages.SetsDeleted(self._deleted_set_ids))
+            child.send_message(events.SetsDeleted(self._deleted_set_ids))
         self._deleted_set_ids = []
 
     def _build_view(self) -> messages.ClusterView:
@@ -300,7 +301,7 @@ class Supervisor:
         """A worker may have been offline during their deletion."""
         await self._catalog.synchronize()
         deleted_ids = set_ids.difference(self._catalog.get_all(SharingSetRecord))
-        self._scheduler.send_message(messages.SetsDeleted(list(deleted_ids)))
+        self._scheduler.send_message(events.SetsDeleted(list(deleted_ids)))
 
     async def _probe_leader(self, epoch: int) -> None:
         """Depose a silent leader, unless it is this coordinator that was cut off or paused."""

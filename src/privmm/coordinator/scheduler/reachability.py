@@ -81,6 +81,8 @@ class ReachabilityMonitor:
         """The workers that reach a shard, and perhaps not the scheduler. The shards probe them."""
         self._shard_ages, self._unlinked_counts = Counter[str](), Counter[str]()
         self._partial_counts, self._unregistered_counts = Counter[str](), Counter[str]()
+        self.admissions: dict[str, bool] = {}
+        """By working shard: the value for `FleetShard.is_admitted`."""
         self._partial_names: set[str] = set()
         self._isolated_count = 0
         self._congestion = _CongestionFilter()
@@ -114,9 +116,10 @@ class ReachabilityMonitor:
         unrecovered_names = self._select_partial_shards(reached, workers, _MAX_LOST_FRACTION_AT_RECOVERY)
         self._partial_names &= unrecovered_names
         self._partial_names.update(n for n, count in self._partial_counts.items() if self._has_lasted(count))
-        for name in heartbeats:
-            is_settled = self._shard_ages[name] > CONNECTION_INTERVAL_COUNT
-            fleet.shards[name].is_admitted = is_settled and name not in unrecovered_names
+        self.admissions = {
+            name: self._shard_ages[name] > CONNECTION_INTERVAL_COUNT and name not in unrecovered_names
+            for name in heartbeats
+        }
         return {
             name: f"only {len(reached[name])} of {len(workers)} workers reach it"
             for name in self._partial_names

@@ -14,6 +14,7 @@ from privmm.coordinator.silence import MIN_MISSED_HEARTBEAT_COUNT, SUSPICION_S, 
 from privmm.protocol.commands import Message
 from privmm.protocol.identity import Identity
 from privmm.protocol.messages import Probe
+from privmm.scheduling import events
 from privmm.scheduling.scheduler import Scheduler
 
 _MAX_VIEW_LAG_S = 20.0
@@ -44,9 +45,11 @@ class ShardLinks:
         epoch: int,
         scheduler: Scheduler,
         workers: WorkerLinks,
-        on_event: Callable[[messages.ShardEvent | None], None],
+        handle_event: Callable[[events.Event], None],
+        report_block: Callable[[messages.BlockFinished], None],
     ) -> None:
-        self._epoch, self._scheduler, self._workers, self._on_event = epoch, scheduler, workers, on_event
+        self._epoch, self._scheduler, self._workers = epoch, scheduler, workers
+        self._handle_event, self._report_block = handle_event, report_block
         self.connections: dict[str, ShardConnection] = {}
         self._failed_probe_count = 0
         self._uplink_loss_at = -math.inf
@@ -71,8 +74,7 @@ class ShardLinks:
         if self.connections.get(connection.name) is connection:
             del self.connections[connection.name], self._heartbeats[connection.name]
             connection.abort()
-            self._scheduler.remove_shard(connection.name)
-            self._on_event(None)
+            self._handle_event(events.ShardLeft(connection.name))
 
     def receive_event(self, connection: ShardConnection, event: messages.ShardEvent) -> None:
         match event:
@@ -81,7 +83,7 @@ class ShardLinks:
                     self.remove_connection(self.connections[name])
                 connection.name, self.connections[name] = name, connection
                 self._heartbeats[name] = messages.ShardHeartbeat(0.0)
-                self._scheduler.add_shard(name, memory_bytes)
+                self._handle_event(events.ShardJoined(name, memory_bytes))
             case _ if not connection.name:
                 connection.abort()
             case messages.ShardHeartbeat(worker_silence_s, queued_bytes):
@@ -89,13 +91,17 @@ class ShardLinks:
                 if previous_count is not None and (event.out_of_order_count or 0) > previous_count:
                     self._uplink_loss_at = time.monotonic()
                 connection.worker_silence_s, self._heartbeats[connection.name] = worker_silence_s, event
-                if not self._scheduler.set_shard_backlog(connection.name, queued_bytes):
-                    return
+                self._handle_event(events.ShardBacklogChanged(connection.name, queued_bytes))
             case messages.PeerRates():
-                return self._slow_links.record_rates(connection, event)
+                self._slow_links.record_rates(connection, event)
             case messages.LinkChanged(key, is_connected):
-                self._scheduler.set_link(connection.name, key, is_connected)
-        self._on_event(event)
+                self._handle_event(events.ShardLinkChanged(connection.name, key, is_connected))
+            case messages.BlockFinished():
+                self._report_block(event)
+            case messages.ShardHello():
+                connection.abort()
+            case _:
+                self._handle_event(event)
 
     def check_shards(self) -> None:
         """Move the work of a shard that is silent or cut off, if another can take it."""
@@ -106,7 +112,7 @@ class ShardLinks:
         silent = self._find_silent_shards()
         faults = self._find_disconnected_shards() | silent
         heartbeats = {name: item for name, item in self._heartbeats.items() if name not in faults}
-        if cells := self._scheduler.window.collecting:
+        if cells := self._scheduler.window.incomplete:
             self.reachability.task_bytes = cells[0].operand_bytes
         elif not self._scheduler.window.jobs:
             self.reachability.task_bytes = 0
@@ -122,10 +128,9 @@ class ShardLinks:
             if is_responsive != shard.is_responsive:
                 event = "shard_recovered" if is_responsive else "shard_unresponsive"
                 _logger.warning(event, extra={"shard": name, "cause": faults.get(name)})
-            elif not (is_responsive and shard.is_admitted and shard not in fleet.live_shards):
-                continue
-            self._scheduler.set_shard_responsive(name, is_responsive)
-            self._on_event(None)
+            is_admitted = self.reachability.admissions.get(name, shard.is_admitted)
+            if (is_responsive, is_admitted) != (shard.is_responsive, shard.is_admitted):
+                self._handle_event(events.ShardHealthChanged(name, is_responsive, is_admitted))
         missing_keys, slow_names = list(self.reachability.missing_keys), list(self._get_slow_names())
         for name, connection in self.connections.items():
             is_live = fleet.shards[name] in fleet.live_shards

@@ -6,6 +6,7 @@ import math
 import secrets
 import time
 from collections.abc import Callable, Sequence
+from weakref import WeakKeyDictionary, WeakSet
 
 from privmm.coordinator import messages
 from privmm.coordinator.scheduler.registrations import RegistrationQueue
@@ -15,24 +16,18 @@ from privmm.protocol.commands import CloseBlock, Message, ShardCommand, WorkerCo
 from privmm.protocol.identity import Identity
 from privmm.protocol.messages import AccessReplica
 from privmm.protocol.specs import Run
+from privmm.scheduling import events
 from privmm.scheduling.scheduler import Scheduler
-from privmm.scheduling.state import Block
+from privmm.scheduling.state import Block, Job
+from privmm.scheduling.tuning import MAX_ADVANCE_INTERVAL_S
 from privmm.scheduling.worker_set import NO_WORKERS
 
-_MIN_ADVANCE_INTERVAL_S = 0.001
-_MAX_ADVANCE_INTERVAL_S = 0.008
 _SETTLE_TIMEOUT_S = 2.0
 _FLEET_REPORT_INTERVAL_S = 1.0
 _MIN_FLEET_REPORT_DELAY_S = 0.02
 _FLEET_REPORT_DELAY_PER_WORKER_S = 5e-5
 """About 20 times what a report costs, so that a fleet's arrival does not take quadratic time."""
 _logger = logging.getLogger(__name__)
-
-
-def get_advance_interval(scheduler: Scheduler) -> float:
-    """Return how long events are gathered after an `advance`. It doubles with the smallest job's class."""
-    size_class = min((job.spec.size_class for job in scheduler.window.jobs.values()), default=1)
-    return min(_MIN_ADVANCE_INTERVAL_S * 2.0**size_class, _MAX_ADVANCE_INTERVAL_S)
 
 
 class Term:
@@ -51,15 +46,21 @@ class Term:
         # Random, so that a piece for an earlier scheduler's cell matches none of this one's.
         self._scheduler = Scheduler(self, secrets.randbits(30) << 32)
         self._registrations = registrations
-        self._workers = WorkerLinks(self._scheduler, registrations.table, self._request_advance, send_to_main)
+        self._workers = WorkerLinks(self._scheduler, registrations.table, self._handle_event, send_to_main)
         registrations.start_epoch(self._workers)
-        self._shards = ShardLinks(epoch, self._scheduler, self._workers, self._receive_from_shard)
+        self._shards = ShardLinks(
+            epoch, self._scheduler, self._workers, self._handle_event, self._report_block
+        )
         self.silence = self._shards.silence
         self._held_runs: dict[int, str] = {}
         """The run ID of each block that awaits its consumer."""
+        self._reported_jobs = WeakSet[Job]()
+        """Those of whose first task or block the main process knows."""
+        self._range_errors = WeakKeyDictionary[Job, str]()
+        """Once a block has one, the job's others are computed and discarded, and it then fails."""
         self._timer: asyncio.Handle | None = None
         self._advance_at, self._advanced_at, self._started_at = math.inf, 0.0, time.monotonic()
-        self._advance_interval_s, self._advance_duration_s = _MIN_ADVANCE_INTERVAL_S, 0.0
+        self._advance_duration_s = 0.0
         self._reported_faults: dict[str, str] = {}
         self._is_settled = self._is_closed = self._is_report_scheduled = False
         self._reported_fleet: tuple[object, ...] = ()
@@ -93,7 +94,6 @@ class Term:
             self._report_fleet()
 
     def receive_from_main(self, message: messages.MainMessage) -> None:
-        scheduler = self._scheduler
         match message:
             case messages.ClusterView(coordinators):
                 self._shards.registered_names = {item.name for item in coordinators}
@@ -111,26 +111,15 @@ class Term:
                 self._workers.set_access_replica(message)
             case messages.ReplicaMerged(key, request_id):
                 self._workers.finish_merge(key, request_id)
-            case messages.StartJob(spec):
-                scheduler.add_job(spec)
-            case messages.PromoteJob(run_id, size_class, group):
-                scheduler.promote_job(run_id, size_class, group)
-            case messages.StopJob(run_id):
-                scheduler.remove_job(run_id)
-            case messages.ReleaseBlock(block_id, is_lost):
+            case events.ReleaseBlock(block_id):
                 self._held_runs.pop(block_id, None)
-                scheduler.release_block(block_id, is_lost)
+                self._handle_event(message)
             case messages.MemoryShortage(min_memory_bytes):
                 self._shards.reachability.record_memory_shortage(min_memory_bytes)
             case messages.RequiredDisks(names):
                 self._shards.required_names = set(names)
-            case messages.SetsDeleted(set_ids):
-                scheduler.forget_sets(set_ids)
-            case _:
-                return
-        if isinstance(message, messages.StartJob | messages.PromoteJob | messages.StopJob):
-            self._advance_interval_s = get_advance_interval(scheduler)
-        self._request_advance()
+            case _ if isinstance(message, events.JobEvent):
+                self._handle_event(message)
 
     # The Scheduler's Outbox.
 
@@ -148,37 +137,20 @@ class Term:
                 self._report_fleet()  # The next plan depends on it.
             self._send_to_main(messages.PlanStalled(self.epoch, run, responsive_count))
 
-    def _receive_from_shard(self, event: messages.ShardEvent | None) -> None:
-        scheduler = self._scheduler
-        match event:
-            case messages.PiecesChecked(cell_id, accepted_keys, duplicate_keys, is_backlogged):
-                scheduler.record_pieces(
-                    cell_id, accepted_keys, duplicate_keys, is_backlogged, time.monotonic()
-                )
-                for session in filter(None, map(self._workers.table.active.get, accepted_keys)):
-                    session.record_accepted_piece()
-            case messages.ProjectionsKept(segments):
-                scheduler.add_projections(segments)
-            case messages.CellOpened(cell_id):
-                scheduler.confirm_cell(cell_id, time.monotonic())
-            case messages.CellClosed(cell_id):
-                scheduler.close_cell(cell_id)
-            case messages.BlockFinished(block_id) if block_id in scheduler.window.blocks:
-                self._report_block(event)
-            case messages.PieceRejected(run_id, size_bytes):
-                scheduler.traffic[run_id].rejected_piece_count += 1
-                scheduler.traffic[run_id].received_bytes += size_bytes
-                self._report_traffic()
-            case messages.TransferAborted(sharing_id, keys, is_refused):
-                scheduler.abort_transfer(sharing_id, keys, is_refused)
-        self._request_advance()
+    def _handle_event(self, event: events.Event) -> None:
+        self._scheduler.handle_event(event, time.monotonic())
+        if type(event) is events.PieceRejected:
+            self._report_traffic()
+        self._schedule_advance()
 
     def _report_block(self, event: messages.BlockFinished) -> None:
-        block = self._scheduler.window.blocks[event.block_id]
-        block.job.is_reported = True
-        block.job.range_error = block.job.range_error or event.range_error
-        if block.job.range_error:
-            return self._discard_block(block, block.job.range_error)
+        if not (block := self._scheduler.window.blocks.get(event.block_id)):
+            return
+        self._reported_jobs.add(block.job)
+        if event.range_error:
+            self._range_errors.setdefault(block.job, event.range_error)
+        if range_error := self._range_errors.get(block.job):
+            return self._discard_block(block, range_error)
         spec = block.job.spec
         rows, columns = spec.layout.get_block_region(block.index)
         self._report_traffic()
@@ -186,23 +158,23 @@ class Term:
         if spec.run.consumer_id:
             self._held_runs[block.id] = spec.run.run_id
         else:
-            self._scheduler.release_block(block.id)
+            self._handle_event(events.ReleaseBlock(block.id))
 
     def _discard_block(self, finished: Block, cause: str) -> None:
         """Fail the job after its last block. An earlier end would show workers which rows are too large."""
         job = finished.job
         for block in list(job.blocks.values()):
             if block is finished or block.id in self._held_runs:  # A consumer cannot read past the gap.
-                self._scheduler.release_block(block.id)
+                self._handle_event(events.ReleaseBlock(block.id))
         if not job.pending and not job.blocks:
             self._report_traffic()
             self._send_to_main(messages.PlanFailed(job.spec.run, cause, "refuse"))
 
     def _report_opened_plans(self) -> None:
         """An open cell without tasks may wait behind a whole window of others."""
-        for cell in self._scheduler.window.collecting:
-            if cell.assignments and not cell.job.is_reported:
-                cell.job.is_reported = True
+        for cell in self._scheduler.window.incomplete:
+            if cell.assignments and cell.job not in self._reported_jobs:
+                self._reported_jobs.add(cell.job)
                 self._send_to_main(messages.PlanOpened(self.epoch, cell.job.spec.run))
 
     def _report_traffic(self) -> None:
@@ -240,11 +212,8 @@ class Term:
             )
         )
 
-    def _request_advance(self) -> None:
-        self._schedule_advance(0.0)
-
-    def _schedule_advance(self, time_s: float) -> None:
-        time_s = max(time_s, self._advanced_at + max(self._advance_interval_s, 2 * self._advance_duration_s))
+    def _schedule_advance(self) -> None:
+        time_s = max(self._scheduler.advance_at, self._advanced_at + 2 * self._advance_duration_s)
         if time_s < self._advance_at:
             if self._timer:
                 self._timer.cancel()
@@ -256,13 +225,13 @@ class Term:
             return
         self._advance_at, self._advanced_at = math.inf, time.monotonic()
         try:
-            wakeup_at = self._scheduler.advance(self._advanced_at)
+            self._scheduler.advance(self._advanced_at)
         except Exception:  # No timer would follow. A new process rebuilds the state under a new epoch.
             _logger.exception("scheduling_failed")
             raise SystemExit(1) from None
         # The loop accepts one connection in each iteration, so `advance` leaves it half of the time.
-        self._advance_duration_s = min(time.monotonic() - self._advanced_at, _MAX_ADVANCE_INTERVAL_S)
-        self._schedule_advance(wakeup_at)
+        self._advance_duration_s = min(time.monotonic() - self._advanced_at, MAX_ADVANCE_INTERVAL_S)
+        self._schedule_advance()
         fleet = self._scheduler.fleet
         state = fleet.usable, len(fleet.workers), len(fleet.live_shards)
         if state != self._reported_fleet and not self._is_report_scheduled:

@@ -12,6 +12,7 @@ from privmm.coordinator.telemetry import WorkerReport
 from privmm.protocol import messages
 from privmm.protocol.commands import Message
 from privmm.protocol.connection import encode_frame
+from privmm.scheduling import events
 from privmm.scheduling.scheduler import Scheduler
 
 SILENCE_TIMEOUT_S = 4 * messages.STATUS_INTERVAL_S
@@ -27,10 +28,10 @@ class WorkerLinks:
         self,
         scheduler: Scheduler,
         table: SessionTable,
-        on_event: Callable[[], None],
+        handle_event: Callable[[events.Event], None],
         send_to_main: Callable[[Message], None],
     ) -> None:
-        self._scheduler, self._on_event, self._send_to_main = scheduler, on_event, send_to_main
+        self._scheduler, self._handle_event, self._send_to_main = scheduler, handle_event, send_to_main
         self.table = table
         self._access_replica: messages.AccessReplica | None = None
         self._merge_request_ids: dict[str, int] = {}
@@ -93,8 +94,7 @@ class WorkerLinks:
         _logger.info("worker_disconnected", extra={"worker": session.identity.name})
         self._merge_request_ids.pop(session.key, None)
         self._charge_registration(session)
-        self._scheduler.remove_worker(session.key)
-        self._on_event()
+        self._handle_event(events.WorkerLeft(session.key))
 
     def _charge_registration(self, session: WorkerSession) -> None:
         """Only the next connection waits, and only for the cost that the session's length has not repaid.
@@ -107,32 +107,27 @@ class WorkerLinks:
         session.account.budget.add_past_cost(cost_s, registered_at, time.monotonic())
 
     def receive_message(self, session: WorkerSession, message: messages.ControlReport) -> None:
-        scheduler, key = self._scheduler, session.key
-        worker = scheduler.fleet.workers.get(key)
+        key = session.key
+        if not (worker := self._scheduler.fleet.workers.get(key)):
+            self._register_worker(session, message)
+        elif isinstance(message, messages.StatusReport) and message.status == worker.status:
+            return  # An idle fleet then causes no `advance`.
+        elif not isinstance(message, messages.Heartbeat):
+            self._handle_event(events.WorkerReported(key, message))
+
+    def _register_worker(self, session: WorkerSession, message: messages.ControlReport) -> None:
+        key = session.key
         match message:
-            case messages.ShareHeld(sharing_id):
-                scheduler.add_share(key, sharing_id)
-            case messages.ShareLost(sharing_id):
-                scheduler.drop_share(key, sharing_id, time.monotonic())
-            case messages.PieceHeld(cell_id):
-                scheduler.hold_piece(key, cell_id)
-            case messages.Release(cell_id):
-                scheduler.release_task(key, cell_id)
-            case messages.StatusReport(status) if worker and status != worker.status:
-                scheduler.update_worker(key, status, time.monotonic())
-            case messages.AccessReplica() if not worker and message == self._access_replica:
+            case messages.AccessReplica() if message == self._access_replica:
                 self._up_to_date_key = key
-            case messages.AccessReplica() if not worker:
+            case messages.AccessReplica():
                 request_id = self._merge_request_ids[key] = secrets.randbits(63)
                 self._send_to_main(ReplicaReturned(key, request_id, message))
-            case messages.Register(status, sharing_ids) if not worker:
+            case messages.Register(status, sharing_ids):
                 self._send_replica({key} - {self._up_to_date_key})
                 self._up_to_date_key = ""
                 _logger.info("worker_connected", extra={"worker": session.identity.name})
                 point, round_trip_s = session.identity.point, session.get_min_round_trip_s()
-                scheduler.add_worker(key, status, sharing_ids, point, round_trip_s)
+                self._handle_event(events.WorkerJoined(key, status, sharing_ids, point, round_trip_s))
                 self._registrations[key] = time.monotonic(), len(sharing_ids)
                 self._send_to_main(SetsReported(set(map(get_set_id, sharing_ids))))
-            case _:
-                return
-        self._on_event()

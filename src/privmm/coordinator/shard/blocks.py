@@ -25,6 +25,7 @@ from privmm.errors import PrivmmError
 from privmm.metadata.records import Chunk
 from privmm.protocol.commands import Message, OpenCell
 from privmm.protocol.specs import Run, SegmentSpec, ShareSpec, get_piece_size
+from privmm.scheduling import events
 
 HELD_CHUNK_ROUTE = "/held/{chunk_id}"
 _logger = logging.getLogger(__name__)
@@ -100,7 +101,7 @@ class BlockRunner:
     async def _run_cell(self, command: OpenCell, block: _Block) -> None:
         try:
             is_last = await self._add_part(command, block)
-            self._send_event(messages.CellClosed(command.cell_id))
+            self._send_event(events.CellClosed(command.cell_id))
             if not is_last:
                 return
             if block.piece_recheck_task:

@@ -19,7 +19,6 @@ from typing import Any, Protocol
 from privmm.chunks.concurrency import SMALL_FRAME_BYTES
 from privmm.coding.geometry import SharingGeometry, get_set_id
 from privmm.coding.parameters import divide_up
-from privmm.coordinator.messages import TransferAborted
 from privmm.coordinator.shard.privacy_gate import PrivacyGate
 from privmm.coordinator.shard.send_window import SendWindow
 from privmm.coordinator.shard.transfer import (
@@ -40,6 +39,7 @@ from privmm.protocol.commands import CancelSegment, Message, SendSegment
 from privmm.protocol.counters import Counters
 from privmm.protocol.messages import Tile
 from privmm.protocol.specs import SegmentSpec, ShareSpec
+from privmm.scheduling.events import TransferAborted
 from privmm.scheduling.tuning import MALICIOUS_FRACTION
 
 _ENCODER_COUNT = 2  # One transfer encodes while the other sends.

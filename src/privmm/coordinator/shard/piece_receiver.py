@@ -17,6 +17,7 @@ from privmm.protocol.commands import Message
 from privmm.protocol.counters import Counters
 from privmm.protocol.messages import Grant
 from privmm.protocol.specs import Run
+from privmm.scheduling import events
 
 _logger = logging.getLogger(__name__)
 
@@ -70,7 +71,7 @@ class PieceReceiver:
 
     def reject_piece(self, run: Run, name: str, size_bytes: int, fault: str) -> None:
         self._totals.rejected_piece_count += 1
-        self._send_event(messages.PieceRejected(run.run_id, size_bytes))
+        self._send_event(events.PieceRejected(run.run_id, size_bytes))
         if not self._sessions.is_excluded(name):
             evidence = f"a piece that it returned {fault}"
             _logger.warning(

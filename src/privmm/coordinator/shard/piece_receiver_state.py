@@ -8,12 +8,12 @@ import math
 from collections.abc import Callable
 from typing import Protocol
 
-from privmm.coordinator import messages
 from privmm.coordinator.shard.cell import CellPieces, ReceivedPiece
 from privmm.coordinator.shard.grants import GrantWindow
 from privmm.protocol.commands import Message
 from privmm.protocol.messages import Offer
 from privmm.protocol.specs import Run
+from privmm.scheduling import events
 
 _REPORT_DELAY_S = 0.003
 """Verdicts are gathered for this long, except a cell's last."""
@@ -49,7 +49,7 @@ class PieceReceiverState:
     def open_cell(self, cell_id: int, cell: CellPieces) -> None:
         cell.on_verdict = functools.partial(self._record_verdict, cell_id, cell.run)
         self.cells[cell_id] = cell
-        self._actions.send_event(messages.CellOpened(cell_id))
+        self._actions.send_event(events.CellOpened(cell_id))
 
     def close_cell(self, cell_id: int) -> None:
         self._report_verdicts()
@@ -121,7 +121,7 @@ class PieceReceiverState:
         for cell_id, keys in self._verdicts.items():
             is_backlogged = self._is_backlogged(cell_id)
             (self._backlogged_ids.add if is_backlogged else self._backlogged_ids.discard)(cell_id)
-            self._actions.send_event(messages.PiecesChecked(cell_id, *keys, is_backlogged))
+            self._actions.send_event(events.PiecesChecked(cell_id, *keys, is_backlogged))
         self._verdicts.clear()
 
     def _issue_grants(self) -> None:

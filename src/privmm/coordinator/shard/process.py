@@ -38,6 +38,7 @@ from privmm.protocol.identity import create_transport_context
 from privmm.protocol.specs import Run
 from privmm.protocol.tls_sockets import serve_tls
 from privmm.runtime import run_until_stopped, wait_for_event
+from privmm.scheduling import events
 
 _MIN_REPORT_INTERVAL_S = 0.05
 
@@ -128,7 +129,7 @@ class Shard:
     # Events from the scheduler.
 
     def start_epoch(self) -> None:
-        self._link.send_event(messages.ProjectionsKept(self._segments.list_projected_segments(self._name)))
+        self._link.send_event(events.ProjectionsKept(self._segments.list_projected_segments(self._name)))
         for key in self._sessions.active:
             self._link.send_event(messages.LinkChanged(key, True))
         self._is_report_due.set()
@@ -204,7 +205,7 @@ class Shard:
                 self._view_expires_at = expires_at
             case messages.OperandReply():
                 self._operands.receive_reply(message)
-            case messages.SetsDeleted(set_ids):
+            case events.SetsDeleted(set_ids):
                 self._segments.forget_sets(set_ids)
                 self._distributor.state.forget_sets(set_ids)
                 self._verifiers.forget_sets(set_ids)

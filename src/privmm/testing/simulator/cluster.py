@@ -1,18 +1,16 @@
-"""The simulated leader: it plans and starts jobs, and carries the scheduler's commands."""
+"""The simulated leader: it plans and starts jobs, and replaces the scheduler at a failover."""
 
 import functools
 import itertools
-import math
-import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from privmm.coding.parameters import Layout, Partition
 from privmm.coordinator.control.jobs.holders import count_eligible_workers
-from privmm.coordinator.messages import CellOpened, PiecesChecked, TransferAborted
-from privmm.coordinator.scheduler.term import get_advance_interval
 from privmm.planning.cost_model import LinkRates
 from privmm.planning.planner import (
     BatchCode,
@@ -21,10 +19,9 @@ from privmm.planning.planner import (
     Problem,
     get_min_recovery_threshold,
 )
-from privmm.protocol import messages
-from privmm.protocol.commands import Message, ShardCommand, Task, WorkerCommand
 from privmm.protocol.counters import Counters
 from privmm.protocol.specs import JobSpec, Run, SegmentSpec
+from privmm.scheduling import events
 from privmm.scheduling.fleet import summarize_fleet
 from privmm.scheduling.job_queue import JobQueue
 from privmm.scheduling.scheduler import Scheduler
@@ -33,6 +30,7 @@ from privmm.testing.simulator.clock import COMMIT_LATENCY_S, Clock
 from privmm.testing.simulator.links import UNLIMITED_RATES, Link, SimulatedClient
 from privmm.testing.simulator.shard import SimulatedShard
 from privmm.testing.simulator.sharing_sets import PrivacyChecker, SharingSetStore
+from privmm.testing.simulator.term import SimulatedTerm
 from privmm.testing.simulator.worker import SimulatedProfile, SimulatedWorker
 
 PRIME_COUNT = 4
@@ -79,6 +77,8 @@ class _ActiveJob:
     finished_regions: list[tuple[tuple[int, int], tuple[int, int]]] = field(default_factory=list)
     """The rows and columns of the blocks that are delivered. A later plan subdivides them."""
     worker_limit: int | None = None
+    spec: JobSpec | None = None
+    """Of a started job. The metadata store keeps it through a failover."""
 
     def list_unfinished_blocks(self, layout: Layout) -> list[int]:
         return [
@@ -91,24 +91,24 @@ class _ActiveJob:
 class SimulatedCluster:
     def __init__(self, settings: Settings, profiles: Sequence[SimulatedProfile], seed: int = 0) -> None:
         self._settings, self.clock = settings, Clock(seed)
-        self.scheduler = Scheduler(self)
+        self.term = SimulatedTerm(self, 0)
         self.totals, self.used_mac_count, self.excluded_keys = Counters(), 0, set[str]()
         self.byte_counts = Counter[str]()
         """What the coordinators' links carried, by kind. Traffic between two of them counts at both."""
         self.task_count, self.wave_counts = 0, Counter[SegmentSpec]()
         self.build_counts = Counter[tuple[str, int]]()
         """By sharing ID and tile index: how often a shard has built the coefficients."""
-        self.new_plan_count = 0
+        self.new_plan_count = self.event_count = 0
         self.scheduler_cpu_s = 0.0
         """Real CPU time, in the scheduler's own code."""
         self.choices: dict[str, Choice] = {}
         self.finish_times: dict[str, float] = {}
         self._queue, self._run_ids = JobQueue(), map(str, itertools.count())
         self._jobs: dict[str, _ActiveJob] = {}
+        self._is_recovering = False
+        """From the end of an epoch until the next scheduler knows the fleet."""
         self.sharing_sets = SharingSetStore()
         self.privacy_checker = PrivacyChecker(self.sharing_sets, self.excluded_keys)
-        self._advance_at, self._advanced_at = math.inf, 0.0
-        self._advance_interval_s = get_advance_interval(self.scheduler)
         self.links = [
             Link(self.clock, LinkRates(*(_PAYLOAD_FRACTION * rate for rate in rates)))
             for rates in settings.coordinator_rates or [UNLIMITED_RATES]
@@ -120,22 +120,27 @@ class SimulatedCluster:
             self.shards[name] = SimulatedShard(
                 self, name, self.links[coordinator_index], settings.shard_memory_bytes
             )
+        self._running_shards = dict(self.shards)
         self.clients: dict[str, SimulatedClient] = {}
         self.on_job_finished: Callable[[SimulatedJob], None] = lambda job: None
         self.workers: dict[str, SimulatedWorker] = {}
         for name in self.shards:
-            self.scheduler.add_shard(name, settings.shard_memory_bytes)
+            self.term.handle_event(events.ShardJoined(name, settings.shard_memory_bytes))
         for profile in self.clock.random.sample(list(profiles), len(profiles)):
             self.add_worker(profile)
         self.run_for(1.0)
+
+    @property
+    def scheduler(self) -> Scheduler:
+        return self.term.scheduler
 
     def add_worker(self, profile: SimulatedProfile) -> SimulatedWorker:
         key = str(len(self.workers))
         worker = self.workers[key] = SimulatedWorker(self, key, profile)
         worker.state.register()
-        for name, shard in self.shards.items():
+        for name, shard in self._running_shards.items():
             shard.add_session(worker)
-            self.notify(self.scheduler.set_link, name, key, True)
+            self.term.send_event(events.ShardLinkChanged(name, key, True))
         return worker
 
     def exclude_worker(self, key: str) -> None:
@@ -146,7 +151,34 @@ class SimulatedCluster:
         self.workers[key].is_connected = False
         for shard in self.shards.values():
             shard.remove_session(key)
-        self.notify(self.scheduler.remove_worker, key)
+        self.term.send_event(events.WorkerLeft(key))
+
+    def start_failover(self, detection_s: float, crashed_coordinator: str | None = None) -> None:
+        """End the epoch, and start the next after `detection_s`. A crashed coordinator's shards stay down."""
+        self.term.is_closed = self._is_recovering = True
+        for name in [name for name in self._running_shards if name.partition("/")[0] == crashed_coordinator]:
+            self._running_shards.pop(name).stop_process()
+        self.clock.call_at(self.clock.now + detection_s, self._start_epoch, self.term.epoch + 1)
+
+    def _start_epoch(self, epoch: int) -> None:
+        if epoch <= self.term.epoch:  # Two failures fell into one outage.
+            return
+        self.term = SimulatedTerm(self, epoch)
+        for name, shard in self._running_shards.items():
+            shard.end_epoch()
+            self.term.handle_event(events.ShardJoined(name, self._settings.shard_memory_bytes))
+            for key in shard.sessions:
+                self.term.send_event(events.ShardLinkChanged(name, key, True))
+        for worker in self.workers.values():
+            worker.state.register()
+        self.clock.call_at(self.clock.now + COMMIT_LATENCY_S, self.term.send_call, self._resume_jobs)
+
+    def _resume_jobs(self) -> None:
+        self._is_recovering = False
+        for active in self._jobs.values():
+            if active.spec and (indexes := active.list_unfinished_blocks(active.spec.layout)):
+                self.term.handle_event(events.StartJob(replace(active.spec, block_indexes=indexes)))
+        self._start_jobs()
 
     def submit_jobs(self, jobs: Sequence[SimulatedJob], batch: SimulatedBatch | None = None) -> list[str]:
         """Submit one request. Without `batch`, it is a batch of its own."""
@@ -167,54 +199,21 @@ class SimulatedCluster:
             ):
                 raise TimeoutError(f"{len(self._jobs)} jobs are unfinished after {timeout_s} s")
             run_ids.pop()
+        self.scheduler.validate_state()
         return self.clock.now - started_at
 
     def run_for(self, duration_s: float) -> None:
         self.clock.run_until(lambda: False, duration_s)
 
-    def receive_report(self, sender: str, message: Message) -> None:
-        """Pass a worker's or a shard's message to the scheduler."""
-        scheduler = self.scheduler
-        match message:
-            case PiecesChecked(cell_id, accepted_keys, duplicate_keys, is_backlogged):
-                self.notify(
-                    scheduler.record_pieces,
-                    cell_id,
-                    accepted_keys,
-                    duplicate_keys,
-                    is_backlogged,
-                    is_timed=True,
-                )
-            case CellOpened(cell_id):
-                self.notify(scheduler.confirm_cell, cell_id, is_timed=True)
-            case TransferAborted(sharing_id, keys, is_refused):
-                self.notify(scheduler.abort_transfer, sharing_id, keys, is_refused)
-            case messages.PieceHeld(cell_id):
-                self.notify(scheduler.hold_piece, sender, cell_id)
-            case messages.Register(status, sharing_ids):
-                self.notify(scheduler.add_worker, sender, status, sharing_ids, None, self.clock.round_trip_s)
-            case messages.StatusReport(status):
-                self.notify(scheduler.update_worker, sender, status, is_timed=True)
-            case messages.ShareHeld(sharing_id):
-                self.notify(scheduler.add_share, sender, sharing_id)
-            case messages.ShareLost(sharing_id):
-                self.notify(scheduler.drop_share, sender, sharing_id, is_timed=True)
-            case messages.Release(cell_id):
-                self.notify(scheduler.release_task, sender, cell_id)
-
-    def notify(self, event: Callable[..., object], *arguments: Any, is_timed: bool = False) -> None:
-        """Send an event to the scheduler. With `is_timed`, its last argument is the time of arrival."""
-        self.clock.send_message(self._deliver_event, event, arguments, is_timed)
-
     def finish_cell(self, cell_id: int) -> None:
         if (cell := self.scheduler.window.cells.get(cell_id)) and (block := cell.block):
             for segment in cell.a.segments:
                 self.shards[segment.shard].fetch_projection(segment, cell.b.geometry.id)
-            self.scheduler.close_cell(cell_id)
+            self.term.handle_event(events.CellClosed(cell_id))
             if not block.cells and block.opened_part_count == block.job.spec.layout.a.part_count:
                 link, consumer_id = self.shards[block.shard.name].link, block.job.spec.run.consumer_id
                 size_bytes = _PRODUCT_ENTRY_BYTES * cell.a.geometry.width * cell.b.geometry.width
-                release = functools.partial(self.notify, self._release_block, block.id)
+                release = functools.partial(self.term.send_call, self._release_block, block.id)
                 if consumer_id:
                     self.byte_counts["products"] += size_bytes
                     self.clients[consumer_id].read_block(link, size_bytes, release)
@@ -240,52 +239,18 @@ class SimulatedCluster:
 
     def _release_block(self, block_id: int) -> None:
         if block := self.scheduler.window.blocks.get(block_id):
-            self.scheduler.release_block(block_id)
+            self.term.handle_event(events.ReleaseBlock(block_id))
             run_id = block.job.spec.run.run_id
             self._jobs[run_id].finished_regions.append(block.job.spec.layout.get_block_region(block.index))
             if not (block.job.blocks or block.job.pending):
                 self.clock.call_at(self.clock.now + COMMIT_LATENCY_S, self._finish_job, run_id)
 
-    # The scheduler's Outbox.
-
-    def send_to_workers(self, worker_keys: Sequence[str], command: WorkerCommand) -> None:
-        self.task_count += len(worker_keys) * isinstance(command, Task)
-        for key in worker_keys:
-            self.clock.send_message(self.workers[key].receive_command, command)
-
-    def send_to_shard(self, shard: str, command: ShardCommand) -> None:
-        self.clock.send_message(self.shards[shard].receive_command, command)
-
-    def report_stall(self, run: Run, responsive_count: int) -> None:
-        if responsive_count >= get_min_recovery_threshold(*[self._settings.collusion_threshold] * 2):
-            self.notify(self._replan_job, run, responsive_count)
-
-    def _deliver_event(
-        self, event: Callable[..., object], arguments: tuple[Any, ...], is_timed: bool
-    ) -> None:
-        started_at = time.thread_time()
-        event(*arguments, *[self.clock.now] * is_timed)
-        self.scheduler_cpu_s += time.thread_time() - started_at
-        if event in (self.scheduler.add_job, self.scheduler.remove_job):
-            self._advance_interval_s = get_advance_interval(self.scheduler)
-        self._schedule_advance(self.clock.now)
-
-    def _schedule_advance(self, time_s: float) -> None:
-        time_s = max(time_s, self._advanced_at + self._advance_interval_s)
-        if time_s < self._advance_at:
-            self._advance_at = time_s
-            self.clock.call_at(time_s, self._advance_scheduler, time_s)
-
-    def _advance_scheduler(self, time_s: float) -> None:
-        if time_s == self._advance_at:
-            self._advance_at, self._advanced_at, started_at = math.inf, time_s, time.thread_time()
-            wakeup_at = self.scheduler.advance(self.clock.now)
-            self.scheduler_cpu_s += time.thread_time() - started_at
-            self._schedule_advance(wakeup_at)
-
-    def _replan_job(self, run: Run, responsive_count: int) -> None:
+    def replan_job(self, run: Run, responsive_count: int) -> None:
+        if responsive_count < get_min_recovery_threshold(*[self._settings.collusion_threshold] * 2):
+            return
         if (job := self.scheduler.window.jobs.get(run.run_id)) and job.spec.run == run:
-            self.scheduler.remove_job(run.run_id)
+            self.term.handle_event(events.StopJob(run.run_id))
+            self._jobs[run.run_id].spec = None
             self.new_plan_count += 1
             self._jobs[run.run_id].worker_limit = responsive_count
             self._queue.set_running(run.run_id, False)
@@ -295,19 +260,17 @@ class SimulatedCluster:
         self.finish_times[run_id] = self.clock.now
         job = self._jobs.pop(run_id).job
         self._queue.remove_job(run_id)
-        self.notify(self.scheduler.remove_job, run_id)
+        self.term.send_event(events.StopJob(run_id))
         self._start_jobs()
         self.on_job_finished(job)
 
     def _start_jobs(self) -> None:
+        if self._is_recovering:
+            return
         for run_id in self._queue.iterate_startable_jobs(lambda _: True):
             self._queue.set_running(run_id, True)
-            self.clock.call_at(
-                self.clock.now + COMMIT_LATENCY_S,
-                self.notify,
-                self.scheduler.add_job,
-                self._plan_job(run_id),
-            )
+            spec = self._jobs[run_id].spec = self._plan_job(run_id)
+            self.clock.call_at(self.clock.now + COMMIT_LATENCY_S, self.term.send_event, events.StartJob(spec))
 
     def _plan_job(self, run_id: str) -> JobSpec:
         active, settings, fleet = self._jobs[run_id], self._settings, self.scheduler.fleet

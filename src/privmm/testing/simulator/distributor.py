@@ -16,6 +16,7 @@ from privmm.planning import cost_model
 from privmm.planning.memory import SOURCE_MEMORY_FRACTION
 from privmm.protocol.commands import Message
 from privmm.protocol.messages import Tile
+from privmm.scheduling.events import ShardBacklogChanged
 from privmm.testing.simulator.clock import COMMIT_LATENCY_S, TIMER_RESOLUTION_S
 from privmm.testing.simulator.worker import SimulatedWorker
 
@@ -149,8 +150,7 @@ class SimulatedDistributor:
 
     def _report_backlog(self) -> None:
         """Models the shard's heartbeats. Those of an idle shard would change nothing."""
-        cluster = self._cluster
-        cluster.notify(cluster.scheduler.set_shard_backlog, self._shard.name, self.state.get_queued_bytes())
+        self.send_event(ShardBacklogChanged(self._shard.name, self.state.get_queued_bytes()))
         self._is_reporting = bool(self.state.transfers)
         if self._is_reporting:
             self.call_later(HEARTBEAT_INTERVAL_S, self._report_backlog)

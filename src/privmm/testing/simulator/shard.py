@@ -18,6 +18,7 @@ from privmm.protocol.commands import (
     Task,
 )
 from privmm.protocol.specs import Run, SegmentSpec, ShareSpec, count_task_macs, get_piece_size
+from privmm.scheduling.events import Event
 from privmm.testing.simulator.clock import TIMER_RESOLUTION_S, Resource
 from privmm.testing.simulator.distributor import SimulatedDistributor, SimulatedSession
 from privmm.testing.simulator.links import Link
@@ -45,11 +46,14 @@ class SimulatedShard:
         """When the processor ends its last write of a tile."""
         self.sessions: dict[str, SimulatedSession] = {}
         self.distributor: SimulatedDistributor = SimulatedDistributor(cluster, self, memory_bytes)
+        self._is_running = True
         self._block_ids: dict[int, int] = {}
         """By cell ID."""
         self._projections = deque[tuple[str, int]](maxlen=_CACHED_PROJECTION_COUNT)
 
     def receive_command(self, command: ShardCommand) -> None:
+        if not self._is_running:
+            return
         match command:
             case OpenCell():
                 self._open_cell(command)
@@ -60,6 +64,15 @@ class SimulatedShard:
                 self.distributor.state.send_segment(command)
             case CancelSegment():
                 self.distributor.state.cancel_segment(command)
+
+    def end_epoch(self) -> None:
+        for cell_id in list(self._block_ids):
+            self._close_cell(cell_id)
+        self.distributor.state.cancel_transfers()
+
+    def stop_process(self) -> None:
+        self._is_running = False
+        self.end_epoch()
 
     def add_session(self, worker: SimulatedWorker) -> None:
         self.sessions[worker.key] = SimulatedSession(self._cluster, self, worker)
@@ -100,7 +113,8 @@ class SimulatedShard:
         self._clock.call_at(self._clock.now + delay_s + TIMER_RESOLUTION_S, callback)
 
     def send_event(self, message: Message) -> None:
-        self._cluster.receive_report(self.name, message)
+        if self._is_running:
+            self._cluster.term.send_event(cast(Event, message))
 
     def send_grant(self, worker_key: str, cell_id: int) -> bool:
         worker = self._cluster.workers[worker_key]
@@ -134,7 +148,10 @@ class SimulatedShard:
             self._close_cell(task.cell_id)
             decode_s = len(cell.accepted) * cell.piece_size_bytes * S_PER_PIECE_BYTE / 2
             self._clock.call_at(
-                self.processor.reserve_time(decode_s), cluster.notify, cluster.finish_cell, task.cell_id
+                self.processor.reserve_time(decode_s),
+                cluster.term.send_call,
+                cluster.finish_cell,
+                task.cell_id,
             )
 
     def _close_cell(self, cell_id: int) -> None:

@@ -11,6 +11,7 @@ from privmm.protocol import messages
 from privmm.protocol.commands import Message, Task, WorkerCommand
 from privmm.protocol.identity import Identity
 from privmm.protocol.specs import ShareSpec, WorkerStatus, count_task_macs, get_piece_size
+from privmm.scheduling.events import Event, WorkerJoined, WorkerReported
 from privmm.testing.profile import STALL_FACTOR, falsify_status
 from privmm.testing.simulator.clock import MESSAGE_LATENCY_S, Resource
 from privmm.worker.share_cache import CachedShare, ShareCache
@@ -145,8 +146,12 @@ class SimulatedWorker:
         """The kernel cannot be interrupted."""
 
     def send_report(self, message: Message) -> None:
+        event: Event = WorkerReported(self.key, message)
+        if isinstance(message, messages.Register):
+            point, round_trip_s = self.identity.point, self._clock.round_trip_s
+            event = WorkerJoined(self.key, message.status, message.sharing_ids, point, round_trip_s)
         if self.is_connected:
-            self._cluster.receive_report(self.key, message)
+            self._cluster.term.send_event(event)
 
     def send_offer(self, shard: str, offer: messages.Offer) -> None:
         if self._is_answer_due(offer.cell_id, self.send_offer, shard, offer):

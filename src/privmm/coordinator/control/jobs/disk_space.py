@@ -13,6 +13,7 @@ from collections.abc import Sequence
 
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.jobs import blocked_jobs
+from privmm.coordinator.control.jobs.delays import Delay, DelayCause
 from privmm.coordinator.control.jobs.job_planner import JobPlanner
 from privmm.coordinator.control.jobs.job_records import get_product_size
 from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable, count_unstored_bytes
@@ -91,10 +92,11 @@ class DiskSpace:
                 self.blocked.update_jobs()  # An outage may have just ended.
             if size_bytes > (available_bytes := self.count_available_bytes(job, size_bytes)):
                 copy_count = self._context.chunks.copy_count
-                job.delay_cause = (
+                job.delay = Delay(
+                    DelayCause.DISK_SPACE,
                     f"{subject} {copy_count * size_bytes} bytes of the coordinators' disks, and the started "
                     f"jobs leave {copy_count * max(0, available_bytes)}: delete matrices or jobs, "
-                    "or use a batch, which stores no product"
+                    "or use a batch, which stores no product",
                 )
                 self._table.queue.suspend_job(job.record.run_id)
                 self._table.may_start.set()

@@ -15,6 +15,7 @@ from privmm.coordinator import messages
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.jobs import job_records
 from privmm.coordinator.control.jobs.committer import Committer
+from privmm.coordinator.control.jobs.delays import Delay, DelayCause, get_plan_failure
 from privmm.coordinator.control.jobs.job_planner import MIN_REMAINING_LIFETIME, JobPlanner
 from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable
 from privmm.coordinator.control.jobs.link_rates import LinkRateKeeper
@@ -135,7 +136,9 @@ class Dispatcher:
             delivered_rows={
                 key: rows for key, job in jobs.items() if (rows := self.streams.get_delivered_rows(job))
             },
-            delay_causes={key: cause for key, job in jobs.items() if (cause := self._find_delay_cause(job))},
+            delay_causes={
+                key: delay.description for key, job in jobs.items() if (delay := self._find_delay(job))
+            },
         )
 
     def observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
@@ -253,7 +256,7 @@ class Dispatcher:
                 self._table.queue.mark_retried(run_id, job.is_failing)
                 delay_s = 2 * job.retry_delay_s if job.is_failing else RETRY_DELAY_S
                 job.retry_delay_s, job.progress_at_retry = min(delay_s, _MAX_RETRY_DELAY_S), progress
-                self._table.delay_job(job, record.retry_cause, job.retry_delay_s)
+                self._table.delay_job(job, get_plan_failure(record), job.retry_delay_s)
         elif not record.is_terminal:
             self._add_job(record)
 
@@ -353,31 +356,33 @@ class Dispatcher:
     def _describe_stall(self, job: ActiveJob) -> str:
         return f"too few honest answers: {self._describe_fleet(job)}; add workers"
 
-    def _find_delay_cause(self, job: ActiveJob) -> str | None:
+    def _find_delay(self, job: ActiveJob) -> Delay | None:
         stalled_at = self._stalls.get(job.record.run_id, 0.0)
         is_too_small = self._planner.usable_count < self._planner.get_min_worker_count(job.record)
-        cause = self.streams.find_delay_cause(job) or job.delay_cause
+        delay = self.streams.find_delay(job) or job.delay
         lost_count = job.max_fleet_size - self._get_fleet_size()
-        if lost_count > _LOST_WORKER_FRACTION * job.max_fleet_size and (is_too_small or not cause):
+        if lost_count > _LOST_WORKER_FRACTION * job.max_fleet_size and (is_too_small or not delay):
             loss = f"{lost_count} of {job.max_fleet_size} workers have disconnected"
-            return f"{loss}: {self._describe_fleet(job)}; add workers"
+            return Delay(DelayCause.WORKERS_DISCONNECTED, f"{loss}: {self._describe_fleet(job)}; add workers")
         if is_too_small:
-            return f"too few honest workers: {self._describe_fleet(job)}; add workers"
+            return Delay(
+                DelayCause.TOO_FEW_WORKERS,
+                f"too few honest workers: {self._describe_fleet(job)}; add workers",
+            )
         if job.progress_at_retry == (job.entry_count, self.streams.get_delivered_rows(job)):
-            return (
-                cause or job.record.retry_cause
-            )  # The trusted side failed last, and it may stall the workers.
+            # The trusted side failed last, and it may stall the workers.
+            return delay or get_plan_failure(job.record)
         is_preempted = self._table.max_worker_count < self._planner.get_min_worker_count(job.record)
         if is_preempted or time.monotonic() < stalled_at + 2 * RETRY_DELAY_S:
-            return self._describe_stall(job)
-        return cause
+            return Delay(DelayCause.TOO_FEW_ANSWERS, self._describe_stall(job))
+        return delay
 
     def _explain_timeout(self, job: ActiveJob) -> str:
         record = job.record
         prefix = f"the deadline of {record.deadline_at - record.submitted_at:.6g} s passed"
         is_retry_outdated = job.progress_at_retry is not None or job.has_reported_block
-        if cause := self._find_delay_cause(job) or (None if is_retry_outdated else record.retry_cause):
-            return f"{prefix} with {cause}" if cause.startswith("too few") else f"{prefix} because {cause}"
+        if delay := self._find_delay(job) or (None if is_retry_outdated else get_plan_failure(record)):
+            return f"{prefix} {delay.format_clause()}"
         if self.streams.has_unread_rows(job):
             return f"{prefix} while its batch had yet to write the finished rows; raise deadline_s"
         if entry_count := max(job.entry_count, self.streams.get_delivered_rows(job) * record.shape[2]):

@@ -8,12 +8,13 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from privmm.chunks.format import get_item_size
+from privmm.coordinator.control.jobs.delays import Delay
 from privmm.coordinator.control.jobs.job_records import count_entries, get_product_size
-from privmm.coordinator.messages import PromoteJob, StopJob
 from privmm.metadata.records import JobRecord, ResultRecord
 from privmm.protocol.commands import Message
 from privmm.protocol.counters import Counters
 from privmm.protocol.specs import Run
+from privmm.scheduling.events import PromoteJob, StopJob
 from privmm.scheduling.job_queue import JobQueue
 
 
@@ -35,7 +36,7 @@ class ActiveJob:
     is_promoted: bool = False
     """Whether half of its time to the deadline has passed."""
     uncommitted: Counters = field(default_factory=Counters)
-    delay_cause: str | None = None
+    delay: Delay | None = None
     max_fleet_size: int = 0
     """The most workers, usable or excluded, before any loss during the job."""
     max_planned_count: int = 0
@@ -131,10 +132,10 @@ class JobTable:
             self.queue.set_running(job.record.run_id, False)
             self.may_start.set()
 
-    def delay_job(self, job: ActiveJob, cause: str | None, delay_s: float) -> None:
+    def delay_job(self, job: ActiveJob, delay: Delay | None, delay_s: float) -> None:
         """Take the job from the scheduler for `delay_s`. Later jobs run in the meantime."""
         self._stop_job(job)
-        job.delay_cause = cause
+        job.delay = delay
         self.queue.suspend_job(job.record.run_id)
         self.may_start.set()
         asyncio.get_running_loop().call_later(delay_s, self.requeue_job, job)

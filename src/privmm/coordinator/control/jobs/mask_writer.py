@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from privmm.chunks.copies import has_lost_chunk
 from privmm.coordinator.context import Context
+from privmm.coordinator.control.jobs.delays import Delay, DelayCause
 from privmm.coordinator.control.jobs.disk_space import DiskSpace
 from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable, count_unstored_bytes
 from privmm.coordinator.stored_masks import count_mask_bytes, store_masks
@@ -77,7 +78,9 @@ class MaskWriter:
                 job, owner_id, asyncio.create_task(self._store_masks(owner_id, device, plan, sets))
             )
             self._write.task.add_done_callback(self._wake_starter)
-        job.delay_cause = f"masks are being read from entropy_device {device} and stored"
+        job.delay = Delay(
+            DelayCause.STORING_MASKS, f"masks are being read from entropy_device {device} and stored"
+        )
         if job is not self._write.job:
             self._table.hold_job(job, _HOLD_KEY)
 

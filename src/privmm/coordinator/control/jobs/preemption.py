@@ -6,6 +6,7 @@ import math
 import sys
 import time
 
+from privmm.coordinator.control.jobs.delays import Delay, DelayCause
 from privmm.coordinator.control.jobs.job_planner import JobPlanner
 from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable
 
@@ -42,7 +43,7 @@ class Preemptor:
         """A started job needs more than the `worker_count` that answer."""
         table, planner, now = self._table, self._planner, time.monotonic()
         if not any(
-            not job.delay_cause and planner.get_min_worker_count(job.record) <= worker_count
+            not job.delay and planner.get_min_worker_count(job.record) <= worker_count
             for job in itertools.islice(self.public_jobs, _MAX_EXAMINED_JOB_COUNT)
         ):
             return
@@ -76,8 +77,10 @@ class Preemptor:
                 job.preemptible_at = now + _MEMORY_PREEMPTION_INTERVAL_S * 2**job.preemption_count
                 job.is_failing, job.preemption_count = True, job.preemption_count + 1
                 table.queue.mark_retried(job.record.run_id, is_repeated=True)
-                cause = "too few of the workers with enough memory for the job answer: add large workers"
-                table.delay_job(job, cause, _MAX_PREEMPTION_S)
+                description = (
+                    "too few of the workers with enough memory for the job answer: add large workers"
+                )
+                table.delay_job(job, Delay(DelayCause.TOO_FEW_LARGE_WORKERS, description), _MAX_PREEMPTION_S)
 
     def end_preemption(self) -> None:
         """Only a further attempt shows whether silent workers answer again."""

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.jobs import job_records
+from privmm.coordinator.control.jobs.delays import Delay, DelayCause
 from privmm.coordinator.control.jobs.disk_space import DiskSpace
 from privmm.coordinator.control.jobs.job_planner import SETTLE_TIMEOUT_S, JobPlanner, PlanDeferredError
 from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable, count_unstored_bytes
@@ -17,13 +18,14 @@ from privmm.coordinator.control.jobs.link_rates import LinkRateKeeper
 from privmm.coordinator.control.jobs.mask_writer import MaskWriter
 from privmm.coordinator.control.jobs.streams import Streams
 from privmm.coordinator.control.jobs.write_group import MAX_GROUP_BYTES, WriteGroup
-from privmm.coordinator.messages import MemoryShortage, StartJob
+from privmm.coordinator.messages import MemoryShortage
 from privmm.coordinator.stored_masks import count_mask_bytes
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.metadata.access_records import POLICY_KEY, get_policy
 from privmm.metadata.records import JobRecord, Plan, SharingSetRecord
 from privmm.protocol.api import MAX_MANIFEST_BYTES
 from privmm.protocol.specs import JobSpec, Run
+from privmm.scheduling.events import StartJob
 
 _MIN_DEFERRAL_S, _MAX_DEFERRAL_S = 0.25, 8.0
 """A job that waits for workers with more memory is planned again after a delay that doubles."""
@@ -123,7 +125,7 @@ class JobStarter:
             except PlanDeferredError as error:
                 delay_s = min(max(job.deferred_s, _MIN_DEFERRAL_S), _MAX_DEFERRAL_S)
                 job.deferred_s += delay_s
-                self._table.delay_job(job, str(error), delay_s)
+                self._table.delay_job(job, Delay(DelayCause.NO_FEASIBLE_PLAN, str(error)), delay_s)
                 if error.min_memory_bytes:
                     self._table.send_to_scheduler(MemoryShortage(error.min_memory_bytes))
                 return False
@@ -152,7 +154,10 @@ class JobStarter:
         is_stored = self._get_runnable_plan(job) is not None and not consumer_id
         if is_stored and not self._streams.has_space(job.record):
             # It still counts toward its lane, so that the jobs behind it are not planned.
-            job.delay_cause = "the products that its batch has yet to download fill the batch's result space"
+            job.delay = Delay(
+                DelayCause.RESULT_SPACE,
+                "the products that its batch has yet to download fill the batch's result space",
+            )
             job.has_disk_reservation = False
             return self._table.hold_job(job, job.record.consumer_id or "")
         if is_stored and not await self.space.reserve_space(
@@ -186,7 +191,7 @@ class JobStarter:
             len(indexes) * plan.layout.a.part_count * plan.layout.code.recovery_threshold
         )
         job.bytes_per_piece = count_unstored_bytes(job) / max(1, job.missing_piece_count)
-        job.delay_cause, self._table.started[record.run_id] = None, job
+        job.delay, self._table.started[record.run_id] = None, job
         position = self._table.queue.get_position(record.run_id)
         group = position.get_group(plan.interleave_count)
         if job.is_failing:

@@ -14,13 +14,15 @@ import time
 from dataclasses import dataclass, field
 
 from privmm.chunks.streams import CONSUMER_LEASE_S, HeldBlock, StreamPoll, StreamReply
+from privmm.coordinator.control.jobs.delays import Delay, DelayCause
 from privmm.coordinator.control.jobs.job_planner import JobPlanner
 from privmm.coordinator.control.jobs.job_records import get_product_size
 from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable
-from privmm.coordinator.messages import BlockReport, ReleaseBlock
+from privmm.coordinator.messages import BlockReport
 from privmm.metadata.records import JobRecord
 from privmm.planning.memory import CELL_MEMORY_FRACTION, get_product_buffer_bytes
 from privmm.protocol.counters import Counters
+from privmm.scheduling.events import ReleaseBlock
 from privmm.scheduling.tuning import CONSUMER_MEMORY_FRACTION
 
 _MAX_BAND_BYTES = 1 << 30
@@ -29,7 +31,9 @@ _READ_TIMEOUT_S = 5.0
 """A consumer that has read no row for this long is blocked."""
 _MAX_READ_TIMEOUT_S = 80.0
 """The timeout doubles up to this value, so that the blocks of a very slow reader are seldom discarded."""
-_UNREAD_ROWS_CAUSE = "its batch has not read the finished rows, or its consumer has not returned"
+_UNREAD_ROWS_DELAY = Delay(
+    DelayCause.UNREAD_ROWS, "its batch has not read the finished rows, or its consumer has not returned"
+)
 
 
 @dataclass
@@ -112,10 +116,10 @@ class Streams:
         widths = (block.columns[1] - block.columns[0] for block in blocks if block.rows[0] <= row)
         return row == job.record.shape[0] or sum(widths) == job.record.shape[2]
 
-    def find_delay_cause(self, job: ActiveJob) -> str | None:
+    def find_delay(self, job: ActiveJob) -> Delay | None:
         consumer = self._consumers.get(job.record.consumer_id or "")
         is_blocked = consumer and time.monotonic() > consumer.progressed_at + _READ_TIMEOUT_S
-        return _UNREAD_ROWS_CAUSE if job.run and is_blocked and self.has_unread_rows(job) else None
+        return _UNREAD_ROWS_DELAY if job.run and is_blocked and self.has_unread_rows(job) else None
 
     def get_counters(self, run_id: str) -> Counters:
         return self._table.jobs[run_id].uncommitted if run_id in self._table.jobs else Counters()
@@ -211,7 +215,7 @@ class Streams:
             is_finished = self.get_delivered_rows(job) == job.record.shape[0]
             is_streamed = job.run is not None and job.run.consumer_id == consumer_id
             if is_streamed and not is_finished and run_id not in consumer.reading_run_ids:
-                job.delay_cause = _UNREAD_ROWS_CAUSE
+                job.delay = _UNREAD_ROWS_DELAY
                 self._table.hold_job(job, run_id)
                 consumer.suspended_run_ids.add(run_id)
         if not consumer.reading_run_ids:

@@ -1,0 +1,142 @@
+"""Everything that can change the scheduler's state. `protocol.commands` has its outputs."""
+
+from collections.abc import Sequence
+
+from privmm.protocol.commands import Message
+from privmm.protocol.specs import JobSpec, SegmentSpec, WorkerStatus
+
+# Messages of the leader's main process.
+
+
+class StartJob(Message, frozen=True):
+    """Replaces any earlier plan of the job's run."""
+
+    spec: JobSpec
+
+
+class PromoteJob(Message, frozen=True):
+    run_id: str
+    size_class: int
+    group: tuple[int, ...]
+
+
+class StopJob(Message, frozen=True):
+    run_id: str
+
+
+class SetsDeleted(Message, frozen=True):
+    set_ids: list[str]
+
+
+class ReleaseBlock(Message, frozen=True):
+    """A block is stored, or its consumer has read it. If `is_lost`, it is computed again."""
+
+    block_id: int
+    is_lost: bool = False
+
+
+# Messages of shards.
+
+
+class ProjectionsKept(Message, frozen=True):
+    """The shard has kept the projections of `segments` from an earlier epoch."""
+
+    segments: list[SegmentSpec]
+
+
+class CellOpened(Message, frozen=True):
+    cell_id: int
+
+
+class PiecesChecked(Message, frozen=True):
+    cell_id: int
+    accepted_keys: list[str]
+    duplicate_keys: list[str]
+    is_backlogged: bool
+
+
+class PieceRejected(Message, frozen=True):
+    run_id: str
+    size_bytes: int
+
+
+class CellClosed(Message, frozen=True):
+    """The shard has decoded the cell, and freed its pieces."""
+
+    cell_id: int
+
+
+class TransferAborted(Message, frozen=True):
+    """The shard will not send a share. If `is_refused`, the workers are beyond its holder limit."""
+
+    sharing_id: str
+    worker_keys: list[str]
+    is_refused: bool
+
+
+# What the scheduler's driver observes on its connections.
+
+
+class ShardJoined(Message, frozen=True):
+    shard: str
+    memory_bytes: int
+
+
+class ShardLeft(Message, frozen=True):
+    shard: str
+
+
+class ShardHealthChanged(Message, frozen=True):
+    shard: str
+    is_responsive: bool
+    is_admitted: bool
+
+
+class ShardBacklogChanged(Message, frozen=True):
+    shard: str
+    queued_bytes: int
+    """The shares that it could send now."""
+
+
+class ShardLinkChanged(Message, frozen=True):
+    """A worker's data connection to a shard has opened or closed."""
+
+    shard: str
+    worker_key: str
+    is_connected: bool
+
+
+class WorkerJoined(Message, frozen=True):
+    """Replaces any earlier registration of `worker_key`."""
+
+    worker_key: str
+    status: WorkerStatus
+    sharing_ids: Sequence[str]
+    point: int | None = None
+    """From its certificate. With None, the worker shares its point with no other."""
+    round_trip_s: float = 0.0
+
+
+class WorkerLeft(Message, frozen=True):
+    worker_key: str
+
+
+class WorkerReported(Message, frozen=True):
+    """An untrusted message. The connection supplies `worker_key`, so a worker speaks only for itself."""
+
+    worker_key: str
+    report: Message
+
+
+JobEvent = StartJob | PromoteJob | StopJob | SetsDeleted | ReleaseBlock
+ProgressEvent = ProjectionsKept | CellOpened | PiecesChecked | PieceRejected | CellClosed | TransferAborted
+FleetEvent = (
+    ShardJoined
+    | ShardLeft
+    | ShardHealthChanged
+    | ShardBacklogChanged
+    | ShardLinkChanged
+    | WorkerJoined
+    | WorkerLeft
+)
+Event = JobEvent | ProgressEvent | FleetEvent | WorkerReported
