@@ -203,6 +203,25 @@ def set_policy(target: Target, allow_weaker: bool, **fields: Any) -> None:
     print_line("The policy is in force. Copy these values to each coordinator.toml on another machine.")
 
 
+@group.command("confirm-access")
+@pass_target
+def confirm_access(target: Target) -> None:
+    """Resume a restored cluster that has lost changes of access.
+
+    The cluster directory's revocations are sent first. Repeat other revocations, and exclusions, yourself.
+    """
+    from privmm.deploy.fleet import send_revocations
+
+    with target.connect() as client:
+        if deployment := target.find_deployment(client):
+            send_revocations(deployment, client)
+        client.confirm_access()
+        print_record(client.get_policy(), as_json=False)
+    print_line("Jobs may run, under this policy and the present revocations and exclusions.")
+    if deployment is None:
+        print_line("Run `privmm credential sync` in the cluster directory, to repeat its revocations.")
+
+
 def _describe_backup(summary: "BackupSummary") -> str:
     return (
         f"{summary.matrix_count} matrices and {summary.job_count} jobs ({format_size(summary.size_bytes)}) "

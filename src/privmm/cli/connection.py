@@ -84,7 +84,9 @@ class Target:
     def connect(self) -> "Client":
         from privmm.client import Client
 
-        return Client(self.load_config(), retry_timeout_s=self.retry_timeout_s)
+        client = Client(self.load_config(), retry_timeout_s=self.retry_timeout_s)
+        client._connection.transport.access_versions.add_directory(self.directory / "authority")
+        return client
 
 
 def pass_target(function: Callable[..., None]) -> Any:

@@ -47,6 +47,10 @@ class ClusterOperations:
             raise InvalidInputError(f"invalid policy: {error}") from error
         return self._connection.request("PATCH", create_path("policy"), Policy, body)
 
+    def confirm_access(self) -> None:
+        """Resume a restored cluster that has lost changes of access, after you have repeated them."""
+        self._connection.request("POST", create_path("access", "confirm"), None)
+
     def create_backup(self, directory: str | os.PathLike[str]) -> backup.BackupSummary:
         """Copy the matrices, jobs and records of one instant to a new directory, while jobs run."""
         return self._connection.run(

@@ -27,6 +27,7 @@ from privmm.config import ClientConfig, Endpoint
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.metadata.attempts import EXPIRED_MESSAGE, create_request_id
 from privmm.metadata.records import CoordinatorRecord
+from privmm.protocol.access_versions import ACCESS_VERSION_HEADER, AccessVersionStore
 from privmm.protocol.api import REQUEST_ID_HEADER, ErrorReply
 from privmm.protocol.authorization import DATA_PATH_PATTERN
 from privmm.protocol.identity import create_client_context, load_certificate
@@ -74,6 +75,7 @@ class Transport:
         self._expires_at = load_certificate(config.credential_directory).not_valid_after_utc
         self._check_expiry()
         context = create_client_context(config.credential_directory)
+        self.access_versions = AccessVersionStore(config.credential_directory)
         self._connector = _Connector(ssl=context, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S)
         self.session = aiohttp.ClientSession(connector=self._connector, read_bufsize=READ_BUFFER_BYTES)
         self.chunks = ChunkTransfer(self.session)
@@ -224,6 +226,8 @@ class Transport:
         timeout = aiohttp.ClientTimeout(
             total=None, connect=ATTEMPT_TIMEOUT_S, sock_read=ATTEMPT_TIMEOUT_S + wait_s
         )
+        seen_versions = self.access_versions.load_versions()
+        headers = {**headers, ACCESS_VERSION_HEADER: " ".join(seen_versions)}
         try:
             async with self.session.request(
                 method, url, data=payload, headers=headers, timeout=timeout
@@ -239,6 +243,9 @@ class Transport:
             if isinstance(error, TimeoutError):
                 self._connector.discard_idle_connections(url.raw_host)
             raise _RetryableError(f"unreachable: {error or 'timeout'}") from error
+        version = response.headers.get(ACCESS_VERSION_HEADER)
+        if version and version != self.access_versions.last_version:
+            await asyncio.to_thread(self.access_versions.replace_versions, seen_versions, version)
         if response.ok:
             return content
         try:

@@ -43,13 +43,14 @@ from privmm.deploy.credentials.registry import IssuedCertificate
 from privmm.deploy.credentials.tokens import JoinToken
 from privmm.deploy.ports import LOOPBACK_HOST
 from privmm.errors import InvalidInputError
-from privmm.metadata.access_state import load_latest_policy, load_revocations
+from privmm.metadata.access_state import AccessState, load_latest_policy, load_revocations
 from privmm.private_files import (
     create_private_directory,
     lock_directory,
     synchronize_path,
     write_private_file,
 )
+from privmm.protocol.access_versions import AccessVersionStore, write_access_versions
 from privmm.protocol.certificates import is_signed_by
 from privmm.protocol.identity import (
     CA_FILE_NAME,
@@ -299,7 +300,9 @@ class Deployment:
         self.authority.issue_batch(
             credentials, role, lifetime_days, client_role, requires_free_names=requires_free_names
         )
+        access_versions = self.load_access_versions()
         for path in paths.values():  # After the commit, so that no revocation waits for these fsyncs.
+            write_access_versions(path / CREDENTIAL_DIRECTORY, access_versions)
             _synchronize_node(path, role)
         return paths
 
@@ -312,7 +315,7 @@ class Deployment:
         return self.authority.register_identities(role, names, prefix)
 
     def create_tokens(self, names: Sequence[str], lifetime_s: float) -> list[JoinToken]:
-        settings = self.settings
+        settings, access_versions = self.settings, self.load_access_versions()
         return [
             JoinToken(
                 self.authority.certificate,
@@ -321,6 +324,7 @@ class Deployment:
                 list(settings.coordinators.values()),
                 settings.worker_memory_bytes,
                 settings.worker_disk_bytes,
+                access_versions,
             )
             for certificate, key in self.authority.issue_join_certificates(names, lifetime_s)
         ]
@@ -381,9 +385,14 @@ class Deployment:
 
     def write_revocations(self, coordinator_names: Iterable[str]) -> None:
         directories = (get_node_directory(self.directory, "coordinator", name) for name in coordinator_names)
-        revocations.write_revocations(
-            self.list_revocations(), (path / CREDENTIAL_DIRECTORY for path in directories)
-        )
+        state = AccessState(revocations=self.list_revocations(), seen_versions=self.load_access_versions())
+        revocations.write_revocations(state, (path / CREDENTIAL_DIRECTORY for path in directories))
+
+    def load_access_versions(self) -> list[str]:
+        """Return those that commands in this directory, and clients with its first profile, have seen."""
+        store = AccessVersionStore(self.authority.directory)
+        store.add_directory(get_profile_path(self.directory).parent / CREDENTIAL_DIRECTORY)
+        return sorted(store.load_versions())
 
     def write_config(self, role: Role, name: str, node_directory: Path, **defaults: Any) -> None:
         """Write a node's configuration from the settings. `defaults` replaces settings that are None."""

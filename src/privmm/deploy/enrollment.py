@@ -19,6 +19,7 @@ from privmm.deploy.credentials.tokens import JoinToken
 from privmm.deploy.deployment import CREDENTIAL_DIRECTORY, create_worker_config, get_config_path
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.private_files import create_private_directory, synchronize_path, write_private_file
+from privmm.protocol.access_versions import ACCESS_VERSION_HEADER, AccessVersionStore, write_access_versions
 from privmm.protocol.api import ErrorReply
 from privmm.protocol.certificates import PEM, format_expiry, generate_key, serialize_key
 from privmm.protocol.enrollment_api import JOIN_PATH, RENEWAL_PATH, CertificateReply, CertificateRequest
@@ -64,6 +65,8 @@ def join_cluster(token: JoinToken, directory: Path, addresses: Sequence[Endpoint
     with tempfile.TemporaryDirectory(dir=credential_directory) as token_directory:
         token.write_credential(Path(token_directory))
         context = create_client_context(Path(token_directory))
+    write_private_file(credential_directory / CA_FILE_NAME, token.authority.public_bytes(PEM))
+    write_access_versions(credential_directory, token.access_versions)
     certificate, last_error = None, ""
     while certificate is None:
         token.check_expiry()
@@ -78,7 +81,6 @@ def join_cluster(token: JoinToken, directory: Path, addresses: Sequence[Endpoint
     save_config(config_path := get_config_path(directory, "worker"), config)
     for path in (config_path, directory, directory.absolute().parent):
         synchronize_path(path)
-    write_private_file(credential_directory / CA_FILE_NAME, token.authority.public_bytes(PEM))
     write_private_file(credential_directory / CERTIFICATE_FILE_NAME, certificate.encode())
     _logger.info("worker_joined", extra={"worker": token.identity.name})
 
@@ -121,10 +123,11 @@ def _request_certificate(
     public_key = key.public_key().public_bytes(
         serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
     )
+    body, versions = CertificateRequest(public_key), AccessVersionStore(credential_directory)
     causes: dict[str, Exception] = {}
     for endpoint in random.sample(coordinators, len(coordinators)):
         try:
-            return _post_request(context, endpoint, path, CertificateRequest(public_key)).certificate
+            return _post_request(context, endpoint, path, body, versions).certificate
         except (OSError, http.client.HTTPException, msgspec.DecodeError, ClusterUnavailableError) as error:
             causes[f"{endpoint.host}:{endpoint.port}"] = error
     listing = "; ".join(f"{address}: {causes[address]}" for address in sorted(causes))
@@ -138,15 +141,24 @@ def _request_certificate(
 
 
 def _post_request(
-    context: ssl.SSLContext, endpoint: Endpoint, path: str, body: CertificateRequest
+    context: ssl.SSLContext,
+    endpoint: Endpoint,
+    path: str,
+    body: CertificateRequest,
+    versions: AccessVersionStore,
 ) -> CertificateReply:
     connection = http.client.HTTPSConnection(
         endpoint.host, endpoint.port, timeout=_REQUEST_TIMEOUT_S, context=context
     )
+    seen_versions = versions.load_versions()
     with contextlib.closing(connection):
-        connection.request("POST", path, msgspec.json.encode(body))
+        connection.request(
+            "POST", path, msgspec.json.encode(body), {ACCESS_VERSION_HEADER: " ".join(seen_versions)}
+        )
         response = connection.getresponse()
         content = response.read()
+    if version := response.getheader(ACCESS_VERSION_HEADER):
+        versions.replace_versions(seen_versions, version)
     if response.status == HTTPStatus.OK:
         return msgspec.json.decode(content, type=CertificateReply)
     message = msgspec.json.decode(content, type=ErrorReply).error

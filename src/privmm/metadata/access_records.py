@@ -1,12 +1,20 @@
 """Records of the privacy policy, revocation and enrollment. Services read the policy with `get_policy`."""
 
+import msgspec
+
 from privmm.config import Policy
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.records import ExclusionRecord, Record, SharingSetRecord
 from privmm.protocol.operations_api import ErasureState, Revocation
 
-POLICY_NAME = "cluster"
+POLICY_NAME = HISTORY_NAME = "cluster"
+MAX_WRITER_COUNT = 128
+LOST_ACCESS_MESSAGE = (
+    "the coordinators were restored to before a change of the policy, revocations, exclusions or used "
+    "tokens: an operator must repeat the lost revocations and exclusions, and run "
+    "`privmm cluster confirm-access`"
+)
 
 
 class PolicyRecord(Record, frozen=True, kw_only=True):
@@ -93,3 +101,42 @@ class ErasureRecord(Record, frozen=True, kw_only=True):
     PREFIX = "erasures/"
     state: ErasureState = "requested"
     error: str = ""
+
+
+class AccessHistoryRecord(Record, frozen=True, kw_only=True):
+    """The changes of the policy, revocations, exclusions and used tokens that a copy of them includes.
+
+    Named HISTORY_NAME. A change's version is a growing number and the ID of the process that wrote it. A
+    restored cluster has new processes, so its own changes never stand for a lost one.
+    """
+
+    PREFIX = "access-history/"
+    numbers: dict[str, int] = msgspec.field(default_factory=dict)
+    """The last number of each of the latest MAX_WRITER_COUNT writers, by ID."""
+    horizon: int = 0
+    """Versions up to this number count as included: their writers were dropped, or their loss confirmed."""
+    lost_numbers: dict[str, int] = msgspec.field(default_factory=dict)
+    """By writer ID, the versions that callers have seen and this copy lacks. They suspend the cluster."""
+
+    def merge(self, other: "AccessHistoryRecord") -> "AccessHistoryRecord":
+        numbers, horizon = _merge_numbers(self.numbers, other.numbers), max(self.horizon, other.horizon)
+        lost_numbers = {
+            writer_id: number
+            for writer_id, number in _merge_numbers(self.lost_numbers, other.lost_numbers).items()
+            if number > max(horizon, numbers.get(writer_id, 0))
+        }
+        while len(numbers) > MAX_WRITER_COUNT and not lost_numbers:
+            horizon = max(horizon, numbers.pop(min(numbers, key=numbers.__getitem__)))
+        return AccessHistoryRecord(numbers=numbers, horizon=horizon, lost_numbers=lost_numbers)
+
+
+def _merge_numbers(first: dict[str, int], second: dict[str, int]) -> dict[str, int]:
+    return first | {key: max(number, first.get(key, 0)) for key, number in second.items()}
+
+
+def get_access_history(catalog: Catalog) -> AccessHistoryRecord:
+    return catalog.get(AccessHistoryRecord, HISTORY_NAME) or AccessHistoryRecord()
+
+
+def has_lost_access_changes(catalog: Catalog) -> bool:
+    return bool(get_access_history(catalog).lost_numbers)

@@ -14,7 +14,7 @@ import msgspec
 
 from privmm.config import Policy
 from privmm.errors import InvalidInputError
-from privmm.metadata.access_records import JoinRecord, PolicyRecord
+from privmm.metadata.access_records import AccessHistoryRecord, JoinRecord, PolicyRecord
 from privmm.metadata.records import ExclusionRecord
 from privmm.private_files import write_private_file
 from privmm.protocol.operations_api import Revocation
@@ -39,6 +39,9 @@ class AccessState(msgspec.Struct, frozen=True, kw_only=True):
     admitted_policy: Policy | None = None
     coordinator_names: list[str] = []
     """Their files may hold later changes. The configuration lists only the hosts of etcd."""
+    history: AccessHistoryRecord = AccessHistoryRecord()
+    seen_versions: list[str] = []
+    """In AUTHORITY_FILE_NAME, the access versions that the cluster directory has seen."""
 
 
 def load_access_state(path: Path) -> AccessState:

@@ -9,6 +9,7 @@ import contextlib
 import datetime
 import hashlib
 import math
+import secrets
 import socket
 import ssl
 from collections.abc import Mapping
@@ -17,6 +18,8 @@ from typing import Any, Literal, cast, get_args
 
 import msgspec
 from cryptography import x509
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from cryptography.x509.oid import NameOID
 from OpenSSL import SSL
 
@@ -153,6 +156,16 @@ def get_certificate_identity(certificate: x509.Certificate) -> Identity:
 
 def load_identity(credential_directory: Path) -> Identity:
     return get_certificate_identity(load_certificate(credential_directory))
+
+
+def derive_coordinator_key(credential_directory: Path, purpose: bytes) -> bytes:
+    """Return 32 secret bytes from the worker issuer's key, which all coordinators and their images hold.
+
+    A credential of version 0.1.0 may lack the issuer. The result is then random.
+    """
+    key_path = Path(credential_directory) / ISSUER_KEY_FILE_NAME
+    secret = key_path.read_bytes() if key_path.exists() else secrets.token_bytes(32)
+    return HKDF(SHA256(), 32, None, purpose).derive(secret)
 
 
 def _create_context(protocol: ssl._SSLMethod, credential_directory: Path) -> ssl.SSLContext:

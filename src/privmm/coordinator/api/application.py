@@ -32,8 +32,9 @@ from privmm.coordinator.context import Context
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.metadata.records import Record, RevocationRecord
 from privmm.metadata.transactions import ConflictError
+from privmm.protocol.access_versions import ACCESS_VERSION_HEADER
 from privmm.protocol.api import MAX_REQUEST_BYTES
-from privmm.protocol.authorization import AccessGuard, RequiredRole
+from privmm.protocol.authorization import IDENTITY_KEY, AccessGuard, RequiredRole
 
 JOBS_KEY = web.AppKey("jobs", JobLookup)
 _STATUS_BY_ERROR = (
@@ -91,6 +92,15 @@ def create_api_application(context: Context) -> web.Application:
         api.response_counts[response.status] += 1
         return response
 
+    @web.middleware
+    async def exchange_access_versions(request: web.Request, handler: Handler) -> web.StreamResponse:
+        seen_versions = request.headers.get(ACCESS_VERSION_HEADER, "").split()
+        await api.access_versions.check_versions(seen_versions, request[IDENTITY_KEY].name)
+        response = await handler(request)
+        if not response.prepared and (version := api.access_versions.encode_current_version()):
+            response.headers[ACCESS_VERSION_HEADER] = version
+        return response
+
     async def run_background_tasks(application: web.Application) -> AsyncIterator[None]:
         coroutines = (
             run_housekeeping(api),
@@ -118,7 +128,8 @@ def create_api_application(context: Context) -> web.Application:
     )
     context.catalog.subscribe(observe_change)
     application = web.Application(
-        middlewares=[translate_errors, guard.authorize_request], client_max_size=MAX_REQUEST_BYTES
+        middlewares=[translate_errors, guard.authorize_request, exchange_access_versions],
+        client_max_size=MAX_REQUEST_BYTES,
     )
     for route in ROUTES + enrollment.routes:
         # aiohttp's default pattern excludes braces, which a name may contain.

@@ -8,12 +8,14 @@ import msgspec
 from privmm.coordinator.api.matrices import list_visible_matrices
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
 from privmm.coordinator.control.access.exclusions import append_audit_record
+from privmm.coordinator.control.access.history import merge_history
 from privmm.coordinator.control.access.policy import combine_policies, store_policy_record
 from privmm.coordinator.control.access.revocations import store_exclusions
 from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import (
     POLICY_NAME,
+    AccessHistoryRecord,
     PolicyRecord,
     ReinstatementRecord,
     RevokedIdentityRecord,
@@ -144,6 +146,8 @@ async def restore_records(call: Call, backup_id: str, body: RestoreEntries) -> N
         for (_, name), record in records.items():
             if isinstance(record, PolicyRecord):
                 _merge_policy(transaction, record, call.actor)
+            elif isinstance(record, AccessHistoryRecord):  # Another cluster's horizon would hide losses.
+                merge_history(transaction, AccessHistoryRecord(numbers=record.numbers))
             elif isinstance(record, WorkerRecord):
                 if transaction.get(WorkerRecord, name) is None:  # The backup's may be of another authority.
                     transaction.put(name, record)

@@ -13,8 +13,14 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.access.exclusions import append_audit_record
+from privmm.coordinator.control.access.history import commit_access_change
 from privmm.errors import ClusterUnavailableError, InvalidInputError
-from privmm.metadata.access_records import JoinRecord, RenewalRecord
+from privmm.metadata.access_records import (
+    LOST_ACCESS_MESSAGE,
+    JoinRecord,
+    RenewalRecord,
+    has_lost_access_changes,
+)
 from privmm.metadata.records import WorkerRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.authorization import IDENTITY_KEY
@@ -68,6 +74,8 @@ async def join_worker(call: Call, body: CertificateRequest) -> CertificateReply:
         worker = call.api.catalog.get(WorkerRecord, token.name)
         # A restored store may lack the join. A worker's certificate has the serial of its token.
         if record is None and (worker is None or worker.serial != token.serial):
+            if has_lost_access_changes(transaction.catalog):
+                raise ClusterUnavailableError(LOST_ACCESS_MESSAGE)
             record = JoinRecord(
                 public_key=body.public_key, joined_at=time.time(), expires_at=token.expires_at
             )
@@ -80,7 +88,7 @@ async def join_worker(call: Call, body: CertificateRequest) -> CertificateReply:
             )
         return record
 
-    join = await run_transaction(call.api.catalog, build)
+    join = await commit_access_change(call.api.catalog, build)
     await call.api.access_state.save_state()  # The token stays used after the loss of the metadata store.
     return signing.create_reply(join.joined_at + WORKER_LIFETIME_S)
 

@@ -1,4 +1,4 @@
-"""The cluster's privacy policy."""
+"""The cluster's privacy policy, and the confirmation of its access state after a rollback."""
 
 import os
 import time
@@ -7,11 +7,13 @@ import msgspec
 
 from privmm.config import Policy
 from privmm.coordinator.api.routing import Call, RouteTable
+from privmm.coordinator.control.access.exclusions import append_audit_record
+from privmm.coordinator.control.access.history import add_version, commit_access_change, read_history
 from privmm.coordinator.control.access.policy import combine_policies, describe_changes, store_policy_record
 from privmm.coordinator.control.jobs.holders import WITNESS_PATH, delete_sharings
 from privmm.errors import InvalidInputError
 from privmm.metadata import access_records
-from privmm.metadata.access_records import POLICY_NAME, PolicyRecord, is_below_policy
+from privmm.metadata.access_records import HISTORY_NAME, POLICY_NAME, PolicyRecord, is_below_policy
 from privmm.metadata.transactions import ConflictError, Transaction
 from privmm.protocol.operations_api import PolicyChange
 
@@ -59,7 +61,20 @@ async def set_policy(call: Call, body: PolicyChange) -> Policy:
             store_policy_record(transaction, PolicyRecord(policy=new, changed_at=changed_at), call.actor)
         return new
 
-    policy = await call.commit(build)
+    policy = await commit_access_change(catalog, build, call.get_attempt())
     await call.api.access_state.save_state()
     await delete_sharings(catalog, lambda record: is_below_policy(record, access_records.get_policy(catalog)))
     return policy
+
+
+@routes.add("POST", "/v1/access/confirm")
+async def confirm_access(call: Call) -> None:
+    """Accept the present revocations, exclusions and used tokens, and so resume a restored cluster."""
+
+    def build(transaction: Transaction) -> None:
+        if (history := read_history(transaction)).lost_numbers:
+            add_version(transaction, history, accepts_losses=True)
+            append_audit_record(transaction, "confirm_access", HISTORY_NAME, call.actor)
+
+    await call.commit(build)
+    await call.api.access_state.save_state()

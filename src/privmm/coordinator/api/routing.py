@@ -18,7 +18,9 @@ from privmm.coordinator.api.job_lookup import JobLookup
 from privmm.coordinator.api.monitoring.workload import WorkloadMeter
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.access.revocations import AccessStateWriter
+from privmm.coordinator.control.access.versions import VersionChecker
 from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.metadata.access_records import LOST_ACCESS_MESSAGE, has_lost_access_changes
 from privmm.metadata.backup_records import is_restoring
 from privmm.metadata.records import RequestRecord, RevocationRecord
 from privmm.metadata.transactions import (
@@ -60,6 +62,7 @@ class ApiState:
         self.jobs = JobLookup(context.catalog)
         self.workload = WorkloadMeter(context.catalog, context.get_telemetry)
         self.access_state = AccessStateWriter(context.config, context.catalog)
+        self.access_versions = VersionChecker(context.config, context.catalog)
         self.response_counts: Counter[int] = Counter()
         self.stream_slots = asyncio.Semaphore(MAX_STREAM_COUNT)
         """Bounds the memory of .npy transfers, which pass through this process."""
@@ -104,10 +107,14 @@ class Call:
 
         A transaction need not compare the RestoreRecord: the mirror has it before any restored record.
         """
-        if is_restoring(self.api.catalog) and DATA_PATH_PATTERN.match(self.request.path):
+        if not DATA_PATH_PATTERN.match(self.request.path):
+            return
+        if is_restoring(self.api.catalog):
             raise ClusterUnavailableError(
                 "a backup is being restored: if `privmm cluster restore` has ended, repeat it"
             )
+        if has_lost_access_changes(self.api.catalog):  # The caller may be one whose revocation was lost.
+            raise ClusterUnavailableError(LOST_ACCESS_MESSAGE)
 
     async def commit(self, build: Callable[[Transaction], ResultT]) -> ResultT:
         def check_and_build(transaction: Transaction) -> ResultT:

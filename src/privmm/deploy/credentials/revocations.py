@@ -25,11 +25,15 @@ def list_revocations(authorities: Iterable[CertificateAuthority]) -> list[Revoca
     return [item for item in revocations if not item.has_lapsed(time.time())]
 
 
-def write_revocations(revocations: list[Revocation], credential_directories: Iterable[Path]) -> None:
-    """A coordinator that is set up again from such a directory then knows them before it serves."""
+def write_revocations(state: AccessState, credential_directories: Iterable[Path]) -> None:
+    """A coordinator that is set up again from such a directory then knows `state` before it serves."""
     for directory in credential_directories:
-        if revocations and directory.exists():
-            save_access_state(directory / AUTHORITY_FILE_NAME, AccessState(revocations=revocations))
+        try:
+            if state != AccessState() and directory.exists():
+                save_access_state(directory / AUTHORITY_FILE_NAME, state)
+        except OSError:  # A local cluster must start on a full disk, and its first client sends the versions.
+            if state.revocations:
+                raise
 
 
 def _create_name_revocations(

@@ -38,6 +38,7 @@ class _Payload(msgspec.Struct, frozen=True, array_like=True):
     coordinators: list[Endpoint]
     memory_bytes: Positive | None
     disk_bytes: NonNegative | None
+    access_versions: list[str] = []
 
 
 class JoinToken(msgspec.Struct, frozen=True):
@@ -47,6 +48,8 @@ class JoinToken(msgspec.Struct, frozen=True):
     coordinators: list[Endpoint]
     memory_bytes: int | None = None
     disk_bytes: int | None = None
+    access_versions: list[str] = []
+    """Those that the cluster directory has seen. A cluster that lacks one refuses the join."""
 
     @property
     def identity(self) -> Identity:
@@ -60,6 +63,7 @@ class JoinToken(msgspec.Struct, frozen=True):
             self.coordinators,
             self.memory_bytes,
             self.disk_bytes,
+            self.access_versions,
         )
         return PREFIX + base64.urlsafe_b64encode(msgspec.msgpack.encode(payload)).decode().rstrip("=")
 
@@ -95,6 +99,7 @@ def decode_token(text: str) -> JoinToken:
             payload.coordinators,
             payload.memory_bytes,
             payload.disk_bytes,
+            payload.access_versions,
         )
         if (
             is_signed_by(token.certificate, token.authority)

@@ -26,7 +26,13 @@ from privmm.coordinator.reports import (
     gather_reports,
 )
 from privmm.errors import ClusterUnavailableError
-from privmm.metadata.access_records import RenewalRecord, RevokedIdentityRecord, get_policy
+from privmm.metadata.access_records import (
+    LOST_ACCESS_MESSAGE,
+    RenewalRecord,
+    RevokedIdentityRecord,
+    get_policy,
+    has_lost_access_changes,
+)
 from privmm.metadata.backup_records import is_restoring
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
@@ -158,6 +164,8 @@ def find_outage(status: ClusterStatus, api: ApiState) -> str | None:
         return status.metadata_error
     if status.is_restoring:
         return "a restore is unfinished, so no job runs: if `privmm cluster restore` has ended, repeat it"
+    if has_lost_access_changes(api.catalog):
+        return LOST_ACCESS_MESSAGE
     if not any(node.is_leader for node in status.coordinators):
         return "no leader answers, so no job starts and the workers' states are unknown"
     count = sum(not record.is_retiring for record in api.catalog.get_all(CoordinatorRecord).values())

@@ -15,16 +15,13 @@ from collections.abc import Callable
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from cryptography.hazmat.primitives.hashes import SHA256
-from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from msgspec.structs import replace
 
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.control.access.exclusions import add_exclusion
+from privmm.coordinator.control.access.history import merge_history
 from privmm.coordinator.control.access.policy import (
-    combine_policies,
-    merge_policy_records,
-    store_policy_record,
+    tighten_policy,
 )
 from privmm.coordinator.control.access.revocations import (
     SAVED_TYPES,
@@ -35,12 +32,12 @@ from privmm.coordinator.control.access.revocations import (
     store_revocations,
 )
 from privmm.errors import ClusterUnavailableError
-from privmm.metadata.access_records import POLICY_NAME, PolicyRecord
+from privmm.metadata.access_records import AccessHistoryRecord, JoinRecord
 from privmm.metadata.access_state import AccessState
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import Record, RevocationRecord
 from privmm.metadata.transactions import Transaction, run_transaction
-from privmm.protocol.identity import ISSUER_KEY_FILE_NAME
+from privmm.protocol.identity import derive_coordinator_key
 from privmm.protocol.messages import MAX_ACCESS_REPLICA_BYTES, AccessReplica
 from privmm.protocol.operations_api import Revocation
 from privmm.protocol.revocation_checks import COORDINATOR_ROLES
@@ -50,7 +47,7 @@ _NONCE_BYTES = 12
 _PADDING_UNIT_BYTES = 1 << 10
 """The size would otherwise show the length of an exclusion's job ID."""
 _MAX_LIST_BYTES = MAX_ACCESS_REPLICA_BYTES * 3 // 8
-"""For the revocations, and again for the exclusions. The rest is for the policy and the padding."""
+"""For the revocations, and again for the exclusions. The rest is for the policy and the history."""
 _MIN_INTERVAL_S = 1.0
 """Between two replicas, since each goes to every worker."""
 _logger = logging.getLogger(__name__)
@@ -58,12 +55,8 @@ _logger = logging.getLogger(__name__)
 
 class AccessReplicator:
     def __init__(self, config: CoordinatorConfig, catalog: Catalog, is_leader: Callable[[], bool]) -> None:
-        """The key comes from the worker issuer's, which all coordinators share and any image holds."""
         self._config, self._catalog, self._name = config, catalog, config.name
-        key_path = config.credential_directory / ISSUER_KEY_FILE_NAME
-        # A credential of version 0.1.0 may lack the issuer. Its replicas then end with this process.
-        secret = key_path.read_bytes() if key_path.exists() else secrets.token_bytes(32)
-        self._cipher = AESGCM(HKDF(SHA256(), 32, None, b"privmm access replica 1").derive(secret))
+        self._cipher = AESGCM(derive_coordinator_key(config.credential_directory, b"privmm access replica 1"))
         self._is_leader = is_leader
         self._accepted_nonces: set[bytes] = set()
         self._deferred_revocations: set[Revocation] = set()
@@ -87,9 +80,13 @@ class AccessReplicator:
             key=lambda item: (item.role != "worker", catalog.get_revision(RevocationRecord, item.serial))
         )
         state.exclusions.sort(key=lambda record: record.excluded_at)
+        is_complete = all(join.expires_at < time.time() for join in catalog.get_all(JoinRecord).values())
         for items in (state.revocations, state.exclusions):
             while len(msgspec.json.encode(items)) > _MAX_LIST_BYTES:
                 del items[: len(items) // 8 + 1]
+                is_complete = False
+        if not is_complete:  # Its merge must not end the suspension of a restored cluster.
+            state = replace(state, history=AccessHistoryRecord())
         counts = {"revocation_count": len(state.revocations), "exclusion_count": len(state.exclusions)}
         _logger.info("access_replicated", extra=counts)
         content, nonce = msgspec.json.encode(state), secrets.token_bytes(_NONCE_BYTES)
@@ -108,7 +105,7 @@ class AccessReplicator:
             return None
         self._accepted_nonces.add(nonce)
         trial, now = Transaction(self._catalog), time.time()
-        self._tighten_policy(state, trial)
+        self._finish_merge(state, trial)
         exclusions = [record for record in state.exclusions if add_exclusion(trial, record)]
         revocations = [
             item
@@ -126,7 +123,7 @@ class AccessReplicator:
             revocations = [item for item in revocations if item not in self._deferred_revocations]
         await store_revocations(self._catalog, revocations, self._name)
         await store_exclusions(self._catalog, state.exclusions, (), self._name)
-        await run_transaction(self._catalog, lambda transaction: self._tighten_policy(state, transaction))
+        await run_transaction(self._catalog, lambda transaction: self._finish_merge(state, transaction))
 
     async def store_deferred_revocations(self) -> None:
         """Store them once the other holders have their copies. Run until cancelled."""
@@ -139,11 +136,9 @@ class AccessReplicator:
                     await store_revocations(self._catalog, revocations, self._name)
                     self._deferred_revocations.difference_update(deferred)
 
-    def _tighten_policy(self, state: AccessState, transaction: Transaction) -> None:
-        if (stored := transaction.get(PolicyRecord, POLICY_NAME)) and state.policy_record:
-            merged = merge_policy_records(stored, state.policy_record)
-            if (policy := combine_policies(stored.policy, merged.policy)) != stored.policy:
-                store_policy_record(transaction, replace(merged, policy=policy), self._name)
+    def _finish_merge(self, state: AccessState, transaction: Transaction) -> None:
+        tighten_policy(transaction, state.policy_record, self._name)
+        merge_history(transaction, state.history)
 
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
         if record_type in SAVED_TYPES:

@@ -70,6 +70,14 @@ def store_policy_record(transaction: Transaction, record: PolicyRecord, actor: s
         append_audit_record(transaction, "set_policy", POLICY_NAME, actor, changes)
 
 
+def tighten_policy(transaction: Transaction, saved: PolicyRecord | None, actor: str) -> None:
+    """Apply the stricter values of `saved`, unless the stored record is known to be later."""
+    if saved and (stored := transaction.get(PolicyRecord, POLICY_NAME)):
+        merged = merge_policy_records(stored, saved)
+        if (policy := combine_policies(stored.policy, merged.policy)) != stored.policy:
+            store_policy_record(transaction, replace(merged, policy=policy), actor)
+
+
 async def wait_for_founders(config: CoordinatorConfig, catalog: Catalog) -> None:
     """Let the other founders add their files to a new store, since one may hold a stricter policy.
 

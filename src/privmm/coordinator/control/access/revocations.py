@@ -18,18 +18,23 @@ from privmm.coordinator.control.access.exclusions import (
     add_reinstatement,
     append_audit_record,
 )
+from privmm.coordinator.control.access.history import commit_access_change, merge_history
 from privmm.coordinator.control.access.policy import merge_policy_records, store_policy_record
+from privmm.coordinator.control.access.versions import VersionChecker
 from privmm.metadata.access_records import (
     POLICY_NAME,
+    AccessHistoryRecord,
     AdmissionRecord,
     ErasureRecord,
     JoinRecord,
     PolicyRecord,
     ReinstatementRecord,
     RevokedIdentityRecord,
+    get_access_history,
     get_exclusion_id,
 )
 from privmm.metadata.access_state import (
+    AUTHORITY_FILE_NAME,
     COORDINATOR_FILE_NAME,
     AccessState,
     load_access_state,
@@ -91,7 +96,9 @@ async def store_revocations(catalog: Catalog, revocations: Iterable[Revocation],
         if catalog.get(RevokedIdentityRecord if item.name else RevocationRecord, item.serial) is None
     ]
     for start in range(0, len(missing), _BATCH_SIZE):
-        await run_transaction(catalog, partial(add_revocations, missing[start : start + _BATCH_SIZE], actor))
+        await commit_access_change(
+            catalog, partial(add_revocations, missing[start : start + _BATCH_SIZE], actor)
+        )
 
 
 def list_coordinator_names(catalog: Catalog) -> set[str]:
@@ -184,8 +191,11 @@ async def restore_access_state(config: CoordinatorConfig, catalog: Catalog) -> N
                 transaction.put(config.name, AdmissionRecord(policy=config.policy))
         elif state.admitted_policy and admission is None:
             transaction.put(config.name, AdmissionRecord(policy=state.admitted_policy))
+        merge_history(transaction, state.history)
 
     await run_transaction(catalog, build)
+    seen_versions = load_access_state(config.credential_directory / AUTHORITY_FILE_NAME).seen_versions
+    await VersionChecker(config, catalog).check_versions(seen_versions, config.name)
 
 
 def _add_join(transaction: Transaction, item: tuple[str, JoinRecord]) -> None:
@@ -216,6 +226,7 @@ def get_access_state(catalog: Catalog) -> AccessState:
         reinstatements=list(catalog.get_all(ReinstatementRecord)),
         joins=dict(catalog.get_all(JoinRecord)),
         policy_record=catalog.get(PolicyRecord, POLICY_NAME),
+        history=get_access_history(catalog),
     )
 
 
@@ -230,6 +241,7 @@ def _keep_missing_entries(state: AccessState, previous: AccessState) -> AccessSt
         reinstatements=list(reinstatements),
         joins={key: join for key, join in (previous.joins | state.joins).items() if join.expires_at > now},
         policy_record=state.policy_record or previous.policy_record,
+        history=state.history.merge(previous.history),
     )
 
 
@@ -289,6 +301,12 @@ class AccessStateWriter:
             save_access_state(config.credential_directory / COORDINATOR_FILE_NAME, state)
 
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
-        if record_type in (*SAVED_TYPES, JoinRecord, SeenCoordinatorRecord, ErasureRecord):
+        if record_type in (
+            *SAVED_TYPES,
+            JoinRecord,
+            AccessHistoryRecord,
+            SeenCoordinatorRecord,
+            ErasureRecord,
+        ):
             self._change_count += 1
             self._changed.set()

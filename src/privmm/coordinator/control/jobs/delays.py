@@ -17,6 +17,7 @@ class DelayCause(enum.Enum):
     DISK_SPACE = enum.auto()
     RESULT_SPACE = enum.auto()
     UNREAD_ROWS = enum.auto()
+    LOST_ACCESS_CHANGES = enum.auto()
 
 
 _SHORTAGES = (DelayCause.TOO_FEW_WORKERS, DelayCause.TOO_FEW_ANSWERS, DelayCause.TOO_FEW_LARGE_WORKERS)

@@ -26,7 +26,13 @@ from privmm.coordinator.control.jobs.streams import Streams
 from privmm.coordinator.control.jobs.write_group import WriteGroup
 from privmm.coordinator.telemetry import Telemetry, WorkerReport
 from privmm.errors import ClusterUnavailableError
-from privmm.metadata.access_records import PolicyRecord, get_policy
+from privmm.metadata.access_records import (
+    LOST_ACCESS_MESSAGE,
+    AccessHistoryRecord,
+    PolicyRecord,
+    get_policy,
+    has_lost_access_changes,
+)
 from privmm.metadata.records import (
     ExclusionRecord,
     JobRecord,
@@ -160,6 +166,10 @@ class Dispatcher:
             self._starter.masks.cancel_write()
             self._starter.space.resume_jobs()
             self._table.resume_jobs_for_fleet(sys.maxsize)
+        elif isinstance(record, AccessHistoryRecord):
+            for job in list(self._table.started.values()) if record.lost_numbers else ():
+                self._table.requeue_job(job)
+            self._table.may_start.set()
         if record_type in (JobRecord, SharingSetRecord, MatrixRecord, PolicyRecord):
             self._has_timers.set()
 
@@ -357,6 +367,8 @@ class Dispatcher:
         return f"too few honest answers: {self._describe_fleet(job)}; add workers"
 
     def _find_delay(self, job: ActiveJob) -> Delay | None:
+        if has_lost_access_changes(self._catalog):
+            return Delay(DelayCause.LOST_ACCESS_CHANGES, LOST_ACCESS_MESSAGE)
         stalled_at = self._stalls.get(job.record.run_id, 0.0)
         is_too_small = self._planner.usable_count < self._planner.get_min_worker_count(job.record)
         delay = self.streams.find_delay(job) or job.delay

@@ -21,7 +21,7 @@ from privmm.coordinator.control.jobs.write_group import MAX_GROUP_BYTES, WriteGr
 from privmm.coordinator.messages import MemoryShortage
 from privmm.coordinator.stored_masks import count_mask_bytes
 from privmm.errors import ClusterUnavailableError, PrivmmError
-from privmm.metadata.access_records import POLICY_KEY, get_policy
+from privmm.metadata.access_records import POLICY_KEY, get_policy, has_lost_access_changes
 from privmm.metadata.records import JobRecord, Plan, SharingSetRecord
 from privmm.protocol.api import MAX_MANIFEST_BYTES
 from privmm.protocol.specs import JobSpec, Run
@@ -49,6 +49,8 @@ class JobStarter:
 
     async def start_jobs(self) -> None:
         """Start the jobs that one transaction holds."""
+        if has_lost_access_changes(self._catalog):
+            return
         table, group, taken = self._table, WriteGroup(self._context, self._table.epoch), list[ActiveJob]()
         group.expect(*POLICY_KEY)
         new_sets: list[SharingSetRecord] = []
@@ -221,6 +223,7 @@ class JobStarter:
             job.record.state == "running"
             and self._planner.is_plan_usable(job.record)
             and not job.worker_limit
+            and not has_lost_access_changes(self._catalog)
             and job.record.run_id in self._table.jobs
         )
         return job.record.plan if is_runnable else None
