@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import time
+from unittest.mock import ANY
 
 import pytest
 from msgspec.structs import replace
@@ -179,7 +180,9 @@ def test_file_keeps_what_the_store_loses_without_a_cause(new):
     keys = [(record_type, name) for record_type in types for name in new.get_records(record_type)]
     new.run(new.catalog.transact({}, dict.fromkeys([*keys, POLICY_KEY])))
     client.revoke_certificate("c1")  # Returns once the file is written.
-    assert load_access_state(path) == replace(expected, revocations=[Revocation("b1"), Revocation("c1")])
+    assert load_access_state(path) == replace(
+        expected, revocations=[Revocation("b1"), Revocation("c1")], history=ANY
+    )
 
 
 def test_restore_revokes_no_name_of_a_coordinator(old, new):

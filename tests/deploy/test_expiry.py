@@ -189,7 +189,7 @@ def test_an_expired_worker_rejoins_with_its_name_point_and_exclusion(cluster, ru
     wait_until(lambda: get_worker_states(client) == {"night-1": "active"})
     client.exclude_worker("night-1")
     process.kill()
-    assert "already enrolled" in run_cli("worker", "token", "night-1", exit_code=1).stderr
+    assert "already enrolled" in run_cli("worker", "enroll", "night-1", exit_code=1).stderr
     enroll_node(run_cli, cluster, "worker", "other")
     cluster._deployment.authority.renew(directory / "credential", -0.5)
     with contextlib.closing(
@@ -200,7 +200,9 @@ def test_an_expired_worker_rejoins_with_its_name_point_and_exclusion(cluster, ru
     assert "already enrolled" in run_cli("worker", "token", "other", "other", exit_code=1).stderr
     token = run_cli("worker", "token", "night-1").stdout
     start_cli("worker", "run", "-c", directory, "--join", token)
-    wait_until(lambda: [event.action for event in client.list_audit_events()] == ["exclude", "join"])
+    wait_until(
+        lambda: [event.action for event in client.list_audit_events()] == ["exclude", "revoke", "join"]
+    )
     assert get_worker_states(client) == {"night-1": "excluded"}
     client.reinstate_worker("night-1")
     wait_until(lambda: get_worker_states(client) == {"night-1": "active"})
@@ -233,5 +235,7 @@ def test_forget_removes_dead_workers_but_no_exclusion_in_force(cluster, run_cli)
     wait_until(lambda: client.get_cluster_status().coordinators[0].connected_worker_count == 1)
     for name, message in (("worker-0", "stop it"), ("worker-2", "revoke it"), ("other", "has no other")):
         assert message in run_cli("worker", "forget", name, "worker-1", exit_code=1).stderr
-    assert "Forgot 2" in run_cli("worker", "forget", "--offline").stdout
+    assert "Forgot 1" in run_cli("worker", "forget", "--offline").stdout
+    assert get_worker_states(client)["worker-3"] == "excluded"  # Its name can get a new key.
+    run_cli("worker", "forget", "worker-3")
     assert get_worker_states(client) == {"worker-0": "active", "worker-2": "excluded"}

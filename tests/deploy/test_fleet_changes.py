@@ -220,15 +220,14 @@ def test_enrollment_that_cannot_write_the_registry_leaves_the_name_free(
     assert deployment.register_identities("client", ["alice"]) == ["alice"]
 
 
-@pytest.mark.parametrize("command", ["enroll", "token"])
-def test_concurrent_commands_do_not_share_a_name(deployment, run_cli, monkeypatch, command):
+def test_concurrent_commands_do_not_share_a_name(deployment, run_cli, monkeypatch):
     def register_and_lose_race(_, role, names):
         registered = deployment.authority.register_identities(role, names)
         deployment.create_tokens(deployment.authority.register_identities(role, names), 3600)
         return registered
 
     monkeypatch.setattr(Deployment, "register_identities", register_and_lose_race)
-    assert "already enrolled" in run_cli("worker", command, "night", "-d", "cluster", exit_code=1).stderr
+    assert "already enrolled" in run_cli("worker", "enroll", "night", "-d", "cluster", exit_code=1).stderr
     assert [item.name for item in deployment.authority.list_certificates()].count("night") == 1
 
 

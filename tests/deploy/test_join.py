@@ -120,7 +120,6 @@ def test_unusable_tokens_get_clear_refusals(cluster, run_cli, start_cli):
     ):
         assert message in refuse_join(start_cli, token, address)
     assert not list(Path("data-home").rglob("certificate.pem"))
-    assert "already enrolled" in run_cli("worker", "token", "used", exit_code=1).stderr
 
 
 def test_no_damaged_token_gives_another_identity_or_a_traceback(cluster, run_cli):

@@ -5,14 +5,13 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 
 import privmm
 from privmm.deploy.credentials import authority
 from privmm.deploy.deployment import Deployment
-from privmm.protocol.identity import CERTIFICATE_FILE_NAME, load_identity
+from privmm.protocol.identity import CERTIFICATE_FILE_NAME, load_certificate, load_identity
 from tests.cluster.support import list_events, list_worker_names, start_cluster
 from tests.waiting import wait_until
 
@@ -65,23 +64,18 @@ def test_restored_registry_revokes_a_renewed_worker(run_cli):
         )
 
 
-def test_restored_registry_revokes_a_renewed_coordinator_and_reports_its_etcd_certificate(run_cli):
+def test_restored_registry_revokes_a_renewed_coordinator_and_its_etcd_certificate(run_cli):
     with start_cluster(0, 1, coordinators=3, data_directory="cluster") as cluster:
         client, node = cluster.connect(), cluster.coordinators[2]
         renew_and_restore_registries(run_cli, cluster, node.directory)
         node.restart()
         cluster.wait_until_ready()
         wait_until(lambda: client.get_cluster_status().replication.is_healthy)
-        result = run_cli("credential", "revoke", "coordinator", node.name, "-d", "cluster", exit_code=1)
-        assert "etcd certificate" in result.stderr
+        result = run_cli("credential", "revoke", "coordinator", node.name, "-d", "cluster")
+        assert f"{load_certificate(node.config.etcd.credential_directory).serial_number:x}" in result.stdout
         assert node.wait_for_exit(60) == 1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/restored_registry_misses_renewed_certificate.md",
-)
 def test_restored_registry_revokes_a_renewed_worker_that_has_yet_to_connect(run_cli):
     with start_cluster(1, 1, data_directory="cluster") as cluster:
         client, [worker] = cluster.connect(), cluster.workers
@@ -100,11 +94,6 @@ def test_restored_registry_revokes_a_renewed_worker_that_has_yet_to_connect(run_
             pytest.fail(f"the revoked {worker.name} is active with certificate {serial}")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/restored_registry_misses_renewed_certificate.md",
-)
 def test_restored_registry_revokes_a_renewed_coordinator_that_is_stopped(run_cli):
     with start_cluster(0, 1, coordinators=3) as cluster:
         node = cluster.add_coordinator(hosts_etcd=False)
@@ -171,18 +160,9 @@ def test_tokens_that_cannot_be_printed_leave_their_names_free(deployment, run_cl
         )
     assert result.returncode != 0 and "No space left" in result.stderr
     run_cli(*arguments)
-    assert "already enrolled" in run_cli(*arguments, exit_code=1).stderr
     records = [item for item in deployment.authority.list_certificates() if item.name == "a"]
     assert len(records) == 2 and records[0].point == records[1].point
     assert deployment.revoke_identities("worker", ["a"]) == [item.serial for item in records]
-
-
-def test_printed_token_keeps_its_name_when_the_next_fails(deployment, run_cli, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr("privmm.cli.fleet.print_line", Mock(side_effect=[None, OSError("No space left")]))
-        run_cli("worker", "token", "a", "b", "-d", "cluster", exit_code=1)
-    assert "already enrolled" in run_cli("worker", "token", "a", "-d", "cluster", exit_code=1).stderr
-    run_cli("worker", "token", "b", "-d", "cluster")
 
 
 def test_token_that_is_interrupted_after_its_commit_leaves_its_name_free(deployment, run_cli, monkeypatch):
@@ -219,10 +199,12 @@ runpy.run_module("privmm", run_name="__main__")
 """
 
 
-@pytest.mark.xfail(
+USES_NAME = pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="journal/bugs/interrupted_enrollment_uses_names.md"
 )
-@pytest.mark.parametrize("command", ["enroll", "token"])
+
+
+@pytest.mark.parametrize("command", [pytest.param("enroll", marks=USES_NAME), "token"])
 def test_command_that_is_killed_after_its_commit_leaves_a_credential_or_a_free_name(deployment, command):
     arguments = "worker", command, "spot", "-d", "cluster"
     killed = subprocess.run([sys.executable, "-c", KILL_AFTER_COMMIT, *arguments], capture_output=True)

@@ -1,18 +1,20 @@
 """The `privmm worker ...` commands that admit, renew and remove the machines of a fleet."""
 
+import dataclasses
 import json
 import re
-from pathlib import Path
 from typing import BinaryIO
 
 import click
 
 from privmm.cli.connection import Target, pass_target
-from privmm.cli.options import POSITIVE_INTEGER, add_option, directory_option, json_option
+from privmm.cli.options import POSITIVE_INTEGER, add_option, json_option
 from privmm.cli.output import print_json, print_line
-from privmm.errors import InvalidInputError
+from privmm.errors import InvalidInputError, PrivmmError
 
 _DAY_S = 24 * 3600
+_REVOCATION_TIMEOUT_S = 5.0
+"""Creating a token needs no running cluster."""
 _renewal_option = click.option(
     "--lifetime-days",
     type=click.FloatRange(0, 30, min_open=True),
@@ -30,39 +32,52 @@ _renewal_option = click.option(
     default=3600.0,
     help="How long a token can be used.",
 )
-@directory_option
 @json_option
+@pass_target
 def create_tokens(
-    names: tuple[str, ...], count: int | None, lifetime_s: float, directory: Path, as_json: bool
+    target: Target, names: tuple[str, ...], count: int | None, lifetime_s: float, as_json: bool
 ) -> None:
     """Print a single-use join token for each worker, one a line. Give each to one machine only.
 
-    For a worker whose certificate has expired, give its name, so that it keeps its evaluation point.
+    A known name keeps its evaluation point and any exclusion, and its earlier keys and tokens are revoked.
     """
     from privmm.deploy.deployment import Deployment
 
     if names and count:
         raise click.UsageError("one name is one identity: omit NAMES to use --count")
-    deployment = Deployment.load(directory)
-    tokens = deployment.create_tokens(
-        deployment.register_identities("worker", names or [None] * (count or 1)), lifetime_s
+    deployment = Deployment.load(target.directory)
+    registered_names = deployment.register_identities(
+        "worker", names or [None] * (count or 1), requires_free_names=False
     )
-    printed_count = 0
+    replaced_names = deployment.authority.select_unrevoked_names("worker", names)
+    tokens = deployment.create_tokens(registered_names, lifetime_s)
+    if replaced_names:
+        _revoke_replaced_keys(target)
+    if as_json:
+        print_json(
+            [
+                {"name": t.identity.name, "expires_at": t.identity.expires_at, "token": t.encode()}
+                for t in tokens
+            ]
+        )
+    else:
+        for token in tokens:
+            print_line(token.encode())
+
+
+def _revoke_replaced_keys(target: Target) -> None:
+    from privmm.deploy.fleet import send_revocations
+
+    timeout_s = min(target.retry_timeout_s, _REVOCATION_TIMEOUT_S)
     try:
-        if as_json:
-            print_json(
-                [
-                    {"name": t.identity.name, "expires_at": t.identity.expires_at, "token": t.encode()}
-                    for t in tokens
-                ]
-            )
-        else:
-            for token in tokens:
-                print_line(token.encode())
-                printed_count += 1
-    except BaseException:
-        deployment.authority.release_tokens([token.certificate for token in tokens[printed_count:]])
-        raise
+        with dataclasses.replace(target, retry_timeout_s=timeout_s).connect() as client:
+            send_revocations(target.load_deployment(client), client)
+    except PrivmmError as error:
+        print_line(
+            "The replaced keys work until their new tokens join, or you run `privmm credential sync`: "
+            f"{error}",
+            is_diagnostic=True,
+        )
 
 
 @click.command("renew")
@@ -121,7 +136,7 @@ def reconcile_workers(
     dry_run: bool,
     as_json: bool,
 ) -> None:
-    """Renew the workers that FILE lists, and revoke all others for good, except new ones.
+    """Renew the workers that FILE lists, and revoke the keys of all others, except new ones.
 
     FILE, or - for standard input, holds the names of the machines that the provider still runs for you.
     """

@@ -96,7 +96,7 @@ class ClusterOperations:
         self._connection.request("POST", create_path("renewals"), None, RenewalRequest(names, lifetime_s))
 
     def forget_workers(self, names: list[str] | None = None) -> list[str]:
-        """Unlist these, or all, offline workers and revoked excluded ones. Return their names."""
+        """Unlist these offline or revoked workers, or else all offline ones. Return their names."""
         return self._connection.request(
             "POST", create_path("workers", "forget"), list[str], ForgetRequest(names)
         )

@@ -307,12 +307,18 @@ class Deployment:
         return paths
 
     def register_identities(
-        self, role: Literal["worker", "client"], names: Sequence[str | None]
+        self,
+        role: Literal["worker", "client"],
+        names: Sequence[str | None],
+        *,
+        requires_free_names: bool = True,
     ) -> list[str]:
         """Record identities, generating a name for each None, and return their names."""
         # A local cluster names its own workers "worker-<index>", and may still grow.
         prefix = role if self.settings.local_worker_count is None else f"external-{role}"
-        return self.authority.register_identities(role, names, prefix)
+        return self.authority.register_identities(
+            role, names, prefix, requires_free_names=requires_free_names
+        )
 
     def create_tokens(self, names: Sequence[str], lifetime_s: float) -> list[JoinToken]:
         settings, access_versions = self.settings, self.load_access_versions()

@@ -15,7 +15,6 @@ from privmm.deploy.deployment import Deployment
 from privmm.errors import InvalidInputError
 from privmm.private_files import lock_file
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
-from privmm.protocol.identity import fetch_server_certificate, get_certificate_identity
 from privmm.protocol.operations_api import ClusterStatus, Revocation, WorkerInfo
 from privmm.protocol.revocation_checks import (
     COORDINATOR_ROLES,
@@ -42,7 +41,7 @@ def revoke_identities(deployment: Deployment, client: Client, role: str, names: 
     client.get_policy()  # A profile that may not revoke, or a stopped cluster, fails before any change.
     serials = deployment.revoke_identities(role, names)
     send_revocations(deployment, client, serials)
-    if role == "worker" and names:  # A restored registry lacks the serials of later renewals and tokens.
+    if role == "worker" and names:  # A restored registry lacks the serials of later keys.
         known_serials, revoked_names = {"", *serials}, set(names)
         unregistered = [
             Revocation(worker.serial, "worker", worker.name)
@@ -111,48 +110,21 @@ def revoke_coordinator(deployment: Deployment, client: Client, name: str, *, is_
     try:
         revoked_names = {item.name for item in deployment.list_revocations() if item.role == "coordinator"}
         status, host_names = client.get_cluster_status(), deployment.settings.etcd_members
-        serial = _find_unregistered_serial(deployment, client, status, name)
         if (
             not is_forced
-            and (serial or name not in revoked_names)
-            and (cause := find_revocation_conflict(status, name, revoked_names - {name}, host_names))
+            and name not in revoked_names
+            and (cause := find_revocation_conflict(status, name, revoked_names, host_names))
         ):
             raise InvalidInputError(f"{name} was not revoked: {cause}. --force revokes it regardless")
-        serials = revoke_identities(deployment, client, "coordinator", [name])
-        if serial is None:
-            return serials
-        client.revoke_certificates([Revocation(serial, "coordinator", name)])
-        if host_names:
-            raise InvalidInputError(
-                f"{name} ran with certificate {serial}, which the registry in {deployment.directory} lacks. "
-                "That certificate is revoked, but the etcd certificate that was issued with it stays valid: "
-                "repeat this command in the latest copy of the cluster directory"
-            )
-        return [*serials, serial]
+        return revoke_identities(deployment, client, "coordinator", [name])
     finally:
         os.close(descriptor)
-
-
-def _find_unregistered_serial(
-    deployment: Deployment, client: Client, status: ClusterStatus, name: str
-) -> str | None:
-    """Return the serial that coordinator `name` runs with, if it is missing from a restored registry."""
-    endpoint = next(
-        (info.endpoint for info in status.coordinators if info.name == name and info.is_reachable), None
-    )
-    if endpoint is None:
-        return None
-    certificate = fetch_server_certificate(client.config.credential_directory, endpoint.host, endpoint.port)
-    if certificate is None:
-        return None
-    identity = get_certificate_identity(certificate)
-    is_registered = any(item.serial == identity.serial for item in deployment.authority.list_certificates())
-    return identity.serial if identity.name == name and not is_registered else None
 
 
 def renew_workers(deployment: Deployment, client: Client, names: Collection[str], lifetime_s: float) -> None:
     client.get_policy()
     deployment.authority.extend_workers(names, time.time() + lifetime_s)
+    send_revocations(deployment, client)  # A renewal is by name, so a replaced key could fetch it.
     client.renew_workers(list(names), lifetime_s)
 
 

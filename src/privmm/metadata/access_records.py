@@ -84,6 +84,8 @@ class JoinRecord(Record, frozen=True, kw_only=True):
     public_key: bytes
     joined_at: float
     expires_at: float
+    worker_name: str = ""
+    issued_at: float = 0.0
 
 
 class RenewalRecord(Record, frozen=True, kw_only=True):

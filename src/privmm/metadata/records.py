@@ -315,6 +315,7 @@ class WorkerRecord(Record, frozen=True, kw_only=True):
     seen_at: float
     serial: str = ""
     """Of its last certificate. It gives a name to a revocation that has only a serial."""
+    certificate_expires_at: float | None = None
 
 
 class AuditRecord(Record, frozen=True, kw_only=True):

@@ -1,7 +1,8 @@
 """Identities in X.509 certificates, and the mutual TLS 1.3 contexts that authenticate them.
 
-A certificate's subject holds the role (OU), the name (CN), the point (serialNumber) and a client's role
-(title). The point is therefore a signed constant of a worker's identity, which no message can change.
+A certificate's subject holds the role (OU), the name (CN), the point (serialNumber), a client's role (title)
+and a token's time of issue (dnQualifier). The point is therefore a signed constant of a worker's identity,
+which no message can change.
 """
 
 import asyncio
@@ -30,6 +31,9 @@ Role = Literal["coordinator", "worker", "client", "token"]
 """A token's certificate opens only the join of the worker that it names."""
 ClientRole = Literal["operator", "analyst", "monitor"]
 
+NAME_REVOKED_ROLES = ("client", "coordinator")
+"""Their revocations cover a name. That of a worker covers its keys, and the name can get a new one."""
+
 CA_FILE_NAME = "ca.pem"
 CERTIFICATE_FILE_NAME = "certificate.pem"
 KEY_FILE_NAME = "key.pem"
@@ -47,6 +51,7 @@ _ATTRIBUTE_NAMES = {
     NameOID.COMMON_NAME: "commonName",
     NameOID.SERIAL_NUMBER: "serialNumber",
     NameOID.TITLE: "title",
+    NameOID.DN_QUALIFIER: "dnQualifier",
 }
 
 
@@ -62,7 +67,9 @@ class Identity(msgspec.Struct, frozen=True):
     client_role: ClientRole | None = None
     """None unless `role` is "client". A client certificate without a title is an operator's."""
     name_serial: str = ""
-    """For a client, the result of `derive_name_serial`. Empty for other roles."""
+    """For NAME_REVOKED_ROLES, the result of `derive_name_serial`. Empty for other roles."""
+    issued_at: float = 0.0
+    """Orders the tokens of one worker. It is 0 for other roles, and in tokens of version 0.3.3."""
 
     @property
     def serials(self) -> tuple[str, ...]:
@@ -74,17 +81,23 @@ class Identity(msgspec.Struct, frozen=True):
         return self.role in ("coordinator", "client")
 
 
-def create_subject(role: str, name: str, point: int, client_role: ClientRole | None = None) -> x509.Name:
-    values = zip(_ATTRIBUTE_NAMES, (role, name, str(point), client_role), strict=True)
+def create_subject(
+    role: str, name: str, point: int, client_role: ClientRole | None = None, issued_at: float = 0.0
+) -> x509.Name:
+    values = zip(
+        _ATTRIBUTE_NAMES,
+        (role, name, str(point), client_role, repr(issued_at) if issued_at else None),
+        strict=True,
+    )
     return x509.Name([x509.NameAttribute(oid, value) for oid, value in values if value is not None])
 
 
-def derive_name_serial(issuer_name: str, client_name: str) -> str:
-    """Return the serial whose revocation covers every certificate of a client, including unregistered ones.
+def derive_name_serial(issuer_name: str, role: str, name: str) -> str:
+    """Return the serial whose revocation covers every certificate of `name`, including unregistered ones.
 
-    `issuer_name` is the authority's common name. It is random, so another cluster's client is not covered.
+    `issuer_name` is the authority's common name. It is random, so another cluster's `name` is not covered.
     """
-    digest = hashlib.sha256(f"{issuer_name}/client/{client_name}".encode()).digest()
+    digest = hashlib.sha256(f"{issuer_name}/{role}/{name}".encode()).digest()
     return f"{int.from_bytes(digest[:20]):x}"
 
 
@@ -94,7 +107,7 @@ def _parse_identity(certificate: Mapping[str, Any]) -> Identity:
     if len(subject) < len(attributes):  # The issuer's name constraint covers only the first of them.
         raise PrivmmError("the certificate has no valid identity: its subject repeats an attribute")
     serial_number = int(certificate["serialNumber"], 16)
-    role, name, point_text, title = (subject.get(key, "") for key in _ATTRIBUTE_NAMES.values())
+    role, name, point_text, title, issue_text = (subject.get(key, "") for key in _ATTRIBUTE_NAMES.values())
     valid_points = range(1, MAX_POINT + 1) if role in ("worker", "token") else range(1)
     if (
         role not in get_args(Role)
@@ -112,9 +125,19 @@ def _parse_identity(certificate: Mapping[str, Any]) -> Identity:
     client_role = cast(ClientRole, title or "operator") if role == "client" else None
     # A TlsTransport gives the number, and the ssl module a text.
     expires_at = certificate.get("expires_at") or ssl.cert_time_to_seconds(certificate["notAfter"])
-    name_serial = derive_name_serial(issuer.get("commonName", ""), name) if role == "client" else ""
+    name_serial = (
+        derive_name_serial(issuer.get("commonName", ""), role, name) if role in NAME_REVOKED_ROLES else ""
+    )
+    issued_at = float(issue_text or 0) if role == "token" else 0.0
     return Identity(
-        cast(Role, role), name, int(point_text), f"{serial_number:x}", expires_at, client_role, name_serial
+        cast(Role, role),
+        name,
+        int(point_text),
+        f"{serial_number:x}",
+        expires_at,
+        client_role,
+        name_serial,
+        issued_at,
     )
 
 

@@ -32,6 +32,8 @@ class Revocation(Request, frozen=True):
     name: WorkerName = ""
     lapses_at: float | None = None
     """By when every certificate with this serial has expired. None keeps the revocation for good."""
+    tokens_before: float = 0.0
+    """No token of this worker that was issued before then may join, whatever its serial."""
 
     def has_lapsed(self, now: float) -> bool:
         return self.lapses_at is not None and self.lapses_at < now

@@ -2,6 +2,7 @@
 
 import time
 from functools import partial
+from operator import attrgetter
 
 import msgspec
 
@@ -11,10 +12,12 @@ from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.coordinator.control.access.revocations import store_revocations
 from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
-from privmm.metadata.access_records import RenewalRecord, RevokedIdentityRecord
+from privmm.metadata.access_records import JoinRecord, RenewalRecord, RevokedIdentityRecord
+from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import RevocationRecord
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import ConflictError, Transaction
+from privmm.protocol.enrollment_api import MAX_RENEWAL_S
 from privmm.protocol.operations_api import RenewalRequest, Revocation, RevocationRequest
 from privmm.protocol.revocation_checks import find_revocation_conflict
 
@@ -48,11 +51,25 @@ async def _name_coordinators(call: Call, revocations: list[Revocation]) -> list[
     return named
 
 
+def _find_unregistered_keys(catalog: Catalog, revocations: list[Revocation]) -> list[Revocation]:
+    """Return revocations for the used tokens that `tokens_before` covers. A restored registry lacks some."""
+    cutoffs = {item.name: item.tokens_before for item in sorted(revocations, key=attrgetter("tokens_before"))}
+    serials = {item.serial for item in revocations}
+    return [
+        Revocation(serial, "worker", join.worker_name, time.time() + MAX_RENEWAL_S)
+        for serial, join in catalog.get_all(JoinRecord).items()
+        if serial not in serials and 0 < join.issued_at < cutoffs.get(join.worker_name, 0)
+    ]
+
+
 @routes.add("POST", "/v1/revocations")
 async def revoke_certificates(call: Call, body: RevocationRequest) -> None:
     """Revoke certificates permanently, and record whose they are."""
     await call.api.catalog.synchronize()
     await store_revocations(call.api.catalog, await _name_coordinators(call, body.revocations), call.actor)
+    await store_revocations(
+        call.api.catalog, _find_unregistered_keys(call.api.catalog, body.revocations), call.actor
+    )
     await call.api.access_state.save_state()
 
 

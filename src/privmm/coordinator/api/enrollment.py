@@ -14,25 +14,29 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.coordinator.control.access.history import commit_access_change
+from privmm.coordinator.control.access.revocations import add_revocations
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.access_records import (
     LOST_ACCESS_MESSAGE,
     JoinRecord,
     RenewalRecord,
+    RevokedIdentityRecord,
     has_lost_access_changes,
 )
-from privmm.metadata.records import WorkerRecord
+from privmm.metadata.records import ExclusionRecord, RevocationRecord, WorkerRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.authorization import IDENTITY_KEY
 from privmm.protocol.certificates import PEM, Signer
 from privmm.protocol.enrollment_api import (
     JOIN_PATH,
+    MAX_RENEWAL_S,
     RENEWAL_PATH,
     WORKER_LIFETIME_S,
     CertificateReply,
     CertificateRequest,
 )
-from privmm.protocol.identity import ISSUER_FILE_NAME, ISSUER_KEY_FILE_NAME, create_subject
+from privmm.protocol.identity import ISSUER_FILE_NAME, ISSUER_KEY_FILE_NAME, Identity, create_subject
+from privmm.protocol.operations_api import Revocation
 
 routes = RouteTable()
 
@@ -64,6 +68,34 @@ class _Signing:
         return CertificateReply(certificate.public_bytes(PEM).decode())
 
 
+def _replace_earlier_keys(transaction: Transaction, token: Identity) -> None:
+    """Revoke the other keys of the token's worker, or refuse the token if something later replaces it.
+
+    Every join and revocation writes the access history, so a concurrent one makes `transaction` conflict.
+    """
+    catalog, name = transaction.catalog, token.name
+    joins = {serial: item for serial, item in catalog.get_all(JoinRecord).items() if item.worker_name == name}
+    revocations = (record.revocation for record in catalog.get_all(RevokedIdentityRecord).values())
+    if any(item.issued_at > token.issued_at for item in joins.values()) or any(
+        item.name == name and item.tokens_before > token.issued_at > 0 for item in revocations
+    ):
+        raise ConflictError(
+            f"the join token of {name} is revoked, or replaced by a later one: "
+            f"create another with `privmm worker token {name}`"
+        )
+    expiry_times: dict[str, float | None] = dict.fromkeys(joins, time.time())
+    if worker := transaction.get(WorkerRecord, name):
+        expiry_times.setdefault(worker.serial, worker.certificate_expires_at)
+        if catalog.get(ExclusionRecord, name):  # No scheduler reports the serial of an excluded worker.
+            transaction.put(name, msgspec.structs.replace(worker, serial=token.serial))
+    earlier_keys = [
+        Revocation(serial, "worker", name, expires_at and max(expires_at, time.time()) + MAX_RENEWAL_S)
+        for serial, expires_at in expiry_times.items()
+        if serial and not catalog.get(RevocationRecord, serial)
+    ]
+    add_revocations(earlier_keys, name, transaction)
+
+
 @routes.add("POST", JOIN_PATH, role="token")
 async def join_worker(call: Call, body: CertificateRequest) -> CertificateReply:
     """Exchange a token for a worker's certificate. Only the first key succeeds, and it may retry."""
@@ -76,8 +108,13 @@ async def join_worker(call: Call, body: CertificateRequest) -> CertificateReply:
         if record is None and (worker is None or worker.serial != token.serial):
             if has_lost_access_changes(transaction.catalog):
                 raise ClusterUnavailableError(LOST_ACCESS_MESSAGE)
+            _replace_earlier_keys(transaction, token)
             record = JoinRecord(
-                public_key=body.public_key, joined_at=time.time(), expires_at=token.expires_at
+                public_key=body.public_key,
+                joined_at=time.time(),
+                expires_at=token.expires_at,
+                worker_name=token.name,
+                issued_at=token.issued_at,
             )
             transaction.put(token.serial, record)
             append_audit_record(transaction, "join", token.name, token.name, f"from {call.request.remote}")

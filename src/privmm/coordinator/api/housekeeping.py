@@ -80,7 +80,15 @@ def _get_sleep_duration(api: ApiState) -> float:
 async def record_seen_nodes(catalog: Catalog, telemetry: Telemetry) -> None:
     now = time.time()
     writes: list[tuple[RecordKey, Record]] = [
-        ((WorkerRecord, name), WorkerRecord(point=report.point, seen_at=now, serial=report.serial))
+        (
+            (WorkerRecord, name),
+            WorkerRecord(
+                point=report.point,
+                seen_at=now,
+                serial=report.serial,
+                certificate_expires_at=report.certificate_expires_at or None,
+            ),
+        )
         for name, report in telemetry.workers.items()
         if (record := catalog.get(WorkerRecord, name)) is None
         or record.seen_at + WORKER_REFRESH_S < now

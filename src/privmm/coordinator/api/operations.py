@@ -133,7 +133,7 @@ async def reinstate_worker(call: Call, name: str, body: ReinstateRequest) -> Non
     if (await _require_worker(call.api, name)).is_revoked:
         raise ConflictError(
             f"the certificate of worker {name!r} is revoked, which a reinstatement does not undo: "
-            "enroll its machine under a new name with `privmm worker token`"
+            "first let it join with a new token from `privmm worker token`"
         )
     await exclusions.reinstate_worker(call.api.catalog, name, call.actor, call.get_attempt(), body.reason)
     await call.api.access_state.save_state()
@@ -141,7 +141,7 @@ async def reinstate_worker(call: Call, name: str, body: ReinstateRequest) -> Non
 
 @routes.add("POST", "/v1/workers/forget")
 async def forget_workers(call: Call, body: ForgetRequest) -> list[str]:
-    """Remove offline workers from the list, and excluded ones that are revoked. Return their names."""
+    """Unlist offline workers, and revoked excluded ones that `names` lists. Return their names."""
     catalog, reports = call.api.catalog, await read_reports(call.api)
     if any(worker.state == "offline" for worker in describe_workers(catalog, reports)):
         reports = await _read_settled_reports(call.api)
@@ -149,7 +149,7 @@ async def forget_workers(call: Call, body: ForgetRequest) -> list[str]:
     names, revoked_names = [], find_revoked_workers(catalog)
     for name in workers if body.names is None else sorted(workers.keys() & body.names):
         state = workers[name].state
-        if state == "offline" or (state == "excluded" and name in revoked_names):
+        if state == "offline" or (state == "excluded" and name in revoked_names and body.names):
             names.append(name)
         elif body.names is not None:
             remedy = "stop it" if state == "active" else "revoke it"

@@ -16,6 +16,7 @@ from typing import Self
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
+from msgspec.structs import replace
 
 from privmm.deploy.credentials.registry import IssuedCertificate, Registry, create_registry, lock_registry
 from privmm.errors import InvalidInputError, PrivmmError
@@ -29,6 +30,7 @@ from privmm.protocol.identity import (
     ISSUER_KEY_FILE_NAME,
     ISSUER_LABEL,
     KEY_FILE_NAME,
+    NAME_REVOKED_ROLES,
     ClientRole,
     create_subject,
     load_certificate,
@@ -105,7 +107,9 @@ class CertificateAuthority:
         with lock_registry(self._registry_path) as registry:
             return registry.generate_name(role, role)
 
-    def register_identities(self, role: str, names: Sequence[str | None], prefix: str = "") -> list[str]:
+    def register_identities(
+        self, role: str, names: Sequence[str | None], prefix: str = "", *, requires_free_names: bool = True
+    ) -> list[str]:
         """Record identities, generating a name for each None, and return their names.
 
         Only a certificate uses up a name, so its transaction checks the name again, unless a lock is held.
@@ -117,7 +121,8 @@ class CertificateAuthority:
                     registry.generate_name(role, prefix or role) if requested_name is None else requested_name
                 )
                 validate_name(name)
-                _check_name_is_free(registry, role, name)
+                if requires_free_names:
+                    _check_name_is_free(registry, role, name)
                 if name in registered:
                     raise InvalidInputError(f"{role} {name!r} is already enrolled; choose another name")
                 registry.register_identity(role, name, 0)
@@ -171,44 +176,24 @@ class CertificateAuthority:
     def issue_join_certificates(
         self, names: Sequence[str], lifetime_s: float
     ) -> list[tuple[x509.Certificate, ec.EllipticCurvePrivateKey]]:
-        """Return a certificate and key for each worker name, which open nothing but that worker's join."""
+        """Revoke each worker's earlier keys, and return a certificate and key that open only its join."""
         credentials = []
-        try:
-            with lock_registry(self._registry_path) as registry:
-                for name in names:
-                    _check_name_is_free(registry, "worker", name)
-                    key, point = generate_key(), registry.register_identity("worker", name, 0)
-                    certificate = self._signer.sign_certificate(
-                        create_subject("token", name, point), key.public_key(), time.time() + lifetime_s
-                    )
-                    serial, expires_at = _get_serial(certificate), certificate.not_valid_after_utc.timestamp()
-                    registry.add_certificate(
-                        IssuedCertificate(
-                            "worker",
-                            name,
-                            point,
-                            serial,
-                            expires_at + WORKER_LIFETIME_S,
-                            False,
-                            None,
-                            expires_at,
-                        )
-                    )
-                    credentials.append((certificate, key))
-        except BaseException:  # An interrupt can follow the commit.
-            self.release_tokens([certificate for certificate, _ in credentials])
-            raise
+        with lock_registry(self._registry_path) as registry:
+            for name in names:
+                key, point = generate_key(), registry.register_identity("worker", name, 0)
+                issued_at = registry.revoke_identity("worker", name)
+                certificate = self._signer.sign_certificate(
+                    create_subject("token", name, point, issued_at=issued_at),
+                    key.public_key(),
+                    time.time() + lifetime_s,
+                )
+                serial, expires_at = _get_serial(certificate), certificate.not_valid_after_utc.timestamp()
+                record = IssuedCertificate(
+                    "worker", name, point, serial, expires_at + WORKER_LIFETIME_S, False
+                )
+                registry.add_certificate(replace(record, token_expires_at=expires_at, issued_at=issued_at))
+                credentials.append((certificate, key))
         return credentials
-
-    def release_tokens(self, certificates: Sequence[x509.Certificate]) -> None:
-        """Let the workers of undelivered tokens get new ones, unless the registry cannot be written.
-
-        The tokens stay registered, so that a revocation covers one that was delivered nevertheless.
-        """
-        if certificates:
-            with contextlib.suppress(PrivmmError), lock_registry(self._registry_path) as registry:
-                for certificate in certificates:
-                    registry.clear_issue_time(_get_serial(certificate))
 
     def copy_worker_issuer(self, credential_directory: Path) -> None:
         """Add the cluster's one worker issuer to a coordinator's credential. The first call creates it."""
@@ -227,6 +212,7 @@ class CertificateAuthority:
         """Replace certificate.pem with one for the same key, subject and hosts. key.pem is not read.
 
         Automatic renewal sets `keeps_serial`, so that it undoes no revocation which only the cluster knows.
+        A role that is revoked by serial alone always keeps it, so that a restored registry can revoke it.
         """
         old = load_certificate(credential_directory)
         with lock_registry(self._registry_path) as registry:
@@ -245,7 +231,7 @@ class CertificateAuthority:
                 if isinstance(extension.value, x509.SubjectAlternativeName)
                 for host in extension.value
             ]
-            serial = record.serial if keeps_serial else None
+            serial = record.serial if keeps_serial or record.role not in NAME_REVOKED_ROLES else None
             issued, certificate = self._sign_certificate(
                 registry, record, hosts, old.public_key(), lifetime_days, serial
             )
@@ -259,12 +245,11 @@ class CertificateAuthority:
         with lock_registry(self._registry_path) as registry:
             for name in names:
                 certificates = _list_identity_certificates(registry, "worker", name)
-                record = max(certificates, key=lambda item: item.expires_at)
-                if record.is_revoked:
-                    raise InvalidInputError(f"the certificate of {name!r} is revoked; enroll a new worker")
-                if record.expires_at < time.time():
+                record = max(certificates, key=lambda item: (not item.is_revoked, item.expires_at))
+                if record.is_revoked or record.expires_at < time.time():
+                    state = "is revoked" if record.is_revoked else "has expired"
                     raise InvalidInputError(
-                        f"the certificate of {name!r} has expired; start that worker with the token from "
+                        f"the certificate of {name!r} {state}; start that worker with the token from "
                         f"`privmm worker token {name}`"
                     )
                 registry.extend_certificate(record.serial, expires_at)
@@ -273,14 +258,21 @@ class CertificateAuthority:
         with lock_registry(self._registry_path) as registry:
             return registry.list_certificates()
 
+    def select_unrevoked_names(self, role: str, names: Iterable[str]) -> set[str]:
+        with lock_registry(self._registry_path) as registry:
+            certificates = (
+                item for name in names for item in registry.list_identity_certificates(role, name)
+            )
+            return {item.name for item in certificates if not item.is_revoked}
+
     def revoke_identities(self, role: str, names: Collection[str]) -> list[str]:
         """Prevent renewal of these identities' certificates, and return their serials."""
         with lock_registry(self._registry_path) as registry:
             serials = [
                 item.serial for name in names for item in _list_identity_certificates(registry, role, name)
             ]
-            for serial in serials:
-                registry.mark_revoked(serial)
+            for name in names:
+                registry.revoke_identity(role, name)
         return serials
 
     def _create_credential(
@@ -297,6 +289,8 @@ class CertificateAuthority:
             raise InvalidInputError(f"role={role!r} is invalid: use one of {', '.join(_ROLES)}")
         validate_name(name)
         key, point = generate_key(), registry.register_identity(role, name, point)
+        if role == "worker":
+            registry.revoke_identity(role, name)
         identity = IssuedCertificate(
             role, name, point, "", 0, False, client_role if role == "client" else None
         )
@@ -340,12 +334,17 @@ class CertificateAuthority:
 
 
 def _check_name_is_free(registry: Registry, role: str, name: str) -> None:
-    """`name` must have no certificate, or be that of a worker whose credential may have expired."""
+    """`name` must have no certificate, or be that of a worker whose key is revoked or may have expired."""
     certificates = registry.list_identity_certificates(role, name)
-    if any(item.is_revoked for item in certificates):
-        raise InvalidInputError(f"{role} {name!r} is already enrolled and revoked; choose another name")
-    if certificates and not (role == "worker" and all(map(_may_have_expired, certificates))):
-        raise InvalidInputError(f"{role} {name!r} is already enrolled; choose another name")
+    if role == "worker":
+        if not all(item.is_revoked or _may_have_expired(item) for item in certificates):
+            raise InvalidInputError(
+                f"worker {name!r} is already enrolled; choose another name, or replace its key with "
+                f"`privmm worker token {name}`"
+            )
+    elif certificates:
+        state = "enrolled and revoked" if certificates[-1].is_revoked else "enrolled"
+        raise InvalidInputError(f"{role} {name!r} is already {state}; choose another name")
 
 
 def _may_have_expired(item: IssuedCertificate) -> bool:

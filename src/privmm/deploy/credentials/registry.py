@@ -10,6 +10,7 @@ import msgspec
 
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.field.primes import MAX_POINT
+from privmm.protocol.enrollment_api import MAX_RENEWAL_S
 from privmm.protocol.identity import ClientRole
 
 _LOCK_TIMEOUT_S = 120
@@ -25,6 +26,12 @@ WITH RECURSIVE series(point) AS (SELECT 1 UNION ALL SELECT point + 1 FROM series
     INSERT INTO points SELECT point, 0 FROM series;
 PRAGMA user_version = 1;
 """
+_POINT_USE_QUERY = """
+SELECT point, count(DISTINCT CASE WHEN serial IS NULL OR (NOT is_revoked AND expires_at > ?) THEN name END)
+FROM identities LEFT JOIN certificates USING (role, name) WHERE role = 'worker'
+GROUP BY point ORDER BY 2, max(issued_at), point
+"""
+"""Each point with its count of valid identities. One without a certificate is about to get it."""
 _MIGRATIONS = {
     1: (
         "ALTER TABLE certificates ADD COLUMN client_role TEXT",
@@ -35,6 +42,13 @@ _MIGRATIONS = {
         "CREATE INDEX certificates_by_identity ON certificates (role, name)",
     ),
     2: ("ALTER TABLE certificates ADD COLUMN issued_at REAL NOT NULL DEFAULT 0",),
+    3: (  # A token replaces the keys that its worker had before it.
+        """UPDATE certificates AS old SET revoked_at = (
+            SELECT min(issued_at) FROM certificates
+            WHERE role = 'worker' AND name = old.name AND rowid > old.rowid AND token_expires_at
+        ) WHERE role = 'worker' AND NOT is_revoked""",
+        "UPDATE certificates SET is_revoked = 1 WHERE revoked_at IS NOT NULL",
+    ),
 }
 """The statements that lead from each format version to the next."""
 _FORMAT_VERSION = len(_MIGRATIONS) + 1
@@ -52,7 +66,12 @@ class IssuedCertificate(msgspec.Struct, frozen=True):
     """Set if this is a join token. `expires_at` is then the latest expiry of its worker's certificate."""
     revoked_at: float | None = None
     issued_at: float = 0.0
-    """Set by the registry. It is 0 before format version 3, and for an undelivered token."""
+    """It is 0 before format version 3."""
+
+    @property
+    def lapses_at(self) -> float:
+        """A coordinator may have renewed a worker just before its revocation, for at most MAX_RENEWAL_S."""
+        return max(self.expires_at, self.revoked_at or 0) + MAX_RENEWAL_S
 
 
 class Registry:
@@ -60,6 +79,7 @@ class Registry:
 
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._connection = connection
+        self._reusable_points: Iterator[int] = iter(())
 
     def get_point(self, role: str, name: str) -> int | None:
         row = self._connection.execute(
@@ -68,7 +88,7 @@ class Registry:
         return None if row is None else int(row[0])
 
     def register_identity(self, role: str, name: str, point: int) -> int:
-        """Return the identity's permanent point. A `point` of 0 gives a new worker the least used one."""
+        """Return the identity's permanent point. A `point` of 0 allocates one for a new worker."""
         if not 0 <= point <= (MAX_POINT if role == "worker" else 0):
             raise InvalidInputError(f"point={point} is invalid: only a worker has one, from 1 to {MAX_POINT}")
         recorded_point = self.get_point(role, name)
@@ -79,14 +99,24 @@ class Registry:
                 )
             return recorded_point
         if role == "worker" and point == 0:
-            point = self._connection.execute(
-                "SELECT point FROM points ORDER BY holder_count, point"
-            ).fetchone()[0]
+            point = self._allocate_point()
         self._connection.execute(
             "UPDATE points SET holder_count = holder_count + 1 WHERE point = ?", (point,)
         )
         self._connection.execute("INSERT INTO identities VALUES (?, ?, ?)", (role, name, point))
         return point
+
+    def _allocate_point(self) -> int:
+        """Return an unused point, or else one with the fewest valid identities and the oldest last one."""
+        if row := self._connection.execute(
+            "SELECT point FROM points WHERE holder_count = 0 ORDER BY point"
+        ).fetchone():
+            return int(row[0])
+        if point := next(self._reusable_points, 0):
+            return point
+        rows = self._connection.execute(_POINT_USE_QUERY, (time.time(),)).fetchall()
+        self._reusable_points = (int(point) for point, valid_count in rows if valid_count == rows[0][1])
+        return next(self._reusable_points)
 
     def delete_identity(self, role: str, name: str) -> None:
         self._connection.execute(
@@ -107,7 +137,13 @@ class Registry:
         identity = item.serial, item.role, item.name
         self._connection.execute(
             "INSERT INTO certificates VALUES (?, ?, ?, ?, 0, ?, ?, NULL, ?)",
-            (*identity, item.expires_at, item.client_role, item.token_expires_at, time.time()),
+            (
+                *identity,
+                item.expires_at,
+                item.client_role,
+                item.token_expires_at,
+                item.issued_at or time.time(),
+            ),
         )
 
     def extend_certificate(self, serial: str, expires_at: float) -> None:
@@ -115,15 +151,19 @@ class Registry:
             "UPDATE certificates SET expires_at = max(expires_at, ?) WHERE serial = ?", (expires_at, serial)
         )
 
-    def clear_issue_time(self, serial: str) -> None:
-        """A worker's certificate of unknown age may have expired, so it does not block a new one."""
-        self._connection.execute("UPDATE certificates SET issued_at = 0 WHERE serial = ?", (serial,))
-
-    def mark_revoked(self, serial: str) -> None:
-        self._connection.execute(
-            "UPDATE certificates SET is_revoked = 1, revoked_at = ? WHERE serial = ? AND NOT is_revoked",
-            (time.time(), serial),
-        )
+    def revoke_identity(self, role: str, name: str) -> float:
+        """Revoke its certificates, and return a time after their issue, also if the clock was set back."""
+        certificates, now = self.list_identity_certificates(role, name), time.time()
+        revoked_at = max([now, *(max(item.issued_at, item.revoked_at or 0) + 1e-3 for item in certificates)])
+        for item in certificates:
+            if not item.is_revoked:
+                self._connection.execute(
+                    "UPDATE certificates SET is_revoked = 1, revoked_at = ? WHERE serial = ?",
+                    (revoked_at, item.serial),
+                )
+            elif role == "worker" and item.lapses_at < now and item is not certificates[-1]:
+                self._connection.execute("DELETE FROM certificates WHERE serial = ?", (item.serial,))
+        return revoked_at
 
     def get_certificate(self, serial: str) -> IssuedCertificate | None:
         return next(iter(self._select_certificates("serial = ?", serial)), None)

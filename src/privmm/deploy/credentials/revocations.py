@@ -6,12 +6,12 @@ from pathlib import Path
 
 import msgspec
 from cryptography.x509.oid import NameOID
+from msgspec.structs import replace
 
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.deploy.credentials.registry import IssuedCertificate
 from privmm.metadata.access_state import AUTHORITY_FILE_NAME, AccessState, save_access_state
-from privmm.protocol.enrollment_api import MAX_RENEWAL_S
-from privmm.protocol.identity import derive_name_serial
+from privmm.protocol.identity import NAME_REVOKED_ROLES, derive_name_serial
 from privmm.protocol.operations_api import Revocation
 
 
@@ -39,15 +39,21 @@ def write_revocations(state: AccessState, credential_directories: Iterable[Path]
 def _create_name_revocations(
     authority: CertificateAuthority, certificates: list[IssuedCertificate]
 ) -> list[Revocation]:
-    """A restored registry lacks later renewals, so a client with only revoked serials is revoked by name."""
-    clients = [item for item in certificates if item.role == "client"]
-    names = {item.name for item in clients} - {item.name for item in clients if not item.is_revoked}
+    """A restored registry lacks later renewals, so a name with only revoked serials is revoked itself."""
+    named = [item for item in certificates if item.role in NAME_REVOKED_ROLES]
+    identities = {(item.role, item.name) for item in named}
+    identities -= {(item.role, item.name) for item in named if not item.is_revoked}
     [issuer] = authority.certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
-    return [Revocation(derive_name_serial(str(issuer.value), name), "client", name) for name in sorted(names)]
+    fields = [
+        {"serial": derive_name_serial(str(issuer.value), role, name), "role": role, "name": name}
+        for role, name in sorted(identities)
+    ]
+    return msgspec.convert(fields, list[Revocation])
 
 
 def _create_revocation(item: IssuedCertificate) -> Revocation:
-    """A coordinator may have renewed a worker just before its revocation, for at most MAX_RENEWAL_S."""
-    lapses_at = max(item.expires_at, item.revoked_at or 0) + MAX_RENEWAL_S if item.role == "worker" else None
-    fields = {"serial": item.serial, "role": item.role, "name": item.name, "lapses_at": lapses_at}
-    return msgspec.convert(fields, Revocation)
+    fields = {"serial": item.serial, "role": item.role, "name": item.name}
+    revocation = msgspec.convert(fields, Revocation)
+    if item.role != "worker":
+        return revocation
+    return replace(revocation, lapses_at=item.lapses_at, tokens_before=item.revoked_at or 0.0)

@@ -7,8 +7,8 @@ a replica holds no reinstatement, and never weakens the policy.
 
 import asyncio
 import contextlib
+import hmac
 import logging
-import secrets
 import time
 from collections.abc import Callable
 
@@ -57,6 +57,7 @@ class AccessReplicator:
     def __init__(self, config: CoordinatorConfig, catalog: Catalog, is_leader: Callable[[], bool]) -> None:
         self._config, self._catalog, self._name = config, catalog, config.name
         self._cipher = AESGCM(derive_coordinator_key(config.credential_directory, b"privmm access replica 1"))
+        self._nonce_key = derive_coordinator_key(config.credential_directory, b"privmm access nonce 1")
         self._is_leader = is_leader
         self._accepted_nonces: set[bytes] = set()
         self._deferred_revocations: set[Revocation] = set()
@@ -77,9 +78,13 @@ class AccessReplicator:
         catalog, state = self._catalog, replace(get_access_state(self._catalog), reinstatements=[], joins={})
         state.revocations.extend(self._deferred_revocations.difference(state.revocations))
         state.revocations.sort(
-            key=lambda item: (item.role != "worker", catalog.get_revision(RevocationRecord, item.serial))
+            key=lambda item: (
+                item.role != "worker",
+                catalog.get_revision(RevocationRecord, item.serial),
+                item.serial,
+            )
         )
-        state.exclusions.sort(key=lambda record: record.excluded_at)
+        state.exclusions.sort(key=lambda record: (record.excluded_at, record.worker_name))
         is_complete = all(join.expires_at < time.time() for join in catalog.get_all(JoinRecord).values())
         for items in (state.revocations, state.exclusions):
             while len(msgspec.json.encode(items)) > _MAX_LIST_BYTES:
@@ -89,8 +94,10 @@ class AccessReplicator:
             state = replace(state, history=AccessHistoryRecord())
         counts = {"revocation_count": len(state.revocations), "exclusion_count": len(state.exclusions)}
         _logger.info("access_replicated", extra=counts)
-        content, nonce = msgspec.json.encode(state), secrets.token_bytes(_NONCE_BYTES)
+        content = msgspec.json.encode(state, order="deterministic")
         content += b" " * (-len(content) % _PADDING_UNIT_BYTES)
+        # An equal state gives equal bytes, so that a failover makes no worker rewrite its file.
+        nonce = hmac.digest(self._nonce_key, content, "sha256")[:_NONCE_BYTES]
         return AccessReplica(nonce + self._cipher.encrypt(nonce, content, None))
 
     def find_missing_state(self, replica: AccessReplica) -> AccessState | None:

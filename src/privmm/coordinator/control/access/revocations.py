@@ -74,6 +74,10 @@ def list_revocations(catalog: Catalog) -> list[Revocation]:
     ]
 
 
+def _adds_detail(item: Revocation, stored: RevokedIdentityRecord | None) -> bool:
+    return bool(item.name) and (stored is None or stored.revocation.tokens_before < item.tokens_before)
+
+
 def add_revocations(revocations: Iterable[Revocation], actor: str, transaction: Transaction) -> None:
     """Add those that the store lacks, with one audit entry for each identity."""
     new_serials = defaultdict[tuple[str, str], list[str]](list)
@@ -81,7 +85,7 @@ def add_revocations(revocations: Iterable[Revocation], actor: str, transaction: 
         if transaction.get(RevocationRecord, item.serial) is None:
             transaction.put(item.serial, RevocationRecord(revoked_at=time.time()))
             new_serials[item.role, item.name or item.serial].append(item.serial)
-        if item.name and transaction.get(RevokedIdentityRecord, item.serial) is None:
+        if _adds_detail(item, transaction.get(RevokedIdentityRecord, item.serial)):
             transaction.put(item.serial, RevokedIdentityRecord(revocation=item))
     for (role, subject), serials in new_serials.items():
         detail = f"{role} certificate {', '.join(serials)}" if role else ""
@@ -93,7 +97,8 @@ async def store_revocations(catalog: Catalog, revocations: Iterable[Revocation],
     missing = [
         item
         for item in revocations
-        if catalog.get(RevokedIdentityRecord if item.name else RevocationRecord, item.serial) is None
+        if catalog.get(RevocationRecord, item.serial) is None
+        or _adds_detail(item, catalog.get(RevokedIdentityRecord, item.serial))
     ]
     for start in range(0, len(missing), _BATCH_SIZE):
         await commit_access_change(

@@ -16,7 +16,7 @@ from privmm.metadata.access_records import ErasureRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import RevocationRecord
 from privmm.metadata.transactions import Transaction, run_transaction
-from privmm.protocol.identity import ISSUER_KEY_FILE_NAME, KEY_FILE_NAME, load_certificate
+from privmm.protocol.identity import ISSUER_KEY_FILE_NAME, KEY_FILE_NAME, load_certificate, load_identity
 from privmm.protocol.operations_api import Revocation
 
 _DATA_DIRECTORY_NAMES = ("chunks", "etcd")
@@ -92,11 +92,8 @@ async def erase_coordinator(
 
 def _list_own_certificates(config: CoordinatorConfig) -> list[Revocation]:
     """The credential for an external etcd is shared by all coordinators, and stays valid."""
-    revocations = [
-        Revocation(
-            f"{load_certificate(config.credential_directory).serial_number:x}", "coordinator", config.name
-        )
-    ]
+    serials = load_identity(config.credential_directory).serials
+    revocations = [Revocation(serial, "coordinator", config.name) for serial in serials]
     if config.etcd is not None and config.etcd.members:
         serial_number = load_certificate(config.etcd.credential_directory).serial_number
         revocations.append(Revocation(f"{serial_number:x}", "etcd", config.name))

@@ -1,0 +1,92 @@
+"""Which access versions a metadata store includes, and what their holders keep."""
+
+import asyncio
+
+from privmm.coordinator.control.access import history
+from privmm.coordinator.control.access.revocations import store_revocations
+from privmm.coordinator.control.access.versions import VersionChecker
+from privmm.metadata.access_records import (
+    MAX_WRITER_COUNT,
+    JoinRecord,
+    get_access_history,
+    get_policy,
+    has_lost_access_changes,
+)
+from privmm.metadata.catalog import Catalog
+from privmm.protocol.access_versions import AccessVersionStore
+from privmm.protocol.operations_api import Revocation
+from tests.coordinator.test_access_replicas import merge_replica, open_coordinator, store_policy
+
+__all__ = ["open_coordinator"]
+
+
+async def open_checker(open_coordinator, *arguments):
+    catalog, replicator = await open_coordinator(*arguments)
+    return catalog, replicator, VersionChecker(replicator._config, catalog)
+
+
+async def test_forged_or_foreign_version_stops_nothing(open_coordinator):
+    catalog, _, checker = await open_checker(open_coordinator, "a")
+    other_catalog, _, other_checker = await open_checker(open_coordinator, "b", b"another cluster")
+    await store_revocations(other_catalog, [Revocation("a1")], "operator")
+    await checker.check_versions(["9" * 99, "", "\udcff", other_checker.encode_current_version()], "liar")
+    assert not has_lost_access_changes(catalog)
+
+
+async def test_lagging_mirror_records_no_loss(open_coordinator):
+    catalog, replicator, checker = await open_checker(open_coordinator, "a")
+    mirror = Catalog(catalog.store)
+    await mirror._load_snapshot()
+    await store_revocations(catalog, [Revocation("a1")], "operator")
+    expected, lagging_checker = get_access_history(catalog), VersionChecker(replicator._config, mirror)
+    check = lagging_checker.check_versions([checker.encode_current_version()], "alice")
+    await asyncio.gather(check, mirror.start())
+    await mirror.close()
+    await catalog.synchronize()
+    assert get_access_history(catalog) == expected
+
+
+async def test_old_version_stops_nothing_after_many_restarts_and_a_lower_threshold(open_coordinator):
+    catalog, _, checker = await open_checker(open_coordinator, "a")
+    await store_policy(catalog, 1.0, 5)
+    versions = []
+    for index in range(1, MAX_WRITER_COUNT + 10):
+        await store_revocations(catalog, [Revocation(f"{index:x}")], "operator")
+        versions.append(checker.encode_current_version())
+        del history._writers[catalog]
+    await store_policy(catalog, 2.0, 3)
+    await checker.check_versions(versions, "liar")
+    assert len(get_access_history(catalog).numbers) == MAX_WRITER_COUNT
+    assert (has_lost_access_changes(catalog), get_policy(catalog).collusion_threshold) == (False, 3)
+
+
+async def test_replica_ends_a_suspension_unless_it_lacks_a_used_token(open_coordinator):
+    catalog, replicator, checker = await open_checker(open_coordinator, "a")
+    restored, restored_replicator, restored_checker = await open_checker(open_coordinator, "b")
+
+    async def is_suspended_after_merge():
+        await restored_checker.check_versions([checker.encode_current_version()], "alice")
+        assert has_lost_access_changes(restored) and restored_checker.encode_current_version() is None
+        await merge_replica(restored_replicator, replicator.create_replica())
+        return has_lost_access_changes(restored)
+
+    await store_revocations(catalog, [Revocation("a1")], "operator")
+    assert not await is_suspended_after_merge()
+    join = JoinRecord(public_key=b"", joined_at=0.0, expires_at=2.0**40)
+    await history.commit_access_change(catalog, lambda transaction: transaction.put("b1", join))
+    assert await is_suspended_after_merge()
+
+
+async def test_equal_state_gives_an_equal_replica(open_coordinator):
+    _, replicator = await open_coordinator("a")
+    assert replicator.create_replica() == replicator.create_replica()
+
+
+def test_late_reply_keeps_the_version_that_another_process_has_saved(tmp_path):
+    (tmp_path / "ca.pem").write_text(str(tmp_path))
+    first, second = AccessVersionStore(tmp_path), AccessVersionStore(tmp_path)
+    first.replace_versions([], "old")
+    sent_versions = first.load_versions()
+    second.replace_versions(second.load_versions(), "lost")
+    first.replace_versions(sent_versions, "restored")
+    assert AccessVersionStore(tmp_path).load_versions() == {"lost", "restored"}
