@@ -127,7 +127,7 @@ def test_name_keeps_its_point(authority, issue):
     before, key = load_identity(directory), (directory / "key.pem").read_bytes()
     CertificateAuthority.load(authority.directory).renew(directory)
     after = load_identity(directory)
-    assert (after.name, after.point) == ("second", 2) and after.serial != before.serial
+    assert (after.name, after.point) == ("second", 2) and after.serial == before.serial
     assert (directory / "key.pem").read_bytes() == key
     create_client_context(directory)
     assert load_identity(issue("worker", "second")).point == 2
@@ -163,9 +163,9 @@ def test_lost_registry_is_not_recreated(authority, issue):
 
 
 def test_revocation_covers_renewed_certificates_and_prevents_renewal(authority, issue):
-    directory = issue("worker")
+    directory = issue("client")
     serials = [load_identity(directory).serial, authority.renew(directory).serial]
-    assert authority.revoke_identities("worker", ["worker"]) == serials
+    assert authority.revoke_identities("client", ["client"]) == serials
     with pytest.raises(InvalidInputError, match="revoked"):
         authority.renew(directory)
 

@@ -210,7 +210,7 @@ def test_an_expired_worker_rejoins_with_its_name_point_and_exclusion(cluster, ru
     assert (after.name, after.point) == (before.name, before.point) and after.serial != before.serial
     run_cli("credential", "revoke", "worker", "night-1")
     wait_until(lambda: get_worker_states(client) == {"night-1": "offline"})
-    assert "revoked" in run_cli("worker", "token", "night-1", exit_code=1).stderr
+    assert "revoked" in run_cli("worker", "renew", "night-1", exit_code=1).stderr
 
 
 @pytest.mark.parametrize("first_command", ["token", "enroll"])

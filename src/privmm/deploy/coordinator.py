@@ -6,6 +6,7 @@ import logging
 from collections.abc import AsyncIterator
 
 from privmm.config import CoordinatorConfig
+from privmm.coordinator.control.membership.erasure import check_etcd_certificate
 from privmm.coordinator.node import serve_coordinator
 from privmm.deploy.etcd.member import JoinGate, open_etcd_store
 from privmm.field.compilation import compile_kernels
@@ -25,6 +26,7 @@ def run_coordinator(config: CoordinatorConfig) -> None:
     configure_logging()
     config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     lock_directory(config.data_directory)
+    check_etcd_certificate(config)
     compile_kernels()
     run_service(lambda stop: run_until_stopped(stop, _serve(config)))
 

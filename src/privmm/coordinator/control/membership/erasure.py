@@ -13,6 +13,7 @@ from privmm.coordinator.control.membership.evacuation import Evacuator
 from privmm.coordinator.control.supervisor import retry_until_available
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import ErasureRecord
+from privmm.metadata.access_state import load_revocations
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import RevocationRecord
 from privmm.metadata.transactions import Transaction, run_transaction
@@ -53,10 +54,23 @@ def check_not_revoked(config: CoordinatorConfig, catalog: Catalog) -> None:
     """An erasure goes first, because it deletes the plaintext and revokes the certificates itself."""
     is_exempt = config.etcd is None or catalog.get(ErasureRecord, config.name)
     if not is_exempt and _is_any_revoked(_list_own_certificates(config), catalog):
-        raise InvalidInputError(
-            f"the certificate of {config.name} is revoked, so it serves no more: run "
-            f"`privmm coordinator retire {config.name}`, and erase this machine's disk"
-        )
+        raise _create_revocation_error(config)
+
+
+def check_etcd_certificate(config: CoordinatorConfig) -> None:
+    """Hosted etcd refuses a revoked certificate, so its holder could never read its revocation there."""
+    revoked_serials = {
+        item.serial for item in load_revocations(config.credential_directory) if item.role == "etcd"
+    }
+    if revoked_serials and any(item.serial in revoked_serials for item in _list_own_certificates(config)):
+        raise _create_revocation_error(config)
+
+
+def _create_revocation_error(config: CoordinatorConfig) -> InvalidInputError:
+    return InvalidInputError(
+        f"the certificate of {config.name} is revoked, so it serves no more: run "
+        f"`privmm coordinator retire {config.name}`, and erase this machine's disk"
+    )
 
 
 def _is_any_revoked(revocations: Iterable[Revocation], catalog: Catalog) -> bool:
