@@ -52,11 +52,13 @@ def test_revocation_and_policy_survive_an_empty_or_old_disk(run_cli, revoker, re
             shutil.copytree(f"old/{restored_path}", coordinator.directory / restored_path)
         coordinator.restart(wipe=restored_path is None)
         cluster.wait_until_ready()
+        if restored_path == ".":
+            assert [get_status(coordinator, directory) for directory in (alice, bob)] == [403, 503]
+            client.confirm_access()
         assert [get_status(coordinator, directory) for directory in (alice, bob)] == [403, 200]
         data_port = coordinator.config.endpoint.get_data_port(0)
         assert send_request(alice / "credential", data_port, "GET", "/ping")[0] == 403
-        if restored_path != ".":
-            assert client.get_policy().collusion_threshold == 2
+        assert client.get_policy().collusion_threshold == 2
 
 
 def test_revocation_survives_the_loss_of_every_etcd_disk(run_cli):

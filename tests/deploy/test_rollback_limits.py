@@ -6,15 +6,18 @@ import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from msgspec.structs import replace
 
 from privmm import InvalidInputError
 from privmm.coding.parameters import Code, Partition
 from privmm.config import EtcdConfig
 from privmm.coordinator.control.access.policy import FOUNDER_TIMEOUT_S, wait_for_founders
+from privmm.coordinator.control.access.versions import VersionChecker
 from privmm.coordinator.control.jobs import holders
 from privmm.coordinator.control.supervisor import retry_until_available
 from privmm.coordinator.messages import HOLDER_ID_BYTES
@@ -23,18 +26,19 @@ from privmm.deploy.credentials.tokens import decode_token
 from privmm.deploy.enrollment import join_cluster
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import get_policy
+from privmm.metadata.access_state import COORDINATOR_FILE_NAME, load_access_state
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.etcd.gateway import EtcdGateway
 from privmm.metadata.records import SharingSetRecord
-from privmm.protocol.identity import load_identity
+from privmm.protocol.enrollment_api import JOIN_PATH, CertificateRequest
+from privmm.protocol.identity import ISSUER_KEY_FILE_NAME, load_identity
 from tests.cluster.support import list_worker_names, start_cluster
-from tests.deploy.helpers import enroll_node
+from tests.deploy.helpers import enroll_node, send_request
 from tests.deploy.test_access_merges import start_coordinator, write_policy_file
 from tests.deploy.test_join import create_tokens
 from tests.deploy.test_policy import catalog, create_config
 from tests.deploy.test_rollback import (
     external_etcd,
-    get_statuses,
     restore_disks,
     save_disks,
     start_nodes,
@@ -45,10 +49,6 @@ from tests.metadata.test_etcd_operations import has_all_voters
 from tests.waiting import wait_until, wait_until_async
 
 __all__ = ["catalog", "external_etcd"]
-
-
-def mark_known_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @contextlib.contextmanager
@@ -91,8 +91,7 @@ def test_token_of_a_running_worker_stays_used_after_an_image_restore(run_cli, st
         assert not is_token_accepted(token, "second")
 
 
-@mark_known_issue("with no running worker, nothing outlasts the images of all coordinators")
-def test_image_restore_without_running_workers_keeps_later_access_changes(run_cli):
+def test_image_restore_without_running_workers_serves_no_revoked_client_or_used_token(run_cli):
     with start_cluster(1, 1) as cluster:
         client, [node] = cluster.connect(), cluster.coordinators
         alice = enroll_node(run_cli, cluster, "client", "alice")
@@ -103,18 +102,20 @@ def test_image_restore_without_running_workers_keeps_later_access_changes(run_cl
             client.revoke_certificate(load_identity(alice / "credential").serial)
             client.exclude_worker("worker-0")
             client.set_policy(collusion_threshold=2)
-        assert (
-            get_statuses(node, alice),
-            list_worker_names(client, "excluded"),
-            client.get_policy().collusion_threshold,
-            is_token_accepted(token, "second"),
-        ) == ((403, 403), {"worker-0"}, 2, False)
+        assert client.get_policy().collusion_threshold == 2
+        port, decoded = node.config.endpoint.port, decode_token(token)
+        decoded.write_credential(Path())
+        public_key = decoded.key.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
+        for status, body in (
+            send_request(alice / "credential", port, "GET", "/v1/matrices"),
+            send_request(
+                Path(), port, "POST", JOIN_PATH, msgspec.json.encode(CertificateRequest(public_key))
+            ),
+        ):
+            assert status == 503 and b"privmm cluster confirm-access" in body
 
 
-@pytest.mark.parametrize(
-    "timeout_s",
-    [FOUNDER_TIMEOUT_S, pytest.param(0, marks=mark_known_issue("a coordinator may stay absent for good"))],
-)
+@pytest.mark.parametrize("timeout_s", [FOUNDER_TIMEOUT_S, 0])
 async def test_two_stale_coordinators_do_not_serve_an_empty_external_etcd(
     catalog, tmp_path, monkeypatch, timeout_s
 ):
@@ -127,7 +128,15 @@ async def test_two_stale_coordinators_do_not_serve_an_empty_external_etcd(
     for config in stale_configs:
         await start_coordinator(config, catalog)
     wait = asyncio.create_task(wait_for_founders(stale_configs[0], catalog))
-    serves_stale_policy = bool((await asyncio.wait([wait], timeout=2))[0])
+    if timeout_s == 0:  # c stays down. A client that saw its policy precedes each request with that version.
+        stale_configs[0].credential_directory.joinpath(ISSUER_KEY_FILE_NAME).write_text("key")
+        lost_store = Mock()
+        record = load_access_state(current_config.credential_directory / COORDINATOR_FILE_NAME).policy_record
+        lost_store.get = lambda record_type, _: record if isinstance(record, record_type) else None
+        version = VersionChecker(stale_configs[0], lost_store).encode_current_version()
+        await VersionChecker(stale_configs[0], catalog).check_versions([version], "alice")
+    is_serving = bool((await asyncio.wait([wait], timeout=2))[0])
+    serves_stale_policy = is_serving and get_policy(catalog).collusion_threshold != 30
     await start_coordinator(current_config, catalog)
     await wait
     assert (serves_stale_policy, get_policy(catalog).collusion_threshold) == (False, 30)
