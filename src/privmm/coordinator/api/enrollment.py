@@ -86,8 +86,15 @@ def _replace_earlier_keys(transaction: Transaction, token: Identity) -> None:
     expiry_times: dict[str, float | None] = dict.fromkeys(joins, time.time())
     if worker := transaction.get(WorkerRecord, name):
         expiry_times.setdefault(worker.serial, worker.certificate_expires_at)
-        if catalog.get(ExclusionRecord, name):  # No scheduler reports the serial of an excluded worker.
-            transaction.put(name, msgspec.structs.replace(worker, serial=token.serial))
+    if catalog.get(ExclusionRecord, name):  # No scheduler reports the serial of an excluded worker.
+        now = time.time()
+        record = WorkerRecord(
+            point=token.point,
+            seen_at=now,
+            serial=token.serial,
+            certificate_expires_at=now + WORKER_LIFETIME_S,
+        )
+        transaction.put(name, record)
     earlier_keys = [
         Revocation(serial, "worker", name, expires_at and max(expires_at, time.time()) + MAX_RENEWAL_S)
         for serial, expires_at in expiry_times.items()

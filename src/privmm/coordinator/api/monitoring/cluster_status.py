@@ -28,6 +28,7 @@ from privmm.coordinator.reports import (
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import (
     LOST_ACCESS_MESSAGE,
+    JoinRecord,
     RenewalRecord,
     RevokedIdentityRecord,
     get_policy,
@@ -65,11 +66,21 @@ def find_revoked_workers(catalog: Catalog) -> set[str]:
     A backup of another cluster can hold a revoked worker with the name of a valid one of this cluster.
     """
     revocations = (record.revocation for record in catalog.get_all(RevokedIdentityRecord).values())
-    return {item.name for item in revocations if item.role == "worker"} - {
-        name
-        for name, worker in catalog.get_all(WorkerRecord).items()
-        if worker.serial and catalog.get(RevocationRecord, worker.serial) is None
-    }
+    return (
+        {item.name for item in revocations if item.role == "worker"}
+        - _find_joined_workers(catalog)
+        - {
+            name
+            for name, worker in catalog.get_all(WorkerRecord).items()
+            if worker.serial and catalog.get(RevocationRecord, worker.serial) is None
+        }
+    )
+
+
+def _find_joined_workers(catalog: Catalog) -> set[str]:
+    """Return those with a new, unrevoked key, which may have yet to connect."""
+    joins = catalog.get_all(JoinRecord).items()
+    return {join.worker_name for serial, join in joins if catalog.get(RevocationRecord, serial) is None}
 
 
 def describe_workers(catalog: Catalog, reports: Sequence[NodeReport]) -> list[WorkerInfo]:
@@ -77,6 +88,7 @@ def describe_workers(catalog: Catalog, reports: Sequence[NodeReport]) -> list[Wo
     connected = {name for report in reports for name in report.telemetry.workers}
     revoked_names = find_revoked_workers(catalog)
     revoked_names.update(name for name, item in seen.items() if catalog.get(RevocationRecord, item.serial))
+    revoked_names -= _find_joined_workers(catalog)
     workers = []
     for name in sorted(connected | seen.keys() | excluded.keys(), key=lambda name: (len(name), name)):
         samples = [report.telemetry.workers[name] for report in reports if name in report.telemetry.workers]
