@@ -23,5 +23,7 @@ would let the restore run, but its jobs would then fail at their deadlines for o
 The empty store holds no matrix, and a restore applies the backup's T.
 
 **Tests.** `test_stale_file_does_not_lower_the_policy_of_a_new_store` and
-`test_coordinator_waits_for_the_files_of_the_other_founders` in `tests/deploy/test_access_merges.py`. The open case is the expected
-failure `[0]` of `test_two_stale_coordinators_do_not_serve_an_empty_external_etcd` in `tests/deploy/test_rollback_limits.py`.
+`test_coordinator_waits_for_the_files_of_the_other_founders` in `tests/deploy/test_access_merges.py`. The open case is
+`[0]` of `test_two_stale_coordinators_do_not_serve_an_empty_external_etcd` in `tests/deploy/test_rollback_limits.py`.
+
+**Later.** Any client that saw the stricter policy now restores it with its first request. See [the access version](../access-version.md).

@@ -29,5 +29,6 @@ the liar, with an old copy. To wait for T + 1 would only shorten the interval, s
 **Tests.** `test_workers_return_what_images_of_all_coordinators_lack` in `tests/deploy/test_rollback.py`, and
 `tests/coordinator/test_access_replicas.py`. In `tests/deploy/test_rollback_limits.py`,
 `test_token_of_a_running_worker_stays_used_after_an_image_restore` passes, and
-`test_image_restore_without_running_workers_keeps_later_access_changes` is an expected failure: every byte that a node can read is then
-the same as after a plain restart.
+so does `test_image_restore_without_running_workers_serves_no_revoked_client_or_used_token`.
+
+**Later.** A fix was left: clients and tokens outlast the images too. See [the access version](../access-version.md).

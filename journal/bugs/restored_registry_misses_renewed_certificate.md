@@ -1,6 +1,6 @@
 # restored_registry_misses_renewed_certificate
 
-**Found by** a tester, a model, at 8e9fecd. **Fixed for clients, and in part for workers and coordinators.**
+**Found by** a tester, a model, at 8e9fecd. **Fixed.** The cases that are called open below were [fixed later](../access-version.md#one-live-key), and their tests pass.
 
 **Symptom.** From a cluster directory that was copied before `credential renew`, `credential revoke` reported success, and the renewed client kept its access.
 
