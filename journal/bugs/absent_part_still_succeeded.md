@@ -13,8 +13,9 @@ mounts above the directory, and lists the parts that have a ledger there. An end
 
 **Cost.** A directory that is archived between two parts looks deleted, so that batch shows as incomplete. Give each part its own path.
 
-**No fix is left** if the machine restarted in between, or if the parts ran on two machines: their reports then equal those of parts with their own directories, which must form one batch.
+**No fix was left** if the machine restarted in between, or if the parts ran on two machines: their reports then equal those of parts with their own directories, which must form one batch.
 A report describes a run, so an output that is damaged later also still counts, until its part runs again.
 
-**Test.** `tests/cli/test_batch_identity.py`: `test_part_whose_outputs_were_replaced_counts_as_not_started`, `test_part_whose_directory_was_deleted_counts_as_not_started`, whose
-case with a restart is an expected failure, and `test_machines_with_one_host_name_and_output_path_form_one_batch`.
+**Fixed** by the [explicit identity of runs](../run-identity.md). Two machines with one output path state their batch with `batch_id`.
+
+**Test.** `tests/cli/test_batch_identity.py`: `test_part_whose_directory_was_deleted_counts_as_not_started`.

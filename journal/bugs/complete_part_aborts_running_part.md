@@ -1,6 +1,6 @@
 # complete_part_aborts_running_part
 
-**Found by** a tester, a model, at 1d95867. **Open.**
+**Found by** a tester, a model, at 1d95867.
 
 **Symptom.** A complete part was rerun with the old models while a part with the new ones uploaded the same output to S3. That upload was aborted, and its part failed with an S3 error.
 
@@ -8,4 +8,6 @@
 
 **Fix.** None was tried. The earlier fix stays, because its bug left old scores after a successful rerun.
 
-**Test.** `test_complete_part_leaves_the_upload_of_a_running_part_with_other_models` in `tests/cli/test_batch_arbitration.py`, a strict xfail.
+**Fixed** by the [explicit identity of runs](../run-identity.md). A lease lists its files, so the complete part finds the running one, and is refused.
+
+**Test.** `tests/cli/test_batch_arbitration.py`: `test_complete_part_leaves_the_upload_of_a_running_part_with_other_models`.

@@ -1,6 +1,6 @@
 # moved_output_fails_hash
 
-**Found by** a tester, a model, at 1fdb7a5. **Open.**
+**Found by** a tester, a model, at 1fdb7a5.
 
 **Symptom.** A rerun failed with `No such file or directory` in 3 of 18 runs while a loader moved earlier outputs away. The next rerun succeeded.
 
@@ -8,4 +8,6 @@
 
 **Fix.** None was tried.
 
-**Test.** `test_output_that_is_moved_before_its_hash_is_recomputed` in `tests/cli/test_batch_arbitration.py`, a strict xfail.
+**Fixed** by the [explicit identity of runs](../run-identity.md). An output that vanishes before its hash counts as missing.
+
+**Test.** `tests/cli/test_batch_arbitration.py`: `test_output_that_is_moved_before_its_hash_is_recomputed`.

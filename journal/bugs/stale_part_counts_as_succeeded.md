@@ -13,7 +13,9 @@
 - A part reports another's run as lost if that part recorded an output of the current inputs, and the file is now recorded as from others.
 - When an outdated part runs again, it outdates a part that has other inputs and started before the inputs last changed. That is already the rule for joining a batch.
 
-**Open in part.** The second rule needs the input's change time, so it misses a revert behind a URL, or by renaming a directory. The reports and ledgers then equal those of two machines
+**Was open in part.** The second rule needs the input's change time, so it misses a revert behind a URL, or by renaming a directory. The reports and ledgers then equal those of two machines
 of which one has exported its copy again, and those must form one batch.
 
-**Test.** `tests/cli/test_batch_identity.py`: `test_part_with_outputs_of_a_reverted_cohort_counts_as_not_started`, whose case with a renamed directory is an expected failure, and `test_copies_that_differ_in_their_bytes_may_share_an_output_directory`.
+**Fixed** by the [explicit identity of runs](../run-identity.md). A part counts only if its inputs have the newest part's content. No time is compared.
+
+**Test.** `tests/cli/test_batch_identity.py`: `test_part_with_outputs_of_a_reverted_cohort_counts_as_not_started`, and the same for a URL.

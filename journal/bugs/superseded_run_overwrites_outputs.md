@@ -19,8 +19,9 @@ On MinIO, six runs of 150 outputs were suspended during a rerun, five of them on
 
 **Cost.** Up to three small reads for each output. A run makes a listing for each output and metadata file. After a kill, the rerun checks complete outputs twice.
 
-**Open in part.** A write in flight still lands if the credential may not list and abort multipart uploads, or in an object store other than S3. [One more case](lead_takeover_remnants.md) is open.
+**Was open in part.** A write in flight still lands if the credential may not list and abort multipart uploads, or in an object store other than S3. [One more case](lead_takeover_remnants.md) is open.
 The superseded run then deletes that file if the ledger records another, and its error asks for a rerun. No request can stop the deletion of a metadata file that is in flight.
 
-**Test.** `tests/cli/test_batch_arbitration.py`: `test_superseded_run_leaves_no_old_scores`, `test_run_on_another_host_stops_a_rename_on_a_shared_disk`, and
-`test_run_on_another_cluster_stops_the_writes_in_flight`, whose `denied_abort` case is an expected failure.
+**Fixed** by the [explicit identity of runs](../run-identity.md). A takeover that cannot abort the writes is refused, and other object stores publish by rename.
+
+**Test.** `tests/cli/test_batch_arbitration.py`: `test_takeover_that_cannot_abort_writes_needs_force` and `test_superseded_run_leaves_no_old_scores`.
