@@ -16,6 +16,11 @@ The cost is that such a job fails later. `tests/cluster/test_value_channels.py` 
 
 Recomputing scores would have added a second position, by slowing the stream at the rows concerned. So the client takes the whole product before it recomputes any.
 
+## That a product passed `result_bits`
+
+Such a job's sharings were deleted at its end, like those of a plan with a forgery. They now stay, as after a success. Its check vectors are as sound for later jobs as for
+the rest of its own plan: a forger that the full-strength test finds still retires them.
+
 ## Refused pairs in a rerun
 
 A rerun repeated exactly the pairs that had missed the tolerance. The ledger now records such a refusal with its cause, and a rerun reports it without a job.
@@ -43,10 +48,10 @@ have to run and wrap, and that ends like a product beyond `result_bits`, whose f
 
 | Event | Why it remains |
 |---|---|
-| A product passes `result_bits` | That it failed still shows: its sharings are deleted, and the user will submit it again. Finding out beforehand takes the product itself, and a bound in its place would refuse jobs that fit. A slow consumer no longer sets the pace after the gap, and a new plan resumes at the gap. Hiding those needs dummy blocks that the client withholds. |
+| A product passes `result_bits` | That it failed shows if the user submits it again. Finding out beforehand takes the product itself, and a bound in its place would refuse jobs that fit. A slow consumer no longer sets the pace after the gap, and a new plan resumes at the gap. Hiding those needs dummy blocks that the client withholds. |
 | An invalid value, or a possible overflow | See the attempt above. Open. |
 | A job outside a batch is refused at submission | `submit` promises that refusal. Running the job first would hide nothing, because the caller's next step shows it. |
-| A rerun | Repeating only the changed products is its purpose, and hiding that costs the whole batch again. |
+| A rerun | Repeating only the changed products is its purpose, and hiding that costs the whole batch again: any pair may have changed, so a schedule that is independent of the change must run them all. A touched input no longer shows. |
 | Parts have different copies of a cohort | Different values cannot have the same shares. Refusing the batch would show as much. |
 | The time to read, to check and format, to recompute, and to write a pack | These four rows have one cause: that work overlaps the jobs. Doing all of it before the first job or after the last closes them. But every cohort must then fit the cluster, and every product the client's disk, and no output appears before the end. Batches that work today would then fail. With bounded space, the next job must at some point wait for the client. Padding that wait needs an upper bound on the time to read any file, which does not exist. Open. |
 | A consumer's speed | It is the user's code. Only holding the whole batch before the first call would hide it. |

@@ -379,7 +379,7 @@ def test_default_names_in_two_orders_never_meet_one_array(client, side):
             frame.loc[order].to_csv(f"{name}.csv", index_label="feature", header=["p", "q"])
         inputs = {"a": VERSIONS[1]}, {"m": "m.csv", "n": "n.csv"}
     summary = client.run_batch(*inputs, "scores", match_by_position=True)
-    assert ["in two orders" in cause for cause in summary.failures.values()] == [True, True]
+    assert ["at different positions" in cause for cause in summary.failures.values()] == [True, True]
 
 
 def test_model_with_only_an_intercept_meets_any_column_order(client):

@@ -60,9 +60,6 @@ def test_job_that_passes_result_bits_in_its_first_row_computes_every_stripe(
     wait_until(lambda: count_tasks(cluster) >= initial_count + status.plan.stripe_count, 10)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="values_show_to_workers: its sharings are deleted"
-)
 def test_job_that_passes_result_bits_keeps_its_sharings_like_any_other(client):
     inputs = client.upload(np.full((2, 2), 2**40)), client.upload(np.ones((2, 2), np.int8))
     for _ in range(2):

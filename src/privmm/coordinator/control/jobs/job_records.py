@@ -103,7 +103,7 @@ async def record_plan_failure(
 
     def build(transaction: Transaction) -> None:
         for set_id in (run.a_set_id, run.b_set_id):
-            if report.outcome != "retry" and transaction.get(SharingSetRecord, set_id):
+            if report.outcome == "reshare" and transaction.get(SharingSetRecord, set_id):
                 transaction.delete(SharingSetRecord, set_id)
         job = transaction.get(JobRecord, run.job_id)
         if not (job and job.state == "running" and job.plan and job.plan.id == run.plan_id):
