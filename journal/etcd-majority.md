@@ -55,6 +55,7 @@ Each coordinator now receives every change from every member. That traffic, dist
 - A failed comparison seemed checkable at the reply's revision. A member that has fallen behind reports an old one, at which the majority also lacks the write.
 - The minority of any vote seemed to be damaged. On "has this revision been reached", an intact member that answers early can lose. Only differing content, or a missing seen write, reports a member.
 - A flipped bit stayed invisible in the first tests if its row was the first of etcd's last batch, probably because the read buffer still serves that row. The tests write another row first.
+- One test then failed once on busy cores. In a tiny database, a read between the commit and the flip hid the flip in 3 of 3 trials, and in 0 of 3 with a filler of 2,000 bytes.
 
 ## Limits
 

@@ -17,4 +17,6 @@
 **Tried.** The confirmation first used a serializable read, and a linearizable one only if the write was absent. The medians were 1.9 to 2.8 s, so it was left out.
 Both reads must stay: one prevents lost writes, and the other a revoked client's writes. Moving the leadership by fsync times needs a new mechanism, and was not tried.
 
-**Test.** The expected failure `test_write_needs_no_second_round_trip_to_the_leader` in `tests/metadata/test_etcd_damage.py`. It covers only the confirmation's read.
+**Later.** [The watch now confirms a write](../etcd-majority.md), so the confirmation's read is gone. The uploads were not timed again.
+
+**Test.** `test_write_needs_no_second_round_trip_to_the_leader` in `tests/metadata/test_etcd_damage.py` covers only that read.

@@ -2,9 +2,11 @@
 
 import contextlib
 import signal
+from unittest.mock import Mock
 
 import pytest
 
+from privmm.coordinator.reports import find_metadata_error
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.checksums import encode_record
@@ -108,10 +110,16 @@ async def test_deletion_on_one_member_reaches_no_mirror(cluster):
         await cluster.gateway.post(cluster.damaged.url, "kv/range", PROBE_READ, Reply, TIMEOUT_S)
     ).header
     await wait_until_async(lambda: catalog.store.diverged_member_ids == [f"{int(header.member_id):x}"])
+    assert f"etcd member {int(header.member_id):x} differs" in await find_metadata_error(
+        Mock(catalog=catalog)
+    )
 
 
 async def test_corrupt_value_is_outvoted_and_is_never_read_without_a_majority(cluster, monkeypatch):
-    await (await cluster.open_catalog()).transact({}, {(ExclusionRecord, "worker"): RECORD})
+    # bbolt can serve a bucket of under 1 KiB from a copy in memory, which a flip in the file misses.
+    key = "exclusions/worker"
+    writes = [Write("data/filler", bytes(2000)), Write(key, encode_record(key, RECORD))]
+    await (await cluster.open_store()).transact({}, writes)
     await cluster.gateway.post(cluster.damaged.url, "kv/range", PROBE_READ, Reply, TIMEOUT_S)
     await flip_database_bits(
         cluster.gateway, cluster.damaged.url, cluster.damaged.database_path, b"original "
