@@ -5,12 +5,12 @@ import contextlib
 import errno
 import os
 import shutil
-import socket
 
 import aiohttp
 import msgspec
 from aiohttp import web
 
+from privmm.chunks.copies import COPIES_PATH, CopyQuery, list_local_copies
 from privmm.chunks.preservation import Preserver
 from privmm.chunks.replication import ChunkReplicator
 from privmm.chunks.server import create_data_application
@@ -27,6 +27,7 @@ from privmm.metadata.sqlite import SqliteStore
 from privmm.protocol.identity import create_client_context, create_transport_context
 from privmm.protocol.tls_sockets import accept_tls_connections
 from tests import waiting
+from tests.api.harness import create_listeners
 
 HOST = "127.0.0.1"
 
@@ -73,8 +74,8 @@ class Node:
     def __init__(self, cluster, name, is_replicated):
         self.cluster = cluster
         self.name = name
-        # The node keeps its port while it is stopped, so no request can reach another program.
-        self.listener = socket.create_server((HOST, 0))
+        # The node keeps its ports while it is stopped, so no request can reach another program.
+        self.api_listener, self.listener = create_listeners()
         self.config = create_config(cluster.directory, cluster.authority, name, self.listener, is_replicated)
         self.chunk_directory = self.config.data_directory / "chunks"
         self.is_resumed = asyncio.Event()
@@ -103,6 +104,16 @@ class Node:
         )
         application.middlewares.insert(0, wait_for_resume)
         self.runner = await serve_application(self.config, application, self.listener.dup())
+
+        async def list_copies(request):
+            query = msgspec.json.decode(await request.read(), type=CopyQuery)
+            return web.json_response(await list_local_copies(replicator, query))
+
+        api = web.Application(middlewares=[wait_for_resume])
+        api.router.add_post(COPIES_PATH, list_copies)
+        await self.runner.enter_async_context(
+            await serve_application(self.config, api, self.api_listener.dup())
+        )
         self.tasks = [asyncio.create_task(membership.run())]
         await wait_until_async(lambda: membership.is_registered)
         if with_maintenance:

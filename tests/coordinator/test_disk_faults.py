@@ -107,8 +107,8 @@ async def test_last_copy_survives_a_read_that_fails_its_checksum(tmp_path, monke
 
 async def test_stalled_disk_blocks_no_read_and_no_commit(tmp_path, disk_resumed, monkeypatch):
     async def query_peer(survey, peer, query):
-        store = cluster.get_node(peer.name).replicator.store
-        survey._add_answer(peer.name, await copies.list_local_copies(store, query))
+        replicator = cluster.get_node(peer.name).replicator
+        survey._add_answer(peer.name, await copies.list_local_copies(replicator, query))
 
     monkeypatch.setattr(copies._Survey, "_query_peer", query_peer)  # These nodes have no API port.
     async with ChunkCluster(tmp_path) as cluster:

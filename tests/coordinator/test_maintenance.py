@@ -362,10 +362,10 @@ async def test_copy_that_a_repair_has_not_committed_is_kept(tmp_path):
         chunk = (await create_matrix(cluster))[0]
         node = next(node for node in cluster.nodes if node.name not in chunk.holders)
         await node.replicator.write_local_copy(chunk.id, await node.replicator.read_frame(chunk))
-        await write_chunks(cluster, "orphan")
-        for member in cluster.nodes:
-            member.start_maintenance()
-        await wait_until_async(lambda: list_owners(cluster) == {"m"})
+        await node.replicator.write_matrix("orphan", np.ones((1, 1), int), 0, 0, 1)
+        (cluster.get_node(chunk.holders[0]).chunk_directory / chunk.id).unlink()
+        node.start_maintenance()
+        await wait_until_async(lambda: all(name.startswith("m.") for name in node.list_files()))
         assert chunk.id in node.list_files()
 
 
@@ -479,15 +479,6 @@ async def test_deletion_in_progress_keeps_a_result_that_a_restore_has_stored_aga
         assert node.catalog.get(ResultRecord, "run/0-0") == result
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/reboot_fills_disks.md")
-async def test_third_copies_are_deleted_after_a_holder_returns(cluster):
-    await create_matrix(cluster)
-    await cluster.nodes[0].stop()
-    await wait_for_copies(cluster, cluster.nodes[1:])
-    await cluster.nodes[0].start()
-    await wait_until_async(lambda: sum(len(node.list_files()) for node in cluster.nodes) == 2 * ROW_COUNT, 10)
-
-
 @pytest.mark.parametrize("failing_name", ["c0", "c1"])
 async def test_peers_copy_the_chunks_of_a_retiring_holder_that_cannot_send_them(
     cluster, monkeypatch, failing_name
@@ -510,7 +501,6 @@ async def test_peers_copy_the_chunks_of_a_retiring_holder_that_cannot_send_them(
     await wait_for_copies(cluster, cluster.nodes[1:])
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/retire_hangs_without_data_links.md")
 async def test_peers_copy_a_chunk_whose_only_holder_retires_and_cannot_send_it(cluster, monkeypatch):
     request_repair = Repairer._request_repair
 
@@ -534,26 +524,15 @@ async def test_peers_copy_a_chunk_whose_only_holder_retires_and_cannot_send_it(c
     await wait_for_copies(cluster, cluster.nodes[1:])
 
 
-async def test_one_holder_repairs_each_chunk_of_a_stalled_drain(cluster, monkeypatch):
-    """Two holders that repair a chunk at once can choose different targets, and leave a third copy."""
-    repairers = {}
-
-    async def fail_repair(repairer, chunk):
-        repairers[repairer._name] = repairer
-
-    monkeypatch.setattr("privmm.chunks.repair.DRAIN_TIMEOUT_S", 0.5)
-    monkeypatch.setattr(Repairer, "_request_repair", fail_repair)
-    chunks = [
-        msgspec.structs.replace(chunk, holders=tuple(sorted(chunk.holders)))
-        for chunk in await start_upload(cluster, "m")
-    ]
-    await commit_upload(cluster, "m", chunks)
-    await cluster.write_record(RetirementRecord, "c0", RetirementRecord())
-    chunk = next(chunk for chunk in chunks if "c0" in chunk.holders)
-    await wait_until_async(lambda: repairers.keys() >= set(chunk.holders))
-    holders = [repairers[name] for name in chunk.holders]
-    await wait_until_async(lambda: all(holder._stalled_holders for holder in holders))
-    assert sum(holder._get_repairable_chunk(chunk.id) is not None for holder in holders) == 1
+async def test_concurrent_repairs_of_a_stalled_drain_leave_two_copies(tmp_path, monkeypatch):
+    monkeypatch.setattr("privmm.chunks.repair.DRAIN_TIMEOUT_S", 0)
+    monkeypatch.setattr(repair_inventory, "INVENTORY_INTERVAL_S", 0)
+    async with ChunkCluster(tmp_path, 5, with_maintenance=True) as cluster:
+        await create_matrix(cluster)
+        await cluster.write_record(RetirementRecord, "c0", RetirementRecord())
+        await wait_for_copies(cluster, cluster.nodes[1:])
+        await wait_until_async(lambda: sum(len(n.list_files()) for n in cluster.nodes[1:]) == 2 * ROW_COUNT)
+        await wait_for_copies(cluster, cluster.nodes[1:])
 
 
 async def test_stalled_drain_returns_to_the_first_holder(cluster, monkeypatch):
@@ -575,7 +554,6 @@ async def test_stalled_drain_returns_to_the_first_holder(cluster, monkeypatch):
     ]
     await commit_upload(cluster, "m", chunks)
     monkeypatch.setattr("privmm.chunks.repair.DRAIN_TIMEOUT_S", 0.5)
-    monkeypatch.setattr("privmm.chunks.repair.STALL_RESET_TIMEOUT_S", 0.5)
     monkeypatch.setattr(Repairer, "_update_stalled_holders", recover_after_stall)
     monkeypatch.setattr(Repairer, "_request_repair", fail_until_recovered)
     await cluster.write_record(RetirementRecord, "c0", RetirementRecord())
@@ -602,27 +580,3 @@ async def test_slow_repairs_commit_before_their_batch_ends(cluster, monkeypatch)
     await cluster.write_record(RetirementRecord, "c0", RetirementRecord())
     await wait_for_copies(cluster, cluster.nodes[1:])
     assert set(remaining_counts) == set(range(1, 1 + sum("c0" in chunk.holders for chunk in chunks)))
-
-
-@pytest.mark.parametrize(
-    "started_at",
-    [
-        0,
-        pytest.param(
-            28, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each has its own timer.")
-        ),
-    ],
-)
-async def test_holders_agree_on_a_stalled_drain_after_a_restart(tmp_path, started_at):
-    async with ChunkCluster(tmp_path) as cluster:
-        await create_matrix(cluster)
-        record = msgspec.structs.replace(
-            cluster.nodes[0].catalog.get(CoordinatorRecord, "c0"), is_retiring=True
-        )
-        repairers = [Repairer(node.context) for node in cluster.nodes[:2]]
-        for repairer, start in zip(repairers, (0, started_at), strict=True):
-            await repairer._context.catalog.synchronize()
-            repairer._coordinators = {"c0": record}
-            for now in range(start, 75):
-                repairer._update_stalled_holders(now)
-        assert repairers[0]._stalled_holders == repairers[1]._stalled_holders

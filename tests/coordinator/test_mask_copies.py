@@ -6,11 +6,12 @@ from unittest.mock import Mock
 import pytest
 
 from privmm.chunks import copies
+from privmm.chunks.repair import Repairer
 from privmm.config import Policy
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord
 from privmm.metadata.records import RetirementRecord
 from tests.chunks.chunk_cluster import ChunkCluster
-from tests.coordinator.test_maintenance import write_chunks, write_job
+from tests.coordinator.test_maintenance import create_matrix, write_chunks, write_job
 
 
 @pytest.fixture
@@ -22,10 +23,10 @@ def unresponsive_names():
 async def cluster(tmp_path, monkeypatch, unresponsive_names):
     async def query_peer(survey, peer, query):
         if peer.name not in unresponsive_names:
-            store = cluster.get_node(peer.name).replicator.store
-            survey._add_answer(peer.name, await copies.list_local_copies(store, query))
+            replicator = cluster.get_node(peer.name).replicator
+            survey._add_answer(peer.name, await copies.list_local_copies(replicator, query))
 
-    monkeypatch.setattr(copies._Survey, "_query_peer", query_peer)  # These nodes have no API port.
+    monkeypatch.setattr(copies._Survey, "_query_peer", query_peer)
     async with ChunkCluster(tmp_path) as cluster:
         yield cluster
 
@@ -43,12 +44,14 @@ async def test_uncommitted_masks_gain_no_copy_while_a_holder_restarts(cluster, u
     assert sum(chunk.id in item.list_files() for item in cluster.nodes) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the sizes of the files are compared.")
 async def test_chunk_with_only_unreadable_copies_is_lost(cluster, monkeypatch):
-    [chunk] = await write_chunks(cluster, "unreadable")
+    chunk = (await create_matrix(cluster))[0]
     monkeypatch.setattr("privmm.chunks.store._read_frame", Mock(side_effect=OSError(errno.EIO, "EIO")))
     for name in chunk.holders:
-        await cluster.get_node(name).replicator.store.read(chunk.id)
+        node = cluster.get_node(name)
+        await node.catalog.synchronize()
+        await node.replicator.store.read(chunk.id)
+        await Repairer(node.context).inventory.check_disk()
     assert await copies.has_lost_chunk(cluster.nodes[0].context, [chunk])
 
 

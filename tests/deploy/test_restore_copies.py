@@ -78,9 +78,6 @@ def test_repeated_restore_adds_only_the_missing_copies(cluster, tmp_path, monkey
     check_matrices(client)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/restore_killed_in_upload_fills_disks.md"
-)
 def test_restore_repeated_after_an_interrupted_upload_adds_no_third_copy(cluster, tmp_path, monkeypatch):
     client, map_concurrently = cluster.connect(), backup.map_concurrently
 

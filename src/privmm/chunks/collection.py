@@ -8,7 +8,7 @@ neither referenced nor protected after it, can never be referenced.
 A restore is the exception: it writes old chunk IDs again, under a hold. So a deletion needs a synchronization
 that shows no hold, and removes only the version of the file that existed before that synchronization.
 
-Holder lists play no part: every copy of a referenced chunk is kept, so collection cannot race with repair.
+Holder lists play no part: only trimming.py deletes a copy of a referenced chunk.
 """
 
 import time

@@ -1,4 +1,4 @@
-"""Finds and restores the copies of chunks that no record references yet.
+"""Asks the disks which copies exist, and restores those of chunks that no record references yet.
 
 Repair follows holder lists, and an open upload has none. Its receipts may be older than a holder's disk,
 so only the disks themselves tell which copies exist.
@@ -23,7 +23,7 @@ from privmm.chunks.http import check_response
 from privmm.chunks.replication import ChunkReplicator
 from privmm.chunks.routing import BUSY_HEDGE_DELAY_S, HEDGE_DELAY_S
 from privmm.chunks.server import RepairRequest
-from privmm.chunks.store import OPERATION_TIMEOUT_S, ChunkStore
+from privmm.chunks.store import OPERATION_TIMEOUT_S
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.metadata.records import (
     Chunk,
@@ -48,14 +48,22 @@ class ChunkLostError(PrivmmError):
 class CopyQuery(Request, frozen=True):
     chunk_ids: Annotated[tuple[str, ...], msgspec.Meta(max_length=2 * MAX_CHUNK_COUNT)] = ()
     owner_ids: Annotated[tuple[str, ...], msgspec.Meta(max_length=2 * MAX_UPLOAD_COUNT)] = ()
+    omits_damaged: bool = False
+    """Omit the copies that have failed a read, until they are repaired."""
+    verify_on: str = ""
+    """The name of the queried coordinator. It then reads `chunk_ids`, and reports only verified copies."""
 
 
-async def list_local_copies(store: ChunkStore, query: CopyQuery) -> dict[str, int]:
+async def list_local_copies(replicator: ChunkReplicator, query: CopyQuery) -> dict[str, int]:
     """Return the size in bytes of each file that `query` selects, by chunk ID."""
-    owner_ids = set(query.owner_ids)
+    store, owner_ids = replicator.store, set(query.owner_ids)
+    if query.verify_on:
+        # A coordinator that has taken another's address must not count for both.
+        return await store.verify_copies(query.chunk_ids) if query.verify_on == replicator.name else {}
     listed_ids = await store.list_chunks() if owner_ids else ()
     owned_ids = [chunk_id for chunk_id in listed_ids if get_owner_id(chunk_id) in owner_ids]
-    return await store.get_sizes([*query.chunk_ids, *owned_ids])
+    omitted_ids = store.missing_ids if query.omits_damaged else set()
+    return await store.get_sizes({*query.chunk_ids, *owned_ids} - omitted_ids)
 
 
 async def request_repair(
@@ -112,9 +120,17 @@ class _Survey:
         known_names = {*self._catalog.get_all(InventoryRecord), *self._catalog.get_all(CoordinatorRecord)}
         return sorted(known_names.intersection(chunk.holders) - self.answered_names)
 
+    async def collect_verifications(self, chunks: Sequence[Chunk]) -> None:
+        """Have each other live holder read its copies of `chunks`."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(OPERATION_TIMEOUT_S), asyncio.TaskGroup() as tasks:
+                for name, peer in self._peers.items():
+                    if chunk_ids := tuple(chunk.id for chunk in chunks if name in chunk.holders):
+                        tasks.create_task(self._query_peer(peer, CopyQuery(chunk_ids, verify_on=name)))
+
     async def _query_disk(self, query: CopyQuery) -> None:
         with contextlib.suppress(OSError):
-            self._add_answer(self._replicator.name, await list_local_copies(self._replicator.store, query))
+            self._add_answer(self._replicator.name, await list_local_copies(self._replicator, query))
 
     async def _query_peer(self, peer: CoordinatorRecord, query: CopyQuery) -> None:
         url = URL.build(scheme="https", host=peer.endpoint.host, port=peer.endpoint.port, path=COPIES_PATH)
@@ -155,10 +171,17 @@ async def confirm_copies(context: MaintenanceContext, chunks: Sequence[Chunk]) -
     return await map_concurrently(restore_copies, list(map(find_holders, chunks)), CONCURRENT_REPAIR_COUNT)
 
 
-async def has_lost_chunk(context: MaintenanceContext, chunks: Sequence[Chunk]) -> bool:
-    """Whether one of `chunks` is on no disk. An unresponsive holder counts until it is retired."""
+async def verify_holders(context: MaintenanceContext, chunks: Sequence[Chunk]) -> list[str]:
+    """Return the IDs of the `chunks` whose holders are all other coordinators with a verified copy."""
     survey = _Survey(context)
-    await survey.collect_answers(CopyQuery(tuple(chunk.id for chunk in chunks)))
+    await survey.collect_verifications(chunks)
+    return [chunk.id for chunk in chunks if set(survey.list_confirmed_holders(chunk)) == set(chunk.holders)]
+
+
+async def has_lost_chunk(context: MaintenanceContext, chunks: Sequence[Chunk]) -> bool:
+    """Whether one of `chunks` has no readable copy. An unresponsive holder counts until it is retired."""
+    survey = _Survey(context)
+    await survey.collect_answers(CopyQuery(tuple(chunk.id for chunk in chunks), omits_damaged=True))
     retired_names = context.catalog.get_all(RetirementRecord).keys()
     return any(
         set(survey.list_unresponsive_holders(chunk)) <= retired_names

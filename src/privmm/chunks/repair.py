@@ -1,13 +1,14 @@
 """Restores lost copies of chunks. The main process decides and records; a shard moves the bytes.
 
 A holder repairs its own missing files, and hands on all its chunks if its disk has failed. When a holder is
-absent or retiring, the first live holder copies the chunk to another coordinator. If a retiring holder's
-drain stalls, the task alternates between the first and the last live holder of each of its chunks.
+absent or retiring, the first live holder copies the chunk to another coordinator. If that drain stalls,
+every coordinator joins in. Concurrent repairs of a chunk are harmless: trimming.py deletes the surplus copy.
 """
 
 import asyncio
 import itertools
 import logging
+import secrets
 import time
 from collections.abc import Iterable, Mapping, Sized
 
@@ -26,9 +27,7 @@ BATCH_DURATION_S = 5.0
 MIN_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 8.0
 DRAIN_TIMEOUT_S = 30.0
-"""A drain has stalled once the retiring holder's chunk count has not changed for this long."""
-STALL_RESET_TIMEOUT_S = 30.0
-"""A stalled drain returns to the first holders after this long without a change."""
+"""A drain has stalled once the unusable holder's chunk count has not changed for this long."""
 
 logger = logging.getLogger(__name__)
 
@@ -43,6 +42,26 @@ def _pop_batch(queue: dict[str, None]) -> list[str]:
     return batch
 
 
+async def commit_holder_changes(context: MaintenanceContext, changes: Mapping[str, HolderChange]) -> None:
+    """Apply each change to the current holders, so that concurrent repairs of one record merge."""
+
+    def get_holders(chunk: Chunk) -> tuple[str, ...]:
+        removed, added = changes.get(chunk.id, (set(), ()))
+        retained = [name for name in dict.fromkeys(chunk.holders) if name not in removed]
+        holder_count = max(len(retained), context.chunks.copy_count)
+        return tuple(dict.fromkeys([*retained, *added]))[:holder_count]
+
+    async def update_record(key: RecordKey) -> None:
+        catalog = context.catalog
+        while (record := catalog.get(*key)) and (updated := replace_holders(record, get_holders)) != record:
+            if await catalog.transact({key: catalog.get_revision(*key)}, {key: updated}):
+                return
+
+    references = get_chunk_index(context.catalog).references
+    keys = {key for chunk_id in changes for key in references.get(chunk_id, ())}
+    await map_concurrently(update_record, list(keys), CONCURRENT_REPAIR_COUNT)
+
+
 class Repairer:
     def __init__(self, context: MaintenanceContext, preserved_ids: Sized = ()) -> None:
         self.inventory = Inventory(context, self._enqueue_chunks, preserved_ids)
@@ -53,7 +72,7 @@ class Repairer:
         self._absent_since: dict[str, float] = {}
         self._unusable_holders: set[str] = set()
         self._drain_progress: dict[str, tuple[int, float]] = {}
-        """By retiring holder: its chunk count, and when that last changed or timed out."""
+        """By unusable holder: its chunk count, and when that last changed."""
         self._stalled_holders = frozenset[str]()
         self._cluster_state: object = None
         self._live_names = set(self._coordinators)
@@ -75,9 +94,8 @@ class Repairer:
             self._retry_queue.update(dict.fromkeys(batch))
             chunks = [chunk for chunk_id in batch if (chunk := self._get_repairable_chunk(chunk_id))]
             outcomes = await self._repair_batch(chunks)
-            self._update_cluster_state()  # The commit would hide a stall that the peers have observed.
             changes = {chunk.id: change for chunk, change in zip(chunks, outcomes, strict=True) if change}
-            await self._commit_changes(changes)
+            await commit_holder_changes(self._context, changes)
             failed_ids = {chunk.id for chunk in chunks} - changes.keys()
             for chunk_id in set(batch) - failed_ids:
                 del self._retry_queue[chunk_id]
@@ -126,21 +144,24 @@ class Repairer:
         self._cluster_state = state
         self._retry_at, self._retry_delay_s = 0.0, MIN_RETRY_DELAY_S
         for name in self._unusable_holders:
-            self._enqueue_chunks(sorted(holders.get(name, ())))  # A batch then changes few records.
+            # In sorted order a batch changes few records. A random start keeps concurrent repairers apart.
+            chunk_ids = sorted(holders.get(name, ()))
+            start = secrets.randbelow(len(chunk_ids) + 1)
+            self._enqueue_chunks(chunk_ids[start:] + chunk_ids[:start])
         if context.chunks.copy_count > 1:
             self._enqueue_chunks(self._index.single_holder_ids)
 
     def _update_stalled_holders(self, now: float) -> None:
-        """Each timeout without progress toggles a holder, since either repairer may be failing."""
+        """A holder stays stalled until it is drained or usable again."""
         previous, self._drain_progress = self._drain_progress, {}
-        for name, chunk_ids in self._index.chunk_ids_by_holder.items():
-            if name in self._coordinators and self._coordinators[name].is_retiring:
-                chunk_count, changed_at = previous.get(name, (0, now))
-                timeout_s = STALL_RESET_TIMEOUT_S if name in self._stalled_holders else DRAIN_TIMEOUT_S
-                duration_s = now - changed_at if chunk_count == len(chunk_ids) else 0
-                self._drain_progress[name] = (len(chunk_ids), now - duration_s % timeout_s)
-                if duration_s >= timeout_s:
-                    self._stalled_holders ^= {name}
+        for name in self._unusable_holders.intersection(self._index.chunk_ids_by_holder):
+            chunk_count = len(self._index.chunk_ids_by_holder[name])
+            previous_count, changed_at = previous.get(name, (0, now))
+            if chunk_count != previous_count:
+                changed_at = now
+            self._drain_progress[name] = (chunk_count, changed_at)
+            if now - changed_at >= DRAIN_TIMEOUT_S:
+                self._stalled_holders |= {name}
         self._stalled_holders = self._stalled_holders.intersection(self._drain_progress)
 
     def _enqueue_chunks(self, chunk_ids: Iterable[str]) -> None:
@@ -160,10 +181,9 @@ class Repairer:
         if missing_count <= 0 and len(retained) == len(chunk.holders):
             return None
         live_holders = [name for name in chunk.holders if name in self._coordinators]
-        if not self._stalled_holders.isdisjoint(live_holders):
-            live_holders.reverse()
         # Without a live holder, the leader looks for a copy that a former holder has kept.
         is_responsible = live_holders[0] == self._name if live_holders else self._context.membership.is_leader
+        is_responsible |= not self._stalled_holders.isdisjoint(chunk.holders)
         target_count = len(self._coordinators.keys() - self._unusable_holders - set(retained))
         return chunk if is_responsible and target_count >= missing_count else None
 
@@ -176,21 +196,3 @@ class Repairer:
         if self._name in holders:
             self.inventory.mark_repaired(chunk.id)
         return set(chunk.holders) - set(holders), tuple(name for name in holders if name not in chunk.holders)
-
-    async def _commit_changes(self, changes: Mapping[str, HolderChange]) -> None:
-        """Apply each change to the current holders, so that concurrent repairs of one record merge."""
-
-        def get_holders(chunk: Chunk) -> tuple[str, ...]:
-            removed, added = changes.get(chunk.id, (set(), ()))
-            return tuple(name for name in dict.fromkeys(chunk.holders + added) if name not in removed)
-
-        async def update_record(key: RecordKey) -> None:
-            catalog = self._context.catalog
-            while (record := catalog.get(*key)) and (
-                updated := replace_holders(record, get_holders)
-            ) != record:
-                if await catalog.transact({key: catalog.get_revision(*key)}, {key: updated}):
-                    return
-
-        keys = {key for chunk_id in changes for key in self._index.references.get(chunk_id, ())}
-        await map_concurrently(update_record, list(keys), CONCURRENT_REPAIR_COUNT)

@@ -27,7 +27,9 @@ class Inventory:
     def __init__(
         self, context: MaintenanceContext, on_missing: Callable[[Iterable[str]], None], preserved_ids: Sized
     ) -> None:
-        self.missing_ids: set[str] = set()
+        self.missing_ids = context.chunks.store.missing_ids
+        self.unheld_ids: set[str] = set()
+        """Referenced chunks that may have a file here, and do not list this holder. Trimming empties it."""
         self.disk_error = ""
         """Why the last probe failed. Until one succeeds, every chunk of this holder counts as missing."""
         self._preserved_ids = preserved_ids
@@ -77,6 +79,9 @@ class Inventory:
         self.missing_ids.discard(chunk_id)
         self._observe_chunk(chunk_id)
 
+    def recheck_chunks(self, chunk_ids: Iterable[str]) -> None:
+        self._unchecked_ids.update(chunk_ids)
+
     async def scrub_disk(self) -> None:
         """Read every held chunk once, slowly. The store reports a bad copy, as on any read."""
         await asyncio.sleep(SCRUB_PASS_DELAY_S)
@@ -98,8 +103,9 @@ class Inventory:
             await restore_open_uploads(context, includes_peers=True)
         if revision != self._registration_revision or time.monotonic() > self._next_listing_at:
             held_ids = set(self._get_held_ids())
-            absent_ids = held_ids - await self._store.list_chunks()
-            self._unchecked_ids |= absent_ids
+            file_ids = await self._store.list_chunks()
+            self._unchecked_ids |= held_ids - file_ids
+            self.unheld_ids |= (file_ids - held_ids) & self._index.references.keys()
             self._next_listing_at = time.monotonic() + INVENTORY_INTERVAL_S
         corrupt_ids = set(await self._store.pop_corrupt_ids())
         self._unchecked_ids |= corrupt_ids
@@ -134,3 +140,5 @@ class Inventory:
             self._unchecked_ids.add(chunk_id)
         else:
             self.missing_ids.discard(chunk_id)
+            if chunk_id in self._index.references:
+                self.unheld_ids.add(chunk_id)

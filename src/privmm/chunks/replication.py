@@ -7,6 +7,7 @@ import math
 from collections.abc import Collection
 
 import aiohttp
+import xxhash
 from msgspec.structs import asdict, replace
 
 from privmm.chunks.concurrency import FrameLimiter, map_concurrently, run_computation
@@ -81,9 +82,12 @@ class ChunkReplicator(ChunkTransfer):
         return await map_concurrently(write_chunk, origins, FRAME_COUNT)
 
     async def write_frame(
-        self, chunk_id: str, frame: Frame, holders: Collection[str] = ()
+        self, chunk_id: str, frame: Frame, holders: Collection[str] = (), preferred: Collection[str] = ()
     ) -> tuple[str, ...]:
-        """Add copies in parallel until `copy_count` exist, `holders` included. Return all the holders."""
+        """Add copies in parallel until `copy_count` exist, `holders` included. Return all the holders.
+
+        The `preferred` coordinators are tried first. The default is this one.
+        """
 
         async def write_copy(attempt: Attempt) -> None:
             if attempt.peer.record.name == self.name:
@@ -102,13 +106,20 @@ class ChunkReplicator(ChunkTransfer):
             self._suspect_stalled_disk()
             candidates = [
                 peer
-                for peer in self.router.order_peers([self.name])
+                for peer in self.router.order_peers(preferred or [self.name])
                 if not peer.record.is_retiring and peer.record.name not in holders
             ]
             description = f"store a chunk on {self.copy_count} coordinator{'s' * (self.copy_count > 1)}"
             missing_count = max(0, self.copy_count - len(holders))
             new_holders = await self.router.run_hedged(description, candidates, write_copy, missing_count)
         return (*holders, *new_holders)
+
+    async def restore_frame(self, chunk_id: str, frame: Frame) -> tuple[str, ...]:
+        """Choose the holders by rendezvous hashing, so that a repeated restore replaces its own files."""
+        names = sorted(
+            self.router.peers, key=lambda name: xxhash.xxh3_64_intdigest(f"{name}/{chunk_id}".encode())
+        )
+        return await self.write_frame(chunk_id, frame, preferred=names[: self.copy_count])
 
     async def write_local_copy(self, chunk_id: str, frame: Frame) -> None:
         try:

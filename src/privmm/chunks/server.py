@@ -207,7 +207,7 @@ class DataServer:
         self._replicator.store.get_path(chunk_id)  # Validates chunk_id before the body is read.
         async with self._upload_limiter.reserve(_get_body_size(request), _get_source(request)):
             frame = await _receive_verified_frame(request, chunk_id)
-            return _create_response(await self._replicator.write_frame(chunk_id, frame))
+            return _create_response(await self._replicator.restore_frame(chunk_id, frame))
 
     async def repair_chunk(self, request: web.Request) -> web.Response:
         repair = msgspec.json.decode(await request.read(), type=RepairRequest)

@@ -139,6 +139,10 @@ class ChunkStore:
         self._quarantine_directory = self.directory / "quarantine"
         self._corrupt_ids: set[str] = set()
         """Those that this process could not report through the disk."""
+        self.missing_ids: set[str] = set()
+        """In the main process: held chunks whose copy is absent, corrupt or unreadable, until its repair."""
+        self.marked_ids = frozenset[str]()
+        """In the main process: copies that trimming may be about to delete."""
         self._has_read_error = False
         self._start_times: dict[int, float] = {}
         """Of the running operations on one file, by thread."""
@@ -181,6 +185,15 @@ class ChunkStore:
         except TimeoutError:
             self._executor.submit(self._report_copy, chunk_id)
             raise
+
+    async def verify_copies(self, chunk_ids: Iterable[str]) -> dict[str, int]:
+        """Return the size in bytes of each copy that is unmarked, passes its checksum and is durable."""
+        sizes = {}
+        for chunk_id in chunk_ids:
+            if chunk_id not in self.marked_ids and (frame := await self.read(chunk_id)) is not None:
+                sizes[chunk_id] = frame.size
+        await self._run_with_timeout(synchronize_directory, self.directory)
+        return sizes
 
     async def get_size(self, chunk_id: str) -> int:
         """Return the file's size in bytes, or 0 if there is no file."""

@@ -240,7 +240,7 @@ async def list_copies(call: Call, body: CopyQuery) -> dict[str, int]:
         for owner in owners.values():
             await record_read(call, owner)
         body = CopyQuery(body.chunk_ids, tuple(owners))
-    return await list_local_copies(call.api.context.chunks.store, body)
+    return await list_local_copies(call.api.context.chunks, body)
 
 
 @routes.add("DELETE", "/v1/uploads/{matrix_id}")

@@ -1,4 +1,4 @@
-"""Runs a coordinator's inventory, scrub, repair and collection, and reports the state of replication."""
+"""Runs a coordinator's inventory, scrub, repair, trimming and collection, and reports on replication."""
 
 import asyncio
 import logging
@@ -9,6 +9,7 @@ from privmm.chunks.collection import Collector
 from privmm.chunks.index import get_chunk_index
 from privmm.chunks.preservation import Preserver
 from privmm.chunks.repair import Repairer
+from privmm.chunks.trimming import Trimmer
 from privmm.coordinator.context import Context
 from privmm.errors import PrivmmError
 from privmm.metadata.records import CoordinatorRecord, InventoryRecord
@@ -68,6 +69,7 @@ async def run_maintenance(context: Context, preserver: Preserver) -> None:
         for step in (
             repairer.repair_chunks,
             repairer.repair_uploads,
+            Trimmer(context, inventory, preserver.chunk_ids).delete_surplus_copies,
             collector.delete_files,
             collector.delete_records,
             preserver.save_state,

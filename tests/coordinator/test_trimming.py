@@ -1,0 +1,121 @@
+"""Surplus copies are deleted, and never one of the last two intact copies."""
+
+import asyncio
+import random
+
+import msgspec
+import pytest
+
+from privmm.chunks import copies
+from privmm.chunks.index import replace_holders
+from privmm.chunks.repair import Repairer
+from privmm.chunks.trimming import Trimmer
+from privmm.metadata.records import CoordinatorRecord, MatrixRecord, RetirementRecord
+from tests.chunks.chunk_cluster import ChunkCluster, wait_until_async
+from tests.coordinator.test_maintenance import ROW_COUNT, create_matrix, wait_for_copies
+
+
+async def set_holders(cluster, holders):
+    await cluster.catalog.synchronize()
+    record = replace_holders(cluster.catalog.get(MatrixRecord, "m"), lambda _: tuple(holders))
+    await cluster.write_record(MatrixRecord, "m", record)
+
+
+async def create_chunk_on_every_disk(cluster):
+    """Return the only referenced chunk. It lists c0 and c1."""
+    chunk = (await create_matrix(cluster))[0]
+    record = msgspec.structs.replace(cluster.catalog.get(MatrixRecord, "m"), chunks=(chunk,))
+    await cluster.write_record(MatrixRecord, "m", record)
+    for node in cluster.nodes:
+        await node.replicator.write_local_copy(chunk.id, await node.replicator.read_frame(chunk))
+    await set_holders(cluster, ["c0", "c1"])
+    return chunk
+
+
+async def trim_chunk(node, chunk, preserved_ids=()):
+    await node.catalog.synchronize()
+    inventory = Repairer(node.context).inventory
+    inventory.unheld_ids.add(chunk.id)
+    await Trimmer(node.context, inventory, preserved_ids).delete_surplus_copies()
+
+
+def list_disks_with(cluster, chunk):
+    return [node.name for node in cluster.nodes if chunk.id in node.list_files()]
+
+
+async def test_disks_return_to_two_evenly_spread_copies_after_a_reboot(tmp_path):
+    async with ChunkCluster(tmp_path, with_maintenance=True) as cluster:
+        await create_matrix(cluster)
+        await cluster.nodes[0].stop()
+        await wait_for_copies(cluster, cluster.nodes[1:])
+        await cluster.nodes[0].start()
+        await wait_until_async(lambda: sum(len(node.list_files()) for node in cluster.nodes) == 2 * ROW_COUNT)
+        await wait_for_copies(cluster, cluster.nodes)
+        assert max(len(node.list_files()) for node in cluster.nodes) <= 10
+
+
+@pytest.mark.parametrize(
+    "fault", [None, "missing", "corrupt", "stopped", "paused", "retiring", "same address", "preserved"]
+)
+async def test_surplus_copy_is_deleted_only_beside_two_verified_holders(tmp_path, monkeypatch, fault):
+    async with ChunkCluster(tmp_path) as cluster:
+        chunk = await create_chunk_on_every_disk(cluster)
+        holder, _, node = cluster.nodes
+        if fault == "missing":
+            (holder.chunk_directory / chunk.id).unlink()
+        elif fault == "corrupt":
+            holder.flip_bit(chunk.id)
+        elif fault == "stopped":
+            await holder.stop()
+        elif fault == "paused":
+            monkeypatch.setattr(copies, "OPERATION_TIMEOUT_S", 0.5)
+            holder.is_resumed.clear()
+        elif fault == "retiring":
+            await cluster.write_record(RetirementRecord, holder.name, RetirementRecord())
+        elif fault == "same address":
+            records = node.catalog.get_all(CoordinatorRecord)
+            records["c0"] = msgspec.structs.replace(records["c1"], name="c0")
+        await trim_chunk(node, chunk, [chunk.id] if fault == "preserved" else ())
+        assert (chunk.id in node.list_files()) == (fault is not None)
+
+
+async def test_copy_whose_deletion_is_delayed_verifies_for_no_other_deletion(tmp_path):
+    async with ChunkCluster(tmp_path) as cluster:
+        chunk = await create_chunk_on_every_disk(cluster)
+        store, is_decided, is_resumed = cluster.nodes[2].replicator.store, asyncio.Event(), asyncio.Event()
+        delete = store.delete
+
+        async def delete_after_pause(versions):
+            is_decided.set()
+            await is_resumed.wait()
+            await delete(versions)
+
+        store.delete = delete_after_pause
+        delayed = asyncio.create_task(trim_chunk(cluster.nodes[2], chunk))
+        await is_decided.wait()
+        await set_holders(cluster, ["c0", "c2"])
+        await trim_chunk(cluster.nodes[1], chunk)
+        is_resumed.set()
+        await delayed
+        assert list_disks_with(cluster, chunk) == ["c0", "c1"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_two_copies_remain_under_arbitrary_holder_lists(tmp_path, seed):
+    generator = random.Random(seed)
+    async with ChunkCluster(tmp_path, 4) as cluster:
+        chunk = await create_chunk_on_every_disk(cluster)
+        frame = await cluster.nodes[0].replicator.read_frame(chunk)
+
+        async def trim_with_own_view(node):
+            others = [item.name for item in cluster.nodes if item is not node]
+            view = msgspec.structs.replace(chunk, holders=tuple(generator.sample(others, 2)))
+            trimmer = Trimmer(node.context, Repairer(node.context).inventory)
+            trimmer._get_surplus_chunk = lambda _: view
+            await asyncio.sleep(generator.choice([0, 0, 0.002, 0.01]))
+            await trimmer._delete_copies(await node.replicator.store.get_versions([chunk.id]))
+
+        for _ in range(15):
+            await asyncio.gather(*(n.replicator.write_local_copy(chunk.id, frame) for n in cluster.nodes))
+            await asyncio.gather(*map(trim_with_own_view, cluster.nodes))
+            assert len(list_disks_with(cluster, chunk)) >= 2
