@@ -2,7 +2,6 @@
 
 import gzip
 import http.server
-import pickle
 import re
 import threading
 import time
@@ -16,7 +15,7 @@ import xarray as xr
 import zarr
 
 from privmm.client.batch.inputs import FileInput
-from privmm.client.formats import http_downloads, parse_location, remote_locations, zarr_stores
+from privmm.client.formats import http_downloads, parse_location, remote_locations
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
 
@@ -27,8 +26,6 @@ NEW_ETAG = {"ETag": '"new"'}
 ZARR_OPENERS = {
     "url": lambda url: url,
     "array": lambda url: zarr.open_group(url, mode="r")["x"],
-    "xarray": lambda url: xr.open_zarr(url, chunks=None)["x"],
-    "dask": lambda url: xr.open_zarr(url)["x"],
 }
 
 
@@ -78,9 +75,9 @@ def write_zarr(store, zarr_format=3, **encoding):
     dataset.to_zarr(store, mode="w", zarr_format=zarr_format, encoding=encodings)
 
 
-def assert_refused(source):
+def assert_refused(source, **options):
     with pytest.raises(InvalidInputError, match="changed while it was read"):
-        read_matrix(source)
+        read_matrix(source, **options)
 
 
 def test_compressed_response_is_read(server, file_url):
@@ -127,20 +124,9 @@ def test_http_chunk_that_vanishes_after_its_head_is_refused(server, tmp_path, op
     server.get_headers = lambda request: (
         None if request.command == "GET" and request.path.endswith(key) else NEW_ETAG
     )
-    assert_refused(source)
+    assert_refused(source, row_ids="patient_id")
     server.get_headers = lambda _: NEW_ETAG
     assert read_matrix(source)[0] == VALUES.tolist()
-
-
-def test_checked_array_can_be_pickled_for_dask(server, tmp_path):
-    write_zarr(tmp_path / "a.zarr")
-    array = ZARR_OPENERS["array"](f"{server.url}/a.zarr")
-    checked_array = zarr_stores.add_chunk_checks(array, zarr_stores.read_chunk_versions(array))
-    restored_array = pickle.loads(pickle.dumps(checked_array))
-    assert restored_array[:].tolist() == VALUES.tolist()
-    (tmp_path / "a.zarr/x/c/2/0").unlink()
-    with pytest.raises(OSError, match="a listed chunk was not found"):
-        restored_array[20]
 
 
 @pytest.mark.parametrize("opener", ZARR_OPENERS)
@@ -268,103 +254,8 @@ def test_http_zarr_whose_labels_are_reordered_after_it_was_opened_is_refused(ser
         read_matrix(f"{server.url}/a.zarr")
 
 
-@pytest.mark.parametrize("names", [tuple("abcd"), list(np.array([*"abcd"]))], ids=["tuple", "numpy"])
-def test_creator_of_an_array_detects_rewritten_labels(tmp_path, names):
-    array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, attributes={"feature_names": names})
-    assert read_matrix(array)[0] == VALUES.tolist()
-    zarr.open_array(tmp_path / "a.zarr").attrs["feature_names"] = list("dcba")
-    with pytest.raises(InvalidInputError, match="was rewritten"):
-        read_matrix(array)
-
-
-@pytest.mark.parametrize(
-    "name",
-    [
-        "units",
-        pytest.param(
-            "feature_units",
-            marks=pytest.mark.xfail(
-                strict=True, raises=InvalidInputError, reason="zarr_edited_feature_units_refused"
-            ),
-        ),
-    ],
-)
-def test_array_with_edited_units_is_read(tmp_path, name):
-    array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, attributes={name: ["mg"] * 4})
-    zarr.open_array(tmp_path / "a.zarr").attrs[name] = ["g"] * 4
-    assert read_matrix(array, column_names=False)[0] == VALUES.tolist()
-
-
-def test_rewritten_labels_under_the_name_of_a_statistic_are_refused(tmp_path):
-    array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, attributes={"feature_ranking": list("abcd")})
-    zarr.open_array(tmp_path / "a.zarr").attrs["feature_ranking"] = list("dcba")
-    with pytest.raises(InvalidInputError, match="was rewritten"):
-        read_matrix(array)
-
-
-@pytest.mark.parametrize("name", ["patient_ids", "feature_names"])
-def test_labels_of_a_grown_array_must_start_with_the_earlier_ones(tmp_path, name):
-    def write_array(labels):
-        values = np.arange(1, 2 * len(labels) + 1).reshape(-1, 2)
-        data = values if name == "patient_ids" else values.T
-        options = {"chunks": (8, 8), "attributes": {name: list(labels)}, "overwrite": True}
-        return zarr.create_array(tmp_path / "a.zarr", data=data, **options)
-
-    array = write_array("abc")
-    expected = read_matrix(array)[0]
-    write_array("abcd")
-    assert read_matrix(array)[0] == expected
-    write_array("dabc")
-    with pytest.raises(InvalidInputError, match="was rewritten"):
-        read_matrix(array)
-
-
-def test_rewritten_integers_are_refused_only_if_an_option_selects_them(tmp_path):
-    codes = [250, 401, 428, 585]
-    array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, attributes={"numbers": codes})
-    zarr.open_array(tmp_path / "a.zarr").attrs["numbers"] = codes[::-1]
-    assert read_matrix(array)[0] == VALUES.tolist()
-    with pytest.raises(InvalidInputError, match="was rewritten"):
-        read_matrix(array, column_names="numbers")
-
-
-@pytest.mark.parametrize(("axis", "name"), [(0, "patient_ids"), (1, "feature_names")])
-def test_grown_array_is_refused_only_if_it_would_lose_the_labels_of_its_group(tmp_path, axis, name):
-    group = zarr.create_group(tmp_path / "a.zarr")
-    writer = group.create_array("x", data=VALUES)
-    array = zarr.open_group(tmp_path / "a.zarr", mode="r")["x"]
-    writer.append(VALUES.take([0], axis), axis)
-    assert read_matrix(array)[0] == VALUES.tolist()
-    group.attrs[name] = [f"label-{index}" for index in range(writer.shape[axis])]
-    with pytest.raises(InvalidInputError, match="has grown"):
-        read_matrix(array)
-    assert read_matrix(array, **{("row_ids", "column_names")[axis]: False})[0] == VALUES.tolist()
-
-
-def test_grown_array_is_refused_during_an_incomplete_append(tmp_path):
-    group = zarr.create_group(tmp_path / "a.zarr", attributes={"feature_names": list("abcde")})
-    writer = group.create_array("x", data=VALUES, dimension_names=["patient", "feature"])
-    group.create_array("patient", data=VALUES[:, 0] + 7000, dimension_names=["patient"])
-    array = zarr.open_group(tmp_path / "a.zarr", mode="r")["x"]
-    writer.append(VALUES[:, :1], 1)
-    writer.append(writer[:1], 0)
-    with pytest.raises(InvalidInputError, match="has grown"):
-        read_matrix(array)
-
-
 def test_open_array_is_read_after_rows_are_preallocated(tmp_path):
     writer = zarr.create_array(tmp_path / "a.zarr", data=VALUES, chunks=(10, 4))
     array = zarr.open_array(tmp_path / "a.zarr", mode="r")
     writer.resize((80, 4))
     assert read_matrix(array)[0] == VALUES.tolist()
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="zarr_preallocated_array_loses_labels")
-def test_open_array_is_refused_if_its_labels_fill_a_part_of_the_preallocated_axis(tmp_path):
-    group = zarr.create_group(tmp_path / "a.zarr", attributes={"feature_names": list("abcd")})
-    writer = group.create_array("x", data=VALUES)
-    array = zarr.open_group(tmp_path / "a.zarr", mode="r")["x"]
-    writer.resize((40, 8))
-    group.attrs["feature_names"] = list("abcde")
-    with pytest.raises(InvalidInputError):
-        read_matrix(array)

@@ -58,7 +58,7 @@ def read_vector(vector: Any, description: str, options: ReadSettings) -> list[An
         # ArrayDecoder reads the creation properties, which can crash HDF5 if variable-length text is open
         # twice (HDFGroup/hdf5#3649). Without its checks, a cell that was never written is empty.
         return [label or None for label in vector[:].tolist()]
-    # Zarr omits a chunk that holds only its fill value, which is whole only in a vector of one label.
+    # A lost chunk would read as labels. A single label is exempt, since Zarr omits the chunk of a lone 0.
     if vector.size > 1 and not options.get("raw_values"):
         options = {**options, "require_all_chunks": True}
     # 0 is Zarr's default fill value. It is a label, unless it repeats as missing ones do.

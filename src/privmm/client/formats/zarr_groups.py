@@ -3,6 +3,7 @@
 import posixpath
 from contextlib import suppress
 from functools import partial
+from itertools import accumulate
 from pathlib import PurePosixPath
 from typing import Any, cast
 
@@ -134,7 +135,8 @@ class _Hierarchy:
             or find_anndata_index(self.open_member, matrix_path, axis)
             for axis in (0, 1)
         ]
-        self.open_member(posixpath.dirname(matrix_path))
+        for group_path in accumulate(matrix_path.split("/")[:-1], posixpath.join, initial=""):
+            self.open_member(group_path)
         lengths: dict[str, int | None] = {}
         for path, member in sorted(self.members.items()):
             if member is None:

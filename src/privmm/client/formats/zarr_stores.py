@@ -193,8 +193,7 @@ class _CheckedFileSystem:
         self._array_name = array_name
 
     def __getattr__(self, name: str) -> Any:
-        # pickle looks up attributes before it has restored `_file_system`.
-        return getattr(object.__getattribute__(self, "_file_system"), name)
+        return getattr(self._file_system, name)
 
     async def _cat_file(self, path: str, **options: Any) -> Any:
         version = self._versions_by_path.get(path)
