@@ -65,6 +65,7 @@ A batch of functions that open files with netCDF4 can still crash, since that is
 | `formats/test_denied_outer_coordinates.py`, `client/test_denied_zarr_labels.py` | A denial needs no analysis: the axis is undeclared. | `test_denied_zarr_labels_need_column_names`, `test_failed_request_leaves_no_axis_of_an_open_array_bare` |
 | `formats/test_lazy_sources.py`; the lazy cases of `test_container_storage.py` and `test_remote_versions.py` | Lazy objects are refused. | `test_lazy_xarray_object_needs_its_path_or_load` |
 | The rewritten attributes and grown arrays of `test_remote_versions.py` | An open array's attributes are read again with its values, and it is never bare by default. | `test_open_zarr_array_has_the_current_values_and_attribute`, `test_resized_zarr_array_needs_column_names` |
+| `test_file_behind_http_has_another_version_after_an_immediate_rewrite` | An HTTP file is read in one response. A Zarr array takes many, so its reader still waits for the next second of Last-Modified. | `test_file_that_is_replaced_after_each_response_is_read_in_one` |
 
 The testers' seven scripts about containers still pass (the testers are models). The `--control` runs of `group_attribute_labels_ignored` and
 `row_ids_of_another_group` are superseded: they expect a plain vector to label a matrix without an option.

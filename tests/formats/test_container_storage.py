@@ -17,7 +17,7 @@ import pytest
 import xarray as xr
 import zarr
 
-from privmm.client.formats import datasets, open_source, parse_location, remote_locations
+from privmm.client.formats import datasets, open_source
 from privmm.client.formats.locations import LocalLocation
 from privmm.errors import InvalidInputError
 from tests.formats.http_server import serve_directory
@@ -289,17 +289,6 @@ def test_minimum_of_packed_netcdf3_is_a_value(tmp_path):
     stored.to_netcdf(tmp_path / "a.nc", engine="scipy")
     with xr.open_dataarray(tmp_path / "a.nc", engine="netcdf4") as array:
         assert read_matrix(array.load())[0] == [[-65534, 10]]
-
-
-def test_file_behind_http_has_another_version_after_an_immediate_rewrite(tmp_path, monkeypatch):
-    monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 8)
-    with serve_directory(tmp_path) as url:
-        location = parse_location(f"{url}/a.npy")
-        time.sleep(1.02 - time.time() % 1)
-        np.save(tmp_path / "a.npy", VALUES)
-        with location.open_input(status := location.get_status(), reads_ahead=False):
-            np.save(tmp_path / "a.npy", VALUES + 1)
-        assert location.get_status() != status
 
 
 @pytest.mark.parametrize(

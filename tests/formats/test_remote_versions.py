@@ -250,8 +250,7 @@ def test_http_zarr_whose_labels_are_reordered_after_it_was_opened_is_refused(ser
 
     array = zarr.create_array(tmp_path / "a.zarr", data=VALUES, attributes={"feature_names": list("abcd")})
     server.get_headers = get_headers
-    with pytest.raises(InvalidInputError, match="was rewritten"):
-        read_matrix(f"{server.url}/a.zarr")
+    assert_refused(f"{server.url}/a.zarr")
 
 
 def test_open_array_is_read_after_rows_are_preallocated(tmp_path):

@@ -2,8 +2,10 @@
 
 import copy
 import json
+import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -11,6 +13,8 @@ import numpy as np
 from privmm.client.formats.locations import LocalLocation
 from privmm.errors import InvalidInputError
 
+_DATE_RESOLUTION_S = 1.05
+"""Last-Modified counts whole seconds, so it shows every later write only once this time has passed."""
 _TRANSIENT_STATUSES = (408, 421, 423, 425, 429)
 _DECODING_ATTRIBUTES = ("scale_factor", "add_offset", "_FillValue", "missing_value", "_ARRAY_DIMENSIONS")
 
@@ -103,6 +107,11 @@ async def _request_info(key: Any) -> Any:
     return None
 
 
+@lru_cache(maxsize=1 << 14)
+def _get_first_seen_time(url: str, http_dates: frozenset[str]) -> float:
+    return time.monotonic()
+
+
 def read_chunk_versions(array: Any) -> list[object]:
     """Return the version of each chunk or shard, in row-major order, and None for an absent one.
 
@@ -127,6 +136,10 @@ def read_chunk_versions(array: Any) -> list[object]:
     # fsspec lists an HTTP directory with serial requests for each file.
     if root.startswith(("http://", "https://")):
         responses = request_chunks(array, indexes, _request_info)
+        if dates := frozenset(
+            info["Last-Modified"] for info in responses if info and "Last-Modified" in info
+        ):
+            time.sleep(max(0, _get_first_seen_time(root, dates) + _DATE_RESOLUTION_S - time.monotonic()))
         return [info and get_version(info) for info in responses]
     infos = {}
     clear_listings(store)
