@@ -51,7 +51,7 @@ def test_first_row_of_missing_values_is_data(read_text, cells):
 
 @pytest.mark.parametrize("line_end", ["\n", "\r\r\n"])
 def test_first_row_of_invalid_values_is_not_the_header(read_text, line_end):
-    with pytest.raises(InvalidInputError, match=r"line 1.*skip_rows"):
+    with pytest.raises(InvalidInputError, match=r"line 1.*line . \('ann', 'unknown'\).*skip_rows"):
         read_text("who,age\nann,unknown\nbob,54\n".replace("\n", line_end))
 
 

@@ -39,6 +39,7 @@ def store_frame(request, tmp_path, monkeypatch):
         (FRAME.assign(who=IDS)[["who", *FRAME]], IDS, "who"),
         (FRAME.assign(patient_id=[7, 8, 655]), ["7", "8", "655"], "patient_id"),
         (FRAME.assign(patientId=[7, 8, 655]).set_axis([9, 4, 6]), ["7", "8", "655"], "patientId"),
+        (FRAME.assign(feature=["x", "y", "z"]), ["x", "y", "z"], "feature"),
         (FRAME.assign(ID=pd.Categorical(["x", "y", "z"])), ["x", "y", "z"], "ID"),
     ],
 )

@@ -157,16 +157,16 @@ def _split_index_levels(
 def _find_id_candidates(
     names: Sequence[str], has_text: Callable[[int], bool], levels: list[int], columns: list[int]
 ) -> list[int]:
-    """Return the first nonempty group: indexes and ID names, a first column of text, an integer index."""
+    """Return the first nonempty group: indexes and ID names, a first text column, `feature`, any index."""
     if len(columns) == 1:
         columns = []  # It holds the values.
     is_integer_index = (
         len(levels) == 1 and _UNNAMED_PATTERN.fullmatch(names[levels[0]]) and not has_text(levels[0])
     )
     declared = ([] if is_integer_index else levels) + [index for index in columns if is_id_name(names[index])]
-    return (
-        declared or [i for i in columns[:1] if names[i].lower() == FEATURE_ID_NAME or has_text(i)] or levels
-    )
+    feature_columns = [index for index in columns if names[index].lower() == FEATURE_ID_NAME]
+    first_column = [index for index in columns[:1] if index in feature_columns or has_text(index)]
+    return declared or first_column or list(filter(has_text, feature_columns)) or levels
 
 
 def _restrict_default_ids(

@@ -121,7 +121,12 @@ def _check_text_header(
     for title in titles:
         is_adjacent = title.line_number + 1 == header.line_number
         if len(title.cells) == len(header.cells) and (is_adjacent or len(header.cells) > 1):
-            raise InvalidInputError(_describe_ambiguity(description, title))
+            raise InvalidInputError(
+                f"{description}, line {title.line_number} may be the header, and so may line "
+                f"{header.line_number} ({format_names(header.cells)}), which has no number. Set "
+                f"skip_rows={header.line_number - 1} if that line is the header. Otherwise correct or remove "
+                f"it, or set header=True and skip_rows={title.line_number - 1} if its text is unused."
+            )
     has_title_form = len(header.cells) < len(first_row.cells) or delimiter == " "
     is_detached = first_row.line_number > header.line_number + 1 and not header.starts_with_quote
     if _may_precede_header(header, first_row, options) or (has_title_form and is_detached):
