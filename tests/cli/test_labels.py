@@ -125,7 +125,7 @@ def test_columns_that_no_model_uses_may_hold_anything(client, run_cli, suffix):
     [
         ("age,bmi", MODEL, {}),
         ("age,bmi", "feature,risk\nAlter,2\nKMI,1\n", {"match_by_position": True}),
-        ("0,1", ",risk\n0,2\n1,1\n", {}),
+        ("0,1", ",risk\n0,2\n1,1\n", {"weights_options": {"id_column": 0}}),
     ],
     ids=["array", "other_names", "row_numbers"],
 )
