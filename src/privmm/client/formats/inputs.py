@@ -66,7 +66,14 @@ def open_source(
         raise InvalidInputError(
             f"Unknown reader option {unknown_names[0]!r}. Use {', '.join(ReadOptions.__annotations__)}."
         )
-    for name in ("header", "row_names", "skip_empty_rows", "raw_values", "allow_duplicate_ids"):
+    for name in (
+        "header",
+        "row_names",
+        "skip_empty_rows",
+        "raw_values",
+        "allow_duplicate_ids",
+        "require_all_chunks",
+    ):
         check_flag(name, options.get(name))
     fill_value = read_fill_value(options.get("fill_missing"))
     if fractional_bits:
