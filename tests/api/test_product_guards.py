@@ -30,26 +30,24 @@ def submit_job(harness, **fields):
         (DEFAULT_NAMES, pd.Series({1: 25, 0: 5}), (400, 400)),
         (DEFAULT_NAMES, pd.Series({1: 25, 7: 5}), (400, 400)),
         (DEFAULT_NAMES, pd.Series({0: 5, 1: 25}), (200, 200)),
-        (DEFAULT_NAMES, pd.Series({1: 5, 2: 25}), (200, 200)),
-        (DEFAULT_NAMES, pd.Series({"age": 5, "visits": 25}), (200, 200)),
+        (DEFAULT_NAMES, pd.Series({1: 5, 2: 25}), (400, 400)),
+        (DEFAULT_NAMES, pd.Series({"age": 5, "visits": 25}), (400, 200)),
         (np.array([[54, 2]]), pd.Series({1: 5, 0: 25}), (200, 200)),
         (pd.DataFrame([["p1", 54, 2]]), pd.Series({2: 25, 7: 5}), (400, 400)),
         (pd.DataFrame([["p1", 54, 2]]), pd.Series({1: 5, 2: 25}), (200, 200)),
-        (FROM_ZERO, ",concept,risk\n0,1,10\n1,0,1\n", (400, 200)),
-        (DEFAULT_NAMES, ",concept,risk\n0,1,10\n1,0,1\n", (400, 200)),
-        (np.array([[54, 2]]), ",concept,risk\n4,7,10\n9,3,1\n", (400, 200)),
-        (NAMED, "risk\n5\n25\n", (400, 200)),
-        (NAMED, "k,risk\n2,5\n1,25\n", (400, 200)),
+        (FROM_ZERO, ",concept,risk\n0,1,10\n1,0,1\n", (400, 400)),
+        (DEFAULT_NAMES, ",concept,risk\n0,1,10\n1,0,1\n", (400, 400)),
+        (np.array([[54, 2]]), ",concept,risk\n4,7,10\n9,3,1\n", (400, 400)),
+        (NAMED, "risk\n5\n25\n", (400, 400)),
+        (NAMED, "k,risk\n2,5\n1,25\n", (400, 400)),
         (NAMED, np.array([[5], [25]]), (200, 200)),
-        (FROM_ZERO, "risk\n5\n25\n", (200, 200)),
-        (FROM_ZERO, "k,risk\n1,5\n0,25\n", (400, 200)),
-        ("7,3\n5,4\n", "feature,risk\n3,1\n7,2\n", (400, 200)),
-        ("54,2\n", "feature,risk\nx1,5\nx0,25\n", (400, 200)),
-        (np.array([[54, 2]]), "concept,risk\n7,10\n3,1\n", (400, 200)),
-        (np.array([[54, 2]]), ",concept,risk\n0,7,10\n1,3,1\n", (400, 200)),
-        (np.array([[54, 2]]), "risk,cost\n-7,10\n3,1\n", (200, 200)),
+        (FROM_ZERO, "risk\n5\n25\n", (400, 400)),
+        (FROM_ZERO, "k,risk\n1,5\n0,25\n", (400, 400)),
+        (np.array([[54, 2]]), "concept,risk\n7,10\n3,1\n", (400, 400)),
+        (np.array([[54, 2]]), ",concept,risk\n0,7,10\n1,3,1\n", (400, 400)),
+        (np.array([[54, 2]]), "risk,cost\n-7,10\n3,1\n", (400, 400)),
         (DEFAULT_NAMES, ",risk,cost\n0,7,10\n1,3,1\n", (200, 200)),
-        ("54,2\n", "feature,risk\nage,5\nvisits,25\n", (200, 200)),
+        ("5.4e+01,2.0e+00\n", "feature,risk\nage,5\nvisits,25\n", (200, 200)),
     ],
 )
 def test_http_matches_by_position_only_where_the_client_does(
@@ -73,7 +71,9 @@ def test_http_matches_by_position_only_where_the_client_does(
 def test_http_refuses_a_counter_from_one_for_default_names_with_a_gap(harness, client):
     client.upload(pd.DataFrame([["p1", 54, 0, 2]]), name="a", ignore_columns=[2])
     client.upload(pd.Series({1: 5, 2: 25}), name="b")
-    assert [submit_job(harness, match_by_position=flag) for flag in (False, True)] == [400, 200]
+    assert [submit_job(harness, match_by_position=flag) for flag in (False, True)] == [400, 400]
+    client.upload(pd.Series({1: 5, 2: 25}), name="b", overwrite=True, id_column=False)
+    assert submit_job(harness) == 200
 
 
 def test_scaled_product_is_not_served_as_npy(harness, client):
