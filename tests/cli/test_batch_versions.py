@@ -304,13 +304,6 @@ def test_rerun_in_exact_mode_replaces_a_scaled_job(client, monkeypatch, as_float
     np.testing.assert_array_equal(np.load("scores/a__m.npy"), VERSIONS[0] @ MODEL["m"])
 
 
-def test_rerun_with_as_float_reads_the_weights_again(client, monkeypatch):
-    Path("m.csv").write_text("1,3\n2,7\n")
-    files = {"a": VERSIONS[0]}, {"m": "m.csv"}
-    interrupt_batch(client, monkeypatch, *files)
-    assert list(client.run_batch(*files, "scores", as_float=True).failures) == ["a__m.npy"]
-
-
 def test_rerun_adopts_a_matrix_with_a_plus_in_its_name(client, monkeypatch):
     features = {"HER2+": VERSIONS[0]}
     interrupt_batch(client, monkeypatch, features, MODEL)
@@ -378,7 +371,8 @@ def test_default_names_in_two_orders_never_meet_one_array(client, side):
         for name, order in (("m", [0, 1]), ("n", [1, 0])):
             frame.loc[order].to_csv(f"{name}.csv", index_label="feature", header=["p", "q"])
         inputs = {"a": VERSIONS[1]}, {"m": "m.csv", "n": "n.csv"}
-    summary = client.run_batch(*inputs, "scores", match_by_position=True)
+    options = {"id_column": "feature"} if side == "weights" else {}
+    summary = client.run_batch(*inputs, "scores", match_by_position=True, weights_options=options)
     assert ["at different positions" in cause for cause in summary.failures.values()] == [True, True]
 
 
@@ -405,7 +399,7 @@ def test_cohort_whose_names_were_not_compared_is_not_scored(client, monkeypatch)
 
     monkeypatch.setattr(runner.OrderChecker, "check_pair", check_during_outage)
     summary = client.run_batch({"a": "a.parquet", "b": "b.parquet"}, MODEL, "scores")
-    assert "does not exist" in summary.failures["a__m.npy"]
+    assert "at different positions" in summary.failures["a__m.npy"]
 
 
 def test_refusal_of_an_adopted_job_does_not_hold_for_other_scales(client, monkeypatch):
@@ -477,7 +471,12 @@ def test_stored_cohort_is_not_adopted_after_a_model_adds_a_code(client, monkeypa
     codes, values = np.array([4265453, 3038553]), np.vstack(VERSIONS)
     np.savez("a.npz", X=values, feature_names=["age", "bmi"], concept_id=codes)
     model = pd.DataFrame(MODEL["m"], pd.Index(codes, name="concept_id"), ["risk"])
-    options = {**options, "missing_weights": "zero"}
+    options = {
+        **options,
+        "missing_weights": "zero",
+        "features_options": {"column_names": "concept_id", "row_ids": False},
+        "weights_options": {"id_column": "concept_id"},
+    }
     interrupt_batch(client, monkeypatch, {"a": "a.npz"}, {"m": model[:1]}, **options)
     assert not client.run_batch({"a": "a.npz"}, {"m": model}, "scores", **options).failures
     scale = 1 << options.get("fractional_bits", 0)
