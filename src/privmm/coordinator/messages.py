@@ -87,7 +87,7 @@ class PlanFailed(Message, frozen=True):
     run: Run
     cause: str
     outcome: Literal["retry", "reshare", "refuse"]
-    """After "reshare" or "refuse", the plan's sharings and check vectors must not be used again."""
+    """After "reshare", the plan's sharings and check vectors must not be used again."""
 
 
 class ShardReport(Message, frozen=True):

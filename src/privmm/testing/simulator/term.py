@@ -14,7 +14,7 @@ if TYPE_CHECKING:
     from privmm.testing.simulator.cluster import SimulatedCluster
 
 _EVENTS_PER_VALIDATION = 5000
-"""A validation costs about as much as 200 events on a fleet of 300."""
+"""A validation costs about as much as 150 events on a fleet of 300."""
 
 
 class SimulatedTerm:
