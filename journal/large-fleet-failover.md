@@ -36,9 +36,8 @@ These three were not measured separately.
 | Before | over 25, over 21 | 5, 4 | 59 of 80, 27 of 40 |
 | Standby connections and paced registrations, under a profiler or tracer | 5.2, 6.2, 6.1 | 0 | 0, 0, 4 of 40 |
 | And 0.5 to 1 s before a lost stable connection is dialled again | 3.5 | 0 | 0 of 80 |
-FINAL_ROW
 
-The runs of 40 jobs had twice the stripes and a deadline of 40 s. With 300 workers the gap is 0.84 s. After a restart of all coordinators, all 2,000
+The last row is one run, whose jobs took 41.6 s of their deadline of 45 s. The runs of 40 jobs had twice the stripes and a deadline of 40 s. With 300 workers the gap is 0.84 s. After a restart of all coordinators, all 2,000
 workers were usable in 31 s, with no deposition, in one run.
 
 The second row missed the target because each worker spent 9 ms of CPU in the first 2.6 s, which fills 8 cores. A trace of one showed eight
@@ -48,8 +47,8 @@ refused connections to the dead coordinator, and two fsyncs of an access replica
 
 A TCP proxy acknowledges keepalives for a dead peer, so idle workers never left it. Both ends now send heartbeats by themselves, and close
 a connection after 22 s without a byte. A ping with a reply would wait behind a large piece. The time of the last byte comes from the kernel, because a
-paused process or `SO_RCVLOWAT` leaves bytes unread. Behind a proxy that silently dropped all connections, workers were back after 21 s, with a first timeout of 18 s.
-The interval then went from 5 s to 8 s, since 2,000 workers have 18,000 connections.
+paused process or `SO_RCVLOWAT` leaves bytes unread. Behind a proxy that silently dropped all connections, workers were back after 21 s.
+The interval went from 5 s to 8 s, since 2,000 workers have 18,000 connections.
 
 ## One address
 

@@ -62,6 +62,7 @@ def test_scheduler_reports_each_plan_with_tasks_once():
     harness, reports = Harness(RECOVERY_THRESHOLD), []
     for name in "first", "second":
         harness.add_job(name, 4)
+    term = Mock(_scheduler=harness.scheduler, _send_to_main=reports.append, _reported_jobs=set())
     for _ in range(2):
-        Term._report_opened_plans(Mock(_scheduler=harness.scheduler, _send_to_main=reports.append))
+        Term._report_opened_plans(term)
     assert len(harness.cell_ids) == 8 and [report.run.run_id for report in reports] == ["first"]
