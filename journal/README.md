@@ -26,6 +26,11 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [The dry run's time and trusted CPU](dry-run.md)
 - [The fleet scheduler against the first release](figures.md)
 - [The latency of tiny jobs](latency.md)
+- [Failover with 2,000 workers](large-fleet-failover.md)
+- [One entry point for the scheduler's events](scheduler-events.md)
+- [A pure state for sending shares, and the workers' CPU time for each byte](distributor-state.md)
+- [What traffic between workers costs](peer-traffic.md)
+- [A run's identity, reuse and takeover](run-identity.md)
 
 ## Arithmetic and checks
 
@@ -46,6 +51,8 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [What a write may trust: retries and receipts](commit-and-retries.md)
 - [Failover between etcd members, and detecting a dead coordinator](etcd-failover.md)
 - [Starting an etcd member from a disk that may be old](etcd-rejoin.md)
+- [Deleting surplus copies of chunks](surplus-copies.md)
+- [Results that a majority of etcd's members agree on](etcd-majority.md)
 - [Backup and restore](backup.md)
 - [When the metadata store goes back](rollbacks.md)
 
@@ -55,6 +62,8 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Reading and writing matrix files](formats.md)
 - [Tables that are directories, two thread races, and remote files on fsspec](tables.md)
 - [Labels: refuse a pair without common names, in place of searching its values](labels.md)
+- [The input contract](contract.md), for [tables](contract-tables.md) and [containers](contract-containers.md)
+- [A version of the access state, and one live key for each name](access-version.md)
 - [Deployment: identities, local clusters and resumable batches](deployment.md)
 - [Access: the policy, roles, short certificates, revocation and retirement](access.md)
 - [Enrollment at boot](enrollment.md)

@@ -7,21 +7,8 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 
 | bug | state |
 |---|---|
-| [known_k1_numeric_labels](known_k1_numeric_labels.md) | Open in part: the header `7,3`, and numeric IDs under an unknown name. Ordinary files have the same bytes. |
-| [known_k2_incomplete_input](known_k2_incomplete_input.md) | Open in part: losses that leave no evidence. |
-| [short_line_is_scored](short_line_is_scored.md) | Open in part: a cut inside the last cell. |
-| [lead_one_column_csv](lead_one_column_csv.md) | Open in part: blank last rows without `fill_missing`. |
-| [r_table_empty_last_column_shifts](r_table_empty_last_column_shifts.md) | Open in part: unquoted, with row names other than 1, 2, ... |
-| [r_spaces_empty_column_shifts](r_spaces_empty_column_shifts.md) | Open in part: likewise. |
-| [unsaved_index_of_one_partition](unsaved_index_of_one_partition.md) | Open in part: an Arrow table that was sorted after `from_pandas`. |
-| [whole_containers_now_refused](whole_containers_now_refused.md) | Open in part: a whole Zarr array whose measurement is 0 in exactly some whole chunks. A fix caused this. |
 | [values_show_to_workers](values_show_to_workers.md) | Open, except the position of a score beyond `result_bits`, and the refused pairs of a rerun. |
-| [image_restore_readmits](image_restore_readmits.md) | Open in part: until a worker reconnects with its disk. |
-| [empty_store_takes_lower_threshold](empty_store_takes_lower_threshold.md) | Open in part: every coordinator that knows the change stays down for over 30 s. |
-| [unadvertised_etcd_listener](unadvertised_etcd_listener.md) | Open in part: a listener in etcd's environment or configuration file. |
 | [slow_links_miss_2x](slow_links_miss_2x.md) | Open in part: exactly the large machines slow down after the plan. |
-| [sites_with_one_name_are_paired](sites_with_one_name_are_paired.md) | Open. An attempt broke valid batches. |
-| [unnamed_repair_stays_unresolved](unnamed_repair_stays_unresolved.md) | Open in part: repaired values, or function sources. |
 | [loosened_tests](loosened_tests.md) | Open in part: K36, the long runs of the audit. |
 | [intermittent_tests](intermittent_tests.md) | Some tests were only read as possibly intermittent, and are unchanged. |
 | [known_k24_outages_need_operator](known_k24_outages_need_operator.md) | The quota is fixed. The rest are two faults, or have no safe fix. |
@@ -29,18 +16,10 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [lead_vanished_part](lead_vanished_part.md) | Ruled out. |
 | [lead_sqlite_full_disk](lead_sqlite_full_disk.md) | No loss found. |
 | [lead_unsynced_writes](lead_unsynced_writes.md) | No loss found, with the lost writes simulated. |
-| [lazy_xarray_contradicts_its_file](lazy_xarray_contradicts_its_file.md) | Open in part: labels that were calculated. |
-| [superseded_run_overwrites_outputs](superseded_run_overwrites_outputs.md) | Open in part: writes in flight that the rerun cannot abort. |
 | [etcd_restore_readmits_revoked_coordinators](etcd_restore_readmits_revoked_coordinators.md) | Open in part: sole holders and needed voters. A fix of lost chunks caused this. |
 | [slow_follower_link_stalls_jobs](slow_follower_link_stalls_jobs.md) | Open in part: slow only toward the workers, above 30 Mbit/s, one of two coordinators, or a disk that started jobs need. |
-| [absent_part_still_succeeded](absent_part_still_succeeded.md) | Open in part: a directory that is deleted between parts on two machines, or across a reboot. |
-| [stale_part_counts_as_succeeded](stale_part_counts_as_succeeded.md) | Open in part: an input that is reverted behind a URL, or by renaming its directory. |
 | [lead_sigterm_hangs_batch](lead_sigterm_hangs_batch.md) | The exit is bounded now. The cause of the one hang is unknown. |
-| [denied_metadata_keeps_old_scale](denied_metadata_keeps_old_scale.md) | Open in part: a credential that cannot see the file at all. |
-| [packed_netcdf4_minimum_refused](packed_netcdf4_minimum_refused.md) | Open. Unwritten cells have the same bytes. A fix caused this. |
-| [labels_from_second_store_refused](labels_from_second_store_refused.md) | Open in part: assigned labels look like a rewritten store. A fix caused this. |
 | [netcdf4_functions_crash](netcdf4_functions_crash.md) | Open. An attempt failed. |
-| [running_member_diverges_after_flip](running_member_diverges_after_flip.md) | Open in part: stale reads for about 2 s, and an external etcd. |
 | [serial_revocation_blocks_restart](serial_revocation_blocks_restart.md) | Open. Its fix lost data, and was undone. |
 | [foreign_disk_with_old_list_blocks_start](foreign_disk_with_old_list_blocks_start.md) | Open. Its fix lost data, and was undone. |
 | [orphaned_blocks_take_reserved_space](orphaned_blocks_take_reserved_space.md) | Open. No fix was tried. |
@@ -48,64 +27,34 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [subsecond_job_misses_2x](subsecond_job_misses_2x.md) | Open, in the simulator. An attempt failed. |
 | [lead_main_process_growth](lead_main_process_growth.md) | It slows to about 0.2 MiB a minute. No leak is shown, and no bound. |
 | [repeated_revocation_counts_empty_disk](repeated_revocation_counts_empty_disk.md) | Open in part: a revocation in a coordinator's own files. An attempt failed. |
-| [resubmission_skips_default_tolerance](resubmission_skips_default_tolerance.md) | Open in part: jobs from before 0.3.3, after an input was deleted or overwritten. |
 | [final_fault_record](final_fault_record.md) | Open, with no expected failure: missed deadlines under overload. |
 | [slow_member_delays_uploads](slow_member_delays_uploads.md) | Open. An attempt failed. Two fixes made it worse. |
-| [codes_under_selection_name_ignored](codes_under_selection_name_ignored.md) | Open in part: after `upload`, codes up to the count of features, or a vector on one side only. |
-| [argsorts_named_index_reorder_weights](argsorts_named_index_reorder_weights.md) | Open in part: such files are refused. A fix caused this. |
-| [restored_registry_misses_renewed_certificate](restored_registry_misses_renewed_certificate.md) | Open in part: a stopped coordinator, or a worker's certificate that has not connected. |
 | [added_coordinator_reuses_live_name](added_coordinator_reuses_live_name.md) | Open in part: the first coordinator is down or frozen. |
 | [stopped_serial_skips_revocation_check](stopped_serial_skips_revocation_check.md) | Open. No fix was tried: it needs a new stored format. |
 | [interrupted_enrollment_uses_names](interrupted_enrollment_uses_names.md) | Open in part: SIGKILL. |
 | [wide_model_refuses_valid_grid](wide_model_refuses_valid_grid.md) | Open in part: three widths in a batch. |
-| [argsorts_named_sort_key_reorder_weights](argsorts_named_sort_key_reorder_weights.md) | Open in part: an argsort that is a coordinate, or beside a partial model. True labels with the same bytes are refused. |
-| [lazy_zarr_rewrite_missed_after_swap_or_rename](lazy_zarr_rewrite_missed_after_swap_or_rename.md) | Open in part: the rewrite removes a renamed label. |
-| [one_column_csv_loses_first_rows](one_column_csv_loses_first_rows.md) | Open in part: without `fill_missing`. |
-| [unreadable_metadata_scores_fixed_point](unreadable_metadata_scores_fixed_point.md) | Open in part: over HTTP, or without permission to list. |
 | [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) | Open. No fix was tried. |
 | [outgoing_mtu_black_hole_stops_jobs](outgoing_mtu_black_hole_stops_jobs.md) | Open. No fix was tried. |
-| [reboot_fills_disks](reboot_fills_disks.md) | Open. No fix was tried. |
 | [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) | Open in part: the stalled cells fill a shard's memory. |
-| [retire_hangs_without_data_links](retire_hangs_without_data_links.md) | Open in part: a chunk's only live holder, or an open upload. |
+| [retire_hangs_without_data_links](retire_hangs_without_data_links.md) | Open in part: an open upload. |
 | [refused_duplicate_leaves_dead_voter](refused_duplicate_leaves_dead_voter.md) | Open. No fix was tried. |
 | [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) | Open in part: it needs an edit of `cluster.json`. |
-| [hash_header_dropped_as_comment](hash_header_dropped_as_comment.md) | Open in part: unquoted names with spaces, if the weights' names are unknown. |
-| [http_response_version_unchecked](http_response_version_unchecked.md) | Open in part: the same Last-Modified, or no validator. |
-| [unchanged_zarr_patient_number_equals_age](unchanged_zarr_patient_number_equals_age.md) | Open. A fix caused this refusal, and an attempt gave wrong scores. |
-| [sorted_zarr_with_consecutive_ids_missed](sorted_zarr_with_consecutive_ids_missed.md) | Fixed, but labels of another store are refused beside another counter. |
-| [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md) | Open in part: after `upload`, or codes up to the count of features. |
-| [open_zarr_array_denied_labels_dropped](open_zarr_array_denied_labels_dropped.md) | Open in part: a denied vector of an unknown name, or uploaded weights with model names. |
 | [evacuation_waits_silently](evacuation_waits_silently.md) | Open in part: the wait cannot be cancelled. |
-| [unreadable_masks_block_matrix](unreadable_masks_block_matrix.md) | Open. No fix was tried. |
 | [oversized_weights_resent_for_each_stripe](oversized_weights_resent_for_each_stripe.md) | Open, except the dry run's bytes. No fix of the plans was tried. |
-| [zarr_array_by_own_url_denied_group](zarr_array_by_own_url_denied_group.md) | Open in part: a group not named `.zarr`, or a denied outer group. An attempt refused ordinary stores. |
-| [http_zarr_stale_metadata](http_zarr_stale_metadata.md) | Open in part: a group's stale copy without labels. |
-| [netcdf4_variable_ignores_attribute_labels](netcdf4_variable_ignores_attribute_labels.md) | Open in part: an attribute of another name, and a ranking that is taken for labels. Two attempts failed. |
-| [restarted_drain_makes_third_copies](restarted_drain_makes_third_copies.md) | Open. A fix of a hang caused this, and no fix was tried. |
-| [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md) | Open. An attempt gave wrong scores: a reordered array is an identical object. |
-| [netcdf4_ordered_inputs_now_refused](netcdf4_ordered_inputs_now_refused.md) | Open. A fix of wrong scores caused this refusal. |
-| [zarr_edited_feature_units_refused](zarr_edited_feature_units_refused.md) | Open. A fix of wrong scores caused this refusal. |
-| [changed_batch_in_parts_leaves_cohorts](changed_batch_in_parts_leaves_cohorts.md) | Open. No fix was tried. |
-| [id_column_skips_headerless_checks](id_column_skips_headerless_checks.md) | Open in part: a numeric header in the form of a row. A wider check refused ordinary files. |
-| [repeated_numeric_header_scored](repeated_numeric_header_scored.md) | Open in part: a header that a row may equal by chance. |
 | [busy_shard_accept_queue_stalls_transfers](busy_shard_accept_queue_stalls_transfers.md) | Open. An attempt made it worse. |
-| [export_vocabulary_mapping_as_feature_names](export_vocabulary_mapping_as_feature_names.md) | Open in part: a set as `partition_columns`. Its refusal also refused correct inputs. |
-| [restore_killed_in_upload_fills_disks](restore_killed_in_upload_fills_disks.md) | Open. An attempt was not finished. |
-| [complete_part_aborts_running_part](complete_part_aborts_running_part.md) | Open. A fix of wrong scores extended it to `--local`, and no fix was tried. |
-| [unnamed_index_levels_give_sites_as_ids](unnamed_index_levels_give_sites_as_ids.md) | Open in part: patient numbers in an unnamed level. An attempt refused ordinary tables. |
-| [row_numbers_replace_unused_id_column](row_numbers_replace_unused_id_column.md) | Open. An attempt refused ordinary tables. |
-| [reordered_column_names_ignored](reordered_column_names_ignored.md) | Open in part: `upload` and then `submit`. |
-| [partition_key_skips_numeric_header_check](partition_key_skips_numeric_header_check.md) | Open. An attempt refused ordinary directories. |
-| [label_option_renames_container](label_option_renames_container.md) | Open in part: other labels, counters, or a vector of another name or group. A ranking has the same bytes. |
-| [site_check_misses_patient_types](site_check_misses_patient_types.md) | Open in part: other column names. |
-| [site_check_refuses_correct_inputs](site_check_refuses_correct_inputs.md) | Open in part: `multiply`. A fix caused this refusal. |
-| [stored_matrix_ignores_reordered_option](stored_matrix_ignores_reordered_option.md) | Open. No fix was tried. |
-| [moved_intercept_label_refused](moved_intercept_label_refused.md) | Open. A fix of wrong scores caused this refusal, and no fix was tried. |
 | [large_models_delay_older_job](large_models_delay_older_job.md) | Open. No fix was tried. |
-| [netcdf_string_coordinate_segfault](netcdf_string_coordinate_segfault.md) | Open in part, with no expected failure: several threads, or a coordinate that the caller holds open. |
-| [correct_label_option_refused](correct_label_option_refused.md) | Fixed. Open, with no expected failure: without the option, a Zarr matrix takes another's coordinate. |
-| [zarr_preallocated_array_loses_labels](zarr_preallocated_array_loses_labels.md) | Open. No fix was tried. |
-| [moved_output_fails_hash](moved_output_fails_hash.md) | Open. No fix was tried. |
+
+## Ended by a redesign in 0.4.0
+
+These entries describe the state at 0.3.3.
+
+| design | entries |
+|---|---|
+| [The input contract](../contract.md). Bytes that form a valid input are [a stated limit](../../docs/formats.md#limits), and some refusals are now rules. | [known_k1_numeric_labels](known_k1_numeric_labels.md), [known_k2_incomplete_input](known_k2_incomplete_input.md), [short_line_is_scored](short_line_is_scored.md), [lead_one_column_csv](lead_one_column_csv.md), [r_table_empty_last_column_shifts](r_table_empty_last_column_shifts.md), [r_spaces_empty_column_shifts](r_spaces_empty_column_shifts.md), [unsaved_index_of_one_partition](unsaved_index_of_one_partition.md), [whole_containers_now_refused](whole_containers_now_refused.md), [lazy_xarray_contradicts_its_file](lazy_xarray_contradicts_its_file.md), [denied_metadata_keeps_old_scale](denied_metadata_keeps_old_scale.md), [packed_netcdf4_minimum_refused](packed_netcdf4_minimum_refused.md), [labels_from_second_store_refused](labels_from_second_store_refused.md), [resubmission_skips_default_tolerance](resubmission_skips_default_tolerance.md), [codes_under_selection_name_ignored](codes_under_selection_name_ignored.md), [argsorts_named_index_reorder_weights](argsorts_named_index_reorder_weights.md), [argsorts_named_sort_key_reorder_weights](argsorts_named_sort_key_reorder_weights.md), [lazy_zarr_rewrite_missed_after_swap_or_rename](lazy_zarr_rewrite_missed_after_swap_or_rename.md), [one_column_csv_loses_first_rows](one_column_csv_loses_first_rows.md), [unreadable_metadata_scores_fixed_point](unreadable_metadata_scores_fixed_point.md), [hash_header_dropped_as_comment](hash_header_dropped_as_comment.md), [http_response_version_unchecked](http_response_version_unchecked.md), [unchanged_zarr_patient_number_equals_age](unchanged_zarr_patient_number_equals_age.md), [sorted_zarr_with_consecutive_ids_missed](sorted_zarr_with_consecutive_ids_missed.md), [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md), [open_zarr_array_denied_labels_dropped](open_zarr_array_denied_labels_dropped.md), [zarr_array_by_own_url_denied_group](zarr_array_by_own_url_denied_group.md), [http_zarr_stale_metadata](http_zarr_stale_metadata.md), [netcdf4_variable_ignores_attribute_labels](netcdf4_variable_ignores_attribute_labels.md), [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md), [netcdf4_ordered_inputs_now_refused](netcdf4_ordered_inputs_now_refused.md), [zarr_edited_feature_units_refused](zarr_edited_feature_units_refused.md), [id_column_skips_headerless_checks](id_column_skips_headerless_checks.md), [repeated_numeric_header_scored](repeated_numeric_header_scored.md), [export_vocabulary_mapping_as_feature_names](export_vocabulary_mapping_as_feature_names.md), [unnamed_index_levels_give_sites_as_ids](unnamed_index_levels_give_sites_as_ids.md), [row_numbers_replace_unused_id_column](row_numbers_replace_unused_id_column.md), [reordered_column_names_ignored](reordered_column_names_ignored.md), [partition_key_skips_numeric_header_check](partition_key_skips_numeric_header_check.md), [label_option_renames_container](label_option_renames_container.md), [site_check_misses_patient_types](site_check_misses_patient_types.md), [site_check_refuses_correct_inputs](site_check_refuses_correct_inputs.md), [stored_matrix_ignores_reordered_option](stored_matrix_ignores_reordered_option.md), [moved_intercept_label_refused](moved_intercept_label_refused.md), [netcdf_string_coordinate_segfault](netcdf_string_coordinate_segfault.md), [correct_label_option_refused](correct_label_option_refused.md), [zarr_preallocated_array_loses_labels](zarr_preallocated_array_loses_labels.md) |
+| [A run's explicit identity](../run-identity.md) | [sites_with_one_name_are_paired](sites_with_one_name_are_paired.md), [unnamed_repair_stays_unresolved](unnamed_repair_stays_unresolved.md), [superseded_run_overwrites_outputs](superseded_run_overwrites_outputs.md), [absent_part_still_succeeded](absent_part_still_succeeded.md), [stale_part_counts_as_succeeded](stale_part_counts_as_succeeded.md), [changed_batch_in_parts_leaves_cohorts](changed_batch_in_parts_leaves_cohorts.md), [complete_part_aborts_running_part](complete_part_aborts_running_part.md), [moved_output_fails_hash](moved_output_fails_hash.md) |
+| [The access state's version](../access-version.md), up to the limit that it states | [image_restore_readmits](image_restore_readmits.md), [empty_store_takes_lower_threshold](empty_store_takes_lower_threshold.md), [restored_registry_misses_renewed_certificate](restored_registry_misses_renewed_certificate.md) |
+| [A majority of etcd's members, and encrypted mask keys](../etcd-majority.md), up to the limit that it states | [unadvertised_etcd_listener](unadvertised_etcd_listener.md), [running_member_diverges_after_flip](running_member_diverges_after_flip.md) |
+| [The deletion of surplus copies](../surplus-copies.md) | [reboot_fills_disks](reboot_fills_disks.md), [restarted_drain_makes_third_copies](restarted_drain_makes_third_copies.md), [restore_killed_in_upload_fills_disks](restore_killed_in_upload_fills_disks.md), [unreadable_masks_block_matrix](unreadable_masks_block_matrix.md) |
 
 ## Loss of confirmed data
 
@@ -139,21 +88,21 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [absent_part_reported_succeeded](absent_part_reported_succeeded.md)
 - [unrelated_batch_hides_failure](unrelated_batch_hides_failure.md)
 - [finished_part_record_deleted](finished_part_record_deleted.md)
-- [short_line_is_scored](short_line_is_scored.md) (see above)
-- [r_table_empty_last_column_shifts](r_table_empty_last_column_shifts.md) (see above)
+- [short_line_is_scored](short_line_is_scored.md)
+- [r_table_empty_last_column_shifts](r_table_empty_last_column_shifts.md)
 - [unused_column_hides_decimal_mark](unused_column_hides_decimal_mark.md)
 - [numpy_header_dropped_after_nan](numpy_header_dropped_after_nan.md)
 - [first_weight_taken_for_header](first_weight_taken_for_header.md)
 - [first_text_column_beats_patient](first_text_column_beats_patient.md)
-- [unsaved_index_of_one_partition](unsaved_index_of_one_partition.md) (see above)
+- [unsaved_index_of_one_partition](unsaved_index_of_one_partition.md)
 - [xarray_coordinates_dropped](xarray_coordinates_dropped.md)
 - [group_attribute_labels_ignored](group_attribute_labels_ignored.md)
 - [row_ids_of_another_group](row_ids_of_another_group.md)
 - [vocabulary_mapping_as_column_names](vocabulary_mapping_as_column_names.md)
 - [valid_range_in_real_units](valid_range_in_real_units.md)
 - [missing_row_id_is_scored](missing_row_id_is_scored.md)
-- [known_k2_incomplete_input](known_k2_incomplete_input.md) (see above)
-- [known_k1_numeric_labels](known_k1_numeric_labels.md) (see above)
+- [known_k2_incomplete_input](known_k2_incomplete_input.md)
+- [known_k1_numeric_labels](known_k1_numeric_labels.md)
 - [float_ids_in_one_part](float_ids_in_one_part.md)
 - [fixed_point_rare_codes_miss_tolerance](fixed_point_rare_codes_miss_tolerance.md)
 - [error_bound_omits_text_parsing](error_bound_omits_text_parsing.md)
@@ -170,7 +119,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [excluded_worker_keeps_shares](excluded_worker_keeps_shares.md)
 - [labels_without_quorum](labels_without_quorum.md)
 - [rollback_keeps_sharings](rollback_keeps_sharings.md)
-- [image_restore_readmits](image_restore_readmits.md) (see above)
+- [image_restore_readmits](image_restore_readmits.md)
 - [values_show_to_workers](values_show_to_workers.md) (see above)
 
 ## Hangs and crashes
@@ -262,7 +211,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 
 ## Found by later testers
 
-- [absent_part_still_succeeded](absent_part_still_succeeded.md) (see above)
+- [absent_part_still_succeeded](absent_part_still_succeeded.md)
 - [absent_part_with_same_inputs](absent_part_with_same_inputs.md)
 - [access_state_flip_changes_policy](access_state_flip_changes_policy.md)
 - [adopted_job_refusal_is_permanent](adopted_job_refusal_is_permanent.md)
@@ -361,7 +310,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [interrupt_deletes_replaced_output](interrupt_deletes_replaced_output.md)
 - [interrupt_waits_for_input_scan](interrupt_waits_for_input_scan.md)
 - [item_numbers_matched_by_position](item_numbers_matched_by_position.md)
-- [labels_from_second_store_refused](labels_from_second_store_refused.md) (see above)
+- [labels_from_second_store_refused](labels_from_second_store_refused.md)
 - [late_write_survives_equal_record](late_write_survives_equal_record.md)
 - [later_jobs_starve_disk_waiter](later_jobs_starve_disk_waiter.md)
 - [lazy_data_array_rereads_chunks](lazy_data_array_rereads_chunks.md)
@@ -418,7 +367,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [outage_ends_s3_formatting](outage_ends_s3_formatting.md)
 - [overwrite_skips_label_check](overwrite_skips_label_check.md)
 - [packed_netcdf3_minimum_refused](packed_netcdf3_minimum_refused.md)
-- [packed_netcdf4_minimum_refused](packed_netcdf4_minimum_refused.md) (see above)
+- [packed_netcdf4_minimum_refused](packed_netcdf4_minimum_refused.md)
 - [packet_loss_keeps_unreachable_shard](packet_loss_keeps_unreachable_shard.md)
 - [padded_month_parts_refused](padded_month_parts_refused.md)
 - [pairs_iterator_hides_failure](pairs_iterator_hides_failure.md)
@@ -433,7 +382,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [promoted_waiter_blocks_fitting_jobs](promoted_waiter_blocks_fitting_jobs.md)
 - [public_job_preempts_slow_private_job](public_job_preempts_slow_private_job.md)
 - [quoted_final_delimiter_shifts](quoted_final_delimiter_shifts.md)
-- [r_spaces_empty_column_shifts](r_spaces_empty_column_shifts.md) (see above)
+- [r_spaces_empty_column_shifts](r_spaces_empty_column_shifts.md)
 - [range_coordinate_hides_feature_names](range_coordinate_hides_feature_names.md)
 - [rare_code_scan_times_out](rare_code_scan_times_out.md)
 - [read_error_makes_refusal_permanent](read_error_makes_refusal_permanent.md)
@@ -458,7 +407,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [restore_replaces_confirmed_upload](restore_replaces_confirmed_upload.md)
 - [restored_batch_ignores_rerun](restored_batch_ignores_rerun.md)
 - [resubmission_misses_overwrite](resubmission_misses_overwrite.md)
-- [resubmission_skips_default_tolerance](resubmission_skips_default_tolerance.md) (see above)
+- [resubmission_skips_default_tolerance](resubmission_skips_default_tolerance.md)
 - [resume_adopts_misread_weights](resume_adopts_misread_weights.md)
 - [retire_failed_disk_claims_erasure](retire_failed_disk_claims_erasure.md)
 - [retired_host_seeds_restore](retired_host_seeds_restore.md)
@@ -469,7 +418,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [revocation_strands_last_copies](revocation_strands_last_copies.md)
 - [revoked_client_writes_after_outage](revoked_client_writes_after_outage.md)
 - [rotated_member_skipped_at_cold_start](rotated_member_skipped_at_cold_start.md)
-- [running_member_diverges_after_flip](running_member_diverges_after_flip.md) (see above)
+- [running_member_diverges_after_flip](running_member_diverges_after_flip.md)
 - [s3_unreadable_metadata_keeps_old_scale](s3_unreadable_metadata_keeps_old_scale.md)
 - [s3_zarr_cached_listing_reads_zeros](s3_zarr_cached_listing_reads_zeros.md)
 - [second_scale_replaces_sample_ids](second_scale_replaces_sample_ids.md)
@@ -495,10 +444,10 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [sqlite_wal_flip_drops_writes](sqlite_wal_flip_drops_writes.md)
 - [stale_character_scale_blocks_file](stale_character_scale_blocks_file.md)
 - [stale_file_overrides_founder_policy](stale_file_overrides_founder_policy.md)
-- [stale_part_counts_as_succeeded](stale_part_counts_as_succeeded.md) (see above)
+- [stale_part_counts_as_succeeded](stale_part_counts_as_succeeded.md)
 - [stalled_jobs_block_public_job](stalled_jobs_block_public_job.md)
 - [superseded_masks_block_replan](superseded_masks_block_replan.md)
-- [superseded_run_overwrites_outputs](superseded_run_overwrites_outputs.md) (see above)
+- [superseded_run_overwrites_outputs](superseded_run_overwrites_outputs.md)
 - [takeover_between_part_counts_unfenced](takeover_between_part_counts_unfenced.md)
 - [takeover_by_other_parts_unfenced](takeover_by_other_parts_unfenced.md)
 - [text_attribute_lists_refused](text_attribute_lists_refused.md)
@@ -520,7 +469,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [waiting_job_keeps_matrix_position](waiting_job_keeps_matrix_position.md)
 - [waiting_run_trusts_old_ledger](waiting_run_trusts_old_ledger.md)
 - [weight_row_numbers_beat_code_column](weight_row_numbers_beat_code_column.md)
-- [whole_containers_now_refused](whole_containers_now_refused.md) (see above)
+- [whole_containers_now_refused](whole_containers_now_refused.md)
 - [zarr_inherited_codes_ignored](zarr_inherited_codes_ignored.md)
 - [zarr_member_labels_keep_stale_output](zarr_member_labels_keep_stale_output.md)
 - [zarr_member_path_loses_coordinates](zarr_member_path_loses_coordinates.md)
@@ -533,12 +482,12 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 ## Found in 0.3.2
 
 - [added_coordinator_reuses_live_name](added_coordinator_reuses_live_name.md) (see above)
-- [argsorts_named_index_reorder_weights](argsorts_named_index_reorder_weights.md) (see above)
+- [argsorts_named_index_reorder_weights](argsorts_named_index_reorder_weights.md)
 - [child_request_logs_assertion](child_request_logs_assertion.md)
-- [codes_under_selection_name_ignored](codes_under_selection_name_ignored.md) (see above)
+- [codes_under_selection_name_ignored](codes_under_selection_name_ignored.md)
 - [failed_joins_renew_leases](failed_joins_renew_leases.md)
 - [interrupted_enrollment_uses_names](interrupted_enrollment_uses_names.md) (see above)
-- [restored_registry_misses_renewed_certificate](restored_registry_misses_renewed_certificate.md) (see above)
+- [restored_registry_misses_renewed_certificate](restored_registry_misses_renewed_certificate.md)
 - [slow_member_delays_uploads](slow_member_delays_uploads.md) (see above)
 - [sqlite_clean_stop_frees_reserve](sqlite_clean_stop_frees_reserve.md)
 - [stopped_serial_skips_revocation_check](stopped_serial_skips_revocation_check.md) (see above)
@@ -547,82 +496,82 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 
 ## Found in 0.3.3 before its release
 
-- [argsorts_named_sort_key_reorder_weights](argsorts_named_sort_key_reorder_weights.md) (see above)
+- [argsorts_named_sort_key_reorder_weights](argsorts_named_sort_key_reorder_weights.md)
 - [bad_inode_stops_collection](bad_inode_stops_collection.md)
 - [busy_shard_accept_queue_stalls_transfers](busy_shard_accept_queue_stalls_transfers.md) (see above)
 - [cancel_of_unknown_retirement_succeeds](cancel_of_unknown_retirement_succeeds.md)
-- [changed_batch_in_parts_leaves_cohorts](changed_batch_in_parts_leaves_cohorts.md) (see above)
+- [changed_batch_in_parts_leaves_cohorts](changed_batch_in_parts_leaves_cohorts.md)
 - [cli_numeric_column_name_is_index](cli_numeric_column_name_is_index.md)
 - [comment_with_comma_drops_first_model](comment_with_comma_drops_first_model.md)
-- [complete_part_aborts_running_part](complete_part_aborts_running_part.md) (see above)
-- [correct_label_option_refused](correct_label_option_refused.md) (see above)
-- [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md) (see above)
+- [complete_part_aborts_running_part](complete_part_aborts_running_part.md)
+- [correct_label_option_refused](correct_label_option_refused.md)
+- [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md)
 - [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) (see above)
 - [evacuation_waits_silently](evacuation_waits_silently.md) (see above)
 - [exclusion_views_stall_coordinator](exclusion_views_stall_coordinator.md)
-- [export_vocabulary_mapping_as_feature_names](export_vocabulary_mapping_as_feature_names.md) (see above)
-- [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md) (see above)
+- [export_vocabulary_mapping_as_feature_names](export_vocabulary_mapping_as_feature_names.md)
+- [feature_codes_in_container_ignored](feature_codes_in_container_ignored.md)
 - [first_id_with_suffix_refused](first_id_with_suffix_refused.md)
 - [first_row_values_change_sharings](first_row_values_change_sharings.md)
 - [float_term_patient_refuses_index](float_term_patient_refuses_index.md)
-- [hash_header_dropped_as_comment](hash_header_dropped_as_comment.md) (see above)
+- [hash_header_dropped_as_comment](hash_header_dropped_as_comment.md)
 - [header_with_id_prefix_scored](header_with_id_prefix_scored.md)
 - [headerless_cohort_with_other_first_id_refused](headerless_cohort_with_other_first_id_refused.md)
 - [http_batch_sleeps_for_each_model](http_batch_sleeps_for_each_model.md)
 - [http_ranges_mix_two_versions](http_ranges_mix_two_versions.md)
-- [http_response_version_unchecked](http_response_version_unchecked.md) (see above)
+- [http_response_version_unchecked](http_response_version_unchecked.md)
 - [http_zarr_replaced_after_open_keeps_old_labels](http_zarr_replaced_after_open_keeps_old_labels.md)
-- [http_zarr_stale_metadata](http_zarr_stale_metadata.md) (see above)
-- [id_column_skips_headerless_checks](id_column_skips_headerless_checks.md) (see above)
+- [http_zarr_stale_metadata](http_zarr_stale_metadata.md)
+- [id_column_skips_headerless_checks](id_column_skips_headerless_checks.md)
 - [interrupted_thread_start](interrupted_thread_start.md)
-- [label_option_renames_container](label_option_renames_container.md) (see above)
+- [label_option_renames_container](label_option_renames_container.md)
 - [large_job_with_stored_masks_freezes_leaders](large_job_with_stored_masks_freezes_leaders.md)
 - [large_models_delay_older_job](large_models_delay_older_job.md) (see above)
-- [lazy_zarr_rewrite_missed_after_swap_or_rename](lazy_zarr_rewrite_missed_after_swap_or_rename.md) (see above)
+- [lazy_zarr_rewrite_missed_after_swap_or_rename](lazy_zarr_rewrite_missed_after_swap_or_rename.md)
 - [linked_zarr_subgroup_unreadable_coordinate](linked_zarr_subgroup_unreadable_coordinate.md)
 - [lost_masks_block_matrix](lost_masks_block_matrix.md)
 - [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) (see above)
 - [mixed_unnamed_cohorts_share_models_twice](mixed_unnamed_cohorts_share_models_twice.md)
 - [moved_csv_outputs_fail_part_as_concurrent](moved_csv_outputs_fail_part_as_concurrent.md)
-- [moved_intercept_label_refused](moved_intercept_label_refused.md) (see above)
-- [moved_output_fails_hash](moved_output_fails_hash.md) (see above)
+- [moved_intercept_label_refused](moved_intercept_label_refused.md)
+- [moved_output_fails_hash](moved_output_fails_hash.md)
 - [moved_outputs_fail_part_as_concurrent](moved_outputs_fail_part_as_concurrent.md)
 - [netcdf4_group_attribute_labels_dropped](netcdf4_group_attribute_labels_dropped.md)
-- [netcdf4_ordered_inputs_now_refused](netcdf4_ordered_inputs_now_refused.md) (see above)
+- [netcdf4_ordered_inputs_now_refused](netcdf4_ordered_inputs_now_refused.md)
 - [netcdf4_square_cohort_with_row_ids_option](netcdf4_square_cohort_with_row_ids_option.md)
 - [netcdf4_square_weights_label_wrong_axis](netcdf4_square_weights_label_wrong_axis.md)
 - [netcdf4_square_weights_with_column_names_option](netcdf4_square_weights_with_column_names_option.md)
 - [netcdf4_square_weights_with_model_names](netcdf4_square_weights_with_model_names.md)
 - [netcdf4_subgroup_takes_root_attribute](netcdf4_subgroup_takes_root_attribute.md)
-- [netcdf4_variable_ignores_attribute_labels](netcdf4_variable_ignores_attribute_labels.md) (see above)
-- [netcdf_string_coordinate_segfault](netcdf_string_coordinate_segfault.md) (see above)
+- [netcdf4_variable_ignores_attribute_labels](netcdf4_variable_ignores_attribute_labels.md)
+- [netcdf_string_coordinate_segfault](netcdf_string_coordinate_segfault.md)
 - [numpy_import_race_fails_read](numpy_import_race_fails_read.md)
-- [one_column_csv_loses_first_rows](one_column_csv_loses_first_rows.md) (see above)
-- [open_zarr_array_denied_labels_dropped](open_zarr_array_denied_labels_dropped.md) (see above)
+- [one_column_csv_loses_first_rows](one_column_csv_loses_first_rows.md)
+- [open_zarr_array_denied_labels_dropped](open_zarr_array_denied_labels_dropped.md)
 - [outgoing_mtu_black_hole_stops_jobs](outgoing_mtu_black_hole_stops_jobs.md) (see above)
 - [oversized_weights_resent_for_each_stripe](oversized_weights_resent_for_each_stripe.md) (see above)
 - [partition_key_loses_id_name](partition_key_loses_id_name.md)
-- [partition_key_skips_numeric_header_check](partition_key_skips_numeric_header_check.md) (see above)
+- [partition_key_skips_numeric_header_check](partition_key_skips_numeric_header_check.md)
 - [power_loss_empties_node_configs](power_loss_empties_node_configs.md)
 - [quoted_comment_drops_first_model](quoted_comment_drops_first_model.md)
 - [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) (see above)
-- [reboot_fills_disks](reboot_fills_disks.md) (see above)
+- [reboot_fills_disks](reboot_fills_disks.md)
 - [refused_duplicate_leaves_dead_voter](refused_duplicate_leaves_dead_voter.md) (see above)
-- [reordered_column_names_ignored](reordered_column_names_ignored.md) (see above)
+- [reordered_column_names_ignored](reordered_column_names_ignored.md)
 - [reordered_zarr_with_encoded_ids_missed](reordered_zarr_with_encoded_ids_missed.md)
 - [reordered_zarr_with_repeated_ids_missed](reordered_zarr_with_repeated_ids_missed.md)
 - [repeated_numeric_header_in_large_file](repeated_numeric_header_in_large_file.md)
-- [repeated_numeric_header_scored](repeated_numeric_header_scored.md) (see above)
+- [repeated_numeric_header_scored](repeated_numeric_header_scored.md)
 - [repeated_restore_abandons_slow_repair](repeated_restore_abandons_slow_repair.md)
 - [repeated_restore_after_lost_disk_fills_disks](repeated_restore_after_lost_disk_fills_disks.md)
 - [repeated_restore_fills_disks](repeated_restore_fills_disks.md)
 - [restart_during_mask_write_blocks_jobs](restart_during_mask_write_blocks_jobs.md)
-- [restarted_drain_makes_third_copies](restarted_drain_makes_third_copies.md) (see above)
+- [restarted_drain_makes_third_copies](restarted_drain_makes_third_copies.md)
 - [restarted_part_aborts_other_part](restarted_part_aborts_other_part.md)
 - [restore_fails_on_healthy_cluster](restore_fails_on_healthy_cluster.md)
 - [restore_finishes_before_inventory](restore_finishes_before_inventory.md)
 - [restore_finishes_with_single_copies](restore_finishes_with_single_copies.md)
-- [restore_killed_in_upload_fills_disks](restore_killed_in_upload_fills_disks.md) (see above)
+- [restore_killed_in_upload_fills_disks](restore_killed_in_upload_fills_disks.md)
 - [restore_misses_replaced_disks](restore_misses_replaced_disks.md)
 - [restore_succeeds_without_chunks](restore_succeeds_without_chunks.md)
 - [restore_trusts_stale_status](restore_trusts_stale_status.md)
@@ -631,43 +580,43 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [retire_last_profile_address](retire_last_profile_address.md)
 - [revocation_views_crash_shards](revocation_views_crash_shards.md)
 - [revoked_client_polls_through_follower](revoked_client_polls_through_follower.md)
-- [row_numbers_replace_unused_id_column](row_numbers_replace_unused_id_column.md) (see above)
+- [row_numbers_replace_unused_id_column](row_numbers_replace_unused_id_column.md)
 - [s3_zarr_identical_rewrite_reads_zeros](s3_zarr_identical_rewrite_reads_zeros.md)
-- [site_check_misses_patient_types](site_check_misses_patient_types.md) (see above)
-- [site_check_refuses_correct_inputs](site_check_refuses_correct_inputs.md) (see above)
+- [site_check_misses_patient_types](site_check_misses_patient_types.md)
+- [site_check_refuses_correct_inputs](site_check_refuses_correct_inputs.md)
 - [slow_drain_makes_third_copies](slow_drain_makes_third_copies.md)
 - [slow_transfers_bypass_limit](slow_transfers_bypass_limit.md)
 - [small_http_input_keeps_stale_output](small_http_input_keeps_stale_output.md)
-- [sorted_zarr_with_consecutive_ids_missed](sorted_zarr_with_consecutive_ids_missed.md) (see above)
+- [sorted_zarr_with_consecutive_ids_missed](sorted_zarr_with_consecutive_ids_missed.md)
 - [stale_follower_serves_restore](stale_follower_serves_restore.md)
 - [stale_lease_disables_aborts](stale_lease_disables_aborts.md)
 - [stalled_drain_fills_disks](stalled_drain_fills_disks.md)
 - [stalled_drain_hangs_after_reboot](stalled_drain_hangs_after_reboot.md)
 - [stalled_restore_drops_renewals](stalled_restore_drops_renewals.md)
-- [stored_matrix_ignores_reordered_option](stored_matrix_ignores_reordered_option.md) (see above)
+- [stored_matrix_ignores_reordered_option](stored_matrix_ignores_reordered_option.md)
 - [tests_fill_the_disk](tests_fill_the_disk.md)
 - [transient_stat_error_fails_upload](transient_stat_error_fails_upload.md)
-- [unchanged_zarr_patient_number_equals_age](unchanged_zarr_patient_number_equals_age.md) (see above)
+- [unchanged_zarr_patient_number_equals_age](unchanged_zarr_patient_number_equals_age.md)
 - [unchanged_zarr_with_column_labels_refused](unchanged_zarr_with_column_labels_refused.md)
 - [unchanged_zarr_with_repeated_ids_refused](unchanged_zarr_with_repeated_ids_refused.md)
 - [unfinished_grids_keep_matrix_position](unfinished_grids_keep_matrix_position.md)
-- [unnamed_index_levels_give_sites_as_ids](unnamed_index_levels_give_sites_as_ids.md) (see above)
+- [unnamed_index_levels_give_sites_as_ids](unnamed_index_levels_give_sites_as_ids.md)
 - [unreadable_disk_never_repaired](unreadable_disk_never_repaired.md)
-- [unreadable_masks_block_matrix](unreadable_masks_block_matrix.md) (see above)
-- [unreadable_metadata_scores_fixed_point](unreadable_metadata_scores_fixed_point.md) (see above)
+- [unreadable_masks_block_matrix](unreadable_masks_block_matrix.md)
+- [unreadable_metadata_scores_fixed_point](unreadable_metadata_scores_fixed_point.md)
 - [unreplaceable_output_ends_batch](unreplaceable_output_ends_batch.md)
 - [unset_device_keeps_masks](unset_device_keeps_masks.md)
 - [upgrade_keeps_wrong_outputs_of_68faa7e](upgrade_keeps_wrong_outputs_of_68faa7e.md)
 - [upload_stays_on_blocked_shard](upload_stays_on_blocked_shard.md)
 - [whole_rerun_leaves_part_unresolved](whole_rerun_leaves_part_unresolved.md)
 - [wrong_output_of_c15d9a6_stays_complete](wrong_output_of_c15d9a6_stays_complete.md)
-- [zarr_array_by_own_url_denied_group](zarr_array_by_own_url_denied_group.md) (see above)
-- [zarr_edited_feature_units_refused](zarr_edited_feature_units_refused.md) (see above)
+- [zarr_array_by_own_url_denied_group](zarr_array_by_own_url_denied_group.md)
+- [zarr_edited_feature_units_refused](zarr_edited_feature_units_refused.md)
 - [zarr_edited_units_refused](zarr_edited_units_refused.md)
 - [zarr_group_below_plain_directory_loses_labels](zarr_group_below_plain_directory_loses_labels.md)
 - [zarr_grown_array_check_has_gaps](zarr_grown_array_check_has_gaps.md)
 - [zarr_grown_array_drops_group_labels](zarr_grown_array_drops_group_labels.md)
-- [zarr_preallocated_array_loses_labels](zarr_preallocated_array_loses_labels.md) (see above)
+- [zarr_preallocated_array_loses_labels](zarr_preallocated_array_loses_labels.md)
 - [zarr_rewritten_labels_longer_or_integer](zarr_rewritten_labels_longer_or_integer.md)
 - [zarr_rewritten_labels_missed_in_writer](zarr_rewritten_labels_missed_in_writer.md)
 - [zarr_rewritten_labels_with_statistic_name](zarr_rewritten_labels_with_statistic_name.md)
@@ -695,7 +644,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [lead_main_process_growth](lead_main_process_growth.md) (see above)
 - [lead_netcdf4_reopen_crashes](lead_netcdf4_reopen_crashes.md)
 - [lead_numpy_str_names](lead_numpy_str_names.md)
-- [lead_one_column_csv](lead_one_column_csv.md) (see above)
+- [lead_one_column_csv](lead_one_column_csv.md)
 - [lead_order_check_read_error](lead_order_check_read_error.md)
 - [lead_oversized_input_is_read](lead_oversized_input_is_read.md)
 - [lead_packed_coordinates](lead_packed_coordinates.md)
@@ -746,8 +695,8 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [chunk_mount_free_space](chunk_mount_free_space.md)
 - [contradictions](contradictions.md)
 - [deleted_input_logs_key_error](deleted_input_logs_key_error.md)
-- [denied_metadata_keeps_old_scale](denied_metadata_keeps_old_scale.md) (see above)
-- [empty_store_takes_lower_threshold](empty_store_takes_lower_threshold.md) (see above)
+- [denied_metadata_keeps_old_scale](denied_metadata_keeps_old_scale.md)
+- [empty_store_takes_lower_threshold](empty_store_takes_lower_threshold.md)
 - [enrollment_uses_up_name](enrollment_uses_up_name.md)
 - [erasure_refused_after_drain](erasure_refused_after_drain.md)
 - [express_queue_slows_tiny_job](express_queue_slows_tiny_job.md)
@@ -761,7 +710,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [known_k25_shared_disk](known_k25_shared_disk.md) (see above)
 - [known_k30_unused_text_column](known_k30_unused_text_column.md)
 - [lazy_xarray_checks_skipped](lazy_xarray_checks_skipped.md)
-- [lazy_xarray_contradicts_its_file](lazy_xarray_contradicts_its_file.md) (see above)
+- [lazy_xarray_contradicts_its_file](lazy_xarray_contradicts_its_file.md)
 - [linked_zarr_subgroup_loses_coordinates](linked_zarr_subgroup_loses_coordinates.md)
 - [loaded_follower_without_etcd](loaded_follower_without_etcd.md)
 - [loaded_leader_without_etcd](loaded_leader_without_etcd.md)
@@ -781,16 +730,16 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [revocation_lock_belongs_to_root](revocation_lock_belongs_to_root.md)
 - [revoked_namesake_skips_check](revoked_namesake_skips_check.md)
 - [silent_leader_lists_workers_offline](silent_leader_lists_workers_offline.md)
-- [sites_with_one_name_are_paired](sites_with_one_name_are_paired.md) (see above)
+- [sites_with_one_name_are_paired](sites_with_one_name_are_paired.md)
 - [slow_masks_outlast_sharings](slow_masks_outlast_sharings.md)
 - [space_before_empty_last_column](space_before_empty_last_column.md)
 - [stopped_job_loses_disk_space](stopped_job_loses_disk_space.md)
 - [subsecond_job_misses_2x](subsecond_job_misses_2x.md) (see above)
 - [takeover_waits_for_former_leader](takeover_waits_for_former_leader.md)
 - [throttled_link_counts_idle_time](throttled_link_counts_idle_time.md)
-- [unadvertised_etcd_listener](unadvertised_etcd_listener.md) (see above)
+- [unadvertised_etcd_listener](unadvertised_etcd_listener.md)
 - [unnamed_batch_hashes_lazy_sources](unnamed_batch_hashes_lazy_sources.md)
-- [unnamed_repair_stays_unresolved](unnamed_repair_stays_unresolved.md) (see above)
+- [unnamed_repair_stays_unresolved](unnamed_repair_stays_unresolved.md)
 - [worker_replica_overwritten](worker_replica_overwritten.md)
 
 ## Leads that were seen once
