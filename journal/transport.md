@@ -117,6 +117,29 @@ I kept the transport. The batch costs three times its roofline, so the share of 
 closes a connection when its certificate expires and loads renewed certificates, which uvloop would need written again. If the batch
 still shows under 10% once it is near its roofline, remove it. Until then the TLS policy stands twice, for two libraries.
 
+## Measured a third time, before the peer paths
+
+The rule: remove the transport, which uses pyOpenSSL's private attributes, if the library's TLS is within a tenth. **It is not, so the transport stays.**
+Three alternating runs on four cores of a busy Zen 5, with OpenSSL 3.0.19. Medians and ranges:
+
+| | asyncio | uvloop | this transport |
+|---|---|---|---|
+| `frames`: send, s/GB | 1.19 (1.11-1.20) | 1.09 (1.08-1.28) | 0.73 (0.72-0.88) |
+| receive, s/GB | 1.47 (1.22-2.10) | 1.42 (1.33-1.57) | 0.72 (0.66-0.76) |
+| round trip, us | 73 | 58 | 70 |
+| peak MB | 426 | 422 | 163 |
+| `chunks`: upload, s/GB | | 6.82 (6.45-7.05) | 5.11 (4.86-5.48) |
+| serve, s/GB | | 2.13 (2.08-2.25) | 1.95 (1.70-2.19) |
+| 2 x 3 jobs of 12,000 x 2,000 x 2,000 on 12 workers: trusted CPU-s a job | | 2.12, 2.18, 2.01 | 2.13, 1.83, 1.82 |
+| the workers' event loops, CPU-s | | 8.0, 7.9, 7.4 | 12.0, 6.2, 6.0 |
+| seconds | | 10.5, 11.8, 10.1 | 12.6, 10.4, 10.4 |
+
+End to end, uvloop costs 16% more trusted CPU between the medians, and 9% between the means, which include the slow first run of the series.
+That alone is close. With the 20% on [separate machines](data-path.md) and the per-byte figures, it decides. Time does not differ.
+
+`benchmarks/alternatives/library_tls.patch` now conflicts in four files. The last three rows replaced only `serve_tls` and `open_tls_connection`, so
+uvloop ran without the limits on handshakes. `frames` had also stopped working: its 300 connections had one worker's credential, which a listener limits to a few.
+
 ## Found on the way
 
 conda-forge's Python has no `socket.TCP_NOTSENT_LOWAT`, so every worker connection raised an exception there.
