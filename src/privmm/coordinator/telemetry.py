@@ -23,6 +23,7 @@ class WorkerReport(msgspec.Struct):
     serial: str = ""
     is_responsive: bool = True
     """False if it has stalled a plan, and has not answered since."""
+    cpu_s_per_byte: float = 0.0
 
 
 class Telemetry(msgspec.Struct):

@@ -83,6 +83,7 @@ class WorkerLinks:
                 session.identity.expires_at,
                 session.identity.serial,
                 worker not in fleet.unresponsive,
+                worker.status.cpu_s_per_byte,
             )
             for worker in fleet.workers.values()
             for session in [self.table.active[worker.key]]
