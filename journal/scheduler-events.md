@@ -36,6 +36,9 @@ fallback to direct grants is a forward transition. Neither driver's dispatch cha
 | All, but with an `advance` after every backlog report | Identical in all 59 |
 | All | 27 times are identical, and the others differ by at most 0.3% |
 
+The comparison covers only the simulator's driver. The first version of the process's driver lost the call that counts a worker's accepted
+pieces and refunds its message budget. `test_no_honest_piece_is_rejected_in_a_long_run` then never ended.
+
 ## CPU
 
 The 56,980 events of 20,000 tasks of the full-size night on 300 workers were recorded, and replayed through the process's own `Term`, without
@@ -43,8 +46,8 @@ sockets. Both versions sent workers 20,130 commands. Runs alternated on a shared
 
 | | Microseconds an event, with `advance` |
 |---|---|
-| Before | 40.0, 37.4, 38.5, 41.6 |
-| After | 27.6, 37.0, 38.7, 38.1 |
+| Before | 27.0, 30.6, 44.7 |
+| After | 32.8, 32.0, 45.5 |
 
 A first comparison with `benchmarks.hostile_fleet.scheduler_cost` gave 82 to 103 microseconds a task before, and 96 to 109 after. It was
 invalid: the old simulator dispatched messages outside its timer, and the workers' cost model had changed between the two commits.

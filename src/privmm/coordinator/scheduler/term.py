@@ -139,7 +139,10 @@ class Term:
 
     def _handle_event(self, event: events.Event) -> None:
         self._scheduler.handle_event(event, time.monotonic())
-        if type(event) is events.PieceRejected:
+        if type(event) is events.PiecesChecked:
+            for session in filter(None, map(self._workers.table.active.get, event.accepted_keys)):
+                session.record_accepted_piece()
+        elif type(event) is events.PieceRejected:
             self._report_traffic()
         self._schedule_advance()
 
