@@ -60,7 +60,7 @@ Each coordinator now receives every change from every member. That traffic, dist
 ## Limits
 
 - With one of three members damaged and another down, the two may not agree, and operations fail. Two members cannot outvote one.
-- A damaged Raft leader can send its database to a new or far-behind member. Then the damage has a majority, and running coordinators stop, as after a rollback.
+- A damaged Raft leader can send its database to a far-behind member, or to a new one of an external etcd. Then the damage has a majority, and running coordinators stop, as after a rollback.
 - Past its quota etcd refuses the history key. A deletion is then confirmed only by its keys' absence on a majority.
 - The list of voters can be 10 s old in an idle coordinator. An etcd that has just grown from one member is trusted as one member until then.
 - Only etcd 3.4.23 was run. The newest conda-forge build that could be installed was 3.4.16, which is refused.
@@ -74,3 +74,10 @@ SQLite and hosted etcd are unchanged: their files are on the same machines as th
 
 A writer can still change the policy, delete an exclusion, or put back a set's record with fewer holders. Authenticating every record would stop only forgery: a deletion or an
 old record is what a coordinator also sees after a legitimate restore while it was stopped. That is a stated limit, and the probes for open listeners stay for it.
+
+## Review
+
+A second model reproduced the damaged leader's case with hosted members: the leader missed a confirmed write, and a restarted member accepted its database,
+because `verify_copy` compared the copy with that same leader. The compared voter must now hold every history key of each voter in some majority.
+Requiring equality with a majority was rejected by reading: with two voters left, one flipped bit would block the third's join for good.
+So a flipped revision that has changed no transaction yet can still be copied. Two voters that each lack a write of the other block the join.

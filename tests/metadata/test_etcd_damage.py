@@ -337,6 +337,33 @@ async def test_diverged_member_loses_no_write_and_joins_again(cluster, monkeypat
     await wait_until_async(has_later_record)
 
 
+async def test_joining_member_refuses_the_copy_of_a_leader_that_missed_a_confirmed_write(cluster):
+    async def append_log_entries():
+        for _ in range(320):
+            await cluster.gateway.post(url, "kv/deleterange", {"key": b"x"}, Reply, 60)
+
+    # After a snapshot at 10,000 log entries, a learner gets the leader's database in place of the log.
+    url = (await cluster.sort_by_leadership())[0].client_url
+    await asyncio.gather(*(append_log_entries() for _ in range(32)))
+    leader, intact, node = await cluster.sort_by_leadership()
+    store = await open_store_at_member(cluster, intact)
+    leader.process.send_signal(signal.SIGSTOP)  # Its etcd runs on, with no check of its history.
+    [path] = list_directories(leader, "data-*/member/snap/db")
+    revision = await flip_revision_bit(cluster.gateway, leader.client_url, path, b"data/flipped")
+    assert await store.transact({"data/flipped": revision}, [Write("data/kept", b"x")])
+    await node.kill()
+    with pytest.raises(CorruptRecordError):
+        await join_quorum(cluster, node, leader)
+
+    async def has_joined():
+        with contextlib.suppress(CorruptRecordError, EtcdError):
+            return await join_quorum(cluster, node, intact)
+
+    await wait_until_async(has_joined)
+    request = {"key": b"data/kept", "serializable": True}
+    assert (await cluster.gateway.post(node.client_url, "kv/range", request, RangeReply, 60)).kvs
+
+
 async def test_write_needs_no_second_round_trip_to_the_leader(cluster, monkeypatch):
     """A linearizable read waits for the leader's current fsync, so a slow disk delays each."""
     monkeypatch.setattr("privmm.metadata.etcd.store.DELIVERY_TIMEOUT_S", 60.0)

@@ -1,12 +1,23 @@
 """Checks the records in one member's database. A join copies one database, and deletes another."""
 
+import asyncio
 from collections.abc import AsyncIterator
 
 import msgspec
 
 from privmm.metadata.catalog import get_record_types
 from privmm.metadata.checksums import CorruptRecordError, has_checksum, verify_record
-from privmm.metadata.etcd.gateway import ALL_KEYS, EtcdGateway, KeyValue, RangeReply, Reply, decode_key
+from privmm.metadata.etcd.gateway import (
+    ALL_KEYS,
+    EtcdError,
+    EtcdGateway,
+    KeyValue,
+    RangeReply,
+    Reply,
+    cancel_tasks,
+    decode_key,
+)
+from privmm.metadata.etcd.history import HISTORY_KEYS
 from privmm.metadata.etcd.store import PAGE_ENTRY_COUNT
 from privmm.metadata.records import Record
 
@@ -24,6 +35,7 @@ async def verify_copy(gateway: EtcdGateway, url: str, voter_url: str) -> None:
     A hidden overwrite changes only a key's revision. A voter with that damage exits when it reads the key.
     """
     await verify_database(gateway, url)
+    await _verify_confirmed_writes(gateway, voter_url)
     request = {**ALL_KEYS, "count_only": True}
     copy = await gateway.post(url, "kv/range", request | {"serializable": True}, _CountReply)
     request["revision"] = copy.header.revision
@@ -44,6 +56,39 @@ async def verify_database(gateway: EtcdGateway, url: str) -> None:
         verify_record(key, item.value)
         if not has_checksum(item.value) and (record_type := types.get(key.partition("/")[0] + "/")):
             _verify_encoding(key, item.value, record_type)
+
+
+async def _verify_confirmed_writes(gateway: EtcdGateway, voter_url: str) -> None:
+    """Raise unless the voter at `voter_url` holds every transaction of each voter in some majority.
+
+    One of those has each confirmed write. A voter that lacks it would, with its copy, outvote that one.
+    """
+
+    async def read_history(url: str) -> dict[bytes, int]:
+        return {item.key: item.mod_revision async for item in _read_items(gateway, url, **HISTORY_KEYS)}
+
+    async def compare_history(url: str) -> None:
+        expected = await read_history(url)
+        stored = await read_history(voter_url)  # The later linearizable read includes the earlier one.
+        if any(stored.get(key, 0) < revision for key, revision in expected.items()):
+            raise CorruptRecordError(f"the etcd database of {voter_url} lacks a write that {url} has")
+
+    voters = [member for member in await gateway.list_members(voter_url) if not member.is_learner]
+    tasks = [asyncio.create_task(compare_history(url)) for voter in voters for url in voter.client_urls[:1]]
+    failure: Exception = EtcdError(f"{voter_url}: no majority of the voters has a client URL")
+    included_count = 0
+    try:
+        for task in asyncio.as_completed(tasks):
+            try:
+                await task
+                included_count += 1
+            except (CorruptRecordError, EtcdError) as error:
+                failure = error
+            if 2 * included_count > len(voters):
+                return
+    finally:
+        await cancel_tasks(tasks)
+    raise failure
 
 
 async def _read_items(gateway: EtcdGateway, url: str, **options: object) -> AsyncIterator[KeyValue]:

@@ -18,13 +18,8 @@ from privmm.metadata.store import Entry
 
 HISTORY_PREFIX = b"etcd/history"
 """Version 0.2.0 used the prefix itself as the only history key."""
-LAST_WRITE_READ = {
-    "key": HISTORY_PREFIX,
-    "range_end": HISTORY_PREFIX + b"\xff",
-    "sort_target": "MOD",
-    "sort_order": "DESCEND",
-    "limit": 1,
-}
+HISTORY_KEYS = {"key": HISTORY_PREFIX, "range_end": HISTORY_PREFIX + b"\xff"}
+LAST_WRITE_READ = {**HISTORY_KEYS, "sort_target": "MOD", "sort_order": "DESCEND", "limit": 1}
 ROLLBACK_MESSAGE = (
     "the metadata store has lost writes that this coordinator has seen, so it has stopped serving: "
     "check that etcd holds the intended data, and restart this coordinator"
