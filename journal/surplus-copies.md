@@ -30,3 +30,8 @@ With surplus copies harmless, a stalled drain needs no agreement: after 30 s eve
 
 Ten storage faults, among them old, empty and full disks, flipped bits, a replacement and a restore (seed 2, 8 workers, two cores), broke no promise in 526 succeeded jobs.
 An earlier run was cut off by my own timeout after 15 faults, before its history was checked.
+
+## Review
+
+A second model found no interleaving that breaks the marking argument, by reading. It reproduced two faults of a disk that has failed but is still readable, as after a read-only remount.
+That coordinator took chunks back while its repair handed them on, and its copies passed verification, so a healthy disk deleted its own. Now it neither trims nor verifies.

@@ -1,7 +1,9 @@
 """Surplus copies are deleted, and never one of the last two intact copies."""
 
 import asyncio
+import errno
 import random
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -39,6 +41,15 @@ async def trim_chunk(node, chunk, preserved_ids=()):
     await Trimmer(node.context, inventory, preserved_ids).delete_surplus_copies()
 
 
+async def fail_disk_probe(node):
+    """Return the inventory of `node`, whose disk has become read-only."""
+    await node.catalog.synchronize()
+    node.replicator.store.probe_disk = AsyncMock(side_effect=OSError(errno.EROFS, "read-only"))
+    inventory = Repairer(node.context).inventory
+    await inventory.monitor_disk()
+    return inventory
+
+
 def list_disks_with(cluster, chunk):
     return [node.name for node in cluster.nodes if chunk.id in node.list_files()]
 
@@ -55,7 +66,8 @@ async def test_disks_return_to_two_evenly_spread_copies_after_a_reboot(tmp_path)
 
 
 @pytest.mark.parametrize(
-    "fault", [None, "missing", "corrupt", "stopped", "paused", "retiring", "same address", "preserved"]
+    "fault",
+    [None, "missing", "corrupt", "read-only", "stopped", "paused", "retiring", "same address", "preserved"],
 )
 async def test_surplus_copy_is_deleted_only_beside_two_verified_holders(tmp_path, monkeypatch, fault):
     async with ChunkCluster(tmp_path) as cluster:
@@ -65,6 +77,8 @@ async def test_surplus_copy_is_deleted_only_beside_two_verified_holders(tmp_path
             (holder.chunk_directory / chunk.id).unlink()
         elif fault == "corrupt":
             holder.flip_bit(chunk.id)
+        elif fault == "read-only":
+            await fail_disk_probe(holder)
         elif fault == "stopped":
             await holder.stop()
         elif fault == "paused":
@@ -77,6 +91,17 @@ async def test_surplus_copy_is_deleted_only_beside_two_verified_holders(tmp_path
             records["c0"] = msgspec.structs.replace(records["c1"], name="c0")
         await trim_chunk(node, chunk, [chunk.id] if fault == "preserved" else ())
         assert (chunk.id in node.list_files()) == (fault is not None)
+
+
+async def test_read_only_disk_takes_no_chunk_back(tmp_path):
+    async with ChunkCluster(tmp_path) as cluster:
+        chunks, node = await create_matrix(cluster), cluster.nodes[2]
+        await set_holders(cluster, ["c0", "c1"])
+        inventory = await fail_disk_probe(node)
+        inventory.unheld_ids.update(chunk.id for chunk in chunks)
+        assert node.list_files()
+        await Trimmer(node.context, inventory).delete_surplus_copies()
+        assert {chunk.holders for chunk in node.catalog.get(MatrixRecord, "m").chunks} == {("c0", "c1")}
 
 
 async def test_copy_whose_deletion_is_delayed_verifies_for_no_other_deletion(tmp_path):

@@ -58,8 +58,9 @@ async def list_local_copies(replicator: ChunkReplicator, query: CopyQuery) -> di
     """Return the size in bytes of each file that `query` selects, by chunk ID."""
     store, owner_ids = replicator.store, set(query.owner_ids)
     if query.verify_on:
+        chunk_ids = set(query.chunk_ids) - store.missing_ids  # A failed disk may still be readable.
         # A coordinator that has taken another's address must not count for both.
-        return await store.verify_copies(query.chunk_ids) if query.verify_on == replicator.name else {}
+        return await store.verify_copies(chunk_ids) if query.verify_on == replicator.name else {}
     listed_ids = await store.list_chunks() if owner_ids else ()
     owned_ids = [chunk_id for chunk_id in listed_ids if get_owner_id(chunk_id) in owner_ids]
     omitted_ids = store.missing_ids if query.omits_damaged else set()

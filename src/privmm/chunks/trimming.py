@@ -43,7 +43,7 @@ class Trimmer:
         chunk_ids = sorted(self._inventory.unheld_ids)  # A batch then changes few records.
         self._store.marked_ids = frozenset()
         for start in range(0, len(chunk_ids), BATCH_SIZE):
-            if is_restoring(self._context.catalog):
+            if self._inventory.disk_error or is_restoring(self._context.catalog):
                 return
             batch = chunk_ids[start : start + BATCH_SIZE]
             self._inventory.unheld_ids.difference_update(batch)
