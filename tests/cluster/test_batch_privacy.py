@@ -117,7 +117,7 @@ def observe_batch(cluster, monkeypatch, directory, case_index, values_index, job
         patch.setattr(plan, "GROUP_BYTES", 12_000)
         summary = client.run_batch(features, weights, directory / "scores", **options)
     assert all("tolerance" in cause for cause in summary.failures.values()), summary.failures
-    outputs = {path.name for path in (directory / "scores").glob("[!.]*")}
+    outputs = {path.name for path in (directory / "scores").glob("[!.]*") if path.suffix != ".json"}
     assert len(outputs) == 6 - len(summary.failures) and outputs.isdisjoint(summary.failures)
     task_counts = [
         [event.kind for event in events].count("task") for events in load_trace(log_directory).values()

@@ -130,7 +130,8 @@ def test_output_appears_whole_or_not_at_all(directory, monkeypatch, suffix):
         write_matrix(str(location), VALUES.shape, iterate_blocks(KeyboardInterrupt))
     assert (directory.list_children(), location.read_bytes()) == ([location], b"previous")
     write_matrix(str(location), VALUES.shape, iterate_blocks())
-    assert (directory.list_children(), read_matrix(location)[0]) == ([location], VALUES.tolist())
+    metadata = [directory / f"c{suffix}-metadata.json"] if suffix.startswith((".csv", ".tsv")) else []
+    assert (directory.list_children(), read_matrix(location)[0]) == ([location, *metadata], VALUES.tolist())
 
 
 def test_multipart_upload_is_committed_or_aborted(s3, bucket_url):

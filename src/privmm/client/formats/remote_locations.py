@@ -14,7 +14,7 @@ import fsspec
 import fsspec.asyn
 
 from privmm.client.formats.http_downloads import HttpDownload
-from privmm.client.formats.locations import FileStatus, Location, create_temporary_name
+from privmm.client.formats.location_interface import FileStatus, Location, create_temporary_name
 from privmm.client.formats.parallel import map_in_threads, replace_default_executor
 from privmm.errors import InvalidInputError
 
