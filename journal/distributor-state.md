@@ -81,3 +81,8 @@ Promise 5 on 60 workers, as the worse of `mix` and `silent`. The cost model chan
 | `trusted/job/cold` | 1.09 | 1.14 | 1.14 | 1.37 | 1.31, 1.35 |
 | `trusted/batch/cached` | 1.02 | 1.06 | 1.06 | 1.17 | 5.89, 5.95 |
 | `full/100/cold`, 2 x 4 jobs of 40,000 rows | 1.54 | 1.81 | 1.79 | 1.81 | 11.3, 14.5 |
+
+## Undone
+
+Keeping the workers' traffic cost out of the choice of few holders broke promise 5 for workers that take no share: 2.02x and 2.18x, against 1.78x.
+It is reverted, which slows the simulated night of 2 x 16 jobs from 647 s to 733 s. The figures above predate that.

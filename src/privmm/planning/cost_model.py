@@ -171,9 +171,8 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
         holder_count = min(fleet.usable_count, HOLDER_MARGIN * workload.code.recovery_threshold)
         usage = _estimate_trusted_usage(workload, holder_count)
         trusted_s = _estimate_trusted_time(workload, fleet, *usage)
-        # With few holders, a slow one must serve every cell. That bound is loose enough to omit its traffic.
-        holder_s = max(startup_s[index] + arithmetic_s[index], link_s[index, -1])
-        slowest_s = max(SLOWDOWN * holder_s, worker_s[index, 0, -1])
+        # With few holders, a slow one must serve every cell.
+        slowest_s = SLOWDOWN * worker_s[index, 0, -1]
         if slowest_s <= trusted_s:
             estimates.append(Estimate("trusted", trusted_s, trusted_s, trusted_s + tail_s[index], *usage))
             continue
