@@ -69,3 +69,11 @@ A batch of functions that open files with netCDF4 can still crash, since that is
 
 The testers' seven scripts about containers still pass (the testers are models). The `--control` runs of `group_attribute_labels_ignored` and
 `row_ids_of_another_group` are superseded: they expect a plain vector to label a matrix without an option.
+
+## Review
+
+A second model found two refusals of 45b55d6 that had become wrong scores. Both are back, with their tests, and neither chooses a reading.
+
+- A list of labels that permutes a vector named like labels (`feature_names`, `patient_id`), or an undeclared coordinate, is refused. A vector of another name may be a ranking, so it stays a limit.
+- Each GET of a Zarr chunk or of a node's metadata is compared with its HEAD. The wrong guess was that rule 10 made this check needless: one response gives a whole file, but a Zarr array is many responses,
+  and a cache can hold an old version of one. One function now checks arrays and groups.

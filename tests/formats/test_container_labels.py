@@ -442,3 +442,22 @@ def test_zarr_url_with_a_denied_member_is_undeclared(tmp_path, zarr_format, is_l
     with serve_directory(tmp_path, get_error_status) as url:
         assert read_labels(f"{url}/a.zarr", dataset="x") == (UNDECLARED, UNDECLARED)
         assert read_labels(f"{url}/a.zarr", dataset="x", column_names=NAMES)[1] == NAMES
+
+
+@pytest.mark.parametrize(
+    ("option_name", "vector_name", "labels"),
+    [("column_names", "feature_names", NAMES), ("row_ids", "patient_id", IDS)],
+)
+def test_list_does_not_reorder_a_vector_of_labels(tmp_path, option_name, vector_name, labels):
+    np.savez(path := tmp_path / "a.npz", x=VALUES, **{vector_name: labels})
+    with pytest.raises(InvalidInputError, match=f"in another order.*{option_name}='{vector_name}'"):
+        read_matrix(path, **{option_name: labels[::-1]})
+    for value in (labels, vector_name):
+        assert getattr(read_matrix(path, **{option_name: value})[1], option_name) == labels
+
+
+def test_list_does_not_reorder_an_undeclared_numeric_coordinate():
+    array = create_array(feature=[50912, 50971]).assign_attrs(title="cohort")
+    with pytest.raises(InvalidInputError, match="in another order"):
+        read_matrix(array, column_names=[50971, 50912])
+    assert read_labels(array, column_names="feature")[1] == ["50912", "50971"]

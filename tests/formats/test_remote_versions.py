@@ -1,6 +1,7 @@
 """A remote input that changes while it is read gives one whole version, or is refused."""
 
 import gzip
+import hashlib
 import http.server
 import re
 import threading
@@ -22,7 +23,8 @@ from tests.formats.reading import read_matrix
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
 VALUES = np.arange(1, 161).reshape(40, 4)
-NEW_ETAG = {"ETag": '"new"'}
+OLD_ETAG, NEW_ETAG = {"ETag": '"old"'}, {"ETag": '"new"'}
+OLD_DATE, NEW_DATE = ({"Last-Modified": f"{day} Jan 2026 00:00:00 GMT"} for day in ("Mon, 05", "Tue, 06"))
 ZARR_OPENERS = {
     "url": lambda url: url,
     "array": lambda url: zarr.open_group(url, mode="r")["x"],
@@ -109,6 +111,7 @@ def test_redirect_to_a_signed_url_is_read(server, file_url, methods):
     assert read_matrix(file_url.replace("//", "//user:password@") + "?token=1")[0] == VALUES.tolist()
 
 
+@pytest.mark.parametrize("headers", [None, OLD_ETAG], ids=["absent", "stale"])
 @pytest.mark.parametrize(
     ("opener", "key", "options"),
     [
@@ -118,11 +121,11 @@ def test_redirect_to_a_signed_url_is_read(server, file_url, methods):
         ("url", "patient_id/c/1", {}),
     ],
 )
-def test_http_chunk_that_vanishes_after_its_head_is_refused(server, tmp_path, opener, key, options):
+def test_http_chunk_that_differs_from_its_head_is_refused(server, tmp_path, opener, key, options, headers):
     write_zarr(tmp_path / "a.zarr", **options)
     source = ZARR_OPENERS[opener](f"{server.url}/a.zarr")
     server.get_headers = lambda request: (
-        None if request.command == "GET" and request.path.endswith(key) else NEW_ETAG
+        headers if request.command == "GET" and request.path.endswith(key) else NEW_ETAG
     )
     assert_refused(source, row_ids="patient_id")
     server.get_headers = lambda _: NEW_ETAG
@@ -221,6 +224,69 @@ def test_batch_identifies_an_http_file_by_the_bytes_that_it_scores(server, file_
     np.save(tmp_path / "a.npy", -VALUES)
     assert item.key != open_input().key
     assert read_matrix(item.source)[0] == VALUES.tolist()
+
+
+@pytest.mark.parametrize(
+    ("opener", "key", "zarr_format"),
+    [
+        *((opener, "x/zarr.json", 3) for opener in ZARR_OPENERS),
+        ("url", "x/.zarray", 2),
+        ("url", "x/.zattrs", 2),
+        ("url", "patient_id/zarr.json", 3),
+    ],
+)
+def test_http_metadata_that_differs_from_its_head_is_refused(server, tmp_path, opener, key, zarr_format):
+    write_zarr(tmp_path / "a.zarr", zarr_format)
+    source = ZARR_OPENERS[opener](f"{server.url}/a.zarr")
+    server.get_headers = lambda request: (
+        OLD_ETAG if request.command == "GET" and request.path.endswith(key) else NEW_ETAG
+    )
+    assert_refused(source, row_ids="patient_id")
+    server.get_headers = lambda _: NEW_ETAG
+    assert read_matrix(source)[0] == VALUES.tolist()
+
+
+@pytest.mark.parametrize("opener", ["url", "array"])
+@pytest.mark.parametrize("owner", ["", "site/"])
+@pytest.mark.parametrize(("zarr_format", "key"), [(2, ".zattrs"), (3, "zarr.json")])
+def test_http_group_labels_that_differ_from_their_head_are_refused(
+    server, tmp_path, zarr_format, key, owner, opener
+):
+    group = zarr.create_group(tmp_path / "a.zarr", zarr_format=zarr_format)
+    group["site/x"] = VALUES
+    (group["site"] if owner else group).attrs.update(feature_names=list("abcd"), means=[np.nan] * 4)
+    zarr.consolidate_metadata(group.store)
+    url = f"{server.url}/a.zarr"
+    source = url if opener == "url" else zarr.open_group(url, mode="r")["site/x"]
+    server.get_headers = lambda request: (
+        OLD_ETAG if request.command == "GET" and request.path == f"/a.zarr/{owner}{key}" else NEW_ETAG
+    )
+    options = {"column_names": f"{owner}feature_names"}
+    assert_refused(source, **options)
+    server.get_headers = lambda _: NEW_ETAG
+    assert read_matrix(source, **options)[1].column_names == list("abcd")
+
+
+@pytest.mark.parametrize(
+    ("head_headers", "get_headers"),
+    [
+        ({}, {}),
+        ({}, NEW_ETAG | NEW_DATE),
+        (NEW_ETAG | NEW_DATE, {}),
+        (NEW_DATE, NEW_ETAG),
+        (NEW_ETAG, {"ETag": 'W/"new"'}),
+        ({"ETag": 'W/"new"'}, {"ETag": "new"}),
+        (NEW_ETAG, {"ETag": '"new-gzip"', "Content-Encoding": "gzip"}),
+        ({"ETag": '"inode1"'} | NEW_DATE, {"ETag": '"inode2"'} | NEW_DATE),
+        (NEW_ETAG | OLD_DATE, NEW_ETAG | NEW_DATE),
+        (NEW_DATE, {"Last-Modified": "Tuesday, 06-Jan-26 00:00:00 GMT"}),
+        ({"ETag": f'"{hashlib.sha1().hexdigest()}"'}, NEW_ETAG),
+    ],
+)
+def test_unchanged_zarr_with_differing_validators_is_read(server, tmp_path, head_headers, get_headers):
+    write_zarr(tmp_path / "a.zarr")
+    server.get_headers = lambda request: head_headers if request.command == "HEAD" else get_headers
+    assert read_matrix(f"{server.url}/a.zarr")[0] == VALUES.tolist()
 
 
 def test_stale_http_metadata_that_expires_before_its_head_is_refused(server, tmp_path):

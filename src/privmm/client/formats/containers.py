@@ -6,7 +6,9 @@ an option attaches a vector to an axis. The name, the length and the values of a
 
 import math
 import posixpath
+import re
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import PurePosixPath
 from typing import Any
@@ -24,6 +26,8 @@ PACKING_ATTRIBUTES = frozenset({*VALUE_ATTRIBUTES, "_FillValue", "missing_value"
 MAX_SIBLING_COUNT = 32
 """The number of an open array's siblings that are searched for vectors to suggest in a refusal."""
 _LABEL_OPTION_NAMES = ("row_ids", "column_names")
+_LABEL_NAME_PATTERN = re.compile(r"((feature|column|col|row|var)_?)?names|features|columns|mrn|(.*_)?ids?")
+"""It only refuses a list that reorders such a vector. One of another name may be a ranking."""
 _REFUSAL_FIELDS = {"row_ids": "undeclared_rows", "column_names": "undeclared_columns"}
 _ANNDATA_TABLES = {
     "raw/X": ("obs", "raw/var"),
@@ -105,6 +109,9 @@ def add_labels(reader: MatrixReader, container: Container, options: ReadSettings
             except _UndeclaredAxisError as error:
                 message = f"{reader.description} {error}. {_format_advice(container, option_name, length)}"
                 setattr(reader, _REFUSAL_FIELDS[option_name], message)
+                if choice is not None:
+                    vectors = _read_possible_labels(reader.description, container, path, length, options)
+                    reader.possible_labels[option_name] = vectors
                 continue
         if values is not None:
             labels = format_axis_labels(reader.description, option_name, values, options)
@@ -142,6 +149,22 @@ def _read_coordinate(
             "as after a resize"
         )
     return values
+
+
+def _read_possible_labels(
+    description: str, container: Container, coordinate_path: str | None, length: int, options: ReadSettings
+) -> dict[str, list[str]]:
+    """Return the readable vectors of `length` that are the axis's coordinate or have a name of labels."""
+    paths = [coordinate_path] if coordinate_path else []
+    for path, vector_length in container.vector_lengths.items():
+        if vector_length == length and _LABEL_NAME_PATTERN.fullmatch(posixpath.basename(path)):
+            paths.append(path)
+    vectors = {}
+    for path in dict.fromkeys(paths):
+        with suppress(_UndeclaredAxisError):
+            values = _read_coordinate(description, container, path, length, options)
+            vectors[path] = list(map(format_label, values or ()))
+    return vectors
 
 
 def _check_no_other_labels(container: Container, unused_paths: list[str]) -> None:

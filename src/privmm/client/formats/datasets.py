@@ -17,7 +17,7 @@ from privmm.client.formats.names import format_label, format_names
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader
 from privmm.client.formats.stored_chunks import find_absent_chunks
-from privmm.client.formats.zarr_stores import add_chunk_checks, check_http_metadata, read_chunk_versions
+from privmm.client.formats.zarr_stores import add_chunk_checks, check_http_node, read_chunk_versions
 from privmm.errors import InvalidInputError
 
 _PACKING_DEFAULTS = {"scale_factor": 1, "add_offset": 0}
@@ -101,7 +101,8 @@ class ArrayDecoder:
                 self._paths |= sources[key]._paths | {Path(key[0])} - {Path(array.file.filename)}
             sources[key].check_selection(bounds)
         self._statuses, self._chunk_versions = self._read_statuses(), read_chunk_versions(array)
-        check_http_metadata(array, self._chunk_versions)
+        if any(self._chunk_versions):
+            check_http_node(array)
         inherits_limits = not any(name.startswith("valid_") for name in attributes)
         if sources:
             self._inherit_declarations(list(sources.values()))

@@ -65,6 +65,7 @@ def _set_labels(reader: MatrixReader, name: str, labels: list[str], options: Rea
     count = reader.column_count if name == "column_names" else reader.row_count
     if count is not None and (own_labels is None or isinstance(own_labels, DefaultNames)):
         check_label_count(reader.description, name, labels, count)
+        _check_vector_order(reader, name, labels)
         setattr(reader, name, labels)
     elif sorted(labels) != sorted(own_labels or ()):
         raise InvalidInputError(
@@ -80,3 +81,15 @@ def _set_labels(reader: MatrixReader, name: str, labels: list[str], options: Rea
         if name != matched_name:
             raise InvalidInputError(refusal)
         reader.reordered_labels = refusal
+
+
+def _check_vector_order(reader: MatrixReader, name: str, labels: list[str]) -> None:
+    vectors = reader.possible_labels.get(name, {})
+    if labels in vectors.values():
+        return
+    for path, vector in vectors.items():
+        if sorted(vector) == sorted(labels):
+            raise InvalidInputError(
+                f"{name} lists {path!r} of {reader.description} in another order, but never reorders. "
+                f"Set {name}={path!r}, or remove that vector if it does not label the matrix."
+            )

@@ -44,6 +44,8 @@ class MatrixReader:
     unused_names: Collection[str] = ()
     vector_names: Collection[str] = ()
     """The vectors of a container, which column_names and row_ids may name."""
+    possible_labels: dict[str, dict[str, list[str]]] = field(default_factory=dict)
+    """By option name and path, the vectors of an undeclared axis that a list of labels must not reorder."""
     has_default_index: bool = False
     """Whether the rows have pandas' labels 0, 1, ..., which are matched but are not row IDs."""
     reordered_labels: str | None = None

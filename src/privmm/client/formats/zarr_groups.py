@@ -23,7 +23,7 @@ from privmm.client.formats.locations import Location
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.parallel import map_in_threads, prepare_zarr_loop
 from privmm.client.formats.source import MatrixReader
-from privmm.client.formats.zarr_stores import allow_unlisted, check_http_group, check_metadata, clear_listings
+from privmm.client.formats.zarr_stores import allow_unlisted, check_http_node, check_metadata, clear_listings
 
 
 def open_zarr(location: Location, options: ReadSettings) -> MatrixReader:
@@ -142,7 +142,7 @@ class _Hierarchy:
             if member is None:
                 continue
             if not hasattr(member, "shape"):
-                check_http_group(member)
+                check_http_node(member)
             elif path != matrix_path:
                 lengths[path] = get_vector_length(member)
             attributes = {name: value for name, value in member.attrs.items() if name != "_ARRAY_DIMENSIONS"}

@@ -15,6 +15,7 @@ from privmm.errors import InvalidInputError
 
 _DATE_RESOLUTION_S = 1.05
 """Last-Modified counts whole seconds, so it shows every later write only once this time has passed."""
+_METADATA_NAMES = {2: [".zarray", ".zattrs"], 3: ["zarr.json"]}
 _TRANSIENT_STATUSES = (408, 421, 423, 425, 429)
 _DECODING_ATTRIBUTES = ("scale_factor", "add_offset", "_FillValue", "missing_value", "_ARRAY_DIMENSIONS")
 
@@ -130,6 +131,7 @@ def read_chunk_versions(array: Any) -> list[object]:
         return [status and status.version for status in statuses]
     if not isinstance(store, FsspecStore):
         return []
+    from privmm.client.formats.http_versions import HttpVersion
     from privmm.client.formats.remote_locations import get_version
 
     root = store.path.rstrip("/")
@@ -140,7 +142,7 @@ def read_chunk_versions(array: Any) -> list[object]:
             info["Last-Modified"] for info in responses if info and "Last-Modified" in info
         ):
             time.sleep(max(0, _get_first_seen_time(root, dates) + _DATE_RESOLUTION_S - time.monotonic()))
-        return [info and get_version(info) for info in responses]
+        return [info and HttpVersion(get_version(info), info) for info in responses]
     infos = {}
     clear_listings(store)
     with allow_unlisted():
@@ -151,7 +153,7 @@ def read_chunk_versions(array: Any) -> list[object]:
 
 
 def add_chunk_checks(array: Any, chunk_versions: list[object]) -> Any:
-    """Return a copy of a remote `array` whose reads fail if a chunk in `chunk_versions` is absent.
+    """Return a copy of a remote `array` whose reads fail if a chunk in `chunk_versions` is absent or stale.
 
     Zarr reads an absent chunk as the fill value, and a chunk that is written again may have its old ETag.
     """
@@ -160,36 +162,44 @@ def add_chunk_checks(array: Any, chunk_versions: list[object]) -> Any:
     import zarr
 
     keys = _get_chunk_keys(array, np.ndindex(*get_grid_shape(array.shape, array.shards or array.chunks)))
-    store = copy.copy(array.store)
-    paths = (f"{store.path.rstrip('/')}/{key.path}" for key in keys)
-    store.fs = _CheckedFileSystem(store.fs, dict(zip(paths, chunk_versions, strict=True)), array.name)
-    store_path = zarr.storage.StorePath(store, array.path)
+    store_path = _create_checked_path(array, keys, chunk_versions)
     return zarr.Array(zarr.AsyncArray(array.metadata, store_path, getattr(array, "config", None)))
+
+
+def _create_checked_path(node: Any, keys: list[Any], versions: list[object]) -> Any:
+    """Return a StorePath of `node` whose reads of `keys` must have `versions`."""
+    import zarr
+
+    store = copy.copy(node.store)
+    paths = (f"{store.path.rstrip('/')}/{key.path}" for key in keys)
+    store.fs = _CheckedFileSystem(store.fs, dict(zip(paths, versions, strict=True)), node.name)
+    return zarr.storage.StorePath(store, node.path)
 
 
 def _is_http(store: Any) -> bool:
     return hasattr(store, "fs") and store.path.startswith(("http://", "https://"))
 
 
-def check_http_metadata(array: Any, chunk_versions: list[object]) -> None:
-    """Refuse an HTTP `array` that was rewritten since it was opened, which no listing would show."""
-    if any(chunk_versions) and _is_http(array.store):
-        _check_same_attributes(array, check_metadata(array))
-
-
-def check_http_group(group: Any) -> None:
-    """Refuse an HTTP `group` whose attributes were rewritten since it was opened."""
+def check_http_node(node: Any) -> None:
+    """Refuse an HTTP array or group whose metadata came from a stale cache, or was rewritten since."""
+    if not _is_http(node.store):
+        return
     import zarr
+    from zarr.core.sync import sync
 
-    if _is_http(group.store):
+    from privmm.client.formats.http_versions import HttpVersion
+    from privmm.client.formats.remote_locations import get_version
+
+    zarr_format = node.metadata.zarr_format
+    keys = [node.store_path / name for name in _METADATA_NAMES[zarr_format]]
+    infos = [sync(_request_info(key)) for key in keys]
+    versions = [info and HttpVersion(get_version(info), info) for info in infos]
+    store_path, current = _create_checked_path(node, keys, versions), node
+    if isinstance(node, zarr.Array):
+        current = check_metadata(zarr.Array(zarr.AsyncArray(node.metadata, store_path)))
+    else:
         with allow_unlisted():
-            current = zarr.open_group(
-                group.store_path, mode="r", zarr_format=group.metadata.zarr_format, use_consolidated=False
-            )
-            _check_same_attributes(group, current)
-
-
-def _check_same_attributes(node: Any, current: Any) -> None:
+            current = zarr.open_group(store_path, mode="r", zarr_format=zarr_format, use_consolidated=False)
     # They are compared as JSON, because NaN differs from itself.
     if len({json.dumps(item.attrs.asdict(), sort_keys=True) for item in (node, current)}) > 1:
         raise InvalidInputError(
@@ -209,8 +219,12 @@ class _CheckedFileSystem:
         return getattr(self._file_system, name)
 
     async def _cat_file(self, path: str, **options: Any) -> Any:
+        from privmm.client.formats.http_versions import HttpVersion
+
         version = self._versions_by_path.get(path)
         try:
+            if isinstance(version, HttpVersion):
+                return await version.fetch_bytes(self._file_system, path, **options)
             return await self._file_system._cat_file(path, **options)
         except FileNotFoundError as error:
             if version is None:
