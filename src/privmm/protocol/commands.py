@@ -21,6 +21,8 @@ class Task(Message, frozen=True):
     """With None, the worker keeps the piece until a second Task for the cell names the shard."""
     a: ShareSpec
     b: ShareSpec
+    is_collected: bool = False
+    """Whether the cell has collectors. The worker then pads the piece, and keeps it until a Cancel."""
 
 
 class Cancel(Message, frozen=True):
@@ -48,6 +50,8 @@ class OpenCell(Message, frozen=True):
     run: Run
     a_segments: list[SegmentSpec]
     b_segments: list[SegmentSpec]
+    collector_keys: list[str] = msgspec.field(default_factory=list)
+    """The collector of each prime, and then spares. Without any, the pieces come to the shard."""
 
 
 class CloseBlock(Message, frozen=True):
@@ -65,6 +69,10 @@ class SendSegment(Message, frozen=True):
     link_bytes_per_second: float
     """Of a typical worker."""
     shard_bytes_per_second: float
+    dealer_keys: list[str] = msgspec.field(default_factory=list)
+    """Without any, the shard sends the tiles itself."""
+    slice_count: int = 0
+    """A recipient needs the subshares of this many dealers, and of one more for each mask."""
 
 
 class PlaceSegments(Message, frozen=True):

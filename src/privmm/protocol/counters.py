@@ -11,6 +11,8 @@ class Counters(msgspec.Struct):
     received_bytes: int = 0
     accepted_piece_count: int = 0
     rejected_piece_count: int = 0
+    peer_bytes: int = 0
+    """The subshares and the parts of pieces that workers have sent each other."""
 
     def add(self, other: "Counters") -> None:
         for name in self.__struct_fields__:

@@ -18,6 +18,7 @@ MAX_SHARE_COUNT = 4096
 """In a worker's memory, and again on its disk."""
 MIN_GRANTED_BYTES = 1 << 18
 """A smaller piece is sent without an Offer."""
+MAX_REPORTED_PEER_COUNT = 64
 LINK_PROBE_BYTES = 1 << 15
 MAX_ACCESS_REPLICA_BYTES = 1 << 17
 ECHO_FILLER = memoryview(bytes(1 << 18))
@@ -91,6 +92,12 @@ class Release(Message, frozen=True):
     cell_id: int
 
 
+class PeerReport(Message, frozen=True):
+    """The worker claims that these dealers or collectors were unreachable, silent or wrong."""
+
+    worker_names: Annotated[list[str], msgspec.Meta(max_length=MAX_REPORTED_PEER_COUNT)]
+
+
 class Probe(Message, frozen=True):
     """Asks for a Heartbeat on this connection, and on that to `shard`."""
 
@@ -147,7 +154,16 @@ class Piece(Message, frozen=True):
 
 
 ControlReport = (
-    Hello | Heartbeat | AccessReplica | Register | StatusReport | ShareHeld | ShareLost | PieceHeld | Release
+    Hello
+    | Heartbeat
+    | AccessReplica
+    | Register
+    | StatusReport
+    | ShareHeld
+    | ShareLost
+    | PieceHeld
+    | Release
+    | PeerReport
 )
 DataReport = Hello | Heartbeat | LinkProbe | Echo | Offer | Piece
 CoordinatorMessage = (

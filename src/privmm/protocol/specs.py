@@ -106,3 +106,5 @@ class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
     is_draining: bool = False
     cpu_s_per_byte: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
     """Its CPU time for each payload byte that it sends or receives. 0 until measured."""
+    has_peer_port: bool = False
+    """Whether it can be a dealer and a collector."""

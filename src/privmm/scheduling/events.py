@@ -55,6 +55,29 @@ class PiecesChecked(Message, frozen=True):
     is_backlogged: bool
 
 
+class PiecesWithdrawn(Message, frozen=True):
+    """Pieces that collectors held, and that PiecesChecked accepted for that, are wrong or unavailable."""
+
+    cell_id: int
+    worker_keys: list[str]
+
+
+class CollectionFailed(Message, frozen=True):
+    """The shard now takes the cell's pieces itself. It saw `collector_keys` answer late or not at all."""
+
+    cell_id: int
+    collector_keys: list[str]
+
+
+class PeerTrafficCounted(Message, frozen=True):
+    """The new bytes of dealt segments and collected cells, whose fallbacks only the shard knows of."""
+
+    run_id: str
+    sent_bytes: int = 0
+    received_bytes: int = 0
+    peer_bytes: int = 0
+
+
 class PieceRejected(Message, frozen=True):
     run_id: str
     size_bytes: int
@@ -129,7 +152,10 @@ class WorkerReported(Message, frozen=True):
 
 
 JobEvent = StartJob | PromoteJob | StopJob | SetsDeleted | ReleaseBlock
-ProgressEvent = ProjectionsKept | CellOpened | PiecesChecked | PieceRejected | CellClosed | TransferAborted
+PeerEvent = PiecesWithdrawn | CollectionFailed | PeerTrafficCounted
+ProgressEvent = (
+    ProjectionsKept | CellOpened | PiecesChecked | PieceRejected | CellClosed | TransferAborted | PeerEvent
+)
 FleetEvent = (
     ShardJoined
     | ShardLeft

@@ -273,12 +273,13 @@ class Window:
         block.opened_part_count += 1
         shard.reserved_bytes += cell.size_bytes
         shard.cell_count += 1
-        segments = [
+        a_segments, b_segments = [
             list(self._shares.dispatcher.place_share(s, None if s in cell.reused else shard))
             for s in (cell.a, cell.b)
         ]
         self._outbox.send_to_shard(
-            shard.name, OpenCell(cell.task.cell_id, block.id, spec.size_class, spec.run, *segments)
+            shard.name,
+            OpenCell(cell.task.cell_id, block.id, spec.size_class, spec.run, a_segments, b_segments),
         )
 
 
