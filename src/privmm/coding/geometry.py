@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from functools import cached_property
 
+import msgspec
+
 from privmm.coding.parameters import Code, Partition, divide_up
 from privmm.field.primes import get_packed_size
 
@@ -82,6 +84,36 @@ class SharingGeometry:
         """Return the inner range of the matrix that `tiles` are computed from."""
         start, stop = (self.inner_range[0] + self.code.inner_splits * n for n in self.get_block_range(tiles))
         return start, min(stop, self.inner_range[1])
+
+
+class Slicing(msgspec.Struct, frozen=True, array_like=True):
+    """The dimensions of a dealing, which cuts each of some consecutive tiles into slices."""
+
+    prime_count: int
+    exponents: list[int]
+    """Of the sharing's coefficients."""
+    slice_count: int
+    mask_count: int
+    tile_sizes: list[int]
+    """In residues of one prime."""
+
+    @property
+    def threshold(self) -> int:
+        """The number of subshares that determine a recipient's tiles."""
+        return self.slice_count + self.mask_count
+
+    @property
+    def slice_lengths(self) -> list[int]:
+        return [divide_up(size, self.slice_count) for size in self.tile_sizes]
+
+    @property
+    def subshare_size_bytes(self) -> int:
+        return self.prime_count * sum(map(get_packed_size, self.slice_lengths))
+
+    @property
+    def dealer_size_bytes(self) -> int:
+        """The size of one dealer's input."""
+        return self.prime_count * sum(get_packed_size(len(self.exponents) * n) for n in self.slice_lengths)
 
 
 def get_set_id(sharing_id: str) -> str:

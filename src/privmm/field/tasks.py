@@ -98,3 +98,32 @@ def unpack_tile(payload: Buffer, share: Residues | PackedMatrix, start: int, til
         *(get_address(data), data is not share, prime_count, width, inner, start, tile_inner),
         *(get_address(source), packed_size, get_scratch_address()),
     )
+
+
+@Kernel
+def _unpack_rows(
+    target: int, source: int, packed_size: int, prime_count: int, first_row: int, row_count: int, count: int
+) -> int:
+    """Return the first invalid row from `first_row` on, or `row_count`."""
+    for row in range(first_row, row_count):
+        for index in range(prime_count):
+            codes = source + (row * prime_count + index) * packed_size
+            if unpack_range(
+                target + 2 * count * (index * row_count + row), codes, count, 0, count, PRIMES[index]
+            ):
+                return row
+    return row_count
+
+
+def unpack_rows(data: Bytes, prime_count: int, count: int) -> tuple[Residues, set[int]]:
+    """Unpack each untrusted row of `data`. Return (p, rows, count) residues, and the invalid rows."""
+    packed_size, row_count, row = get_packed_size(count), len(data), -1
+    check_prime_count(prime_count)
+    data = np.ascontiguousarray(data, np.uint8).reshape(row_count, prime_count * packed_size)
+    out, invalid_rows = np.empty((prime_count, row_count, count), np.int16), set()
+    while row < row_count:
+        row = _unpack_rows(
+            get_address(out), get_address(data), packed_size, prime_count, row + 1, row_count, count
+        )
+        invalid_rows.add(row)
+    return out, invalid_rows - {row_count}

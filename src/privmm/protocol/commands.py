@@ -73,6 +73,8 @@ class SendSegment(Message, frozen=True):
     """Without any, the shard sends the tiles itself."""
     slice_count: int = 0
     """A recipient needs the subshares of this many dealers, and of one more for each mask."""
+    dealer_memory_bytes: int = 1 << 24
+    """What this shard's dealings may take of each dealer's memory."""
 
 
 class PlaceSegments(Message, frozen=True):

@@ -1,0 +1,134 @@
+"""Dealing: a second polynomial, through which workers compute each other's shares. Nothing here is secret.
+
+The flat residues of one tile of a sharing f(x) are cut into m slices f_k(x). With T uniform polynomials
+z_t(x) that have f's exponents:
+
+    F(y, x) = sum_{k<m} f_k(x) y^k + sum_{t<T} z_t(x) y^(m + t)
+
+The dealer at point y gets the coefficients of F(y, .), and serves the subshare F(y, x) to the recipient at
+point x. Any m + T subshares give every f_k(x), which together are the recipient's tile. The exponents of
+the z_t are consecutive, so the inputs of any T dealers are uniform whatever f is.
+"""
+
+import itertools
+import secrets
+from collections.abc import Callable, Iterator, Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from privmm.coding.geometry import Slicing
+from privmm.coding.parameters import divide_up
+from privmm.field.gemm import multiply, multiply_and_pack
+from privmm.field.packing import pack_residues, unpack_residues
+from privmm.field.polynomial import build_interpolation_matrix, build_vandermonde
+from privmm.field.primes import MAX_POINT, Buffer, Bytes, Residues, get_packed_size
+from privmm.field.reed_solomon import locate_errors
+from privmm.field.tasks import unpack_rows
+
+_NONCE_SIZE_BYTES = 12
+_PROJECTION_COUNT = 2
+"""Each misses a wrong subshare with probability about 1/p. A miss costs only the direct path."""
+
+
+class RebuiltTiles(NamedTuple):
+    tiles: list[Bytes] | None
+    """Packed as on the direct path. None if the subshares do not give the right MACs."""
+    wrong_rows: set[int]
+    """The subshares that were found wrong. Without `tiles`, some of them may be right."""
+
+
+def compute_mac(key: bytes, position: int, tile: Bytes) -> bytes:
+    """Return the AES-GMAC of the packed tile at `position` in a dealing. `key` must serve one dealing."""
+    return AESGCM(key).encrypt(position.to_bytes(_NONCE_SIZE_BYTES), b"", tile.data)
+
+
+def deal_tile(
+    slicing: Slicing,
+    coefficients: Residues,
+    dealer_points: Sequence[int],
+    fill_uniform: Callable[[int, Residues], None],
+) -> Bytes:
+    """Return the packed input of each dealer, one a row, for `coefficients` of shape (primes, exponents, n).
+
+    `fill_uniform` gets a prime's index and a flat array. Its residues are z, and must never be used again.
+    """
+    if not all(1 <= point <= MAX_POINT for point in dealer_points):  # F(0, .) is a slice of f.
+        raise ValueError(f"every point must be from 1 to {MAX_POINT}")
+    prime_count, exponent_count, size = coefficients.shape
+    length = divide_up(size, slicing.slice_count)
+    full_count, remainder = divmod(size, length)
+    terms = np.empty((prime_count, slicing.threshold, exponent_count, length), np.int16)
+    slices = terms[:, : slicing.slice_count].swapaxes(1, 2)
+    slices[:, :, :full_count] = coefficients[..., : size - remainder].reshape(*slices.shape[:2], -1, length)
+    slices[:, :, full_count:] = 0
+    if remainder:
+        slices[:, :, full_count, :remainder] = coefficients[..., size - remainder :]
+    for prime_index, masks in enumerate(terms[:, slicing.slice_count :]):
+        fill_uniform(prime_index, masks.reshape(-1))
+    powers = _build_dealer_powers(tuple(dealer_points), slicing.threshold, prime_count)
+    return multiply_and_pack(powers, terms.reshape(prime_count, slicing.threshold, -1))
+
+
+def evaluate_subshares(slicing: Slicing, dealer_tiles: Sequence[Buffer], points: Sequence[int]) -> Bytes:
+    """Return the subshare of each of `points`, one a row: a packed slice for each tile of the dealing."""
+    powers = build_vandermonde(points, slicing.exponents, slicing.prime_count)
+    subshares = np.empty((len(points), slicing.subshare_size_bytes), np.uint8)
+    for dealer_tile, (length, columns) in zip(dealer_tiles, _iterate_slices(slicing), strict=True):
+        coefficients = np.empty((slicing.prime_count, len(slicing.exponents), length), np.int16)
+        if not unpack_residues(dealer_tile, coefficients.reshape(slicing.prime_count, -1)):
+            raise ValueError("a dealer's tile has a wrong length or range")
+        multiply_and_pack(powers, coefficients, subshares[:, columns])
+    return subshares
+
+
+def rebuild_tiles(
+    slicing: Slicing, subshares: Bytes, points: dict[int, int], mac_key: bytes, macs: Sequence[bytes]
+) -> RebuiltTiles:
+    """Interpolate a recipient's tiles. `points` has the dealer's point of each untrusted row to read.
+
+    Two rows beyond `slicing.threshold` correct each wrong one.
+    """
+    rows, tiles, matrix = list(points), list[Bytes](), None
+    slices = list(_iterate_slices(slicing))
+    while len(tiles) < len(slices) and len(rows) >= slicing.threshold:
+        position, used_rows = len(tiles), rows[: slicing.threshold]
+        length, columns = slices[position]
+        if matrix is None:
+            used_points = [points[row] for row in used_rows]
+            matrix = build_interpolation_matrix(used_points, range(slicing.slice_count), slicing.prime_count)
+        values, wrong_indexes = unpack_rows(subshares[used_rows, columns], slicing.prime_count, length)
+        if not wrong_indexes:
+            residues = multiply(matrix, values).reshape(slicing.prime_count, -1)
+            tile = pack_residues(residues[:, : slicing.tile_sizes[position]])
+            if secrets.compare_digest(compute_mac(mac_key, position, tile), macs[position]):
+                tiles.append(tile)
+                continue
+            values, wrong_indexes = unpack_rows(subshares[rows, columns], slicing.prime_count, length)
+            wrong_indexes = wrong_indexes or _locate_wrong_rows(slicing, values, [points[r] for r in rows])
+        if not wrong_indexes:
+            break
+        rows, matrix = [row for index, row in enumerate(rows) if index not in wrong_indexes], None
+    return RebuiltTiles(tiles if len(tiles) == len(slices) else None, points.keys() - rows)
+
+
+def _locate_wrong_rows(slicing: Slicing, values: Residues, points: list[int]) -> set[int]:
+    """A random combination of the columns is a codeword too, and no dealer can predict which."""
+    shape = (slicing.prime_count, values.shape[2], _PROJECTION_COUNT)
+    vectors = np.random.default_rng().integers(-(MAX_POINT // 2), MAX_POINT // 2, shape, np.int16)
+    return locate_errors(points, multiply(values, vectors), slicing.threshold)
+
+
+def _iterate_slices(slicing: Slicing) -> Iterator[tuple[int, slice]]:
+    """Yield each tile's residues in one slice, and its bytes in a subshare."""
+    lengths = slicing.slice_lengths
+    sizes_bytes = (slicing.prime_count * get_packed_size(length) for length in lengths)
+    bounds = itertools.pairwise(itertools.accumulate(sizes_bytes, initial=0))
+    return zip(lengths, itertools.starmap(slice, bounds), strict=True)
+
+
+@lru_cache(maxsize=16)
+def _build_dealer_powers(points: tuple[int, ...], term_count: int, prime_count: int) -> Residues:
+    return build_vandermonde(points, range(term_count), prime_count)
