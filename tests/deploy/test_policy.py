@@ -15,6 +15,7 @@ from privmm.metadata.access_records import POLICY_KEY, AdmissionRecord, get_poli
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import InventoryRecord, SharingSetRecord
 from privmm.metadata.sqlite import SqliteStore
+from privmm.protocol.operations_api import ClusterPolicy
 from tests.cluster.support import (
     SMALL_SHARD_MEMORY_BYTES,
     check_result,
@@ -136,8 +137,8 @@ def test_a_store_without_a_policy_adopts_the_threshold_of_its_sharings():
 
 def test_a_reopened_local_cluster_takes_new_policy_arguments(tmp_path):
     with start_cluster(0, 1, data_directory=tmp_path) as cluster:
-        assert cluster.connect().get_policy() == Policy(collusion_threshold=1, max_holder_ratio=1.25)
-    expected = Policy(collusion_threshold=1, entropy_device="/dev/urandom", max_holder_ratio=1)
+        assert cluster.connect().get_policy() == ClusterPolicy(collusion_threshold=1, max_holder_ratio=1.25)
+    expected = ClusterPolicy(collusion_threshold=1, entropy_device="/dev/urandom", max_holder_ratio=1)
     for options in ({"entropy_device": "/dev/urandom", "max_holder_ratio": 1}, {}):
         with start_cluster(0, 1, data_directory=tmp_path, **options) as cluster:
             client = cluster.connect()
@@ -189,3 +190,14 @@ def test_a_job_that_runs_during_set_policy_continues_at_the_new_threshold():
         check_result(job, expected)
         cluster.coordinators[0].kill()
         assert set(edit_store(cluster, list_mask_counts)) == {3}
+
+
+def test_the_data_path_is_stored_beside_the_privacy_policy(tmp_path):
+    with start_cluster(0, 1, data_directory=tmp_path) as cluster:
+        client = cluster.connect()
+        assert client.set_policy(data_path="direct").data_path == "direct"
+        assert client.set_policy(max_holder_ratio=1.125).data_path == "direct"
+        with pytest.raises(privmm.InvalidInputError, match="data_path"):
+            client.set_policy(data_path="relay")
+    with start_cluster(0, 1, data_directory=tmp_path) as cluster:
+        assert cluster.connect().get_policy().data_path == "direct"

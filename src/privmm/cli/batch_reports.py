@@ -57,7 +57,8 @@ def print_summary(plan: BatchPlan, summary: BatchSummary) -> None:
         f"Batch {summary.batch_id} took {summary.elapsed_s:.1f} s. "
         f"Uploaded {format_size(summary.uploaded_bytes)}, "
         f"downloaded {format_size(summary.downloaded_bytes)}, and exchanged "
-        f"{format_size(summary.sent_bytes + summary.received_bytes)} with workers."
+        f"{format_size(summary.sent_bytes + summary.received_bytes)} with workers"
+        + (f", which sent each other {format_size(summary.peer_bytes)}." if summary.peer_bytes else ".")
     )
     # The coordinators also served the other parts, which are assumed to be of this size and concurrent.
     part_note = ", for all running parts" if plan.part_count > 1 else ""

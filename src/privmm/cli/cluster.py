@@ -178,7 +178,7 @@ def show_status(client: "Client", as_json: bool) -> None:
 @json_option
 @pass_client
 def show_policy(client: "Client", as_json: bool) -> None:
-    """Show the collusion threshold, the entropy device and the holder ratio."""
+    """Show the collusion threshold, the entropy device, the holder ratio and the data path."""
     print_record(client.get_policy(), as_json)
 
 
@@ -188,19 +188,26 @@ def show_policy(client: "Client", as_json: bool) -> None:
     "--entropy-device", metavar="PATH", help="The device's absolute path, or `none` for AES-256-CTR."
 )
 @click.option("--max-holder-ratio", type=click.FloatRange(min=1), help=_HOLDER_RATIO_HELP)
+@click.option(
+    "--data-path",
+    type=click.Choice(["auto", "direct", "peers"]),
+    help="Whether workers deal shares and collect pieces: where that is faster, never, or wherever they can.",
+)
 @click.option("--allow-weaker", is_flag=True, help="Confirm a change that weakens privacy.")
 @pass_target
 def set_policy(target: Target, allow_weaker: bool, **fields: Any) -> None:
-    """Change the privacy policy of the running cluster, and delete the sharings that are below it."""
+    """Change the policy of the running cluster, and delete the sharings that are below it."""
     changes = {key: None if value == "none" else value for key, value in fields.items() if value is not None}
     if not changes:
-        raise click.UsageError("give --collusion-threshold, --entropy-device or --max-holder-ratio")
+        raise click.UsageError(
+            "give --collusion-threshold, --entropy-device, --max-holder-ratio or --data-path"
+        )
     with target.connect() as client:
         policy = client.set_policy(allow_weaker=allow_weaker, **changes)
         if deployment := target.find_deployment(client):
             deployment.save_policy(policy)
     print_record(policy, as_json=False)
-    print_line("The policy is in force. Copy these values to each coordinator.toml on another machine.")
+    print_line("The policy is in force. Copy all but data_path to each coordinator.toml on another machine.")
 
 
 @group.command("confirm-access")

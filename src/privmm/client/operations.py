@@ -9,13 +9,13 @@ import msgspec
 from privmm.client import backup
 from privmm.client.connection import Connection
 from privmm.client.transport import create_path
-from privmm.config import Policy
 from privmm.errors import InvalidInputError
 from privmm.paths import parse_local_path
 from privmm.protocol.api import check_name
 from privmm.protocol.enrollment_api import WORKER_LIFETIME_S
 from privmm.protocol.operations_api import (
     AuditEvent,
+    ClusterPolicy,
     ClusterStatus,
     ExcludeRequest,
     ForgetRequest,
@@ -36,16 +36,16 @@ _REVOCATION_BATCH_SIZE = 2000
 class ClusterOperations:
     _connection: Connection
 
-    def get_policy(self) -> Policy:
-        return self._connection.request("GET", create_path("policy"), Policy)
+    def get_policy(self) -> ClusterPolicy:
+        return self._connection.request("GET", create_path("policy"), ClusterPolicy)
 
-    def set_policy(self, *, allow_weaker: bool = False, **changes: Any) -> Policy:
-        """Change fields of the Policy, and delete weaker sharings. A weaker value needs `allow_weaker`."""
+    def set_policy(self, *, allow_weaker: bool = False, **changes: Any) -> ClusterPolicy:
+        """Change fields of the policy, and delete weaker sharings. A weaker value needs `allow_weaker`."""
         try:
             body = msgspec.convert(changes | {"allow_weaker": allow_weaker}, PolicyChange)
         except msgspec.ValidationError as error:
             raise InvalidInputError(f"invalid policy: {error}") from error
-        return self._connection.request("PATCH", create_path("policy"), Policy, body)
+        return self._connection.request("PATCH", create_path("policy"), ClusterPolicy, body)
 
     def confirm_access(self) -> None:
         """Resume a restored cluster that has lost changes of access, after you have repeated them."""

@@ -3,6 +3,7 @@
 import msgspec
 
 from privmm.protocol.counters import Counters
+from privmm.protocol.operations_api import PeerRoleState
 
 
 class WorkerReport(msgspec.Struct):
@@ -24,6 +25,7 @@ class WorkerReport(msgspec.Struct):
     is_responsive: bool = True
     """False if it has stalled a plan, and has not answered since."""
     cpu_s_per_byte: float = 0.0
+    peer_roles: PeerRoleState = "none"
 
 
 class Telemetry(msgspec.Struct):

@@ -212,12 +212,13 @@ class Deployment:
 
     def save_policy(self, policy: Policy) -> None:
         """Write `policy` to the settings, and to the coordinators' files that this directory holds."""
+        fields = {name: getattr(policy, name) for name in Policy.__struct_fields__}
         with self.lock_settings() as settings:
-            self.save_settings(settings, **msgspec.structs.asdict(policy))
+            self.save_settings(settings, **fields)
             for name in settings.coordinators:
                 path = get_config_path(get_node_directory(self.directory, "coordinator", name), "coordinator")
                 if path.exists():
-                    update_config(path, msgspec.structs.asdict(policy))
+                    update_config(path, fields)
 
     def add_coordinator(
         self,

@@ -7,6 +7,7 @@ import msgspec
 from privmm.coding.parameters import Layout, Partition
 from privmm.config import Endpoint
 from privmm.planning.cost_model import Limit
+from privmm.planning.paths import DIRECT_PATHS, Paths
 from privmm.protocol.counters import Counters as Counters
 from privmm.tolerance import Refusal
 
@@ -135,6 +136,7 @@ class Plan(msgspec.Struct, frozen=True):
     is_a_reused: bool = False
     is_b_reused: bool = False
     """Whether other jobs are expected to use that side's sharings."""
+    paths: Paths = DIRECT_PATHS
 
 
 class JobRecord(Record, frozen=True, kw_only=True):

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.coding.parameters import Code
+from privmm.planning.paths import DataPath
 
 Limit = Literal["compute", "link", "trusted"]
 """The resource that bounds a job: the workers' processors, their links, or the shards."""
@@ -76,6 +77,9 @@ class FleetSummary(NamedTuple):
     shard_rates: LinkRates | None = None
     """What one shard's part of its coordinator's link carries. None if it has not been probed."""
     worker_cpu_s_per_byte: float = WORKER_CPU_S_PER_BYTE
+    peer_count: int = 0
+    """The usable workers that can deal and collect."""
+    data_path: DataPath = "auto"
 
     @property
     def has_slow_coordinator_links(self) -> bool:

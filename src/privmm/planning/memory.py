@@ -15,6 +15,17 @@ MIN_WINDOW_CELL_COUNT = 96
 """The cells of one size class that may be open at once, however few the shards."""
 WINDOW_CELLS_PER_SHARD = 2
 _CHECK_ROW_BYTES = 128
+_MIN_ROLE_MEMORY_BYTES = 1 << 26
+
+
+def get_role_memory_bytes(share_memory_bytes: int) -> int:
+    """Return a worker's budget for dealing, and again for collecting, beside that for shares."""
+    return max(_MIN_ROLE_MEMORY_BYTES, share_memory_bytes // 8)
+
+
+def get_collection_bytes(code: Code, piece_bytes: int) -> int:
+    """Return what a collector holds for one prime of a cell: R parts, and the blocks that they decode to."""
+    return (code.recovery_threshold + code.row_splits * code.column_splits) * piece_bytes // code.prime_count
 
 
 def get_piece_buffer_bytes(code: Code, stripe_height: int, group_width: int) -> int:

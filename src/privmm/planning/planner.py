@@ -20,6 +20,7 @@ from privmm.planning.cost_model import (
     compute_cost,
     estimate_workloads,
 )
+from privmm.planning.paths import DIRECT_PATHS, Paths
 
 MAX_CELL_COUNT = 1 << 20
 """Of one job. The error bound in docs/security.md depends on it."""
@@ -123,6 +124,7 @@ class Choice(NamedTuple):
     """How many jobs with the same side a advance together."""
     reason: str
     workload: Workload
+    paths: Paths
 
 
 class _Candidate(NamedTuple):
@@ -180,7 +182,10 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
         f"{estimate.swinging_s:.3g} s on a swinging fleet, and "
         f"{estimate.degraded_s:.3g} s with a tenth lying and half slowed 3x"
     )
-    return Choice(layout, estimate, _count_interleaved_jobs(layout, estimate, fleet), reason, best.workload)
+    paths = Paths(True, not problem.stores_masks, True) if fleet.data_path == "peers" else DIRECT_PATHS
+    return Choice(
+        layout, estimate, _count_interleaved_jobs(layout, estimate, fleet), reason, best.workload, paths
+    )
 
 
 def _estimate_candidates(

@@ -234,6 +234,8 @@ class JobStatus(JobInfo, frozen=True, kw_only=True):
     accepted_piece_count: int
     rejected_piece_count: int
     plan: PlanInfo | None
+    peer_bytes: int = 0
+    """What workers have sent each other."""
     collusion_threshold: int | None = None
     """The T of its plan: 0 if both inputs are public."""
     delay_cause: str | None = None

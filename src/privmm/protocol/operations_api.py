@@ -4,7 +4,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from privmm.config import CollusionThreshold, Endpoint, HolderRatio
+from privmm.config import CollusionThreshold, Endpoint, HolderRatio, Policy
+from privmm.planning.paths import DataPath
 from privmm.protocol.api import JobState, Reply, Request
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
 from privmm.protocol.status_api import BatchRow, JobPhase, JobRow, Workload
@@ -13,6 +14,7 @@ HOLD_LIFETIME_S = 300.0
 MAX_RESTORE_ENTRY_COUNT = 120
 
 WorkerState = Literal["active", "offline", "excluded"]
+PeerRoleState = Literal["none", "active", "stopped"]
 ErasureState = Literal["requested", "started", "finished", "failed"]
 WorkerName = Annotated[str, msgspec.Meta(max_length=63)]
 
@@ -72,6 +74,10 @@ class RestoreEntries(Request, frozen=True):
     entries: Annotated[list[BackupEntry], msgspec.Meta(max_length=MAX_RESTORE_ENTRY_COUNT)]
 
 
+class ClusterPolicy(Policy, frozen=True, kw_only=True):
+    data_path: DataPath = "auto"
+
+
 class PolicyChange(Request, frozen=True):
     """An absent setting keeps its value."""
 
@@ -80,6 +86,7 @@ class PolicyChange(Request, frozen=True):
         msgspec.UNSET
     )
     max_holder_ratio: HolderRatio | msgspec.UnsetType = msgspec.UNSET
+    data_path: DataPath | msgspec.UnsetType = msgspec.UNSET
     allow_weaker: bool = False
 
 
@@ -100,6 +107,8 @@ class WorkerInfo(Reply, frozen=True, kw_only=True):
     """Known while the worker is connected."""
     serial: str = ""
     """Of the certificate with which it last connected."""
+    peer_roles: PeerRoleState = "none"
+    """`none` without a peer port. `stopped` for a time, after a fifth of the fleet has reported it."""
 
 
 class WorkerQuery(Request, frozen=True):

@@ -8,6 +8,7 @@ from privmm.coding.geometry import SharingGeometry
 from privmm.coding.parameters import Layout, Side, divide_up
 from privmm.field.primes import get_packed_size
 from privmm.planning.cost_model import Limit
+from privmm.planning.paths import DIRECT_PATHS, Paths
 
 Rate = Annotated[float, msgspec.Meta(ge=0, le=1e15)]
 _Size = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
@@ -92,6 +93,7 @@ class JobSpec(msgspec.Struct, frozen=True):
     block_indexes: list[int]
     shard_bytes_per_second: float | None = None
     """The probed outbound rate of a shard, if the coordinators' links are slower than the workers'."""
+    paths: Paths = DIRECT_PATHS
 
 
 class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):

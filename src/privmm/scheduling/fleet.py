@@ -141,7 +141,7 @@ class Fleet:
         self._free_indexes: list[int] = []
         """A heap of the indexes that departed workers have left."""
         self._workers_by_point: dict[object, WorkerSet] = {}
-        self._histories = defaultdict[str, WorkerHistory](WorkerHistory)
+        self.histories = defaultdict[str, WorkerHistory](WorkerHistory)
         """By name."""
         self._fitting_workers: dict[int, WorkerSet] = {}
         """Caches `find_fitting_workers`."""
@@ -149,7 +149,7 @@ class Fleet:
     def add_worker(self, key: str, status: WorkerStatus, point: int | None) -> FleetWorker:
         """`key` is the worker's name, a slash, and the ID of its process."""
         index = heapq.heappop(self._free_indexes) if self._free_indexes else len(self.workers)
-        worker = FleetWorker(key, index, status, point, self._histories[key.partition("/")[0]])
+        worker = FleetWorker(key, index, status, point, self.histories[key.partition("/")[0]])
         self.workers[key] = self._workers_by_index[index] = worker
         self._group_point(worker.point, self._workers_by_point.get(worker.point, NO_WORKERS) | worker.as_set)
         for shard in self.shards.values():

@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 from privmm.protocol import messages
 from privmm.protocol.counters import Counters
-from privmm.protocol.specs import get_piece_size
 from privmm.scheduling import events, tuning
 from privmm.scheduling.deadlines import Deadlines
 from privmm.scheduling.fleet import Fleet, FleetShard
+from privmm.scheduling.peer_roles import PeerRoles
 from privmm.scheduling.prefetch import Prefetcher
 from privmm.scheduling.queues import TaskQueues
 from privmm.scheduling.shares import ShareTracker
@@ -31,10 +31,11 @@ class EventHandlers:
         queues: TaskQueues,
         deadlines: Deadlines,
         prefetcher: Prefetcher,
+        roles: PeerRoles,
         traffic: defaultdict[str, Counters],
     ) -> None:
         self._fleet, self._shares, self._window, self._queues = fleet, shares, window, queues
-        self._deadlines, self._prefetcher, self._traffic = deadlines, prefetcher, traffic
+        self._deadlines, self._prefetcher, self._roles, self._traffic = deadlines, prefetcher, roles, traffic
         self.update_at = 0.0
         """When the fleet's membership and pace are next derived."""
         self._update_advance_interval()
@@ -57,6 +58,11 @@ class EventHandlers:
             events.CellOpened: self._confirm_cell,
             events.PiecesChecked: self._record_pieces,
             events.PieceRejected: self._record_rejection,
+            events.PiecesWithdrawn: self._withdraw_pieces,
+            events.CollectionFailed: lambda event, now: roles.record_late_collectors(
+                event.collector_keys, now
+            ),
+            events.PeerTrafficCounted: self._count_peer_traffic,
             events.CellClosed: self._close_cell,
         }
         self._by_report_type: dict[type, Callable[[FleetWorker, Any, float], None]] = {
@@ -65,6 +71,9 @@ class EventHandlers:
             messages.ShareLost: self._drop_share,
             messages.PieceHeld: self._hold_piece,
             messages.Release: self._release_task,
+            messages.PeerReport: lambda worker, report, now: roles.record_report(
+                worker, report.worker_names, now
+            ),
         }
 
     # Jobs.
@@ -134,7 +143,7 @@ class EventHandlers:
         self._queues.restore_penalty(worker)
         if worker.history.is_unreliable and worker.history.was_unresponsive:
             self._fleet.unresponsive |= worker.as_set
-        for cell in self._window.incomplete:
+        for cell in self._window.cells.values():
             if worker.point in cell.delivered_points:
                 cell.assigned |= worker.as_set
                 cell.delivered |= worker.as_set
@@ -144,12 +153,13 @@ class EventHandlers:
         if worker := self._fleet.workers.get(key):
             self._reset_worker(worker)
             self._queues.revoke_early_tasks(worker)
-            for cell in self._window.incomplete:
+            for cell in self._window.cells.values():
                 cell.assigned -= worker.as_set
                 cell.delivered -= worker.as_set
             self._queues.remove_worker(worker)
             self._shares.remove_worker(worker)
             self._prefetcher.remove_worker(worker)
+            self._roles.remove_worker(worker)
             self._fleet.remove_worker(worker)
             self.update_at = 0.0
 
@@ -239,11 +249,13 @@ class EventHandlers:
             return
         cell.is_backlogged = event.is_backlogged
         accepted_keys, duplicate_keys = event.accepted_keys, event.duplicate_keys
-        counters = self._traffic[cell.job.spec.run.run_id]
-        counters.accepted_piece_count += len(accepted_keys)
-        counters.received_bytes += (len(accepted_keys) + len(duplicate_keys)) * get_piece_size(
-            cell.task.a, cell.task.b
-        )
+        if cell.task.is_collected:
+            workers = filter(None, map(self._fleet.workers.get, (*accepted_keys, *duplicate_keys)))
+            cell.retained_points |= {worker.key: worker.point for worker in workers}
+        else:
+            counters = self._traffic[cell.job.spec.run.run_id]
+            counters.accepted_piece_count += len(accepted_keys)
+            counters.received_bytes += (len(accepted_keys) + len(duplicate_keys)) * cell.piece_bytes
         for worker in map(self._fleet.workers.get, accepted_keys):
             self._count_piece(cell, self._finish_task(cell, worker, now) if worker else 0.0, now)
         is_complete = len(cell.latencies_s) >= cell.recovery_threshold
@@ -256,12 +268,36 @@ class EventHandlers:
         if is_complete:
             self._end_cell(cell)
 
+    def _withdraw_pieces(self, event: events.PiecesWithdrawn, now: float) -> None:
+        """An author may get the task again, but the cell does not wait for it."""
+        if not (cell := self._window.cells.get(event.cell_id)):
+            return
+        for key in event.worker_keys[: len(cell.latencies_s)]:
+            cell.latencies_s.pop()
+            cell.missing_count += 1
+            cell.delivered_points.discard(cell.retained_points.pop(key, None))
+            if author := self._fleet.workers.get(key):
+                cell.interrupted.add(author.history)
+        workers = self._fleet.iterate_workers(cell.delivered)
+        withdrawn = WorkerSet.from_workers(w for w in workers if w.point not in cell.delivered_points)
+        cell.delivered -= withdrawn
+        cell.assigned -= withdrawn
+        cell.progressed_at = cell.check_at = now
+        self._window.withdraw_pieces(cell, event.worker_keys)
+
+    def _count_peer_traffic(self, event: events.PeerTrafficCounted, now: float) -> None:
+        self._traffic[event.run_id].add(
+            Counters(event.sent_bytes, event.received_bytes, peer_bytes=event.peer_bytes)
+        )
+
     def _record_rejection(self, event: events.PieceRejected, now: float) -> None:
         self._traffic[event.run_id].rejected_piece_count += 1
         self._traffic[event.run_id].received_bytes += event.size_bytes
 
     def _close_cell(self, event: events.CellClosed, now: float) -> None:
         if cell := self._window.cells.get(event.cell_id):
+            if cell.task.is_collected:
+                self._traffic[cell.job.spec.run.run_id].accepted_piece_count += cell.recovery_threshold
             self._end_cell(cell)
             self._window.close_cell(cell)
 
@@ -279,7 +315,7 @@ class EventHandlers:
             for block in [block for block in self._window.blocks.values() if block.shard is shard]:
                 self._close_block(block, is_lost=True)
             self._shares.move_segments(shard)
-        self.update_at = math.inf
+        self.update_at, self._roles.update_at = math.inf, 0.0
         self._window.may_open |= (usable, shards) != (self._fleet.usable, self._fleet.live_shards)
 
     def _finish_task(self, cell: Cell, worker: FleetWorker, now: float) -> float:

@@ -1,8 +1,20 @@
 """A worker's penalties. They belong to its name, so a new connection or process does not reset them."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from privmm.scheduling import tuning
+
+
+@dataclass(eq=False)
+class RolePause:
+    """A time without a role. Each is twice as long as the last."""
+
+    count: int = 0
+    ends_at: float = 0.0
+
+    def start(self, now: float) -> None:
+        if now >= self.ends_at:
+            self.ends_at, self.count = now + tuning.ROLE_PAUSE_S * 2**self.count, self.count + 1
 
 
 @dataclass(eq=False)
@@ -17,6 +29,9 @@ class WorkerHistory:
     """`interruption_count` at its last verified piece."""
     was_unresponsive: bool = False
     """Whether it was in `Fleet.unresponsive` when it last left, and has had no piece verified since."""
+    peer_pause: RolePause = field(default_factory=RolePause)
+    """It neither deals nor collects."""
+    collector_pause: RolePause = field(default_factory=RolePause)
 
     @property
     def is_unreliable(self) -> bool:

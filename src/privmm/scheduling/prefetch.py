@@ -114,7 +114,9 @@ class Prefetcher:
                 # No wave waits for the link of a worker that is late or overdue.
                 counted = lacking - ((fleet.overdue | fleet.late) - shares.free_links)
                 if len(counted & shares.free_links) > tuning.WAVE_QUORUM_FRACTION * len(counted):
-                    shares.order_share(share, lacking & shares.open_links, job)
+                    # A second dealing would cost the shard as much as the first.
+                    recipients = lacking if job.spec.paths.is_dealt else lacking & shares.open_links
+                    shares.order_share(share, recipients, job)
                 if not (workers := workers - (lacking - share.holders.held_or_pending)):
                     break
         return workers

@@ -15,6 +15,7 @@ from privmm.scheduling.deadlines import Deadlines
 from privmm.scheduling.events import Event, ShardBacklogChanged
 from privmm.scheduling.fleet import Fleet
 from privmm.scheduling.handlers import EventHandlers
+from privmm.scheduling.peer_roles import PeerRoles
 from privmm.scheduling.policies import create_policies
 from privmm.scheduling.prefetch import Prefetcher
 from privmm.scheduling.queues import TaskQueues
@@ -31,8 +32,9 @@ class Scheduler:
         self.traffic = defaultdict[str, Counters](Counters)
         """By run ID. The caller removes what it has reported."""
         self.fleet = Fleet()
-        self._shares = ShareTracker(self.fleet, outbox, self.traffic)
-        self.window = Window(self.fleet, self._shares, outbox, first_id)
+        self.peer_roles = PeerRoles(self.fleet)
+        self._shares = ShareTracker(self.fleet, self.peer_roles, outbox, self.traffic)
+        self.window = Window(self.fleet, self._shares, self.peer_roles, outbox, first_id)
         self._queues = TaskQueues(self.fleet, self._shares, outbox)
         self.deadlines = Deadlines(self.fleet, self._queues)
         policies = create_policies(self.fleet, self._shares)
@@ -46,6 +48,7 @@ class Scheduler:
             self._queues,
             self.deadlines,
             self._prefetcher,
+            self.peer_roles,
             self.traffic,
         )
         self.advance_at = math.inf
@@ -62,6 +65,7 @@ class Scheduler:
         """Issue the commands that are due, and set `advance_at`."""
         if now >= self._handlers.update_at:
             self._handlers.update_membership()
+        self.peer_roles.update_workers(now)
         if self.window.may_open:
             stalled_jobs = self.window.stalled_jobs
             self.window.open_cells()

@@ -11,6 +11,7 @@ from privmm.protocol.commands import CancelSegment, Outbox, PlaceSegments, SendS
 from privmm.protocol.specs import SegmentSpec
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet, FleetShard
+from privmm.scheduling.peer_roles import PeerRoles
 from privmm.scheduling.state import Share
 from privmm.scheduling.worker_set import NO_WORKERS, WorkerSet
 
@@ -18,8 +19,8 @@ _MAX_ITEM_BYTES = 8
 
 
 class SegmentDispatcher:
-    def __init__(self, fleet: Fleet, outbox: Outbox) -> None:
-        self._fleet, self._outbox = fleet, outbox
+    def __init__(self, fleet: Fleet, roles: PeerRoles, outbox: Outbox) -> None:
+        self._fleet, self._roles, self._outbox = fleet, roles, outbox
         self._orders: dict[Share, WorkerSet] = {}
         """The new recipients of each share."""
         self.waiting: dict[Share, int] = {}
@@ -121,10 +122,17 @@ class SegmentDispatcher:
 
     def _send_segment(self, share: Share, segment: SegmentSpec, workers: WorkerSet) -> None:
         if share.run and (keys := self._fleet.list_keys(workers)):
-            size_bytes = share.spec.packed_bytes * len(keys) // len(share.segments)
-            self._fleet.shards[segment.shard].queued_bytes += size_bytes
             rates = self._fleet.pace.link_bytes_per_second, self._fleet.shard_bytes_per_second
-            command = SendSegment(share.run, segment, keys, share.size_class, *rates)
+            command, share_count = (
+                SendSegment(share.run, segment, keys, share.size_class, *rates),
+                float(len(keys)),
+            )
+            if dealing := self._roles.choose_dealers(share, len(keys)):
+                dealer_keys, share_count = self._fleet.list_keys(dealing.dealers), dealing.share_count
+                command = replace(command, dealer_keys=dealer_keys, slice_count=dealing.slice_count)
+                share.holders.dealt |= workers
+            size_bytes = int(share.spec.packed_bytes * share_count) // len(share.segments)
+            self._fleet.shards[segment.shard].queued_bytes += size_bytes
             self._outbox.send_to_shard(segment.shard, command)
 
     def _announce_segments(self, share: Share) -> None:

@@ -14,6 +14,7 @@ from privmm.protocol.specs import ShareSpec
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet, FleetShard
 from privmm.scheduling.history import WorkerHistory
+from privmm.scheduling.peer_roles import PeerRoles
 from privmm.scheduling.segments import SegmentDispatcher
 from privmm.scheduling.state import Job, Share, SharePlacement, SharingSet
 from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
@@ -33,11 +34,13 @@ class Downlink:
 
 
 class ShareTracker:
-    def __init__(self, fleet: Fleet, outbox: Outbox, traffic: defaultdict[str, Counters]) -> None:
+    def __init__(
+        self, fleet: Fleet, roles: PeerRoles, outbox: Outbox, traffic: defaultdict[str, Counters]
+    ) -> None:
         self._fleet, self._outbox, self._traffic = fleet, outbox, traffic
         self._sets = defaultdict[str, SharingSet](SharingSet)
         self._shares: dict[str, Share] = {}
-        self.dispatcher = SegmentDispatcher(fleet, outbox)
+        self.dispatcher = SegmentDispatcher(fleet, roles, outbox)
         self._new_pauses: dict[WorkerHistory, float] = {}
         """The duration of each pause that the next `resume_workers` starts."""
         self.downlinks: dict[FleetWorker, Downlink] = {}
@@ -138,7 +141,7 @@ class ShareTracker:
             self.dispatcher.add_recipients(share, workers, is_first=share.run is None)
             share.holders.held_or_pending |= workers
             share.holders.recipients |= workers
-            share.run, share.size_class = job.spec.run, job.spec.size_class
+            share.run, share.size_class, share.paths = job.spec.run, job.spec.size_class, job.spec.paths
             self.in_transit.add(share)
             for worker in self._fleet.iterate_workers(workers):
                 self.downlinks[worker].fetches[share] = job.spec.run.run_id
@@ -152,7 +155,8 @@ class ShareTracker:
 
     def finish_fetch(self, worker: FleetWorker, share: Share) -> None:
         if share in self.downlinks[worker].fetches:
-            self._traffic[self._end_fetch(worker, share)].sent_bytes += share.spec.packed_bytes
+            size_bytes = 0 if worker in share.holders.dealt else share.spec.packed_bytes
+            self._traffic[self._end_fetch(worker, share)].sent_bytes += size_bytes
         share.holders.held |= worker.as_set
         share.holders.held_or_pending |= worker.as_set
 
@@ -228,6 +232,7 @@ class ShareTracker:
 
     def _end_fetch(self, worker: FleetWorker, share: Share) -> str:
         share.holders.held_or_pending -= worker.as_set
+        share.holders.dealt -= worker.as_set
         if not share.holders.pending:
             self.in_transit.discard(share)
         self._update_downlink(worker, share, -1)

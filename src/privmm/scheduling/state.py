@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from privmm.coding.geometry import SharingGeometry
+from privmm.planning.paths import DIRECT_PATHS, Paths
 from privmm.protocol.commands import Task
 from privmm.protocol.specs import JobSpec, Run, SegmentSpec, ShareSpec, get_piece_size
 from privmm.scheduling import tuning
@@ -37,6 +38,8 @@ class SharePlacement:
     """All that it was ever ordered for. One whose transfer was cancelled keeps the tiles that arrived."""
     dropped: WorkerSet = NO_WORKERS
     """Those that lost it since a job last finished with it. They get it again only if a cell needs them."""
+    dealt: WorkerSet = NO_WORKERS
+    """The pending ones whose copy is dealt. The shards count those bytes."""
 
     @property
     def pending(self) -> WorkerSet:
@@ -58,6 +61,7 @@ class Share:
     run: Run | None = None
     """The job that last had it sent."""
     size_class: int = 0
+    paths: Paths = DIRECT_PATHS
 
 
 @dataclass(eq=False)
@@ -156,7 +160,8 @@ class CellState(enum.Enum):
     RECEIVING = enum.auto()
     """Its shard takes pieces, and its tasks have deadlines."""
     DECODING = enum.auto()
-    """It has R verified pieces and no task, and still occupies its shard's memory."""
+    """It has R pieces and no task, and still occupies its shard's memory. If they are collected, they are not
+    yet verified, and it returns to RECEIVING when one is withdrawn."""
     CLOSED = enum.auto()
 
     @property
@@ -192,6 +197,8 @@ class Cell:
     delivered: WorkerSet = NO_WORKERS
     """The workers at `delivered_points`."""
     delivered_points: set[object] = field(default_factory=set)
+    retained_points: dict[str, object] = field(default_factory=dict)
+    """By key: the points of the workers that keep their collected pieces until a Cancel."""
     interrupted: set[WorkerHistory] = field(default_factory=set)
     """The workers that have given up a task of it. They may try again, but it does not wait for them."""
     assignments: dict[FleetWorker, Assignment] = field(default_factory=dict)

@@ -1,13 +1,10 @@
 """The scheduler's tuning values. journal/scheduler-policies.md leads to the evidence."""
 
-from fractions import Fraction
-
-from privmm.planning import memory
+from privmm.planning import memory, paths
 
 # What the scheduler believes of the fleet.
 
-MALICIOUS_FRACTION = Fraction(1, 10)
-"""Promise 5 holds while at most this fraction of the workers is malicious."""
+MALICIOUS_FRACTION = paths.MALICIOUS_FRACTION
 MIN_MEASURED_FRACTION = 1 / 3
 """A quantile is used once more than this fraction of the fleet has a measurement. Of fewer reports, the
 malicious ones could set it."""
@@ -137,6 +134,15 @@ MAX_PAUSE_EXPONENT = 10
 MAX_LOSS_CREDIT = 8
 """The losses that verified pieces excuse in advance. An honest worker with a full cache may evict several
 shares just before their tasks reach it."""
+
+# Dealers and collectors.
+
+REPORT_QUORUM_FACTOR = 2
+"""A worker's peer roles stop once more than this many times the malicious workers have reported it."""
+ROLE_PAUSE_S = 60.0
+COLLECTED_CELLS_PER_SHARD = 2
+"""A shard checks one cell's result while the collectors gather another."""
+SPARE_COLLECTOR_COUNT = 2
 
 # The placement of shares on slow links.
 

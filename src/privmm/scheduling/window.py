@@ -10,17 +10,20 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from privmm.planning.memory import get_piece_buffer_bytes, get_product_buffer_bytes
-from privmm.protocol.commands import CloseBlock, OpenCell, Outbox, Preload, Task
+from privmm.protocol.commands import Cancel, CloseBlock, OpenCell, Outbox, Preload, Task
 from privmm.protocol.specs import JobSpec
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet, FleetShard
+from privmm.scheduling.peer_roles import PeerRoles
 from privmm.scheduling.shares import ShareTracker
 from privmm.scheduling.state import Block, Cell, CellState, Job, Share
 
 
 class Window:
-    def __init__(self, fleet: Fleet, shares: ShareTracker, outbox: Outbox, first_id: int) -> None:
-        self._fleet, self._shares, self._outbox = fleet, shares, outbox
+    def __init__(
+        self, fleet: Fleet, shares: ShareTracker, roles: PeerRoles, outbox: Outbox, first_id: int
+    ) -> None:
+        self._fleet, self._shares, self._roles, self._outbox = fleet, shares, roles, outbox
         self._ids = itertools.count(first_id)
         self._consumer_bytes = Counter[str]()
         self._stored_block_counts = Counter[FleetShard]()
@@ -100,6 +103,8 @@ class Window:
             cell_count = class_counts[job.spec.size_class, job in stalled_jobs]
             if cell_count >= max_count or self._awaits_consumer(job, consumer_count):
                 continue
+            if not self._roles.may_open_cell(job):
+                continue
             if not (block := self._open_block(job)):
                 if job not in stalled_jobs:
                     return
@@ -120,7 +125,8 @@ class Window:
             return
         self._has_moved = False
         room_bytes = tuning.HELD_PIECE_MEMORY_FRACTION * self._fleet.pace.memory_bytes
-        room_bytes -= sum(cell.piece_bytes for cell in self.early_cells.values())
+        collected_cells = (cell for cell in self.cells.values() if cell.task.is_collected)
+        room_bytes -= sum(cell.piece_bytes for cell in (*self.early_cells.values(), *collected_cells))
         for job, index in itertools.islice(self.iterate_pending_blocks(), tuning.MAX_EARLY_CELL_COUNT):
             if room_bytes <= 0 or len(self.early_cells) >= tuning.MAX_EARLY_CELL_COUNT:
                 return
@@ -137,11 +143,21 @@ class Window:
         cell.state = CellState.CLOSED
         del self.early_cells[cell.task.cell_id], cell.job.early_cells[cell.block_index]
 
+    def withdraw_pieces(self, cell: Cell, worker_keys: list[str]) -> None:
+        """Free the authors' copies, and let the cell take tasks again if it now lacks pieces."""
+        self._outbox.send_to_workers(worker_keys, Cancel(cell.task.cell_id))
+        if cell.state is CellState.DECODING and len(cell.latencies_s) < cell.recovery_threshold:
+            cell.state, cell.assigned = CellState.RECEIVING, cell.delivered
+            bisect.insort(self.incomplete, cell, key=lambda cell: cell.priority)
+
     def close_cell(self, cell: Cell) -> None:
         """Free the cell's buffers. Its tasks must have ended."""
         assert cell.block
         cell.state = CellState.CLOSED
         del self.cells[cell.task.cell_id]
+        self._roles.release_collectors(cell)
+        if cell.retained_points:
+            self._outbox.send_to_workers(list(cell.retained_points), Cancel(cell.task.cell_id))
         cell.block.cells.remove(cell)
         cell.block.shard.reserved_bytes -= cell.size_bytes
         cell.block.shard.cell_count -= 1
@@ -235,6 +251,7 @@ class Window:
             a, b = self.get_block_shares(block.job, block.index, block.opened_part_count)
             if block.cells and (
                 len(block.cells) * spec.layout.block_count >= max_count
+                or not self._roles.may_open_cell(block.job)
                 or block.shard not in self._iterate_shards(_get_cell_size(a, b), block.job)
             ):
                 return
@@ -266,7 +283,9 @@ class Window:
             # An early cell gives no such notice: the shares of several jobs would evict those in use.
             if cell.b.spec.resident_bytes >= tuning.MIN_PRELOAD_BYTES and block.index == 0:
                 self._outbox.send_to_workers(self._fleet.list_keys(cell.b.holders.held), Preload(cell.b.spec))
-        cell.state, cell.block, cell.task = CellState.OPENING, block, replace(cell.task, shard=shard.name)
+        collector_keys = self._roles.assign_collectors(cell)
+        cell.task = replace(cell.task, shard=shard.name, is_collected=bool(collector_keys))
+        cell.state, cell.block = CellState.OPENING, block
         self.cells[cell.task.cell_id] = cell
         bisect.insort(self.incomplete, cell, key=lambda cell: cell.priority)
         block.cells.append(cell)
@@ -279,7 +298,9 @@ class Window:
         ]
         self._outbox.send_to_shard(
             shard.name,
-            OpenCell(cell.task.cell_id, block.id, spec.size_class, spec.run, a_segments, b_segments),
+            OpenCell(
+                cell.task.cell_id, block.id, spec.size_class, spec.run, a_segments, b_segments, collector_keys
+            ),
         )
 
 

@@ -224,6 +224,7 @@ class _Run:
             if status is not None:
                 summary.sent_bytes += status.sent_bytes
                 summary.received_bytes += status.received_bytes
+                summary.peer_bytes += status.peer_bytes
                 summary.downloaded_bytes += get_result_size((status.shape[0], status.shape[2]))
                 self._mac_count += math.prod(status.shape)
             self._report_progress(

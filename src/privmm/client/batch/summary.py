@@ -47,6 +47,8 @@ class BatchSummary(msgspec.Struct, kw_only=True):
     """Shares sent to workers."""
     received_bytes: int = 0
     """Pieces received from workers."""
+    peer_bytes: int = 0
+    """What workers sent each other."""
     trusted_cpu_s: float = 0.0
     """Of all coordinators during the run, so it includes other parts and other users' jobs."""
     client_cpu_s: float = 0.0

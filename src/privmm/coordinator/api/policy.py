@@ -14,17 +14,22 @@ from privmm.coordinator.control.jobs.holders import WITNESS_PATH, delete_sharing
 from privmm.errors import InvalidInputError
 from privmm.metadata import access_records
 from privmm.metadata.access_records import HISTORY_NAME, POLICY_NAME, PolicyRecord, is_below_policy
-from privmm.metadata.transactions import ConflictError, Transaction
-from privmm.protocol.operations_api import PolicyChange
+from privmm.metadata.path_records import DATA_PATH_NAME, DataPathRecord, get_data_path
+from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
+from privmm.protocol.operations_api import ClusterPolicy, PolicyChange
 
 routes = RouteTable()
 
 
 @routes.add("GET", "/v1/policy")
-async def get_policy(call: Call) -> Policy:
-    """Return the collusion threshold, the entropy device and the holder ratio."""
+async def get_policy(call: Call) -> ClusterPolicy:
+    """Return the collusion threshold, the entropy device, the holder ratio and the data path."""
     await call.api.catalog.synchronize()
-    return access_records.get_policy(call.api.catalog)
+    return _describe_policy(access_records.get_policy(call.api.catalog), call)
+
+
+def _describe_policy(policy: Policy, call: Call) -> ClusterPolicy:
+    return ClusterPolicy(**msgspec.structs.asdict(policy), data_path=get_data_path(call.api.catalog))
 
 
 @routes.add("GET", WITNESS_PATH)
@@ -34,7 +39,7 @@ async def confirm_history(call: Call) -> None:
 
 
 @routes.add("PATCH", "/v1/policy")
-async def set_policy(call: Call, body: PolicyChange) -> Policy:
+async def set_policy(call: Call, body: PolicyChange) -> ClusterPolicy:
     """Change the policy on every coordinator, and delete the sharings that are below it."""
     catalog = call.api.catalog
     changes = {
@@ -61,10 +66,19 @@ async def set_policy(call: Call, body: PolicyChange) -> Policy:
             store_policy_record(transaction, PolicyRecord(policy=new, changed_at=changed_at), call.actor)
         return new
 
+    def store_data_path(transaction: Transaction) -> None:
+        stored = transaction.get(DataPathRecord, DATA_PATH_NAME)
+        if body.data_path is not msgspec.UNSET and stored != DataPathRecord(data_path=body.data_path):
+            transaction.put(DATA_PATH_NAME, DataPathRecord(data_path=body.data_path))
+            append_audit_record(
+                transaction, "set_policy", POLICY_NAME, call.actor, f"data_path to {body.data_path}"
+            )
+
     policy = await commit_access_change(catalog, build, call.get_attempt())
     await call.api.access_state.save_state()
     await delete_sharings(catalog, lambda record: is_below_policy(record, access_records.get_policy(catalog)))
-    return policy
+    await run_transaction(catalog, store_data_path)
+    return _describe_policy(policy, call)
 
 
 @routes.add("POST", "/v1/access/confirm")

@@ -84,6 +84,7 @@ class WorkerLinks:
                 session.identity.serial,
                 worker not in fleet.unresponsive,
                 worker.status.cpu_s_per_byte,
+                self._scheduler.peer_roles.get_state(worker),
             )
             for worker in fleet.workers.values()
             for session in [self.table.active[worker.key]]

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from privmm.coding.parameters import Layout, Partition
 from privmm.coordinator.control.jobs.holders import count_eligible_workers
 from privmm.planning.cost_model import LinkRates
+from privmm.planning.paths import DataPath
 from privmm.planning.planner import (
     BatchCode,
     Choice,
@@ -47,6 +48,7 @@ class Settings(NamedTuple):
     shard_memory_bytes: int = 2 << 30
     coordinator_rates: tuple[LinkRates, ...] = ()
     """Raw TCP rates of each coordinator, over which the shards are spread. Empty means no limit."""
+    data_path: DataPath = "auto"
 
     @property
     def shard_rates(self) -> LinkRates | None:
@@ -302,7 +304,11 @@ class SimulatedCluster:
             len(self.excluded_keys),
             settings.shard_count,
             settings.shard_memory_bytes,
-        )._replace(shard_rates=settings.shard_rates)
+        )._replace(
+            shard_rates=settings.shard_rates,
+            peer_count=min(usable_count, len(self.scheduler.peer_roles.find_peers())),
+            data_path=settings.data_path,
+        )
         sizes = MemorySizes(
             [worker.status.memory_bytes for worker in fleet.iterate_workers(fleet.usable)],
             get_min_recovery_threshold(left.mask_count, right.mask_count),
@@ -349,4 +355,5 @@ class SimulatedCluster:
             b.reuse_count > 1 or layout.b in b.cached,
             active.list_unfinished_blocks(layout),
             summary.shard_bytes_per_second,
+            choice.paths,
         )

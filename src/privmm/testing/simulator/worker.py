@@ -43,6 +43,7 @@ class SimulatedProfile(NamedTuple):
     disk_bytes: int = 16 << 30
     cpu_s_per_byte: float = WORKER_CPU_S_PER_BYTE
     """Of one thread, for each byte of a tile or a piece."""
+    has_peer_port: bool = True
 
     @property
     def transfer_bytes_per_second(self) -> float:
@@ -131,6 +132,7 @@ class SimulatedWorker:
             profile.thread_count,
             *speeds,
             cpu_s_per_byte=profile.cpu_s_per_byte,
+            has_peer_port=profile.has_peer_port,
         )
         return falsify_status(status, int(self.key)) if profile.behavior == "misreport" else status
 

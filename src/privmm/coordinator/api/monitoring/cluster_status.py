@@ -106,6 +106,7 @@ def describe_workers(catalog: Catalog, reports: Sequence[NodeReport]) -> list[Wo
                 excluded_at=exclusion.excluded_at if exclusion else None,
                 evidence=exclusion.evidence if exclusion else None,
                 job_id=exclusion.job_id if exclusion else None,
+                peer_roles=samples[0].peer_roles if samples else "none",
                 is_revoked=name in revoked_names,
                 serial=seen[name].serial if name in seen else "",
                 is_usable=not exclusion and any(sample.is_usable for sample in samples),

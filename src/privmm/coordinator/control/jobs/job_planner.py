@@ -17,6 +17,7 @@ from privmm.coordinator.messages import FleetReport, get_holder_id
 from privmm.errors import PrivmmError
 from privmm.metadata.access_records import get_policy
 from privmm.metadata.link_records import get_shard_rates
+from privmm.metadata.path_records import get_data_path
 from privmm.metadata.records import ExclusionRecord, JobRecord, MatrixRecord, Plan, SharingSetRecord
 from privmm.planning import planner
 from privmm.planning.cost_model import FleetSummary
@@ -53,7 +54,7 @@ class JobPlanner:
         self._holder_ids: set[bytes] = set()
         self.usable_count = 0
         """The distinct points of the workers that take tasks."""
-        self.responsive_count = 0
+        self.responsive_count = self._peer_count = 0
         self._usable_sizes: list[int] = []
         self._responsive_sizes: list[int] = []
         """The memory of the largest worker at each point."""
@@ -68,6 +69,7 @@ class JobPlanner:
         workers = sorted(workers if report.is_settled else (), key=lambda worker: worker.memory_bytes)
         self._usable_sizes = list({worker.point: worker.memory_bytes for worker in workers}.values())
         self._responsive_sizes = list({w.point: w.memory_bytes for w in workers if w.is_responsive}.values())
+        self._peer_count = len({worker.point for worker in workers if worker.peer_roles == "active"})
         if len(self._usable_sizes) != self.usable_count:
             self._resized_at = time.monotonic()
         self.usable_count, self.responsive_count = len(self._usable_sizes), len(self._responsive_sizes)
@@ -78,7 +80,11 @@ class JobPlanner:
         usable_count = min(self.usable_count, max_worker_count or self.usable_count)
         return summarize_fleet(
             report.pace, usable_count, excluded_count, report.shard_count, report.shard_memory_bytes
-        )._replace(shard_rates=get_shard_rates(self._catalog))
+        )._replace(
+            shard_rates=get_shard_rates(self._catalog),
+            peer_count=min(usable_count, self._peer_count),
+            data_path=get_data_path(self._catalog),
+        )
 
     def estimate_new_batch_duration(self, job: JobRecord) -> float:
         """Return the seconds that the job's batch would take, or 0 if the batch has its code already."""
@@ -197,6 +203,7 @@ class JobPlanner:
             interleave_count=choice.interleave_count,
             is_a_reused=a.reuse_count > 1 or choice.layout.a in a.cached,
             is_b_reused=b.reuse_count > 1 or choice.layout.b in b.cached,
+            paths=choice.paths,
         )
         return plan, new_sets
 

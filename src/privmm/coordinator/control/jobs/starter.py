@@ -214,6 +214,7 @@ class JobStarter:
                     plan.is_b_reused,
                     indexes,
                     self._planner.summarize_fleet().shard_bytes_per_second,
+                    plan.paths,
                 )
             )
         )

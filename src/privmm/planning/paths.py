@@ -1,0 +1,36 @@
+"""The routes of a plan's shares and pieces, and the arithmetic of a dealing's size."""
+
+import math
+from fractions import Fraction
+from typing import Literal, NamedTuple
+
+DataPath = Literal["auto", "direct", "peers"]
+"""The policy: the planner chooses, no peer is used, or peers are used wherever the fleet allows."""
+
+MALICIOUS_FRACTION = Fraction(1, 10)
+"""Promise 5 holds while at most this fraction of the workers is malicious."""
+
+
+class Paths(NamedTuple):
+    is_dealt: bool = False
+    """Whether a share is dealt to any group of recipients for which that sends fewer bytes."""
+    is_collected: bool = False
+    is_forced: bool = False
+    """Whether a share is dealt to any group at all."""
+
+
+DIRECT_PATHS = Paths()
+
+
+def count_slices(dealer_count: int, mask_count: int, worker_count: int) -> int:
+    """Return the slices of a dealing, or 0 if `dealer_count` allows none.
+
+    Locating a wrong subshare takes two spare ones, so there are two spare dealers for each malicious worker.
+    """
+    spare_count = 2 * math.ceil(MALICIOUS_FRACTION * worker_count)
+    return max(1, dealer_count - mask_count - spare_count) if dealer_count > mask_count else 0
+
+
+def count_dealt_shares(coefficient_count: int, dealer_count: int, slice_count: int) -> float:
+    """Return what a shard sends the dealers, in units of one share."""
+    return coefficient_count * dealer_count / slice_count

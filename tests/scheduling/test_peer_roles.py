@@ -1,0 +1,139 @@
+"""The choice of dealers and collectors, and the life of a collected cell."""
+
+import pytest
+
+from privmm.planning.paths import Paths
+from privmm.protocol.commands import OpenCell, SendSegment, Task
+from privmm.protocol.messages import PeerReport
+from privmm.scheduling import events
+from tests.scheduling.harness import RECOVERY_THRESHOLD, Harness
+
+FORCED, DEALT, COLLECTED = Paths(True, True, True), Paths(is_dealt=True), Paths(is_collected=True)
+
+
+def list_dealers(harness):
+    return harness.list_commands(SendSegment)[-1][1].dealer_keys
+
+
+def list_collectors(harness):
+    return [command.collector_keys for _, command in harness.list_commands(OpenCell)]
+
+
+def start_collected_cell():
+    """Return a harness whose only cell has all R pieces at its collectors, and the authors of those."""
+    harness = Harness(has_peer_port=True)
+    harness.add_job("j", paths=COLLECTED)
+    harness.deliver_shares()
+    authors = harness.list_assignees()[:RECOVERY_THRESHOLD]
+    harness.deliver_pieces(authors)
+    return harness, authors
+
+
+def test_only_workers_with_a_peer_port_deal_and_collect():
+    harness = Harness(10)
+    ported_keys = [f"p{index}" for index in range(10)]
+    for key in ported_keys:
+        harness.add_worker(key, has_peer_port=True)
+    harness.add_job("j", paths=FORCED)
+    command = harness.list_commands(SendSegment)[0][1]
+    # Of 10 dealers, 2 cover the masks, and 4 locate the errors of 2 malicious workers.
+    assert (command.dealer_keys, command.slice_count) == (ported_keys, 4)
+    assert len(list_collectors(harness)[0]) >= 4
+    assert set(list_collectors(harness)[0]) <= set(ported_keys)
+    assert all(task.is_collected for _, task in harness.list_commands(Task))
+
+
+@pytest.mark.parametrize(("has_peer_port", "paths"), [(False, FORCED), (True, Paths())])
+def test_the_direct_path_serves_without_peer_ports_or_peer_paths(has_peer_port, paths):
+    harness = Harness(has_peer_port=has_peer_port)
+    harness.add_job("j", paths=paths)
+    assert (list_dealers(harness), list_collectors(harness)) == ([], [[]])
+    assert not any(task.is_collected for _, task in harness.list_commands(Task))
+
+
+def test_a_share_is_dealt_only_to_a_group_for_which_that_sends_fewer_bytes():
+    harness = Harness(has_peer_port=True)
+    harness.add_job("j", 4, reused="ab", paths=DEALT)
+    assert all(command.dealer_keys for _, command in harness.list_commands(SendSegment))
+    harness.deliver_shares()
+    assert not harness.scheduler.traffic["j"].sent_bytes, "the shards count the bytes of a dealing"
+    harness.commands.clear()
+    harness.add_worker("newcomer", has_peer_port=True)
+    harness.add_job("k", 4, a="ja", b="jb", reused="ab", paths=DEALT)
+    assert {
+        (*command.worker_keys, *command.dealer_keys) for _, command in harness.list_commands(SendSegment)
+    } == {("newcomer",)}
+
+
+def test_authors_keep_collected_pieces_until_the_cell_closes():
+    harness, authors = start_collected_cell()
+    assert not set(harness.list_cancelled()) & set(authors)
+    assert not harness.scheduler.traffic["j"].accepted_piece_count
+    harness.send_event(events.CellClosed(harness.cell_ids[0]))
+    assert set(harness.list_cancelled()) >= set(authors)
+    assert harness.scheduler.traffic["j"].accepted_piece_count == RECOVERY_THRESHOLD
+
+
+def test_a_withdrawn_piece_is_replaced():
+    harness, authors = start_collected_cell()
+    harness.send_event(events.WorkerLeft(authors[0]))
+    harness.commands.clear()
+    harness.send_event(events.PiecesWithdrawn(harness.cell_ids[0], authors[:2]))
+    harness.advance()
+    assert authors[1] in harness.list_cancelled()
+    assert len(set(harness.list_assignees()) - set(authors)) == 2
+    assert not set(harness.list_assignees()) & set(authors[2:])
+
+
+def test_few_cells_are_collected_at_once():
+    harness = Harness(has_peer_port=True, shard_count=2)
+    harness.add_job("j", 40, paths=COLLECTED)
+    open_count = len(harness.cell_ids)
+    assert 0 < open_count < 10
+    harness.send_event(events.CellClosed(harness.cell_ids[0]))
+    harness.advance()
+    assert len(harness.cell_ids) == open_count + 1
+    assert all(list_collectors(harness))
+
+
+def test_a_collector_gets_no_more_cells_than_its_memory_holds(monkeypatch):
+    monkeypatch.setattr("privmm.scheduling.peer_roles.get_role_memory_bytes", lambda _: 200_000)
+    harness = Harness(9, has_peer_port=True, shard_count=2)
+    harness.add_job("j", 40, paths=COLLECTED)
+    keys = [key for collectors in list_collectors(harness) for key in collectors[:4]]
+    assert len(keys) == len(set(keys)) == 8
+
+
+@pytest.mark.parametrize(("reporter_count", "is_stopped"), [(2, False), (5, True)])
+def test_only_reports_from_over_a_tenth_of_the_fleet_stop_a_dealer(reporter_count, is_stopped):
+    harness = Harness(has_peer_port=True)
+    for key in harness.keys[1 : 1 + reporter_count] * 10:
+        harness.send_event(events.WorkerReported(key, PeerReport(["w0", "w0", "unknown"])))
+    harness.add_job("j", paths=FORCED)
+    assert ("w0" not in list_dealers(harness)) == is_stopped
+    roles, worker = harness.scheduler.peer_roles, harness.scheduler.fleet.workers["w0"]
+    assert roles.get_state(worker) == ("stopped" if is_stopped else "active")
+    harness.advance(3600)
+    assert roles.get_state(worker) == "active"
+
+
+def test_a_reporter_that_reconnects_counts_once():
+    harness = Harness(has_peer_port=True)
+    for index in range(10):
+        harness.add_worker(f"accuser/{index}")
+        harness.send_event(events.WorkerReported(f"accuser/{index}", PeerReport(["w0"])))
+        harness.send_event(events.WorkerLeft(f"accuser/{index}"))
+        harness.add_worker(f"other{index}")
+    harness.add_job("j", paths=FORCED)
+    assert "w0" in list_dealers(harness)
+
+
+def test_a_collector_that_a_shard_found_late_collects_no_more_even_after_a_restart():
+    harness, _ = start_collected_cell()
+    late_key = list_collectors(harness)[0][0]
+    harness.send_event(events.CollectionFailed(harness.cell_ids[0], [late_key]))
+    harness.add_worker(late_key, has_peer_port=True)
+    for index in range(10):
+        harness.send_event(events.CellClosed(harness.cell_ids[-1]))
+        harness.add_job(f"k{index}", paths=COLLECTED)
+    assert {key for keys in list_collectors(harness)[1:] for key in keys} == set(harness.keys) - {late_key}
