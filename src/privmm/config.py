@@ -119,6 +119,10 @@ class WorkerConfig(Config, kw_only=True, frozen=True):
     """Budget for shares in `cache_directory`. None is 80% of its free space."""
     thread_count: Positive | None = None
     """The cores that one task uses. None is all that the process's affinity and cgroup allow."""
+    peer_port: Annotated[int, msgspec.Meta(ge=0, le=65535)] | None = None
+    """Where other workers connect, so that this one can deal and collect. 0 is any free port."""
+    peer_host: str | None = None
+    """Where they reach `peer_port`. None is the address from which this worker reaches the coordinators."""
 
 
 class ClientConfig(Config, kw_only=True, frozen=True):

@@ -46,6 +46,15 @@ group = click.Group(
 @add_option("--threads", "thread_count", type=POSITIVE_INTEGER, help="Replaces thread_count.")
 @add_option("--disk", "disk_bytes", type=SIZE, help="Replaces disk_bytes.")
 @add_option(
+    "--peer-port",
+    type=click.IntRange(0, 65535),
+    metavar="PORT",
+    help="Listen for other workers, to deal and collect.",
+)
+@add_option(
+    "--peer-host", metavar="HOST", help="Where they reach this worker, if not at its outbound address."
+)
+@add_option(
     "--address", "addresses", type=ADDRESS, multiple=True, help="Replaces the coordinators' addresses."
 )
 def run_worker(

@@ -18,6 +18,7 @@ from privmm.protocol import messages
 from privmm.protocol.connection import PeerError
 from privmm.protocol.identity import Identity, get_peer_identity
 from privmm.protocol.keepalive import KeepaliveConnection
+from privmm.protocol.peer_messages import PeerEndpoint
 from privmm.scheduling.message_budget import MessageBudget
 from privmm.scheduling.tuning import MALICIOUS_FRACTION
 
@@ -57,7 +58,7 @@ class SessionListener(Protocol):
 
     def remove_session(self, session: "WorkerSession") -> None: ...
 
-    def begin_piece(self, session: "WorkerSession", cell_id: int, size_bytes: int) -> memoryview | None: ...
+    def begin_payload(self, session: "WorkerSession", message: Any, size_bytes: int) -> memoryview | None: ...
 
     def receive_message(self, session: "WorkerSession", message: Any, payload: memoryview | None) -> None: ...
 
@@ -199,6 +200,7 @@ class WorkerSession(KeepaliveConnection[Any]):
         self.account = WorkerAccount()
         self.key = ""
         """Names the worker's process, from its Hello on."""
+        self.peer_endpoint: PeerEndpoint | None = None
         self.is_active = False
         self.stalled_count = 0
         self.on_writable: Callable[[], None] = lambda: None
@@ -260,11 +262,11 @@ class WorkerSession(KeepaliveConnection[Any]):
             self.add_cost(parsed_bytes * _PARSED_BYTE_COST_S)
 
     def begin_payload(self, message: Any, size_bytes: int) -> memoryview | None:
-        if not (self.key and isinstance(message, messages.Piece | messages.Echo)):
+        if not (self.key and isinstance(message, messages.Piece | messages.Echo | messages.RoleReport)):
             return super().begin_payload(message, size_bytes)
         payload = None
-        if isinstance(message, messages.Piece) and self.is_active:
-            payload = self._table.listener.begin_piece(self, message.cell_id, size_bytes)
+        if not isinstance(message, messages.Echo) and self.is_active:
+            payload = self._table.listener.begin_payload(self, message, size_bytes)
         elif self.on_echo and self.is_active and size_bytes == len(_ECHO_BUFFER):
             payload = _ECHO_BUFFER
         if payload is None:
@@ -284,6 +286,7 @@ class WorkerSession(KeepaliveConnection[Any]):
         elif message.protocol_version == messages.PROTOCOL_VERSION:
             self._hello_timer.cancel()
             self.key = f"{self.identity.name}/{message.instance_id & 0xFFFFFFFF:x}"
+            self.peer_endpoint = message.peer_endpoint
             self._table.admit_session(self)
         else:
             self.refuse(

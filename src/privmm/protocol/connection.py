@@ -18,7 +18,6 @@ from typing import Any, Generic, TypeVar, cast
 import msgspec
 
 _PREFIX = struct.Struct("<II")
-_STAGING_BYTES = 1 << 14
 _WRITE_HIGH_WATER_BYTES = 1 << 18
 _SIOCOUTQNSD = 0x894B
 _TCP_INFO_MIN_RTT = struct.Struct("=148xI")  # tcpi_min_rtt of `struct tcp_info`, in microseconds.
@@ -53,11 +52,13 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
     max_message_bytes = 1 << 16
     max_payload_bytes = 1 << 26
     max_write_buffer_bytes = 1 << 28
+    staging_bytes = 1 << 14
+    keepalive_idle_s = 20
 
     def __init__(self, decoder: "msgspec.msgpack.Decoder[MessageT]") -> None:
         self._decoder = decoder
         self._loop = asyncio.get_running_loop()
-        self._staging = bytearray(_STAGING_BYTES)
+        self._staging = bytearray(self.staging_bytes)
         self._staged_bytes = 0
         self._message: MessageT | None = None
         self._payload: memoryview | None = None
@@ -90,7 +91,7 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
             connected.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, 1 << 19)
             connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 60_000)
             connected.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 20)
+            connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, self.keepalive_idle_s)
             connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)
 
     def connection_lost(self, exc: Exception | None) -> None:

@@ -9,9 +9,10 @@ from typing import Annotated
 import msgspec
 
 from privmm.protocol.commands import Message, WorkerCommand
+from privmm.protocol.peer_messages import DirectoryUpdate, Lease, LeaseRequest, PeerEndpoint
 from privmm.protocol.specs import Rate, ShareSpec, WorkerStatus
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 STATUS_INTERVAL_S = 3.0
 IDLE_STATUS_INTERVAL_S = 5.0
 MAX_SHARE_COUNT = 4096
@@ -33,6 +34,7 @@ class Hello(Message, frozen=True):
     protocol_version: int
     instance_id: int
     """Random for each process, so that two machines with one credential are told apart."""
+    peer_endpoint: PeerEndpoint | None = None
 
 
 class Heartbeat(Message, frozen=True):
@@ -165,7 +167,26 @@ ControlReport = (
     | Release
     | PeerReport
 )
-DataReport = Hello | Heartbeat | LinkProbe | Echo | Offer | Piece
+
+# Each peer path adds its messages to these three.
+RoleReport = LeaseRequest
+"""From a worker to a shard."""
+RoleCommand = DirectoryUpdate | Lease
+"""From a shard to a worker."""
+PeerMessage = Heartbeat
+"""From a worker to a worker."""
+
+DataReport = Hello | Heartbeat | LinkProbe | Echo | Offer | Piece | RoleReport
 CoordinatorMessage = (
-    WorkerCommand | Heartbeat | AccessReplica | Refusal | Probe | Peers | LinkProbe | Echo | Tile | Grant
+    WorkerCommand
+    | Heartbeat
+    | AccessReplica
+    | Refusal
+    | Probe
+    | Peers
+    | LinkProbe
+    | Echo
+    | Tile
+    | Grant
+    | RoleCommand
 )

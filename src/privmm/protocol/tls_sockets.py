@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import socket
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from typing import Any, TypeVar
 
 import aiohappyeyeballs
@@ -24,6 +24,11 @@ _NEXT_ADDRESS_DELAY_S = 0.25
 _logger = logging.getLogger(__name__)
 
 ProtocolT = TypeVar("ProtocolT", bound=asyncio.BaseProtocol)
+PinCheck = Callable[[TlsConnection], Awaitable[object]]
+"""For a context without an authority. It runs before any data is read, and raises to refuse the peer.
+
+Its result is the transport's extra info "pinned_peer".
+"""
 
 
 async def open_tls_connection(
@@ -38,12 +43,25 @@ async def connect_socket(host: str, port: int) -> socket.socket:
     return await aiohappyeyeballs.start_connection(addresses, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_S)
 
 
+async def connect_to_any(addresses: Iterable[tuple[str, int]]) -> socket.socket:
+    """Each host must be an IP address."""
+    address_infos = [
+        info
+        for address in addresses
+        for info in socket.getaddrinfo(*address, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
+    ]
+    return await aiohappyeyeballs.start_connection(address_infos, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_S)
+
+
 async def start_tls_client(
-    create_protocol: Callable[[], ProtocolT], connected: socket.socket, context: SSL.Context
+    create_protocol: Callable[[], ProtocolT],
+    connected: socket.socket,
+    context: SSL.Context,
+    check_pin: PinCheck | None = None,
 ) -> ProtocolT:
-    tls = TlsConnection(get_current_context(context))
+    tls = TlsConnection(context if check_pin else get_current_context(context))
     tls.set_connect_state()
-    return (await _start_transport(create_protocol, connected, tls, context))[1]
+    return (await _start_transport(create_protocol, connected, tls, context, check_pin))[1]
 
 
 @contextlib.asynccontextmanager
@@ -63,7 +81,10 @@ async def serve_tls(
 
 @contextlib.asynccontextmanager
 async def accept_tls_connections(
-    create_protocol: Callable[[], asyncio.BaseProtocol], listener: socket.socket, context: SSL.Context
+    create_protocol: Callable[[], asyncio.BaseProtocol],
+    listener: socket.socket,
+    context: SSL.Context,
+    check_pin: PinCheck | None = None,
 ) -> AsyncIterator[None]:
     """On exit, close `listener` and the connections that have not completed their handshake."""
     loop = asyncio.get_running_loop()
@@ -79,9 +100,11 @@ async def accept_tls_connections(
             await limits.wait_for_step(address)
 
         try:
-            tls = TlsConnection(get_current_context(context))
+            tls = TlsConnection(context if check_pin else get_current_context(context))
             tls.set_accept_state()
-            transport, _ = await _start_transport(create_protocol, connected, tls, context, wait_for_step)
+            transport, _ = await _start_transport(
+                create_protocol, connected, tls, context, check_pin, wait_for_step
+            )
             identity, unproven_step_count = get_peer_identity(transport), 0
             if not identity.is_trusted:
                 tls.limit_key_updates()
@@ -120,6 +143,7 @@ async def _start_transport(
     connected: socket.socket,
     tls: TlsConnection,
     context: SSL.Context,
+    check_pin: PinCheck | None,
     wait_for_step: Callable[[], Awaitable[None]] | None = None,
 ) -> tuple[TlsTransport, ProtocolT]:
     try:
@@ -127,6 +151,7 @@ async def _start_transport(
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
             await _complete_handshake(tls, connected, wait_for_step)
         extra: dict[str, Any] = {
+            "pinned_peer": await check_pin(tls) if check_pin else None,
             "socket": connected,
             "sockname": connected.getsockname(),
             "peername": connected.getpeername(),

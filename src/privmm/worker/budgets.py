@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from privmm.config import GIB, WorkerConfig
 from privmm.machine import count_cores, get_memory_bytes
+from privmm.protocol.peer_messages import get_role_memory_bytes
 
 _RESERVED_MEMORY_BYTES = GIB // 2
 """For the interpreter, the kernels and pieces."""
@@ -14,6 +15,10 @@ class Budgets(NamedTuple):
     thread_count: int
     memory_bytes: int
     disk_bytes: int
+
+    @property
+    def role_memory_bytes(self) -> int:
+        return get_role_memory_bytes(self.memory_bytes)
 
 
 def choose_budgets(config: WorkerConfig) -> Budgets:

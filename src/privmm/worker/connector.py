@@ -9,13 +9,13 @@ from collections.abc import Callable
 from typing import Protocol
 
 import msgspec
-import numpy as np
 
 from privmm.config import WorkerConfig
 from privmm.protocol import messages
 from privmm.protocol.identity import create_transport_context
 from privmm.protocol.keepalive import KeepaliveConnection
 from privmm.protocol.messages import Address
+from privmm.protocol.peer_messages import PeerEndpoint
 from privmm.protocol.tls_sockets import open_tls_connection
 from privmm.worker.meters import LinkMeter
 
@@ -34,6 +34,10 @@ class ConnectionListener(Protocol):
     def add_connection(self, connection: "CoordinatorConnection") -> None: ...
 
     def remove_connection(self, connection: "CoordinatorConnection") -> None: ...
+
+    def begin_payload(
+        self, connection: "CoordinatorConnection", message: messages.CoordinatorMessage, size_bytes: int
+    ) -> memoryview | None: ...
 
     def receive_message(
         self,
@@ -70,14 +74,17 @@ class CoordinatorConnection(KeepaliveConnection[messages.CoordinatorMessage]):
         self.closed.set()
 
     def begin_payload(self, message: messages.CoordinatorMessage, size_bytes: int) -> memoryview | None:
-        self._transfer_count += 1
-        self._listener.link.begin_transfer(time.monotonic())
-        return np.empty(size_bytes, np.uint8).data
+        if (payload := self._listener.begin_payload(self, message, size_bytes)) is not None:
+            self._transfer_count += 1
+            self._listener.link.begin_transfer(time.monotonic())
+        return payload
 
     def receive_message(self, message: messages.CoordinatorMessage, payload: memoryview | None) -> None:
         if payload:
-            is_lower_bound = isinstance(message, messages.Tile) and message.is_rate_lower_bound
-            self._end_transfer(payload.nbytes, is_lower_bound or isinstance(message, messages.Echo))
+            is_lower_bound = getattr(
+                message, "is_rate_lower_bound", not isinstance(message, messages.LinkProbe)
+            )
+            self._end_transfer(payload.nbytes, is_lower_bound)
         self._listener.receive_message(self, message, payload)
 
     def _end_transfer(self, size_bytes: int, is_lower_bound: bool) -> None:
@@ -113,7 +120,8 @@ class Connector:
         self.shards: dict[str, CoordinatorConnection] = {}
         """By name."""
 
-    def start(self) -> None:
+    def start(self, peer_endpoint: PeerEndpoint | None = None) -> None:
+        self._hello = msgspec.structs.replace(self._hello, peer_endpoint=peer_endpoint)
         self._connect_to_peers()
 
     def add_connection(self, connection: CoordinatorConnection) -> None:

@@ -24,6 +24,7 @@ from privmm.runtime import configure_logging, run_service, run_until_stopped
 from privmm.worker.budgets import choose_budgets
 from privmm.worker.connector import Connector, CoordinatorConnection
 from privmm.worker.meters import LinkMeter, TrafficCostMeter
+from privmm.worker.peers.network import WorkerNetwork
 from privmm.worker.replica_file import ReplicaFile
 from privmm.worker.share_files import ShareFiles
 from privmm.worker.share_store import ShareStore
@@ -35,6 +36,8 @@ _logger = logging.getLogger(__name__)
 
 
 class Worker:
+    network_type = WorkerNetwork
+
     def __init__(self, config: WorkerConfig) -> None:
         self._loop = asyncio.get_running_loop()
         self._budgets = choose_budgets(config)
@@ -52,6 +55,7 @@ class Worker:
         self._cancellations: dict[WorkerTask, threading.Event] = {}
         """Of the running tasks."""
         self.link, self._traffic_cost = LinkMeter(), TrafficCostMeter()
+        self.peers = self.network_type(config, self.connector.shards, self._traffic_cost)
         self._is_draining = self._has_probed_link = False
         self._is_refused = asyncio.Event()
         self._refusal = ""
@@ -59,8 +63,12 @@ class Worker:
         self.on_peers: Callable[[messages.Peers], None] = lambda _: None
 
     async def run(self, stop: asyncio.Event) -> None:
+        async with self.peers.serve():
+            await self._serve_tasks(stop)
+
+    async def _serve_tasks(self, stop: asyncio.Event) -> None:
         self._state.record_speed_probe(self.measure_speed())
-        self.connector.start()
+        self.connector.start(self.peers.endpoint)
         await run_until_stopped(stop, self._send_statuses(), self._is_refused.wait())
         _logger.info("draining")
         self._is_draining = True
@@ -96,6 +104,7 @@ class Worker:
             *speeds,
             self._is_draining,
             self._traffic_cost.get_cpu_s_per_byte(),
+            has_peer_port=self.peers.endpoint.port is not None,
         )
 
     def store_tile(self, spec: ShareSpec, tile_index: int, payload: memoryview) -> None:
@@ -154,7 +163,21 @@ class Worker:
         if connection is self.connector.control:
             self._state.cancel_tasks()
         self.connector.remove_connection(connection)
+        if connection.peers and connection.peers.name not in self.connector.shards:
+            self.peers.remove_shard(connection.peers.name)
         self._state.release_stranded_pieces()
+
+    def begin_payload(
+        self, connection: CoordinatorConnection, message: messages.CoordinatorMessage, size_bytes: int
+    ) -> memoryview | None:
+        if isinstance(message, messages.RoleCommand) and (shard := self._get_shard_name(connection)):
+            return self.peers.begin_shard_payload(shard, message, size_bytes)
+        return np.empty(size_bytes, np.uint8).data
+
+    def _get_shard_name(self, connection: CoordinatorConnection) -> str | None:
+        """Return None unless `connection` is the newest one to a shard."""
+        name = connection.peers.name if connection.peers else ""
+        return name if self.connector.shards.get(name) is connection else None
 
     def receive_message(
         self,
@@ -167,7 +190,9 @@ class Worker:
                 self.store_tile(spec, tile_index, payload)
             case messages.Grant(cell_id):
                 self._state.receive_grant(cell_id)
-            case messages.Peers():
+            case messages.Peers(name):
+                if self.connector.shards.get(name, connection) is not connection:
+                    self.peers.remove_shard(name)
                 self.connector.update_peers(connection, message)
                 self.on_peers(message)
             case messages.AccessReplica():
@@ -187,10 +212,15 @@ class Worker:
                 self._state.cancel_tasks()
                 if deletes_shares:
                     self._store.discard_shares()
+                if shard := self._get_shard_name(connection):
+                    self.peers.remove_shard(shard)
                 if is_final:
                     self._is_refused.set()
             case _ if connection is self.connector.control and isinstance(message, commands.WorkerCommand):
                 self._state.receive_command(message)
+            case _ if isinstance(message, messages.RoleCommand):
+                if shard := self._get_shard_name(connection):
+                    self.peers.receive_from_shard(shard, message, payload)
 
     async def _send_statuses(self) -> None:
         while True:

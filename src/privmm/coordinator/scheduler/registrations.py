@@ -50,8 +50,8 @@ class RegistrationQueue:
         if self._buffers.pop(session, None) is None and self._links:
             self._links.remove_session(session)
 
-    def begin_piece(self, session: WorkerSession, cell_id: int, size_bytes: int) -> memoryview | None:
-        raise PeerError("the scheduler takes no piece")
+    def begin_payload(self, session: WorkerSession, message: object, size_bytes: int) -> memoryview | None:
+        raise PeerError("the scheduler takes no payload")
 
     def receive_message(
         self, session: WorkerSession, message: messages.ControlReport, payload: memoryview | None

@@ -22,8 +22,10 @@ from privmm.coordinator.shard.failures import describe_failure
 from privmm.coordinator.shard.link_probe import LINK_PROBE_ROUTE, LinkProber
 from privmm.coordinator.shard.memory import HeapTrimmer
 from privmm.coordinator.shard.operands import OperandStore
+from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.peer_monitor import PeerMonitor
 from privmm.coordinator.shard.peer_rates import FILLER_ROUTE, PeerRateMeter, send_filler
+from privmm.coordinator.shard.peer_roles import ShardRole
 from privmm.coordinator.shard.piece_receiver import PieceReceiver
 from privmm.coordinator.shard.scheduler_link import SchedulerLink
 from privmm.coordinator.shard.segments import SegmentStore
@@ -35,6 +37,7 @@ from privmm.protocol.authorization import IDENTITY_KEY
 from privmm.protocol.connection import encode_frame
 from privmm.protocol.counters import Counters
 from privmm.protocol.identity import create_transport_context
+from privmm.protocol.peer_messages import LeaseRequest
 from privmm.protocol.specs import Run
 from privmm.protocol.tls_sockets import serve_tls
 from privmm.runtime import run_until_stopped, wait_for_event
@@ -55,6 +58,7 @@ class Shard:
         self._totals = Counters()
         self._chunks = ChunkReplicator(config)
         self._sessions = SessionTable(self, worker_messages.DataReport)
+        self._directory = PeerDirectory()
         self._operands = OperandStore(self._main.send_message)
         self._segments = SegmentStore(self._chunks, self._operands, config.shard_memory_bytes)
         self._verifiers = VerifierBuilder(
@@ -82,6 +86,7 @@ class Shard:
             send_event,
             self._report_failure,
         )
+        self._roles: list[ShardRole] = []
         self._peers = worker_messages.Peers(self._name, 0, None, [])
         self._has_view, self._is_report_due = asyncio.Event(), asyncio.Event()
         self._view_expires_at = 0.0
@@ -168,19 +173,34 @@ class Shard:
     # Events from sessions.
 
     def add_session(self, session: WorkerSession) -> None:
-        session.on_writable = functools.partial(self._distributor.state.resume_session, session)
+        session.on_writable = functools.partial(self._resume_session, session)
+        if session.peer_endpoint:
+            source_host = session.transport.get_extra_info("peername")[0]
+            self._directory.add_session(session, session.peer_endpoint, source_host)
         session.send_message(self._peers)
         self._link.send_event(messages.LinkChanged(session.key, True))
         self._is_report_due.set()
 
+    def _resume_session(self, session: WorkerSession) -> None:
+        self._distributor.state.resume_session(session)
+        for role in self._roles:
+            role.resume_session(session)
+
     def remove_session(self, session: WorkerSession) -> None:
+        self._directory.remove_session(session)
+        for role in self._roles:
+            role.remove_session(session)
         self._distributor.state.remove_session(session)
         self._piece_receiver.state.remove_worker(session.key)
         self._link.send_event(messages.LinkChanged(session.key, False))
         self._is_report_due.set()
 
-    def begin_piece(self, session: WorkerSession, cell_id: int, size_bytes: int) -> memoryview | None:
-        return self._piece_receiver.begin_piece(session, cell_id, size_bytes)
+    def begin_payload(
+        self, session: WorkerSession, message: worker_messages.DataReport, size_bytes: int
+    ) -> memoryview | None:
+        if isinstance(message, worker_messages.Piece):
+            return self._piece_receiver.begin_piece(session, message.cell_id, size_bytes)
+        return self._get_role(message).begin_payload(session, message, size_bytes)
 
     def receive_message(
         self, session: WorkerSession, message: worker_messages.DataReport, payload: memoryview | None
@@ -196,6 +216,13 @@ class Shard:
                 self._piece_receiver.state.receive_offer(session.key, message)
             case worker_messages.LinkProbe():
                 session.send_payload(message, memoryview(bytes(worker_messages.LINK_PROBE_BYTES)))
+            case LeaseRequest():
+                self._directory.renew_lease(session)
+            case _:
+                self._get_role(message).receive_message(session, message, payload)
+
+    def _get_role(self, message: commands.Message) -> ShardRole:
+        return next((role for role in self._roles if isinstance(message, role.message_types)), ShardRole())
 
     def _receive_from_main(self, message: messages.MainMessage) -> None:
         match message:
@@ -282,6 +309,7 @@ class Shard:
         heap = HeapTrimmer(self._config.shard_memory_bytes)
         while True:
             heap.trim_if_needed()
+            self._directory.send_updates()
             self._main.missed_heartbeat_count += 1
             # Without its main process, a shard gets no keys. Its silence moves its work to others.
             if self._main.missed_heartbeat_count <= self._link.silence.interval_count:

@@ -23,7 +23,7 @@ from privmm.deploy.local.readiness import find_unready_cause, is_listening
 from privmm.deploy.local.renewal import keep_certificates_valid
 from privmm.deploy.local.settings import LocalOptions, open_local_deployment, reserve_endpoint
 from privmm.deploy.local.supervisor import Supervisor, read_log_tail
-from privmm.deploy.ports import PortReserver
+from privmm.deploy.ports import LOOPBACK_HOST, PortReserver
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.paths import parse_local_path
 from privmm.private_files import create_private_directory, lock_directory
@@ -250,13 +250,15 @@ class LocalCluster:
         self._deployment.enroll_nodes(
             "worker", {worker.name: None for worker in workers if not worker.is_enrolled}
         )
-        budgets = {
+        defaults: dict[str, object] = {
             "memory_bytes": machine.choose_worker_memory_bytes(worker_count),
             "thread_count": self._worker_thread_count,
             "disk_bytes": 0,
+            "peer_port": 0,
+            "peer_host": LOOPBACK_HOST,
         }
         for worker, profile in zip(workers, profiles, strict=True):
-            self._deployment.write_config("worker", worker.name, worker.directory, **budgets)
+            self._deployment.write_config("worker", worker.name, worker.directory, **defaults)
             worker.set_profile(profile)
         self.workers += workers
         return workers

@@ -1,0 +1,66 @@
+"""A worker process's identity toward its peers: a self-signed certificate, which shards pin by fingerprint.
+
+It chains to no authority and has no serverAuth, so no client takes a peer port for a coordinator.
+"""
+
+import datetime
+from typing import NamedTuple
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+from cryptography.x509.oid import ExtendedKeyUsageOID
+from OpenSSL import SSL
+
+from privmm.errors import PrivmmError
+from privmm.protocol.certificates import generate_key
+from privmm.protocol.identity import create_subject, get_certificate_identity
+from privmm.protocol.peer_messages import Peer
+
+_SSL_MODE_ENABLE_PARTIAL_WRITE = 1
+
+
+class PeerCredential(NamedTuple):
+    peer: Peer
+    context: SSL.Context
+    """For both ends. It only proves possession of a certificate's key: compare the result of `read_peer`."""
+
+
+def create_peer_credential(name: str, point: int) -> PeerCredential:
+    """The key stays in memory. The certificate is valid while a shard lists it, whatever its dates say."""
+    key, subject = generate_key(), create_subject("worker", name, point)
+    certificate = (
+        x509.CertificateBuilder(subject, subject, key.public_key(), x509.random_serial_number())
+        .not_valid_before(datetime.datetime(2000, 1, 1))
+        .not_valid_after(datetime.datetime(9999, 12, 31))
+        .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH]), critical=False)
+        .sign(key, hashes.SHA256())
+    )
+    context = SSL.Context(SSL.TLS_METHOD)
+    context.set_min_proto_version(SSL.TLS1_3_VERSION)
+    context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT, _is_leaf)
+    context.use_certificate(certificate)
+    context.use_privatekey(key)
+    context.set_options(SSL.OP_NO_TICKET)
+    context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
+    context.clear_mode(_SSL_MODE_ENABLE_PARTIAL_WRITE)
+    context.set_mode(SSL.MODE_RELEASE_BUFFERS)
+    return PeerCredential(Peer(name, point, certificate.fingerprint(hashes.SHA256())), context)
+
+
+def _is_leaf(connection: SSL.Connection, certificate: object, error: int, depth: int, is_valid: int) -> bool:
+    return depth == 0
+
+
+def read_peer(tls: SSL.Connection) -> Peer:
+    """Return what the other end's certificate claims. It is true only if a directory has an equal Peer.
+
+    A worker that announces another's fingerprint gains nothing, since the name and the point then differ.
+    """
+    try:
+        certificate = tls.get_peer_certificate(as_cryptography=True)
+        identity = get_certificate_identity(certificate) if certificate else None
+    except (ValueError, TypeError, x509.InvalidVersion) as error:
+        raise PrivmmError(f"the peer's certificate is malformed: {error}") from error
+    if certificate is None or identity is None or identity.role != "worker":
+        raise PrivmmError("the peer presented no worker's certificate")
+    return Peer(identity.name, identity.point, certificate.fingerprint(hashes.SHA256()))

@@ -1,0 +1,1 @@
+"""The network among workers, and the roles that use it: dealing and collecting."""

@@ -1,0 +1,100 @@
+"""A connection between two workers. Everything that arrives here is untrusted."""
+
+import asyncio
+import time
+from typing import Protocol
+
+import msgspec
+
+from privmm.protocol import messages
+from privmm.protocol.commands import Message
+from privmm.protocol.connection import Connection
+from privmm.protocol.peer_messages import MAX_PEER_MESSAGE_BYTES, MAX_PEER_PAYLOAD_BYTES
+from privmm.scheduling.message_budget import MessageBudget
+
+_CONNECTION_COST_S = 2e-3
+_MESSAGE_COST_S = 5e-5
+_READ_COST_S = 1e-5
+_PARSED_BYTE_COST_S = 1e-8
+_DISCARDED_BYTE_COST_S = 1e-9
+_PAYLOAD_REFUND_S = 10 * _MESSAGE_COST_S
+"""For each payload that a role sends or accepts, so that the budget never limits useful work."""
+_decoder = msgspec.msgpack.Decoder(messages.PeerMessage)
+
+
+class PeerListener(Protocol):
+    budget: MessageBudget
+
+    def add_connection(self, connection: "PeerConnection") -> None: ...
+
+    def remove_connection(self, connection: "PeerConnection") -> None: ...
+
+    def check_source(self, connection: "PeerConnection") -> None: ...
+
+    def resume_sending(self) -> None: ...
+
+    def begin_payload(self, message: Message, size_bytes: int) -> memoryview | None: ...
+
+    def receive_message(self, message: Message, payload: memoryview | None) -> None: ...
+
+
+class PeerConnection(Connection[Message]):
+    """It sends no heartbeats, since a fleet has one for each pair. The roles' timeouts cover silence."""
+
+    max_message_bytes = MAX_PEER_MESSAGE_BYTES
+    max_payload_bytes = MAX_PEER_PAYLOAD_BYTES
+    max_write_buffer_bytes = 2 * MAX_PEER_PAYLOAD_BYTES
+    staging_bytes = 1 << 10
+    keepalive_idle_s = 600
+
+    def __init__(self) -> None:
+        super().__init__(_decoder)
+        self._resume_timer: asyncio.TimerHandle | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._listener: PeerListener = transport.get_extra_info("pinned_peer")
+        self._budget = self._listener.budget
+        super().connection_made(transport)
+        self._budget.add_cost(_CONNECTION_COST_S)
+        self._listener.add_connection(self)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        if self._resume_timer:
+            self._resume_timer.cancel()
+        self._listener.remove_connection(self)
+
+    def resume_writing(self) -> None:
+        super().resume_writing()
+        self._listener.resume_sending()
+
+    def send_payload(self, message: msgspec.Struct, payload: memoryview) -> None:
+        self._budget.add_cost(-_PAYLOAD_REFUND_S)
+        super().send_payload(message, payload)
+
+    def begin_payload(self, message: Message, size_bytes: int) -> memoryview | None:
+        self._listener.check_source(self)
+        payload = self._listener.begin_payload(message, size_bytes)
+        self._budget.add_cost(_MESSAGE_COST_S if payload is None else -_PAYLOAD_REFUND_S)
+        return payload
+
+    def receive_message(self, message: Message, payload: memoryview | None) -> None:
+        self._budget.add_cost(_MESSAGE_COST_S)
+        self._listener.check_source(self)
+        self._listener.receive_message(message, payload)
+
+    def buffer_updated(self, nbytes: int) -> None:
+        """Stop reading while the peer is in debt."""
+        if not self._remaining_bytes:
+            self._budget.add_cost(_READ_COST_S + nbytes * _PARSED_BYTE_COST_S)
+        elif self._payload is None:
+            self._budget.add_cost(_READ_COST_S + nbytes * _DISCARDED_BYTE_COST_S)
+        super().buffer_updated(nbytes)
+        pause_s = self._budget.update_credit(time.monotonic())
+        if pause_s and self.is_open and self._resume_timer is None:
+            self.transport.pause_reading()
+            self._resume_timer = self._loop.call_later(pause_s, self._resume_reading)
+
+    def _resume_reading(self) -> None:
+        self._resume_timer = None
+        self.transport.resume_reading()

@@ -1,0 +1,206 @@
+"""The PeerNetwork of a worker process. It connects the roles to the shards, and to peers by pinned TLS."""
+
+import asyncio
+import contextlib
+import socket
+import time
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+
+from privmm.config import WorkerConfig
+from privmm.errors import PrivmmError
+from privmm.protocol.commands import Message
+from privmm.protocol.identity import load_identity
+from privmm.protocol.peer_identity import create_peer_credential, read_peer
+from privmm.protocol.peer_messages import DirectoryUpdate, Lease, LeaseRequest, Peer, PeerEndpoint
+from privmm.protocol.tls_connection import TlsConnection
+from privmm.protocol.tls_sockets import accept_tls_connections, connect_to_any, start_tls_client
+from privmm.worker.connector import CoordinatorConnection
+from privmm.worker.meters import TrafficCostMeter
+from privmm.worker.peers import addresses
+from privmm.worker.peers.connection import PeerConnection
+from privmm.worker.peers.directory import Directories
+from privmm.worker.peers.link import PeerLink
+from privmm.worker.peers.roles import PeerRole, ResultT, Timer
+
+CONNECT_TIMEOUT_S = 20.0
+LISTING_TIMEOUT_S = 5.0
+"""A peer may get its directory first. Its connection then waits, unread, until this worker lists it."""
+_CONNECT_INTERVAL_S = 0.002
+"""Between the starts of handshakes, so that hundreds of them do not stall the event loop."""
+
+
+class WorkerNetwork:
+    def __init__(
+        self,
+        config: WorkerConfig,
+        shards: Mapping[str, CoordinatorConnection],
+        traffic_cost: TrafficCostMeter,
+    ) -> None:
+        self._loop, self._shards, self._traffic_cost = asyncio.get_running_loop(), shards, traffic_cost
+        identity = load_identity(config.credential_directory)
+        self.peer, self._context = create_peer_credential(identity.name, identity.point)
+        self._listener: socket.socket | None = None
+        self.endpoint = PeerEndpoint(self.peer.fingerprint)
+        if config.peer_port is not None:
+            host = addresses.resolve_own_host(config.peer_host) if config.peer_host else None
+            self._listener = addresses.create_listener(host, config.peer_port)
+            self.endpoint = PeerEndpoint(self.peer.fingerprint, self._listener.getsockname()[1], host)
+        self._roles: list[PeerRole] = []
+        self._roles_by_type: dict[type, PeerRole] = {}
+        self._directories = Directories()
+        self._directory_changed = asyncio.Event()
+        self._links: dict[Peer, PeerLink] = {}
+        self._connect_lock = asyncio.Lock()
+        self._executor = ThreadPoolExecutor(1)
+
+    def add_role(self, role: PeerRole) -> None:
+        self._roles.append(role)
+        self._roles_by_type |= dict.fromkeys(role.message_types, role)
+
+    @contextlib.asynccontextmanager
+    async def serve(self) -> AsyncIterator[None]:
+        async with contextlib.AsyncExitStack() as stack:
+            stack.callback(lambda: self._remove_links(list(self._links)))
+            if self._listener:
+                await stack.enter_async_context(
+                    accept_tls_connections(
+                        self.create_connection, self._listener, self._context, self._admit_peer
+                    )
+                )
+            yield
+
+    # The PeerNetwork.
+
+    def get_peer(self, shard: str, peer_index: int) -> Peer | None:
+        return self._directories.get_peer(shard, peer_index)
+
+    def check_lease(self, shard: str) -> bool:
+        now = self.get_time()
+        if shard in self._shards and self._directories.begin_renewal(shard, now):
+            self.send_to_shard(shard, LeaseRequest())
+        return self._directories.has_lease(shard, now)
+
+    def send_to_shard(self, shard: str, message: Message, payload: memoryview | None = None) -> None:
+        if connection := self._shards.get(shard):
+            self._count_payload(payload)
+            connection.send_message(message) if payload is None else connection.send_payload(message, payload)
+
+    def send_to_peer(self, peer: Peer, message: Message, payload: memoryview | None = None) -> None:
+        if not self._directories.is_listed(peer):
+            self._loop.call_soon(self.handle_peer_loss, peer)
+        elif peer == self.peer:
+            self._loop.call_soon(self._receive_from_self, message, payload)
+        else:
+            self._count_payload(payload)
+            self._get_link(peer).send_message(message, payload)
+
+    def is_writable(self, peer: Peer) -> bool:
+        return peer not in self._links or self._links[peer].is_writable
+
+    def get_time(self) -> float:
+        """Unlike time.monotonic, it advances while the machine is suspended, as a lease needs."""
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> Timer:
+        return self._loop.call_later(delay_s, callback)
+
+    def run_in_thread(self, function: Callable[[], ResultT], callback: Callable[[ResultT], None]) -> None:
+        future = self._loop.run_in_executor(self._executor, function)
+        future.add_done_callback(lambda _: callback(future.result()))
+
+    # Events from shards.
+
+    def begin_shard_payload(self, shard: str, message: Message, size_bytes: int) -> memoryview | None:
+        return self._get_role(message).begin_shard_payload(shard, message, size_bytes)
+
+    def receive_from_shard(self, shard: str, message: Message, payload: memoryview | None) -> None:
+        match message:
+            case DirectoryUpdate():
+                self._remove_links(self._directories.apply_update(shard, message))
+                self._directory_changed.set()
+                self._directory_changed.clear()
+            case Lease():
+                self._directories.finish_renewal(shard)
+                for role in self._roles:
+                    role.handle_lease(shard)
+            case _:
+                self._count_payload(payload)
+                self._get_role(message).receive_from_shard(shard, message, payload)
+
+    def remove_shard(self, shard: str) -> None:
+        unlisted_peers = self._directories.remove_shard(shard)
+        for role in self._roles:
+            role.handle_shard_loss(shard)
+        self._remove_links(unlisted_peers)
+
+    # Events from links.
+
+    async def connect_to_peer(self, link: PeerLink) -> None:
+        async def check_pin(tls: TlsConnection) -> PeerLink:
+            if read_peer(tls) != link.peer:
+                raise PrivmmError(f"another certificate than that of {link.peer.name} answered")
+            tls.limit_key_updates()
+            return link
+
+        # Only a worker that reaches a shard by loopback shares a machine with the peers that do.
+        own_hosts = {shard.transport.get_extra_info("sockname")[0] for shard in self._shards.values()}
+        is_local = any(map(addresses.is_loopback, own_hosts))
+        listed_addresses = self._directories.get_addresses(link.peer)
+        permitted_addresses = [item for item in listed_addresses if addresses.is_permitted(item[0], is_local)]
+        if not permitted_addresses:
+            raise PrivmmError(f"none of the addresses {listed_addresses} is permitted")
+        async with self._connect_lock:
+            await asyncio.sleep(_CONNECT_INTERVAL_S)
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            connected = await connect_to_any(permitted_addresses)
+            await start_tls_client(self.create_connection, connected, self._context, check_pin)
+
+    def create_connection(self) -> PeerConnection:
+        return PeerConnection()
+
+    def begin_peer_payload(self, peer: Peer, message: Message, size_bytes: int) -> memoryview | None:
+        return self._get_role(message).begin_peer_payload(peer, message, size_bytes)
+
+    def receive_from_peer(self, peer: Peer, message: Message, payload: memoryview | None) -> None:
+        self._count_payload(payload)
+        self._get_role(message).receive_from_peer(peer, message, payload)
+
+    def resume_peer(self, peer: Peer) -> None:
+        for role in self._roles:
+            role.resume_peer(peer)
+
+    def handle_peer_loss(self, peer: Peer) -> None:
+        for role in self._roles:
+            role.handle_peer_loss(peer)
+
+    async def _admit_peer(self, tls: TlsConnection) -> PeerLink:
+        peer = read_peer(tls)
+        async with asyncio.timeout(LISTING_TIMEOUT_S):
+            while not self._directories.is_listed(peer):
+                await self._directory_changed.wait()
+        return self._get_link(peer)
+
+    def _get_role(self, message: Message) -> PeerRole:
+        return self._roles_by_type.get(type(message)) or PeerRole()
+
+    def _get_link(self, peer: Peer) -> PeerLink:
+        if peer not in self._links:
+            self._links[peer] = PeerLink(peer, self)
+        return self._links[peer]
+
+    def _remove_links(self, peers: Iterable[Peer]) -> None:
+        for peer in peers:
+            if link := self._links.pop(peer, None):
+                link.reset()
+
+    def _receive_from_self(self, message: Message, payload: memoryview | None) -> None:
+        if payload is None:
+            self.receive_from_peer(self.peer, message, None)
+        elif (buffer := self.begin_peer_payload(self.peer, message, payload.nbytes)) is not None:
+            buffer[:] = payload.cast("B")
+            self.receive_from_peer(self.peer, message, buffer)
+
+    def _count_payload(self, payload: memoryview | None) -> None:
+        if payload is not None:
+            self._traffic_cost.add_payload(payload.nbytes)
