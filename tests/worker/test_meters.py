@@ -32,7 +32,8 @@ async def test_every_payload_that_a_throttled_link_queues_ends_its_transfer(is_c
     delivered, downlink = asyncio.Queue(), ThrottledLink()
     downlink.bytes_per_second = 1e6
     listener = Mock(receive_message=lambda *arguments: delivered.put_nowait(arguments))
-    connection = ThrottledConnection(listener, False, downlink, ThrottledLink())
+    listener.begin_payload = lambda connection, message, size_bytes: memoryview(bytearray(size_bytes))
+    connection = ThrottledConnection(listener, False).set_links(downlink, ThrottledLink())
     connection.connection_made(Mock())
     for _ in range(3):  # One read of the socket may contain several frames.
         connection.receive_message(Echo(), connection.begin_payload(Echo(), 100))
@@ -41,7 +42,8 @@ async def test_every_payload_that_a_throttled_link_queues_ends_its_transfer(is_c
     else:
         for _ in range(3):
             await delivered.get()
-    assert listener.link.begin_transfer.call_count == listener.link.end_transfer.call_count == 3
+    expected_count = 1 if is_connection_lost else 3
+    assert listener.link.begin_transfer.call_count == listener.link.end_transfer.call_count == expected_count
 
 
 def test_only_intervals_of_bulk_traffic_set_the_cpu_time_per_byte():

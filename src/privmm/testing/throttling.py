@@ -2,12 +2,15 @@
 
 import collections
 import time
+from typing import Self
 
 import msgspec
 
-from privmm.protocol import messages
-from privmm.protocol.connection import encode_frame
-from privmm.worker.connector import ConnectionListener, CoordinatorConnection
+from privmm.protocol.commands import Message
+from privmm.protocol.connection import Connection, MessageT, PeerError, encode_frame
+from privmm.protocol.messages import CoordinatorMessage
+from privmm.worker.connector import CoordinatorConnection
+from privmm.worker.peers.connection import PeerConnection
 
 _SLICE_S = 0.02
 
@@ -28,24 +31,31 @@ class ThrottledLink:
         return self._free_at - now
 
 
-class ThrottledConnection(CoordinatorConnection):
+class _Throttle(Connection[MessageT]):
     """Holds each payload for its time on the link. Messages keep their order, and others cost no time."""
 
-    def __init__(
-        self, listener: ConnectionListener, is_control: bool, downlink: ThrottledLink, uplink: ThrottledLink
-    ) -> None:
-        super().__init__(listener, is_control)
+    def set_links(self, downlink: ThrottledLink, uplink: ThrottledLink) -> Self:
         self._downlink, self._uplink = downlink, uplink
-        self._inbound: collections.deque[tuple[messages.CoordinatorMessage, memoryview | None]] = (
-            collections.deque()
-        )
-        self._outbound: collections.deque[tuple[memoryview, bool]] = collections.deque()
+        self._inbound = collections.deque[tuple[MessageT, memoryview | None, bool]]()
+        self._outbound = collections.deque[tuple[memoryview, bool]]()
+        self._is_begun = True
+        """Whether the listener knows of the arriving payload. It must first get the frames before it."""
+        return self
 
-    def receive_message(self, message: messages.CoordinatorMessage, payload: memoryview | None) -> None:
-        if not self._inbound and (payload is None or self._downlink.bytes_per_second is None):
+    def begin_payload(self, message: MessageT, size_bytes: int) -> memoryview | None:
+        self._is_begun = not self._inbound
+        return (
+            super().begin_payload(message, size_bytes)
+            if self._is_begun
+            else memoryview(bytearray(size_bytes))
+        )
+
+    def receive_message(self, message: MessageT, payload: memoryview | None) -> None:
+        is_begun = payload is None or self._is_begun
+        if is_begun and not self._inbound and (payload is None or self._downlink.bytes_per_second is None):
             super().receive_message(message, payload)
             return
-        self._inbound.append((message, payload))
+        self._inbound.append((message, payload, is_begun))
         if len(self._inbound) == 1:
             self.transport.pause_reading()
             self._schedule_delivery()
@@ -58,7 +68,8 @@ class ThrottledConnection(CoordinatorConnection):
         self.flush()
         step = max(1024, int(_SLICE_S * (self._uplink.bytes_per_second or 1e9)))
         for start in range(0, payload.nbytes, step):
-            self._queue_slice(payload[start : start + step], is_payload=True)
+            self._queue_slice(payload.cast("B")[start : start + step], is_payload=True)
+        self.is_writable = self.is_writable and not self._outbound
 
     def send_frame(self, frame: bytes, is_urgent: bool = True) -> None:
         if self._outbound:
@@ -67,18 +78,23 @@ class ThrottledConnection(CoordinatorConnection):
             super().send_frame(frame, is_urgent)
 
     def _schedule_delivery(self) -> None:
-        payload = self._inbound[0][1]
-        self._loop.call_later(
-            self._downlink.reserve_time(payload.nbytes) if payload else 0, self._deliver_message
-        )
+        message, payload, is_begun = self._inbound[0]
+        delay_s = self._downlink.reserve_time(payload.nbytes) if payload else 0
+        buffer = payload
+        if payload and not is_begun and (buffer := super().begin_payload(message, payload.nbytes)):
+            buffer[:] = payload
+        self._inbound[0] = message, buffer, buffer is not None or payload is None
+        self._loop.call_later(delay_s, self._deliver_message)
 
     def _deliver_message(self) -> None:
-        if self.is_open:
-            super().receive_message(*self._inbound.popleft())
-            if self._inbound:
-                self._schedule_delivery()
-            else:
-                self.transport.resume_reading()
+        message, payload, is_accepted = self._inbound.popleft()
+        try:
+            if self.is_open and is_accepted:
+                super().receive_message(message, payload)
+            if self.is_open:
+                self._schedule_delivery() if self._inbound else self.transport.resume_reading()
+        except PeerError:
+            self.abort()
 
     def _queue_slice(self, data: memoryview, is_payload: bool) -> None:
         self._outbound.append((data, is_payload))
@@ -94,3 +110,13 @@ class ThrottledConnection(CoordinatorConnection):
             self.transport.write(self._outbound.popleft()[0])
             if self._outbound:
                 self._schedule_write()
+            else:
+                self.resume_writing()
+
+
+class ThrottledConnection(_Throttle[CoordinatorMessage], CoordinatorConnection):
+    pass
+
+
+class ThrottledPeerConnection(_Throttle[Message], PeerConnection):
+    pass

@@ -67,7 +67,7 @@ class ProfiledWorker(Worker):
         self._downlink.bytes_per_second = self._uplink.bytes_per_second = profile.link_bytes_per_second
 
     def create_connection(self, is_control: bool) -> CoordinatorConnection:
-        return ThrottledConnection(self, is_control, self._downlink, self._uplink)
+        return ThrottledConnection(self, is_control).set_links(self._downlink, self._uplink)
 
     def measure_speed(self) -> float:
         max_speed = _TYPICAL_PRIME_COUNT * (self._profile.macs_per_second or float("inf"))

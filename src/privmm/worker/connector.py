@@ -35,6 +35,8 @@ class ConnectionListener(Protocol):
 
     def remove_connection(self, connection: "CoordinatorConnection") -> None: ...
 
+    def resume_connection(self, connection: "CoordinatorConnection") -> None: ...
+
     def begin_payload(
         self, connection: "CoordinatorConnection", message: messages.CoordinatorMessage, size_bytes: int
     ) -> memoryview | None: ...
@@ -72,6 +74,10 @@ class CoordinatorConnection(KeepaliveConnection[messages.CoordinatorMessage]):
             self._end_transfer(0, is_lower_bound=True)
         self._listener.remove_connection(self)
         self.closed.set()
+
+    def resume_writing(self) -> None:
+        super().resume_writing()
+        self._listener.resume_connection(self)
 
     def begin_payload(self, message: messages.CoordinatorMessage, size_bytes: int) -> memoryview | None:
         if (payload := self._listener.begin_payload(self, message, size_bytes)) is not None:

@@ -167,6 +167,10 @@ class Worker:
             self.peers.remove_shard(connection.peers.name)
         self._state.release_stranded_pieces()
 
+    def resume_connection(self, connection: CoordinatorConnection) -> None:
+        if shard := self._get_shard_name(connection):
+            self.peers.resume_shard(shard)
+
     def begin_payload(
         self, connection: CoordinatorConnection, message: messages.CoordinatorMessage, size_bytes: int
     ) -> memoryview | None:

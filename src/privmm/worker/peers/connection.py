@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from typing import Protocol
+from typing import Any, Protocol
 
 import msgspec
 
@@ -19,7 +19,7 @@ _PARSED_BYTE_COST_S = 1e-8
 _DISCARDED_BYTE_COST_S = 1e-9
 _PAYLOAD_REFUND_S = 10 * _MESSAGE_COST_S
 """For each payload that a role sends or accepts, so that the budget never limits useful work."""
-_decoder = msgspec.msgpack.Decoder(messages.PeerMessage)
+_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(messages.PeerMessage)
 
 
 class PeerListener(Protocol):

@@ -73,10 +73,8 @@ class PeerLink:
         self._listener.handle_peer_loss(self.peer)
 
     def add_connection(self, connection: PeerConnection) -> None:
-        if (
-            self._source or len(self._connections) == MAX_CONNECTION_COUNT
-        ):  # The peer has given up on the others.
-            self.reset()
+        if self._source or len(self._connections) == MAX_CONNECTION_COUNT:
+            self.reset()  # The peer has given up on them.
         self._connections.append(connection)
         if self._connect_task and self._connect_task is not asyncio.current_task():
             self._connect_task.cancel()  # A TLS 1.3 client finishes first, so the peer has not used it.

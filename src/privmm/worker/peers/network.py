@@ -86,6 +86,9 @@ class WorkerNetwork:
             self._count_payload(payload)
             connection.send_message(message) if payload is None else connection.send_payload(message, payload)
 
+    def is_shard_writable(self, shard: str) -> bool:
+        return shard in self._shards and self._shards[shard].is_writable
+
     def send_to_peer(self, peer: Peer, message: Message, payload: memoryview | None = None) -> None:
         if not self._directories.is_listed(peer):
             self._loop.call_soon(self.handle_peer_loss, peer)
@@ -127,6 +130,10 @@ class WorkerNetwork:
             case _:
                 self._count_payload(payload)
                 self._get_role(message).receive_from_shard(shard, message, payload)
+
+    def resume_shard(self, shard: str) -> None:
+        for role in self._roles:
+            role.resume_shard(shard)
 
     def remove_shard(self, shard: str) -> None:
         unlisted_peers = self._directories.remove_shard(shard)

@@ -1,4 +1,4 @@
-"""The interface between a worker's network and its peer roles. It does no I/O, so a simulator can supply it."""
+"""The interface between a worker's peer roles and its network, which may be simulated."""
 
 from collections.abc import Callable
 from typing import ClassVar, Protocol, TypeVar
@@ -27,6 +27,9 @@ class PeerNetwork(Protocol):
     def send_to_shard(self, shard: str, message: Message, payload: memoryview | None = None) -> None:
         """The message is dropped if `shard` is disconnected."""
 
+    def is_shard_writable(self, shard: str) -> bool:
+        """While this is False, send `shard` no payload. `resume_shard` or `handle_shard_loss` follows."""
+
     def send_to_peer(self, peer: Peer, message: Message, payload: memoryview | None = None) -> None:
         """Connect if necessary. Messages arrive in order, or `handle_peer_loss` follows."""
 
@@ -54,6 +57,9 @@ class PeerRole:
 
     def receive_from_shard(self, shard: str, message: Message, payload: memoryview | None) -> None:
         pass
+
+    def resume_shard(self, shard: str) -> None:
+        """`shard` is writable again."""
 
     def handle_shard_loss(self, shard: str) -> None:
         """The directory and the lease of `shard` are gone, and its peer indexes may be reused."""
