@@ -36,11 +36,28 @@ One `Location` object downloads its file once, into an unnamed temporary file, a
 another would let two mirrors store one version's scores under the other's key. The costs are temporary space for all HTTP inputs of a batch, and no parallel ranges.
 Neither was measured. A Zarr array has many files, so its chunks' validators are still compared before and after a read. They can refuse an input, and never prove it unchanged.
 
+## Writes that outlive their lease
+
+A second author reviewed this design, and reproduced four faults. Each has a test that fails without its fix.
+
+| Fault | Fix |
+|---|---|
+| A run is suspended in an S3 commit, and its directory is deleted with its lease. The rerun is denied the abort and finds no rival, so the late commit replaces its output. | Each commit under a lease has `If-None-Match: *`, or `If-Match` with the ETag that it read before it verified the lease. After a failure it verifies the lease again, and commits without a condition. That one rule covers a lost race and a store without conditional writes. Both conditions were checked on MinIO. |
+| A deletion of a metadata file that is in flight removes the scale of the rerun's table. | No request can stop a deletion, so a run under a lease makes none. It overwrites the file instead, and a write can be aborted. |
+| With a `batch_id` that was used the night before, the first part to run showed the batch as succeeded. | The machines' copies may differ, so their keys cannot be compared. But one machine's keys can be compared over time: a change outdates the other parts. A part that was itself outdated is catching up, and outdates none. |
+| Consumer parts with other weights in memory formed one batch. | Parts hash their weights, as they already did their features. |
+
+| Option for the first fault | Why not |
+|---|---|
+| Refuse every run that cannot abort | It is the only complete fix. But a credential that is limited to a prefix usually cannot list uploads, so first runs that work today would be refused. |
+| Write a temporary object in the directory, and copy it | A credential that cannot delete would store every output twice, and a copy above 5 GiB is a multipart upload again. |
+| Ask the cluster for silent runs at this path | It misses `--local`, and the dead run's record would refuse every later run. |
+
 ## Limits
 
-- With `batch_id`, nothing compares the parts' inputs.
+- With `batch_id`, a part's first run is not compared with the other parts, nor is the run of an outdated part.
 - Two sites whose inputs, options and name are all equal, byte for byte, can pair their parts.
-- If the output directory is deleted while a run is suspended in a commit, its lease is gone. The rerun still aborts the upload, but cannot be refused if that is denied.
-- No request can stop the deletion of a metadata file that is in flight. The next run detects it.
+- A commit that is suspended while its directory is deleted, and whose abort is denied, still lands if its key is again as it was: absent, or with the same bytes.
+  The same holds in a store that ignores conditions. The resumed run then fails and asks for a rerun, which detects the file.
 - In an object store other than S3, a rename is a copy and a deletion. Only a mock of one was tested.
 - A batch whose directory was deleted, and that is repeated on another host, stays unresolved for a day.

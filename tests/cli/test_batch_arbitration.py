@@ -11,6 +11,7 @@ from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 import s3fs
 
@@ -22,6 +23,7 @@ from privmm.client.batch.reporting import PartReporter
 from privmm.client.batch.run import run_batch
 from privmm.client.batch.spool import TextFormatter
 from privmm.client.formats import Location, parse_location
+from privmm.client.formats.provenance import read_declaration
 from privmm.client.formats.remote_locations import RemoteLocation
 from tests.formats.conftest import bucket_url, s3
 from tests.waiting import wait_until
@@ -276,6 +278,93 @@ def test_rerun_aborts_uploads_that_are_listed_only_by_exact_key(
         run_with_weight(client, url, 1)
     scores = {name: np.load(io.BytesIO(data)).item() for name, data in read_outputs(url).items()}
     assert scores == {"a__m.npy": 2, "a__n.npy": 2}
+
+
+def enforce_if_match(monkeypatch, s3, is_supported=True):
+    """moto ignores If-Match in CompleteMultipartUpload. Some stores reject every conditional write."""
+    call_s3 = s3fs.S3File._call_s3
+
+    def call_with_condition(file, method, *arguments, **options):
+        conditions = file.s3_additional_kwargs
+        if method == "complete_multipart_upload" and conditions and not is_supported:
+            raise OSError("NotImplemented")
+        if method == "complete_multipart_upload" and conditions.get("IfMatch") not in (None, get_etag(file)):
+            raise OSError("PreconditionFailed")
+        return call_s3(file, method, *arguments, **options)
+
+    def get_etag(file):
+        return s3.info(file.path)["ETag"] if s3.exists(file.path) else ""
+
+    monkeypatch.setattr(s3fs.S3File, "_call_s3", call_with_condition)
+
+
+def take_over_with_weight(client, url, weight, **options):
+    plan = create_plan({"a": [[1]]}, {"m": [[weight]]}, url, options)
+    run_batch(plan, lambda _: contextlib.nullcontext(client), is_cluster_temporary=True)
+
+
+@pytest.mark.parametrize("has_earlier_output", [False, True])
+def test_commit_that_outlives_its_directory_fails_without_an_abort(
+    client, other_client, s3, bucket_url, monkeypatch, has_earlier_output
+):
+    def rerun_in_new_directory():
+        s3.rm(url, recursive=True)
+        deny_abort(monkeypatch)
+        take_over_with_weight(other_client, url, 2)
+
+    url = f"{bucket_url}/scores"
+    enforce_if_match(monkeypatch, s3)
+    if has_earlier_output:
+        run_with_weight(client, url, 3)
+    intercept_once(
+        monkeypatch, s3fs.S3File, "commit", rerun_in_new_directory, lambda file: file.path.endswith(".npy")
+    )
+    with pytest.raises(PrivmmError, match="took over"):
+        run_with_weight(client, url, 1)
+    assert np.load(io.BytesIO(s3.cat(f"{url}/a__m.npy"))).item() == 2
+
+
+def test_store_without_conditional_writes_gets_its_outputs(client, s3, bucket_url, monkeypatch):
+    enforce_if_match(monkeypatch, s3, is_supported=False)
+    for weight in (1, 2):
+        run_with_weight(client, bucket_url, weight)
+        assert np.load(io.BytesIO(s3.cat(f"{bucket_url}/a__m.npy"))).item() == weight
+
+
+@pytest.mark.parametrize("is_table_write_failed", [False, True])
+def test_suspended_run_removes_no_metadata_file_of_its_successor(
+    client, other_client, s3, bucket_url, is_table_write_failed
+):
+    """The run is suspended in a deletion of the metadata file, after it has verified its lease."""
+    features, weights = {"a": pd.DataFrame({"x": [1]})}, {"m": pd.DataFrame({"risk": [1]}, index=["x"])}
+    options, file_system = {"format": "csv", "fractional_bits": 1}, parse_location(bucket_url).file_system
+    rm_file, commit, takeovers = file_system.rm_file, s3fs.S3File.commit, []
+
+    def take_over():
+        patch.undo()
+        takeovers.append(take_over_with_weight(other_client, bucket_url, 2, **options))
+
+    def delete_after_takeover(path):
+        if path.endswith("-metadata.json"):
+            take_over()
+        rm_file(path)
+
+    def fail_table(file):
+        if file.path.endswith(".csv"):
+            raise OSError("planted failure")
+        commit(file)
+
+    if not is_table_write_failed:
+        run_with_weight(client, bucket_url, 1, **options)
+    with contextlib.suppress(PrivmmError, OSError), pytest.MonkeyPatch.context() as patch:
+        patch.setattr(file_system, "rm_file", delete_after_takeover)
+        if is_table_write_failed:
+            patch.setattr(s3fs.S3File, "commit", fail_table)
+        client.run_batch(features, weights, bucket_url, as_float=not is_table_write_failed, **options)
+    if not takeovers:
+        take_over()
+    assert s3.cat(f"{bucket_url}/a__m.csv") == b"4\n"
+    assert read_declaration(parse_location(f"{bucket_url}/a__m.csv")).fractional_bits == 1
 
 
 def start_uploads(s3, url, names):

@@ -13,6 +13,7 @@ import pytest
 import zarr
 
 from privmm import Client, ClusterUnavailableError, InvalidInputError, Job, JobFailedError
+from privmm.client.batch.inputs import compute_key
 from privmm.client.batch.ledger import Ledger, open_ledger
 from privmm.client.batch.plan import create_plan
 from privmm.client.formats import parse_location
@@ -156,6 +157,36 @@ def test_batch_id_joins_copies_that_differ_in_their_bytes(client, run_part, dire
     ]
     assert list(map(get_outcome, statuses)) == [("incomplete", 1), ("succeeded", 2)]
     assert statuses[1].id == directories[0] and client.list_matrices() == []
+
+
+@pytest.mark.parametrize("directories", [["shared"] * 2, ["first", "second"], [None] * 2], ids=str)
+@pytest.mark.parametrize("change", ["cohort", "model", "options"])
+def test_reused_batch_id_counts_no_part_of_earlier_inputs(run_part, name, directories, change):
+    def run_machine(index, **options):
+        batch_id = compute_key(name)
+        return run_part((index, 2), directories[index], f"machine{index}", batch_id=batch_id, **options).state
+
+    def save_copies(value):
+        for index, dtype in enumerate([np.int16, np.int32]):
+            save_cohort(dtype(value), f"machine{index}")
+
+    save_copies(1)
+    assert list(map(run_machine, (0, 1))) == ["incomplete", "succeeded"]
+    save_copies(2 if change == "cohort" else 1)
+    options = {
+        "model": {"weights": WEIGHTS | {"n": -WEIGHTS["n"]}},
+        "options": {"fractional_bits": 4},
+    }.get(change, {})
+    states = [run_machine(index, **options) for index in (0, 0, 1, 0)]
+    assert states == ["incomplete", "incomplete", "succeeded", "succeeded"]
+
+
+def test_consumer_parts_with_other_weights_in_memory_form_no_batch(run_part):
+    save_cohort(1)
+    run_part("0/2", None)
+    other_weights = {name: -values for name, values in WEIGHTS.items()}
+    assert get_outcome(run_part("1/2", None, weights=other_weights)) == ("incomplete", 1)
+    assert get_outcome(run_part("0/2", None, weights=other_weights)) == ("succeeded", 2)
 
 
 def test_other_site_leaves_a_failure_in_view(client, name, run_part):

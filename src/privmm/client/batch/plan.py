@@ -82,15 +82,9 @@ class BatchPlan:
         self.output_directory = None if output_directory is None else parse_location(output_directory)
         self.part_index, self.part_count = options.part
         self.window = options.window or _DEFAULT_WINDOW
-        is_transient = output_directory is None
+        is_transient = output_directory is None and self.part_count == 1
         listings = (
-            InputListing(
-                features,
-                "features",
-                scoring.features_options,
-                self.output_directory,
-                is_transient and self.part_count == 1,
-            ),
+            InputListing(features, "features", scoring.features_options, self.output_directory, is_transient),
             InputListing(weights, "weights", scoring.weights_options, self.output_directory, is_transient),
         )
         self.listings = listings

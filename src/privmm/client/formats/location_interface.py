@@ -28,13 +28,19 @@ class Location(ABC):
     """str() gives the path or the URL, without a password or a query."""
 
     is_remote = False
+    has_write_check = False
     verify_write: Callable[[], None] = staticmethod(lambda: None)
     """Raises to prevent a deletion, or the commit of a write that `abort_writes` can already find."""
 
     def copy_with_write_check(self, verify_write: Callable[[], None]) -> "Location":
         location = copy.copy(self)
-        location.verify_write = verify_write
+        location.verify_write, location.has_write_check = verify_write, True
         return location
+
+    def get_sibling(self, name: str) -> "Location":
+        """Return the file `name` in the same directory, with this location's write check."""
+        sibling = self.parent / name
+        return sibling.copy_with_write_check(self.verify_write) if self.has_write_check else sibling
 
     @property
     def name(self) -> str:

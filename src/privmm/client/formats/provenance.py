@@ -18,6 +18,7 @@ METADATA_SUFFIX = "-metadata.json"
 MAX_FILE_NAME_BYTES = 255
 _INCOMPLETE_KEY = "privmm.incomplete"
 _INCOMPLETE_DESCRIPTION = "A save of this table has not finished, so its scale is unknown. Save it again."
+_EMPTY_METADATA = b"{}\n"
 
 
 class Provenance(NamedTuple):
@@ -54,7 +55,7 @@ def _get_metadata_location(location: Location) -> Location | None:
     """Return None if the table's name leaves no room for METADATA_SUFFIX."""
     name = f"{location.name}{METADATA_SUFFIX}"
     is_too_long = not location.is_remote and len(os.fsencode(name)) > MAX_FILE_NAME_BYTES
-    return None if is_too_long else (location.parent / name).copy_with_write_check(location.verify_write)
+    return None if is_too_long else location.get_sibling(name)
 
 
 def _encode_metadata(location: Location, description: str, notes: dict[str, str], has_header: bool) -> bytes:
@@ -174,10 +175,10 @@ def open_text_output(
     except BaseException:
         with suppress(OSError):
             if location.get_status() == old_status and read_metadata(location) != old_metadata:
-                if old_metadata is None:
+                if old_metadata is None and not location.has_write_check:
                     metadata_location.delete_file()
                 else:
-                    metadata_location.write_bytes(old_metadata)
+                    metadata_location.write_bytes(old_metadata or _EMPTY_METADATA)
         raise
     if is_header_evident and not provenance.fractional_bits:
         _delete_metadata(metadata_location)  # If it remains, it declares 0 fractional bits.
@@ -198,5 +199,7 @@ def _mark_unreadable_metadata(metadata_location: Location, marker: bytes) -> boo
 
 
 def _delete_metadata(metadata_location: Location) -> None:
-    with suppress(PermissionError):
-        metadata_location.delete_file()
+    """A takeover can abort a write but not a deletion, which could remove the scale of the later run's table."""
+    if not metadata_location.has_write_check:
+        with suppress(PermissionError):
+            metadata_location.delete_file()

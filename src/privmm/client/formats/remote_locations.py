@@ -155,6 +155,8 @@ class RemoteLocation(Location):
             yield file
             with self.make_request():
                 file.close()
+            if self._is_s3 and self.has_write_check and self._commit_if_unchanged(file):
+                return
             self.verify_write()
             with self.make_request():
                 file.commit() if self._is_s3 else self.file_system.mv(temporary_path, self.path)
@@ -166,6 +168,23 @@ class RemoteLocation(Location):
                 with suppress(Exception):
                     clean_up()
             raise
+
+    def _commit_if_unchanged(self, file: Any) -> bool:
+        """Replace only the object that existed before the write check. Return False if that has failed.
+
+        An upload outlives the deletion of its directory, and a later writer may be denied its abort. The
+        caller repeats the write check after a failure, which a store without conditional writes causes too.
+        """
+        arguments = file.s3_additional_kwargs
+        with suppress(OSError):
+            etag = self._read_info().get("ETag")
+            file.s3_additional_kwargs = arguments | ({"IfMatch": etag} if etag else {"IfNoneMatch": "*"})
+            self.verify_write()
+            with self.make_request():
+                file.commit()
+            return True
+        file.s3_additional_kwargs = arguments
+        return False
 
     def check_writable(self) -> None:
         if self._url.startswith("http"):

@@ -88,13 +88,22 @@ def list_covered_batch_ids(catalog: Catalog, batch_id: str, identity: PartIdenti
     return sorted(repeated_ids.union(identity.covered_batch_ids) - {batch_id})
 
 
-def is_outdated(other: BatchPartRecord, report: PartReport) -> bool:
+def is_outdated(other: BatchPartRecord, previous: BatchPartRecord | None, report: PartReport) -> bool:
     """Return whether the run that sends its first `report` has other inputs for `other`, or lost its outputs.
 
-    With an explicit `batch_id`, the user states that the parts' copies of the inputs are equivalent.
+    With an explicit `batch_id`, the machines' copies may differ in their bytes. So the inputs count as other
+    only if they have changed since `previous`, this part's last run, which was then still current.
     """
+
+    def get_input_key(identity: PartIdentity | None) -> tuple[str, str] | None:
+        return (identity.shared_id, identity.input_keys[other.index]) if identity else None
+
     if (identity := report.identity) is None:
         return other.is_outdated
-    key = other.identity and other.identity.input_keys[other.index]
-    has_other_inputs = report.is_joining and key != identity.input_keys[other.index]
+    key = get_input_key(identity)
+    has_changed = (
+        previous is not None and not previous.is_outdated and get_input_key(previous.identity) != key
+    )
+    are_keys_comparable = report.is_joining or has_changed or other.is_outdated
+    has_other_inputs = are_keys_comparable and key != get_input_key(other.identity)
     return has_other_inputs or other.progress.run_id in identity.lost_run_ids

@@ -83,7 +83,7 @@ def _store_report(transaction: Transaction, batch_id: str, report: PartReport, a
     stored = transaction.get(BatchRecord, batch_id)
     if stored is not None and stored.part_count != batch.part_count:
         raise InvalidInputError(f"batch {batch_id!r} has {stored.part_count} parts, not {batch.part_count}")
-    record = transaction.get(BatchPartRecord, name)
+    record = previous = transaction.get(BatchPartRecord, name)
     is_new_run = record is None or record.progress.run_id != progress.run_id
     if record is None or is_new_run:
         if report.identity:
@@ -115,7 +115,7 @@ def _store_report(transaction: Transaction, batch_id: str, report: PartReport, a
             if is_running(other):
                 keys = [key for key in progress.claimed_keys if key not in other.progress.claimed_keys]
                 progress = replace(progress, claimed_keys=keys)
-            if is_new_run and other.is_outdated != is_outdated(other, report):
+            if is_new_run and other.is_outdated != is_outdated(other, previous, report):
                 transaction.put(other_name, replace(other, is_outdated=not other.is_outdated))
     transaction.put(name, replace(record, updated_at=now, progress=progress, actor=actor, is_redacted=True))
     if report.page:
