@@ -199,7 +199,7 @@ def _mark_unreadable_metadata(metadata_location: Location, marker: bytes) -> boo
 
 
 def _delete_metadata(metadata_location: Location) -> None:
-    """A takeover can abort a write but not a deletion, which could remove the scale of the later run's table."""
+    """A takeover cannot abort a deletion, which could remove the scale of the later run's table."""
     if not metadata_location.has_write_check:
         with suppress(PermissionError):
             metadata_location.delete_file()
