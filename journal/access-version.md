@@ -32,6 +32,19 @@ who confirms a rollback from a directory that never saw `Client.set_policy` woul
 - **Clients keep one file for each version**, and delete only those that they sent. Keeping the highest would let a process that missed the lost version overwrite it with the restored cluster's.
 - **The replicas stay.** They repair a restore without an operator, and a version only detects one. So this change added code, and deleted little.
 
+## Three faults that a second model found
+
+Each was shown on a running cluster before its fix.
+
+| fault | cause | fix |
+|---|---|---|
+| An operator whose revocation was lost confirmed the rollback, and kept the lower T that it had set. | A version told the cluster that something was lost, but not whom to distrust. | A version carries the last 32 revoked serials of clients, and they apply when it is reported. |
+| After a confirmation and any change of the policy, a client that had seen T = 3 ran at T = 2. | A confirmation moved the horizon, so an unreported loss looked like an old version, and the later date won. | `confirmed_number` is separate from the horizon. A lost version's policy applies once, whatever the dates. |
+| During 600 joins, an exclusion took up to 0.55 s with one coordinator and 1.2 s with three, on busy cores. | It waited behind every join for the one history record. | An exclusion commits first, and gets its version afterwards. Joins queue on a lock of their own. |
+
+A confirmation signed by the root key was rejected. It leaves the revoked operator every other route during the suspension, such as a backup or an erasure,
+so it needs a list of forbidden routes. A revocation closes them all. Suspending again for each later report would let one worker with many lost versions stop the cluster repeatedly.
+
 ## What no trusted party can know
 
 Take two histories: a power loss at the time of the image, and a later change followed by the image's restore. If no holder of a later version and no worker

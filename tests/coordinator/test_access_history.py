@@ -3,6 +3,7 @@
 import asyncio
 
 from privmm.coordinator.control.access import history
+from privmm.coordinator.control.access.exclusions import exclude_worker
 from privmm.coordinator.control.access.revocations import store_revocations
 from privmm.coordinator.control.access.versions import VersionChecker
 from privmm.metadata.access_records import (
@@ -13,9 +14,10 @@ from privmm.metadata.access_records import (
     has_lost_access_changes,
 )
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.records import ExclusionRecord
 from privmm.protocol.access_versions import AccessVersionStore
 from privmm.protocol.operations_api import Revocation
-from tests.coordinator.test_access_replicas import merge_replica, open_coordinator, store_policy
+from tests.coordinator.test_access_replicas import EXCLUSION, merge_replica, open_coordinator, store_policy
 
 __all__ = ["open_coordinator"]
 
@@ -75,6 +77,25 @@ async def test_replica_ends_a_suspension_unless_it_lacks_a_used_token(open_coord
     join = JoinRecord(public_key=b"", joined_at=0.0, expires_at=2.0**40)
     await history.commit_access_change(catalog, lambda transaction: transaction.put("b1", join))
     assert await is_suspended_after_merge()
+
+
+async def test_replica_with_a_lost_change_undoes_a_threshold_that_was_lowered_without_it(open_coordinator):
+    (catalog, replicator), (restored, restored_replicator) = [await open_coordinator(name) for name in "ab"]
+    await store_policy(catalog, 1.0, 5)
+    await store_revocations(catalog, [Revocation("a1", "client", "alice")], "operator")
+    await store_policy(restored, 2.0**40, 1)
+    await merge_replica(restored_replicator, replicator.create_replica())
+    assert get_policy(restored).collusion_threshold == 5
+
+
+async def test_exclusion_does_not_wait_for_other_changes_of_access(open_coordinator):
+    catalog, _, checker = await open_checker(open_coordinator, "a")
+    version = checker.encode_current_version()
+    async with history._get_writer(catalog).lock:  # A join holds it while it commits.
+        task = asyncio.create_task(exclude_worker(catalog, EXCLUSION))
+        assert await catalog.wait_until(lambda: bool(catalog.get(ExclusionRecord, "liar")), 60)
+    await task
+    assert checker.encode_current_version() != version
 
 
 async def test_equal_state_gives_an_equal_replica(open_coordinator):

@@ -61,6 +61,43 @@ def test_job_in_an_image_waits_for_the_confirmation_and_runs_at_the_later_thresh
         wait_until(lambda: get_statuses(node, alice) == (403, 403))
 
 
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_operator_whose_revocation_was_lost_neither_confirms_nor_keeps_a_lower_threshold(
+    run_cli, coordinator_count
+):
+    with start_cluster(0, 3, coordinators=coordinator_count) as cluster:
+        alice = enroll_node(run_cli, cluster, "client", "alice", "--role", "operator")
+        save_images(cluster)
+        run_cli("credential", "revoke", "client", "alice", "-d", cluster.data_directory)
+        restore_images(cluster)
+        with privmm.Client.from_file(alice, retry_timeout_s=120) as revoked_client:
+            revoked_client.set_policy(collusion_threshold=1, allow_weaker=True)  # No node knows better yet.
+            client = cluster.connect()
+            assert is_suspended(client)
+            with pytest.raises(privmm.ClusterUnavailableError, match="is revoked"):
+                revoked_client.confirm_access()
+        assert is_suspended(client) and client.get_policy().collusion_threshold == 3
+
+
+def test_loss_that_is_reported_after_the_confirmation_raises_the_threshold_once(run_cli):
+    with start_cluster(0, 1) as cluster:
+        alice = enroll_node(run_cli, cluster, "client", "alice", "--role", "operator")
+        client = cluster.connect()
+        save_images(cluster)
+        client.set_policy(collusion_threshold=2)
+        with privmm.Client.from_file(alice) as later_client:
+            later_client.set_policy(collusion_threshold=3)
+        shutil.copytree(alice, "copy of alice")
+        restore_images(cluster)
+        client.confirm_access()
+        client.set_policy(max_holder_ratio=1.2)  # The stored policy is now dated after the lost one.
+        for profile, expected_threshold in ((alice, 3), ("copy of alice", 2)):
+            with privmm.Client.from_file(profile) as later_client:
+                assert later_client.get_policy().collusion_threshold == expected_threshold
+            client.set_policy(collusion_threshold=2, allow_weaker=True)
+        assert not is_suspended(client)
+
+
 def test_client_with_a_read_only_profile_remembers_the_version(run_cli, tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     write_private_file = access_versions.write_private_file

@@ -106,13 +106,10 @@ def test_image_restore_without_running_workers_serves_no_revoked_client_or_used_
         port, decoded = node.config.endpoint.port, decode_token(token)
         decoded.write_credential(Path())
         public_key = decoded.key.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
-        for status, body in (
-            send_request(alice / "credential", port, "GET", "/v1/matrices"),
-            send_request(
-                Path(), port, "POST", JOIN_PATH, msgspec.json.encode(CertificateRequest(public_key))
-            ),
-        ):
-            assert status == 503 and b"privmm cluster confirm-access" in body
+        assert send_request(alice / "credential", port, "GET", "/v1/matrices")[0] == 403
+        request = msgspec.json.encode(CertificateRequest(public_key))
+        status, body = send_request(Path(), port, "POST", JOIN_PATH, request)
+        assert status == 503 and b"privmm cluster confirm-access" in body
 
 
 @pytest.mark.parametrize("timeout_s", [FOUNDER_TIMEOUT_S, 0])
@@ -130,7 +127,7 @@ async def test_two_stale_coordinators_do_not_serve_an_empty_external_etcd(
     wait = asyncio.create_task(wait_for_founders(stale_configs[0], catalog))
     if timeout_s == 0:  # c stays down. A client that saw its policy precedes each request with that version.
         stale_configs[0].credential_directory.joinpath(ISSUER_KEY_FILE_NAME).write_text("key")
-        lost_store = Mock()
+        lost_store = Mock(get_all=lambda _: {})
         record = load_access_state(current_config.credential_directory / COORDINATOR_FILE_NAME).policy_record
         lost_store.get = lambda record_type, _: record if isinstance(record, record_type) else None
         version = VersionChecker(stale_configs[0], lost_store).encode_current_version()

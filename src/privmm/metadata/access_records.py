@@ -116,20 +116,27 @@ class AccessHistoryRecord(Record, frozen=True, kw_only=True):
     numbers: dict[str, int] = msgspec.field(default_factory=dict)
     """The last number of each of the latest MAX_WRITER_COUNT writers, by ID."""
     horizon: int = 0
-    """Versions up to this number count as included: their writers were dropped, or their loss confirmed."""
+    """Versions up to this number count as included, because their writers were dropped."""
     lost_numbers: dict[str, int] = msgspec.field(default_factory=dict)
     """By writer ID, the versions that callers have seen and this copy lacks. They suspend the cluster."""
+    confirmed_number: int = 0
+    """An operator has accepted losses up to this number. Each counts as included once it is reported."""
+
+    def includes_versions(self, numbers: dict[str, int]) -> bool:
+        return all(number <= max(self.horizon, self.numbers.get(key, 0)) for key, number in numbers.items())
 
     def merge(self, other: "AccessHistoryRecord") -> "AccessHistoryRecord":
         numbers, horizon = _merge_numbers(self.numbers, other.numbers), max(self.horizon, other.horizon)
-        lost_numbers = {
-            writer_id: number
-            for writer_id, number in _merge_numbers(self.lost_numbers, other.lost_numbers).items()
-            if number > max(horizon, numbers.get(writer_id, 0))
-        }
+        confirmed_number = max(self.confirmed_number, other.confirmed_number)
+        lost_numbers: dict[str, int] = {}
+        for writer_id, number in _merge_numbers(self.lost_numbers, other.lost_numbers).items():
+            if number > max(horizon, numbers.get(writer_id, 0)):
+                (numbers if number <= confirmed_number else lost_numbers)[writer_id] = number
         while len(numbers) > MAX_WRITER_COUNT and not lost_numbers:
             horizon = max(horizon, numbers.pop(min(numbers, key=numbers.__getitem__)))
-        return AccessHistoryRecord(numbers=numbers, horizon=horizon, lost_numbers=lost_numbers)
+        return AccessHistoryRecord(
+            numbers=numbers, horizon=horizon, lost_numbers=lost_numbers, confirmed_number=confirmed_number
+        )
 
 
 def _merge_numbers(first: dict[str, int], second: dict[str, int]) -> dict[str, int]:

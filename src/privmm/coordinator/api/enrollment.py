@@ -86,7 +86,7 @@ def _replace_earlier_keys(transaction: Transaction, token: Identity) -> None:
     expiry_times: dict[str, float | None] = dict.fromkeys(joins, time.time())
     if worker := transaction.get(WorkerRecord, name):
         expiry_times.setdefault(worker.serial, worker.certificate_expires_at)
-    if catalog.get(ExclusionRecord, name):  # No scheduler reports the serial of an excluded worker.
+    if transaction.get(ExclusionRecord, name):  # No scheduler reports the serial of an excluded worker.
         now = time.time()
         record = WorkerRecord(
             point=token.point,
@@ -132,7 +132,8 @@ async def join_worker(call: Call, body: CertificateRequest) -> CertificateReply:
             )
         return record
 
-    join = await commit_access_change(call.api.catalog, build)
+    async with call.api.join_lock:
+        join = await commit_access_change(call.api.catalog, build)
     await call.api.access_state.save_state()  # The token stays used after the loss of the metadata store.
     return signing.create_reply(join.joined_at + WORKER_LIFETIME_S)
 

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.control.access.exclusions import add_exclusion
-from privmm.coordinator.control.access.history import merge_history
+from privmm.coordinator.control.access.history import merge_history, read_history
 from privmm.coordinator.control.access.policy import (
     tighten_policy,
 )
@@ -144,7 +144,8 @@ class AccessReplicator:
                     self._deferred_revocations.difference_update(deferred)
 
     def _finish_merge(self, state: AccessState, transaction: Transaction) -> None:
-        tighten_policy(transaction, state.policy_record, self._name)
+        is_lost = not read_history(transaction).includes_versions(state.history.numbers)
+        tighten_policy(transaction, state.policy_record, self._name, is_lost)
         merge_history(transaction, state.history)
 
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:

@@ -36,9 +36,8 @@ def add_version(transaction: Transaction, history: AccessHistoryRecord, accepts_
     """Store `history` with a new version. The clock puts its number above those of unreported losses."""
     known_numbers = [history.horizon, *history.numbers.values(), *history.lost_numbers.values()]
     number = max(time.time_ns() // 1000, max(known_numbers) + 1)
-    change = AccessHistoryRecord(
-        numbers={_get_writer(transaction.catalog).id: number}, horizon=number - 1 if accepts_losses else 0
-    )
+    numbers = {_get_writer(transaction.catalog).id: number}
+    change = AccessHistoryRecord(numbers=numbers, confirmed_number=number - 1 if accepts_losses else 0)
     transaction.put(HISTORY_NAME, history.merge(change))
 
 
@@ -55,6 +54,13 @@ async def commit_access_change(
 
     async with _get_writer(catalog).lock:
         return await run_transaction(catalog, build_with_version, attempt)
+
+
+async def commit_version(catalog: Catalog) -> None:
+    """Add a version for a change that was committed by itself, so that it did not wait for other changes."""
+    await commit_access_change(
+        catalog, lambda transaction: transaction.put(HISTORY_NAME, read_history(transaction))
+    )
 
 
 def merge_history(transaction: Transaction, other: AccessHistoryRecord) -> None:

@@ -47,11 +47,15 @@ def combine_policies(first: Policy, second: Policy) -> Policy:
     )
 
 
-def merge_policy_records(stored: PolicyRecord, saved: PolicyRecord) -> PolicyRecord:
-    """Return the record that is known to be later, or else the stricter value of each setting."""
+def merge_policy_records(stored: PolicyRecord, saved: PolicyRecord, is_lost: bool) -> PolicyRecord:
+    """Return the record that is known to be later, or else the stricter value of each setting.
+
+    `is_lost` means that the store lacks a version of `saved`'s copy. A later `stored` was then written
+    without knowledge of that copy, possibly by an operator whom it revokes.
+    """
     if saved.changed_at > stored.dated_at:
         return replace(saved, founder_names=stored.founder_names)
-    if stored.changed_at > saved.dated_at:
+    if stored.changed_at > saved.dated_at and not is_lost:
         return stored
     return replace(
         stored,
@@ -70,10 +74,10 @@ def store_policy_record(transaction: Transaction, record: PolicyRecord, actor: s
         append_audit_record(transaction, "set_policy", POLICY_NAME, actor, changes)
 
 
-def tighten_policy(transaction: Transaction, saved: PolicyRecord | None, actor: str) -> None:
+def tighten_policy(transaction: Transaction, saved: PolicyRecord | None, actor: str, is_lost: bool) -> None:
     """Apply the stricter values of `saved`, unless the stored record is known to be later."""
     if saved and (stored := transaction.get(PolicyRecord, POLICY_NAME)):
-        merged = merge_policy_records(stored, saved)
+        merged = merge_policy_records(stored, saved, is_lost)
         if (policy := combine_policies(stored.policy, merged.policy)) != stored.policy:
             store_policy_record(transaction, replace(merged, policy=policy), actor)
 

@@ -18,7 +18,7 @@ from privmm.coordinator.control.access.exclusions import (
     add_reinstatement,
     append_audit_record,
 )
-from privmm.coordinator.control.access.history import commit_access_change, merge_history
+from privmm.coordinator.control.access.history import commit_access_change, merge_history, read_history
 from privmm.coordinator.control.access.policy import merge_policy_records, store_policy_record
 from privmm.coordinator.control.access.versions import VersionChecker
 from privmm.metadata.access_records import (
@@ -184,7 +184,8 @@ async def restore_access_state(config: CoordinatorConfig, catalog: Catalog) -> N
     def build(transaction: Transaction) -> None:
         stored, saved = transaction.get(PolicyRecord, POLICY_NAME), state.policy_record
         if saved and stored:
-            store_policy_record(transaction, merge_policy_records(stored, saved), config.name)
+            is_lost = not read_history(transaction).includes_versions(state.history.numbers)
+            store_policy_record(transaction, merge_policy_records(stored, saved, is_lost), config.name)
         elif saved:  # The other coordinators may know a stricter policy only from their configurations.
             names = (config.etcd.members or state.coordinator_names) if config.etcd else saved.founder_names
             founder_names = tuple(sorted(names))
