@@ -9,18 +9,12 @@ from privmm.protocol.commands import Message
 LEASE_S = 5.0
 MAX_PEER_MESSAGE_BYTES = 1 << 16
 MAX_PEER_PAYLOAD_BYTES = 1 << 24
-_MIN_ROLE_MEMORY_BYTES = 1 << 26
 
 Fingerprint = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 """The SHA-256 of a worker process's self-signed certificate."""
 PeerHost = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f.:]{2,45}\Z")]
 """An IP address."""
 PeerPort = Annotated[int, msgspec.Meta(ge=1, le=65535)]
-
-
-def get_role_memory_bytes(share_memory_bytes: int) -> int:
-    """Return a worker's budget for dealing, and again for collecting, beside that for shares."""
-    return max(_MIN_ROLE_MEMORY_BYTES, share_memory_bytes // 8)
 
 
 class PeerEndpoint(msgspec.Struct, frozen=True, array_like=True):

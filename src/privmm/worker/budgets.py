@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from privmm.config import GIB, WorkerConfig
 from privmm.machine import count_cores, get_memory_bytes
-from privmm.protocol.peer_messages import get_role_memory_bytes
+from privmm.planning.memory import get_role_memory_bytes
 
 _RESERVED_MEMORY_BYTES = GIB // 2
 """For the interpreter, the kernels and pieces."""

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import socket
 import time
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 
 from privmm.config import WorkerConfig
@@ -12,16 +12,16 @@ from privmm.errors import PrivmmError
 from privmm.protocol.commands import Message
 from privmm.protocol.identity import load_identity
 from privmm.protocol.peer_identity import create_peer_credential, read_peer
-from privmm.protocol.peer_messages import DirectoryUpdate, Lease, LeaseRequest, Peer, PeerEndpoint
+from privmm.protocol.peer_messages import Peer, PeerEndpoint
 from privmm.protocol.tls_connection import TlsConnection
 from privmm.protocol.tls_sockets import accept_tls_connections, connect_to_any, start_tls_client
 from privmm.worker.connector import CoordinatorConnection
 from privmm.worker.meters import TrafficCostMeter
 from privmm.worker.peers import addresses
 from privmm.worker.peers.connection import PeerConnection
-from privmm.worker.peers.directory import Directories
 from privmm.worker.peers.link import PeerLink
-from privmm.worker.peers.roles import PeerRole, ResultT, Timer
+from privmm.worker.peers.roles import ResultT, Timer
+from privmm.worker.peers.router import RoleRouter
 
 CONNECT_TIMEOUT_S = 20.0
 LISTING_TIMEOUT_S = 5.0
@@ -30,13 +30,14 @@ _CONNECT_INTERVAL_S = 0.002
 """Between the starts of handshakes, so that hundreds of them do not stall the event loop."""
 
 
-class WorkerNetwork:
+class WorkerNetwork(RoleRouter):
     def __init__(
         self,
         config: WorkerConfig,
         shards: Mapping[str, CoordinatorConnection],
         traffic_cost: TrafficCostMeter,
     ) -> None:
+        super().__init__()
         self._loop, self._shards, self._traffic_cost = asyncio.get_running_loop(), shards, traffic_cost
         identity = load_identity(config.credential_directory)
         self.peer, self._context = create_peer_credential(identity.name, identity.point)
@@ -46,22 +47,15 @@ class WorkerNetwork:
             host = addresses.resolve_own_host(config.peer_host) if config.peer_host else None
             self._listener = addresses.create_listener(host, config.peer_port)
             self.endpoint = PeerEndpoint(self.peer.fingerprint, self._listener.getsockname()[1], host)
-        self._roles: list[PeerRole] = []
-        self._roles_by_type: dict[type, PeerRole] = {}
-        self._directories = Directories()
         self._directory_changed = asyncio.Event()
         self._links: dict[Peer, PeerLink] = {}
         self._connect_lock = asyncio.Lock()
         self._executor = ThreadPoolExecutor(1)
 
-    def add_role(self, role: PeerRole) -> None:
-        self._roles.append(role)
-        self._roles_by_type |= dict.fromkeys(role.message_types, role)
-
     @contextlib.asynccontextmanager
     async def serve(self) -> AsyncIterator[None]:
         async with contextlib.AsyncExitStack() as stack:
-            stack.callback(lambda: self._remove_links(list(self._links)))
+            stack.callback(lambda: self.handle_directory_change(list(self._links)))
             if self._listener:
                 await stack.enter_async_context(
                     accept_tls_connections(
@@ -71,15 +65,6 @@ class WorkerNetwork:
             yield
 
     # The PeerNetwork.
-
-    def get_peer(self, shard: str, peer_index: int) -> Peer | None:
-        return self._directories.get_peer(shard, peer_index)
-
-    def check_lease(self, shard: str) -> bool:
-        now = self.get_time()
-        if shard in self._shards and self._directories.begin_renewal(shard, now):
-            self.send_to_shard(shard, LeaseRequest())
-        return self._directories.has_lease(shard, now)
 
     def send_to_shard(self, shard: str, message: Message, payload: memoryview | None = None) -> None:
         if connection := self._shards.get(shard):
@@ -93,7 +78,7 @@ class WorkerNetwork:
         if not self._directories.is_listed(peer):
             self._loop.call_soon(self.handle_peer_loss, peer)
         elif peer == self.peer:
-            self._loop.call_soon(self._receive_from_self, message, payload)
+            self._loop.call_soon(self.receive_frame, peer, message, payload)
         else:
             self._count_payload(payload)
             self._get_link(peer).send_message(message, payload)
@@ -112,36 +97,22 @@ class WorkerNetwork:
         future = self._loop.run_in_executor(self._executor, function)
         future.add_done_callback(lambda _: callback(future.result()))
 
-    # Events from shards.
+    # Events from shards and links.
 
-    def begin_shard_payload(self, shard: str, message: Message, size_bytes: int) -> memoryview | None:
-        return self._get_role(message).begin_shard_payload(shard, message, size_bytes)
+    def handle_directory_change(self, unlisted_peers: list[Peer]) -> None:
+        for peer in unlisted_peers:
+            if link := self._links.pop(peer, None):
+                link.reset()
+        self._directory_changed.set()
+        self._directory_changed.clear()
 
     def receive_from_shard(self, shard: str, message: Message, payload: memoryview | None) -> None:
-        match message:
-            case DirectoryUpdate():
-                self._remove_links(self._directories.apply_update(shard, message))
-                self._directory_changed.set()
-                self._directory_changed.clear()
-            case Lease():
-                self._directories.finish_renewal(shard)
-                for role in self._roles:
-                    role.handle_lease(shard)
-            case _:
-                self._count_payload(payload)
-                self._get_role(message).receive_from_shard(shard, message, payload)
+        self._count_payload(payload)
+        super().receive_from_shard(shard, message, payload)
 
-    def resume_shard(self, shard: str) -> None:
-        for role in self._roles:
-            role.resume_shard(shard)
-
-    def remove_shard(self, shard: str) -> None:
-        unlisted_peers = self._directories.remove_shard(shard)
-        for role in self._roles:
-            role.handle_shard_loss(shard)
-        self._remove_links(unlisted_peers)
-
-    # Events from links.
+    def receive_from_peer(self, peer: Peer, message: Message, payload: memoryview | None) -> None:
+        self._count_payload(payload)
+        super().receive_from_peer(peer, message, payload)
 
     async def connect_to_peer(self, link: PeerLink) -> None:
         async def check_pin(tls: TlsConnection) -> PeerLink:
@@ -166,21 +137,6 @@ class WorkerNetwork:
     def create_connection(self) -> PeerConnection:
         return PeerConnection()
 
-    def begin_peer_payload(self, peer: Peer, message: Message, size_bytes: int) -> memoryview | None:
-        return self._get_role(message).begin_peer_payload(peer, message, size_bytes)
-
-    def receive_from_peer(self, peer: Peer, message: Message, payload: memoryview | None) -> None:
-        self._count_payload(payload)
-        self._get_role(message).receive_from_peer(peer, message, payload)
-
-    def resume_peer(self, peer: Peer) -> None:
-        for role in self._roles:
-            role.resume_peer(peer)
-
-    def handle_peer_loss(self, peer: Peer) -> None:
-        for role in self._roles:
-            role.handle_peer_loss(peer)
-
     async def _admit_peer(self, tls: TlsConnection) -> PeerLink:
         peer = read_peer(tls)
         async with asyncio.timeout(LISTING_TIMEOUT_S):
@@ -188,25 +144,10 @@ class WorkerNetwork:
                 await self._directory_changed.wait()
         return self._get_link(peer)
 
-    def _get_role(self, message: Message) -> PeerRole:
-        return self._roles_by_type.get(type(message)) or PeerRole()
-
     def _get_link(self, peer: Peer) -> PeerLink:
         if peer not in self._links:
             self._links[peer] = PeerLink(peer, self)
         return self._links[peer]
-
-    def _remove_links(self, peers: Iterable[Peer]) -> None:
-        for peer in peers:
-            if link := self._links.pop(peer, None):
-                link.reset()
-
-    def _receive_from_self(self, message: Message, payload: memoryview | None) -> None:
-        if payload is None:
-            self.receive_from_peer(self.peer, message, None)
-        elif (buffer := self.begin_peer_payload(self.peer, message, payload.nbytes)) is not None:
-            buffer[:] = payload.cast("B")
-            self.receive_from_peer(self.peer, message, buffer)
 
     def _count_payload(self, payload: memoryview | None) -> None:
         if payload is not None:
