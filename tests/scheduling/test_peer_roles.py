@@ -74,34 +74,26 @@ def test_authors_keep_collected_pieces_until_the_cell_closes():
     assert harness.scheduler.traffic["j"].accepted_piece_count == RECOVERY_THRESHOLD
 
 
-def test_a_withdrawn_piece_is_replaced():
+def test_a_withdrawn_piece_is_asked_of_its_author_again_or_else_of_another_worker():
     harness, authors = start_collected_cell()
     harness.send_event(events.WorkerLeft(authors[0]))
     harness.commands.clear()
     harness.send_event(events.PiecesWithdrawn(harness.cell_ids[0], authors[:2]))
     harness.advance()
-    assert authors[1] in harness.list_cancelled()
-    assert len(set(harness.list_assignees()) - set(authors)) == 2
-    assert not set(harness.list_assignees()) & set(authors[2:])
+    repeated_key, new_key = harness.list_assignees()
+    assert repeated_key == authors[1] and new_key not in authors
+    assert not harness.list_cancelled()
 
 
-def test_few_cells_are_collected_at_once():
-    harness = Harness(has_peer_port=True, shard_count=2)
+def test_a_cell_waits_until_collectors_have_memory_for_it(monkeypatch):
+    monkeypatch.setattr("privmm.scheduling.peer_roles.get_role_memory_bytes", lambda _: 200_000)
+    harness = Harness(9, has_peer_port=True)
     harness.add_job("j", 40, paths=COLLECTED)
-    open_count = len(harness.cell_ids)
-    assert 0 < open_count < 10
+    first_keys, second_keys = list_collectors(harness)
+    assert len({*first_keys[:4], *second_keys[:4]}) == 8
     harness.send_event(events.CellClosed(harness.cell_ids[0]))
     harness.advance()
-    assert len(harness.cell_ids) == open_count + 1
-    assert all(list_collectors(harness))
-
-
-def test_a_collector_gets_no_more_cells_than_its_memory_holds(monkeypatch):
-    monkeypatch.setattr("privmm.scheduling.peer_roles.get_role_memory_bytes", lambda _: 200_000)
-    harness = Harness(9, has_peer_port=True, shard_count=2)
-    harness.add_job("j", 40, paths=COLLECTED)
-    keys = [key for collectors in list_collectors(harness) for key in collectors[:4]]
-    assert len(keys) == len(set(keys)) == 8
+    assert len(list_collectors(harness)) == 3 and all(list_collectors(harness))
 
 
 @pytest.mark.parametrize(("reporter_count", "is_stopped"), [(2, False), (5, True)])

@@ -23,9 +23,14 @@ def get_role_memory_bytes(share_memory_bytes: int) -> int:
     return max(_MIN_ROLE_MEMORY_BYTES, share_memory_bytes // 8)
 
 
-def get_collection_bytes(code: Code, piece_bytes: int) -> int:
-    """Return what a collector holds for one prime of a cell: R parts, and the blocks that they decode to."""
-    return (code.recovery_threshold + code.row_splits * code.column_splits) * piece_bytes // code.prime_count
+def get_collection_bytes(recovery_threshold: int, part_bytes: int) -> int:
+    """Return what a collector may hold for one prime of a cell: R parts, and a quarter more as spares."""
+    return (recovery_threshold + divide_up(recovery_threshold, 4)) * part_bytes
+
+
+def get_dealer_memory_bytes(share_memory_bytes: int, shard_count: int) -> int:
+    """Return what one shard may keep on each dealer. A quarter of the budget is for its own pulls."""
+    return 3 * get_role_memory_bytes(share_memory_bytes) // (4 * shard_count)
 
 
 def get_piece_buffer_bytes(code: Code, stripe_height: int, group_width: int) -> int:

@@ -52,6 +52,8 @@ class OpenCell(Message, frozen=True):
     b_segments: list[SegmentSpec]
     collector_keys: list[str] = msgspec.field(default_factory=list)
     """The collector of each prime, and then spares. Without any, the pieces come to the shard."""
+    link_bytes_per_second: float = 1e6
+    """Of a typical worker."""
 
 
 class CloseBlock(Message, frozen=True):

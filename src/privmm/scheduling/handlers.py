@@ -269,21 +269,23 @@ class EventHandlers:
             self._end_cell(cell)
 
     def _withdraw_pieces(self, event: events.PiecesWithdrawn, now: float) -> None:
-        """An author may get the task again, but the cell does not wait for it."""
+        """The authors that remain still have their pieces, so they get the task again."""
         if not (cell := self._window.cells.get(event.cell_id)):
             return
         for key in event.worker_keys[: len(cell.latencies_s)]:
             cell.latencies_s.pop()
             cell.missing_count += 1
-            cell.delivered_points.discard(cell.retained_points.pop(key, None))
-            if author := self._fleet.workers.get(key):
-                cell.interrupted.add(author.history)
+            cell.delivered_points.discard(cell.retained_points.get(key))
         workers = self._fleet.iterate_workers(cell.delivered)
         withdrawn = WorkerSet.from_workers(w for w in workers if w.point not in cell.delivered_points)
         cell.delivered -= withdrawn
         cell.assigned -= withdrawn
         cell.progressed_at = cell.check_at = now
-        self._window.withdraw_pieces(cell, event.worker_keys)
+        if cell.state is CellState.DECODING and len(cell.latencies_s) < cell.recovery_threshold:
+            self._window.reopen_cell(cell)
+        if cell.state is CellState.RECEIVING:
+            authors = self._fleet.find_workers(event.worker_keys) & self._fleet.usable
+            self._queues.repeat_tasks(cell, authors - cell.assigned, now)
 
     def _count_peer_traffic(self, event: events.PeerTrafficCounted, now: float) -> None:
         self._traffic[event.run_id].add(

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from privmm.planning.memory import get_collection_bytes, get_role_memory_bytes
 from privmm.planning.paths import count_dealt_shares, count_slices
 from privmm.protocol.operations_api import PeerRoleState
+from privmm.protocol.specs import get_piece_size
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet
 from privmm.scheduling.history import WorkerHistory
@@ -86,42 +87,40 @@ class PeerRoles:
         is_useful = share.paths.is_forced or share_count < recipient_count
         return Dealing(dealers, slice_count, share_count) if is_useful else None
 
-    def may_open_cell(self, job: Job) -> bool:
-        """A liar spoils every collection in progress that has its piece, so few are.
-
-        An urgent job does not wait for those of a larger size class.
-        """
-        if not job.spec.paths.is_collected:
-            return True
-        max_count = tuning.COLLECTED_CELLS_PER_SHARD * len(self._fleet.live_shards)
-        return sum(cell.task.size_class <= job.spec.size_class for cell in self._collectors) < max_count
+    def may_open_cell(self, job: Job, a: Share, b: Share) -> bool:
+        """Return False while the cell of `a` and `b` should wait for the memory of open cells' collectors."""
+        return not (job.spec.paths.is_collected and self._collectors) or bool(self._choose_collectors(a, b))
 
     def assign_collectors(self, cell: Cell) -> list[str]:
-        """Return the key of each prime's collector and then the spares, or none if too few have memory."""
-        if not cell.job.spec.paths.is_collected:
-            return []
-        fleet, prime_count = self._fleet, cell.task.a.prime_count
-        candidates = (cell.find_eligible_workers(fleet) & self.find_peers()) - self._late_collectors
-        # Workers take turns, and a slow one collects only if the others have no memory.
-        workers = sorted(fleet.iterate_workers(candidates, self._next_index), key=self._is_slow)
-        size_bytes, chosen = _get_collection_bytes(cell), list[FleetWorker]()
+        """Return the key of each prime's collector, and then the spares."""
+        workers = self._choose_collectors(cell.a, cell.b) if cell.job.spec.paths.is_collected else []
+        if collectors := workers[: cell.a.spec.prime_count]:
+            self._collectors[cell], self._next_index = collectors, collectors[-1].index + 1
+        for worker in collectors:
+            self._reserved_bytes[worker] += _get_collection_bytes(cell.a, cell.b)
+        return [worker.key for worker in workers]
+
+    def release_collectors(self, cell: Cell) -> None:
+        for worker in self._collectors.pop(cell, ()):
+            self._reserved_bytes -= Counter({worker: _get_collection_bytes(cell.a, cell.b)})
+
+    def _choose_collectors(self, a: Share, b: Share) -> list[FleetWorker]:
+        """Return a worker for each prime and up to as many spares, or none if too few have the memory.
+
+        Workers take turns. A slow one collects only if the others are full, and one collects several primes
+        only if there are fewer workers than primes.
+        """
+        refused = a.holders.sharing_set.refused | b.holders.sharing_set.refused
+        candidates = self.find_peers() - self._late_collectors - refused
+        workers = sorted(self._fleet.iterate_workers(candidates, self._next_index), key=self._is_slow)
+        size_bytes, prime_count, chosen = _get_collection_bytes(a, b), a.spec.prime_count, list[FleetWorker]()
         for worker in workers * math.ceil(prime_count / max(1, len(workers))):
             needed_bytes = self._reserved_bytes[worker] + (chosen.count(worker) + 1) * size_bytes
             if needed_bytes <= get_role_memory_bytes(worker.status.memory_bytes):
                 chosen.append(worker)
-            if len(chosen) == prime_count + tuning.SPARE_COLLECTOR_COUNT:
+            if len(chosen) == 2 * prime_count:
                 break
-        if len(chosen) < prime_count:
-            return []
-        self._collectors[cell] = chosen[:prime_count]
-        self._next_index = chosen[prime_count - 1].index + 1
-        for worker in self._collectors[cell]:
-            self._reserved_bytes[worker] += size_bytes
-        return [worker.key for worker in chosen]
-
-    def release_collectors(self, cell: Cell) -> None:
-        for worker in self._collectors.pop(cell, ()):
-            self._reserved_bytes -= Counter({worker: _get_collection_bytes(cell)})
+        return chosen if len(chosen) >= prime_count else []
 
     def find_peers(self) -> WorkerSet:
         return (self._fleet.usable & self._ported) - self._stopped - self._fleet.overdue
@@ -133,5 +132,6 @@ class PeerRoles:
         )
 
 
-def _get_collection_bytes(cell: Cell) -> int:
-    return get_collection_bytes(cell.a.geometry.code, cell.piece_bytes)
+def _get_collection_bytes(a: Share, b: Share) -> int:
+    part_bytes = get_piece_size(a.spec, b.spec) // a.spec.prime_count
+    return get_collection_bytes(a.geometry.code.recovery_threshold, part_bytes)

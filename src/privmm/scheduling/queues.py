@@ -100,6 +100,11 @@ class TaskQueues:
         if timing is Timing.TIMELY:
             cell.progressed_at = now
 
+    def repeat_tasks(self, cell: Cell, workers: WorkerSet, now: float) -> None:
+        for worker in self._fleet.iterate_workers(workers):
+            self.add_task(cell, worker, Timing.TIMELY, now)
+        self._outbox.send_to_workers(self._fleet.list_keys(workers), cell.task)
+
     def hold_piece(self, cell: Cell, worker: FleetWorker) -> None:
         """Give the worker's place in its queue to another task, while the piece waits for a shard."""
         queue = self._queues[worker]

@@ -6,7 +6,7 @@ import zlib
 from msgspec.structs import replace
 
 from privmm.coding.parameters import divide_up
-from privmm.planning.memory import SOURCE_MEMORY_FRACTION
+from privmm.planning.memory import SOURCE_MEMORY_FRACTION, get_dealer_memory_bytes
 from privmm.protocol.commands import CancelSegment, Outbox, PlaceSegments, SendSegment
 from privmm.protocol.specs import SegmentSpec
 from privmm.scheduling import tuning
@@ -129,7 +129,15 @@ class SegmentDispatcher:
             )
             if dealing := self._roles.choose_dealers(share, len(keys)):
                 dealer_keys, share_count = self._fleet.list_keys(dealing.dealers), dealing.share_count
-                command = replace(command, dealer_keys=dealer_keys, slice_count=dealing.slice_count)
+                memory_bytes = get_dealer_memory_bytes(
+                    self._fleet.pace.memory_bytes, len(self._fleet.live_shards)
+                )
+                command = replace(
+                    command,
+                    dealer_keys=dealer_keys,
+                    slice_count=dealing.slice_count,
+                    dealer_memory_bytes=memory_bytes,
+                )
                 share.holders.dealt |= workers
             size_bytes = int(share.spec.packed_bytes * share_count) // len(share.segments)
             self._fleet.shards[segment.shard].queued_bytes += size_bytes

@@ -140,9 +140,6 @@ shares just before their tasks reach it."""
 REPORT_QUORUM_FACTOR = 2
 """A worker's peer roles stop once more than this many times the malicious workers have reported it."""
 ROLE_PAUSE_S = 60.0
-COLLECTED_CELLS_PER_SHARD = 2
-"""A shard checks one cell's result while the collectors gather another."""
-SPARE_COLLECTOR_COUNT = 2
 
 # The placement of shares on slow links.
 

@@ -103,7 +103,7 @@ class Window:
             cell_count = class_counts[job.spec.size_class, job in stalled_jobs]
             if cell_count >= max_count or self._awaits_consumer(job, consumer_count):
                 continue
-            if not self._roles.may_open_cell(job):
+            if not self._roles.may_open_cell(job, *self.get_block_shares(job, job.pending[-1], 0)):
                 continue
             if not (block := self._open_block(job)):
                 if job not in stalled_jobs:
@@ -143,12 +143,10 @@ class Window:
         cell.state = CellState.CLOSED
         del self.early_cells[cell.task.cell_id], cell.job.early_cells[cell.block_index]
 
-    def withdraw_pieces(self, cell: Cell, worker_keys: list[str]) -> None:
-        """Free the authors' copies, and let the cell take tasks again if it now lacks pieces."""
-        self._outbox.send_to_workers(worker_keys, Cancel(cell.task.cell_id))
-        if cell.state is CellState.DECODING and len(cell.latencies_s) < cell.recovery_threshold:
-            cell.state, cell.assigned = CellState.RECEIVING, cell.delivered
-            bisect.insort(self.incomplete, cell, key=lambda cell: cell.priority)
+    def reopen_cell(self, cell: Cell) -> None:
+        """Let a cell take tasks again, after a withdrawal of collected pieces."""
+        cell.state, cell.assigned = CellState.RECEIVING, cell.delivered
+        bisect.insort(self.incomplete, cell, key=lambda cell: cell.priority)
 
     def close_cell(self, cell: Cell) -> None:
         """Free the cell's buffers. Its tasks must have ended."""
@@ -251,7 +249,7 @@ class Window:
             a, b = self.get_block_shares(block.job, block.index, block.opened_part_count)
             if block.cells and (
                 len(block.cells) * spec.layout.block_count >= max_count
-                or not self._roles.may_open_cell(block.job)
+                or not self._roles.may_open_cell(block.job, a, b)
                 or block.shard not in self._iterate_shards(_get_cell_size(a, b), block.job)
             ):
                 return
@@ -296,12 +294,17 @@ class Window:
             list(self._shares.dispatcher.place_share(s, None if s in cell.reused else shard))
             for s in (cell.a, cell.b)
         ]
-        self._outbox.send_to_shard(
-            shard.name,
-            OpenCell(
-                cell.task.cell_id, block.id, spec.size_class, spec.run, a_segments, b_segments, collector_keys
-            ),
+        command = OpenCell(
+            cell.task.cell_id,
+            block.id,
+            spec.size_class,
+            spec.run,
+            a_segments,
+            b_segments,
+            collector_keys,
+            self._fleet.pace.link_bytes_per_second,
         )
+        self._outbox.send_to_shard(shard.name, command)
 
 
 def _get_cell_size(a: Share, b: Share) -> int:
