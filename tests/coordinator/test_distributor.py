@@ -10,6 +10,7 @@ import pytest
 from privmm.coding.sharing import Source
 from privmm.coordinator.shard.distributor import Distributor
 from privmm.coordinator.shard.operands import SharingRetiredError
+from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.segments import SegmentStore
 from privmm.protocol.counters import Counters
 from tests.coordinator.distribution import SHARING, TILES, Session, create_gate, create_order
@@ -26,7 +27,14 @@ def start_transfer(sessions, read_source):
     segments._read_source = read_source
     table = SimpleNamespace(active={session.key: session for session in sessions})
     distributor = Distributor(
-        table, operands, segments, 1 << 30, Counters(), callbacks.send_event, callbacks.report_failure
+        table,
+        PeerDirectory(),
+        operands,
+        segments,
+        1 << 30,
+        Counters(),
+        callbacks.send_event,
+        callbacks.report_failure,
     )
     distributor.state.send_segment(create_order(sessions))
     return distributor, segments, callbacks

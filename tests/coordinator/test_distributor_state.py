@@ -10,6 +10,7 @@ from privmm.coding.geometry import SharingGeometry
 from privmm.coding.parameters import Partition
 from privmm.coordinator.shard import transfer as steps
 from privmm.coordinator.shard.distributor_state import DistributorState
+from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.protocol.commands import CancelSegment
 from privmm.protocol.counters import Counters
 from privmm.scheduling.events import TransferAborted
@@ -37,7 +38,9 @@ class Driver:
         self.has_source_waiters = Mock(return_value=False)
         self.pending, self.steps, self.build_times = deque(), [], []
         table = {session.key: session for session in sessions}
-        self.state = DistributorState(self, table, memory_bytes, Counters(), self.clock.random)
+        self.state = DistributorState(
+            self, table, PeerDirectory(), memory_bytes, Counters(), self.clock.random
+        )
 
     def get_time(self):
         return self.clock.now

@@ -7,10 +7,16 @@ import threading
 import time
 from pathlib import Path
 
+import numpy as np
+
 from privmm.errors import PrivmmError
+from privmm.field.primes import Bytes
 
 SILENCE_TIMEOUT_S = 10.0
 _POLL_INTERVAL_S = 0.01
+# Every read has at least this many bytes. Uniform ones have too few values with probability below 2**-400.
+_HEALTH_SAMPLE_BYTES = 192
+_MIN_DISTINCT_BYTE_COUNT = 32
 _open_devices: dict[tuple[int, int], "EntropyDevice"] = {}
 """By file system and inode. They stay open, because closing a FIFO ends its writer with SIGPIPE."""
 
@@ -20,6 +26,12 @@ class EntropyDevice:
         self.path = path
         self._descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
         self._has_timed_out = False
+
+    def read_uniform(self, size_bytes: int, is_cancelled: threading.Event) -> Bytes:
+        data = self.read_bytes(size_bytes, is_cancelled)
+        if len(set(data[:_HEALTH_SAMPLE_BYTES])) < _MIN_DISTINCT_BYTE_COUNT:
+            raise PrivmmError(f"entropy_device {self.path} gave bytes that are not uniformly random")
+        return np.frombuffer(data, np.uint8)
 
     def read_bytes(self, size_bytes: int, is_cancelled: threading.Event) -> bytearray:
         """After one timeout, a device that is still silent fails at once, so a queue waits only once."""

@@ -49,6 +49,8 @@ class ViewConfirmed(Message, frozen=True):
 class Operand(msgspec.Struct, frozen=True):
     chunks: tuple[Chunk, ...]
     sharing_set: SharingSetRecord
+    entropy_device: str | None = None
+    """The policy's, which supplies the z of a set with stored masks."""
 
 
 class OperandReply(Message, frozen=True):

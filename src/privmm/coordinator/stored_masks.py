@@ -4,6 +4,7 @@ A sharing set's masks are one int16 matrix. Each sharing has primes * T * block_
 """
 
 import asyncio
+import functools
 import logging
 import threading
 from pathlib import Path
@@ -15,14 +16,11 @@ from privmm.coding.masks import fill_uniform
 from privmm.coding.parameters import Partition, divide_up
 from privmm.coding.sharing import Sharing
 from privmm.coordinator.entropy_device import EntropyDevice, open_device
-from privmm.errors import ClusterUnavailableError, PrivmmError
-from privmm.field.primes import Bytes, Residues
+from privmm.errors import ClusterUnavailableError
+from privmm.field.primes import Residues
 from privmm.metadata.records import Chunk
 
 _BATCH_RESIDUE_COUNT = 1 << 24
-# Every read has at least this many bytes. Uniform ones have too few values with probability below 2**-400.
-_HEALTH_SAMPLE_BYTES = 192
-_MIN_DISTINCT_BYTE_COUNT = 32
 _WRITE_RETRY_DELAY_S = 1.0
 _logger = logging.getLogger(__name__)
 
@@ -85,13 +83,7 @@ def _read_masks(
 ) -> Residues:
     masks = np.empty((len(rows), sharing.block_inner), np.int16)
     rows_per_prime = sharing.code.get_mask_count(sharing.partition.side) * sharing.block_width
-
-    def read_random(size_bytes: int) -> Bytes:
-        data = device.read_bytes(size_bytes, is_cancelled)
-        if len(set(data[:_HEALTH_SAMPLE_BYTES])) < _MIN_DISTINCT_BYTE_COUNT:
-            raise PrivmmError(f"entropy_device {device.path} gave bytes that are not uniformly random")
-        return np.frombuffer(data, np.uint8)
-
+    read_random = functools.partial(device.read_uniform, is_cancelled=is_cancelled)
     for prime_index in range(sharing.code.prime_count):
         first, stop = (
             max(0, index * rows_per_prime - rows.start) for index in (prime_index, prime_index + 1)

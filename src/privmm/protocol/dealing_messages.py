@@ -9,6 +9,8 @@ from privmm.protocol.commands import Message
 from privmm.protocol.specs import ShareSpec
 
 DEALING_ID_BYTES = 16
+MAX_PULLED_DEALING_COUNT = 32
+"""The dealings that a recipient pulls at once."""
 
 DealingId = Annotated[bytes, msgspec.Meta(max_length=DEALING_ID_BYTES)]
 
@@ -27,6 +29,8 @@ class OpenDealing(Message, frozen=True):
 
 class DealerTile(Message, frozen=True):
     dealing_id: DealingId
+    is_rate_lower_bound: bool = False
+    """As in a Tile."""
 
 
 class CloseDealing(Message, frozen=True):

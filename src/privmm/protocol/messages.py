@@ -9,6 +9,7 @@ from typing import Annotated
 import msgspec
 
 from privmm.protocol.commands import Message, WorkerCommand
+from privmm.protocol.dealing_messages import DealingCommand, DealingPeerMessage, DealingReport
 from privmm.protocol.peer_messages import DirectoryUpdate, Lease, LeaseRequest, PeerEndpoint
 from privmm.protocol.specs import Rate, ShareSpec, WorkerStatus
 
@@ -169,11 +170,11 @@ ControlReport = (
 )
 
 # Each peer path adds its messages to these three.
-RoleReport = LeaseRequest
+RoleReport = LeaseRequest | DealingReport
 """From a worker to a shard."""
-RoleCommand = DirectoryUpdate | Lease
+RoleCommand = DirectoryUpdate | Lease | DealingCommand
 """From a shard to a worker."""
-PeerMessage = Heartbeat
+PeerMessage = Heartbeat | DealingPeerMessage
 """From a worker to a worker."""
 
 DataReport = Hello | Heartbeat | LinkProbe | Echo | Offer | Piece | RoleReport

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import random
 import threading
 import time
 import timeit
@@ -24,7 +25,9 @@ from privmm.runtime import configure_logging, run_service, run_until_stopped
 from privmm.worker.budgets import choose_budgets
 from privmm.worker.connector import Connector, CoordinatorConnection
 from privmm.worker.meters import LinkMeter, TrafficCostMeter
+from privmm.worker.peers.dealer import Dealer
 from privmm.worker.peers.network import WorkerNetwork
+from privmm.worker.peers.recipient import Recipient
 from privmm.worker.replica_file import ReplicaFile
 from privmm.worker.share_files import ShareFiles
 from privmm.worker.share_store import ShareStore
@@ -56,6 +59,8 @@ class Worker:
         """Of the running tasks."""
         self.link, self._traffic_cost = LinkMeter(), TrafficCostMeter()
         self.peers = self.network_type(config, self.connector.shards, self._traffic_cost)
+        self.peers.add_role(Dealer(self.peers, self._budgets.memory_bytes))
+        self.peers.add_role(Recipient(self.peers, self, self._budgets.memory_bytes, random.Random()))
         self._is_draining = self._has_probed_link = False
         self._is_refused = asyncio.Event()
         self._refusal = ""
@@ -107,8 +112,10 @@ class Worker:
             has_peer_port=self.peers.endpoint.port is not None,
         )
 
+    def needs_tiles(self, spec: ShareSpec, tiles: range) -> bool:
+        return self._store.cache.begin_tiles(spec, tiles) is not None
+
     def store_tile(self, spec: ShareSpec, tile_index: int, payload: memoryview) -> None:
-        self._traffic_cost.add_payload(payload.nbytes)
         self._store.add_tile(spec, tile_index, payload)
 
     def compute_piece(self, a: Residues, b: PackedMatrix, cancelled: threading.Event) -> Bytes:
@@ -191,6 +198,7 @@ class Worker:
     ) -> None:
         match message:
             case messages.Tile(spec, tile_index) if payload:
+                self._traffic_cost.add_payload(payload.nbytes)
                 self.store_tile(spec, tile_index, payload)
             case messages.Grant(cell_id):
                 self._state.receive_grant(cell_id)

@@ -27,7 +27,7 @@ from privmm.coordinator.shard.peer_monitor import PeerMonitor
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S, SilenceLimit
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError
-from privmm.metadata.access_records import POLICY_NAME, PolicyRecord
+from privmm.metadata.access_records import POLICY_NAME, PolicyRecord, get_policy
 from privmm.metadata.access_state import AccessState
 from privmm.metadata.backup_records import RestoreRecord
 from privmm.metadata.records import (
@@ -364,7 +364,8 @@ class Supervisor:
         matrix = catalog.get(MatrixRecord, sharing_set.matrix_id) if sharing_set else None
         operand = None
         if sharing_set and matrix and matrix.chunks:
-            operand = messages.Operand(matrix.chunks, decrypt_mask_keys(self._context.config, sharing_set))
+            sharing_set = decrypt_mask_keys(self._context.config, sharing_set)
+            operand = messages.Operand(matrix.chunks, sharing_set, get_policy(catalog).entropy_device)
         send_reply(messages.OperandReply(request.request_id, operand))
 
     def _start_task(self, step: Callable[[], Awaitable[None]]) -> asyncio.Task[None]:

@@ -2,24 +2,38 @@
 
 import asyncio
 import contextlib
+import functools
+import logging
 import random
+import threading
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from privmm.chunks.concurrency import run_computation
+from privmm.coding.dealing import compute_mac, deal_tile
+from privmm.coding.masks import KeyStream, Purpose, draw_keys, fill_uniform
 from privmm.coding.sharing import Source
 from privmm.coding.verification import Projector
-from privmm.coordinator.sessions import SessionTable
+from privmm.coordinator.entropy_device import open_device
+from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.coordinator.shard import transfer as steps
 from privmm.coordinator.shard.distributor_state import DistributorState
 from privmm.coordinator.shard.operands import OperandStore, SharingRetiredError
+from privmm.coordinator.shard.peer_directory import PeerDirectory
+from privmm.coordinator.shard.peer_roles import ShardRole
 from privmm.coordinator.shard.segments import Segment, SegmentStore
 from privmm.coordinator.shard.transfer import Step, Transfer
-from privmm.errors import ClusterUnavailableError
-from privmm.field.primes import Residues
+from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.field.primes import Bytes, Residues
 from privmm.protocol.commands import Message, SendSegment
 from privmm.protocol.counters import Counters
+from privmm.protocol.dealing_messages import DealingDone, DealingFailed, DealingReport
 from privmm.protocol.specs import Run
+
+_REPORT_REFUND_S = 1e-4
+_MAC_GROUP_BYTES = 8 << 20
+_logger = logging.getLogger(__name__)
 
 
 class _StepRunner:
@@ -57,7 +71,43 @@ class _StepRunner:
                 encode_tile = self.segment.sharing.encode_tile
                 tiles = await run_computation(coefficients.size, encode_tile, coefficients, points)
                 return [tile.data for tile in tiles]
+            case steps.DealTile() if (coefficients := self._coefficients) is not None:
+                return await self._deal_tile(step, coefficients)
         return None
+
+    async def _deal_tile(self, step: steps.DealTile, coefficients: Residues) -> object:
+        """A sharing with stored masks gets z from the entropy device too, or is not dealt."""
+        operand = self.segment.operand
+        if not operand.sharing_set.chunks:
+            read_random = KeyStream(draw_keys(1), Purpose.MASK).read
+            return await run_computation(
+                coefficients.size, self._compute_dealing, step, coefficients, read_random
+            )
+        try:
+            if operand.entropy_device:
+                device = open_device(Path(operand.entropy_device))
+                read_random = functools.partial(device.read_uniform, is_cancelled=threading.Event())
+                return await asyncio.to_thread(self._compute_dealing, step, coefficients, read_random)
+        except (OSError, PrivmmError) as error:
+            _logger.warning("dealing_skipped", extra={"error": str(error)})
+        return None
+
+    def _compute_dealing(
+        self, step: steps.DealTile, coefficients: Residues, read_random: Callable[[int], Bytes]
+    ) -> tuple[list[memoryview], list[bytes]]:
+        sharing, macs = self.segment.sharing, list[bytes]()
+        group_size = 1 + _MAC_GROUP_BYTES // sharing.packed_tile_size_bytes
+        for start in range(0, len(step.mac_keys), group_size):
+            tiles = sharing.encode_tile(coefficients, step.recipient_points[start : start + group_size])
+            macs += [
+                compute_mac(key, step.position, tile)
+                for key, tile in zip(step.mac_keys[start:], tiles, strict=False)
+            ]
+        flat_coefficients = coefficients.reshape(*coefficients.shape[:2], -1)
+        fill_masks = functools.partial(fill_uniform, read_random)
+        return [
+            row.data for row in deal_tile(step.slicing, flat_coefficients, step.dealer_points, fill_masks)
+        ], macs
 
     def _build_tile(self, tile_index: int) -> Residues:
         coefficients = self.segment.sharing.build_coefficients(self._source, tile_index)
@@ -67,10 +117,13 @@ class _StepRunner:
         return coefficients
 
 
-class Distributor:
+class Distributor(ShardRole):
+    message_types = (DealingDone, DealingFailed)
+
     def __init__(
         self,
         sessions: SessionTable,
+        directory: PeerDirectory,
         operands: OperandStore,
         segments: SegmentStore,
         memory_bytes: int,
@@ -80,9 +133,13 @@ class Distributor:
     ) -> None:
         self._operands, self._segments = operands, segments
         self._send_event, self._report_failure = send_event, report_failure
-        self.state = DistributorState(self, sessions.active, memory_bytes, totals, random.Random())
+        self.state = DistributorState(self, sessions.active, directory, memory_bytes, totals, random.Random())
         self._runners: dict[Transfer, _StepRunner] = {}
         self._tasks: set[asyncio.Task[None]] = set()
+
+    def receive_message(self, session: WorkerSession, message: Message, payload: memoryview | None) -> None:
+        if isinstance(message, DealingReport) and self.state.dealing_state.receive_report(session, message):
+            session.add_cost(-_REPORT_REFUND_S)
 
     # The DistributorState's actions.
 

@@ -5,6 +5,7 @@ It does no I/O. `shard.distributor` drives it with connections, and the simulato
 Building a tile's coefficients costs as much as evaluating and sending it to about ten workers. So a transfer
 cycles through its segment's tiles, and evaluates each for every recipient that is writable. A slow or late
 recipient gets the tiles that it missed in the next cycle. If few are backpressured, their tiles are buffered.
+A dealt transfer has the same steps, but its payloads go to the dealers that the DealingState names.
 """
 
 import functools
@@ -14,16 +15,22 @@ import math
 import random
 from collections import deque
 from collections.abc import Callable, Collection, Mapping
-from typing import Any, Protocol
+from typing import Any
+
+from msgspec.structs import replace
 
 from privmm.chunks.concurrency import SMALL_FRAME_BYTES
 from privmm.coding.geometry import SharingGeometry, get_set_id
 from privmm.coding.parameters import divide_up
+from privmm.coordinator.shard.dealing_state import DealingState
+from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.privacy_gate import PrivacyGate
 from privmm.coordinator.shard.send_window import SendWindow
 from privmm.coordinator.shard.transfer import (
     BuildTile,
     CloseSource,
+    DealTile,
+    DistributorActions,
     EncodeTile,
     LoadSegment,
     OpenSource,
@@ -35,8 +42,9 @@ from privmm.coordinator.shard.transfer import (
 )
 from privmm.planning.cost_model import S_PER_COEFFICIENT
 from privmm.planning.memory import BUFFER_MEMORY_FRACTION
-from privmm.protocol.commands import CancelSegment, Message, SendSegment
+from privmm.protocol.commands import CancelSegment, SendSegment
 from privmm.protocol.counters import Counters
+from privmm.protocol.dealing_messages import DealerTile
 from privmm.protocol.messages import Tile
 from privmm.protocol.specs import SegmentSpec, ShareSpec
 from privmm.scheduling.events import TransferAborted
@@ -56,40 +64,24 @@ _MAX_ENCODED_BYTES = 24 << 20
 _MIN_PACED_BYTES = 1 << 16  # A smaller tile leaves in one burst, whatever else the shard sends.
 
 
-class DistributorActions(Protocol):
-    """No method may call the DistributorState before it returns."""
-
-    def get_time(self) -> float: ...
-
-    def get_wall_time(self) -> float: ...
-
-    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None: ...
-
-    def send_event(self, message: Message) -> None:
-        """Send to the scheduler."""
-
-    def start_step(self, transfer: Transfer, step: Step) -> None:
-        """`finish_step` or `fail_step` follows."""
-
-    def end_transfer(self, transfer: Transfer) -> None:
-        """Free all that its steps have acquired."""
-
-    def has_source_waiters(self, transfer: Transfer) -> bool:
-        """Whether another OpenSource waits for the memory of this transfer's plaintext."""
-
-
 class DistributorState:
     def __init__(
         self,
         actions: DistributorActions,
         sessions: Mapping[str, Recipient],
+        directory: PeerDirectory,
         memory_bytes: int,
         totals: Counters,
         generator: random.Random,
     ) -> None:
         """`sessions` is a live view of the active ones, by key. `generator` samples their round trips."""
         self._actions, self._sessions, self._totals = actions, sessions, totals
-        self.transfers: dict[SegmentSpec, Transfer] = {}
+        self._directory = directory
+        self.transfers: dict[tuple[SegmentSpec, bool], Transfer] = {}
+        """By segment, and by whether it is dealt."""
+        self.dealing_state = DealingState(
+            actions, sessions, directory, totals, self._send_directly, self._wake_dealt_transfers
+        )
         self._sequence = itertools.count()
         self._encoding: set[Transfer] = set()
         self._encoder_queue: list[tuple[tuple[int, int], Transfer]] = []
@@ -99,52 +91,65 @@ class DistributorState:
         self._max_buffered_bytes = BUFFER_MEMORY_FRACTION * memory_bytes
 
     def get_queued_bytes(self) -> int:
-        """The tiles of backpressured recipients do not count."""
-        return sum(
-            transfer.tile_size_bytes * transfer.awaited_tiles[session].bit_count()
-            for transfer in self.transfers.values()
-            for session in transfer.list_writable_sessions()
-        )
+        return sum(transfer.count_queued_bytes() for transfer in self.transfers.values())
 
     # Events from the scheduler, the main process and the sessions.
 
     def send_segment(self, command: SendSegment) -> None:
         rates = command.shard_bytes_per_second, command.link_bytes_per_second
         self._window.set_rates(*rates, self._sessions.values())
-        if not (transfer := self.transfers.get(command.segment)):
-            priority = command.size_class, next(self._sequence)
-            transfer = self.transfers[command.segment] = Transfer(command, priority)
-            self._start_step(transfer, LoadSegment())
-        sessions = filter(None, map(self._sessions.get, command.worker_keys))
-        transfer.awaited_tiles |= dict.fromkeys(sessions, (1 << len(transfer.tiles)) - 1)
-        self._wake_transfer(transfer)
+        sessions = list(filter(None, map(self._sessions.get, command.worker_keys)))
+        mask = (1 << command.segment.stop_tile - command.segment.first_tile) - 1
+        if command.dealer_keys and (unlisted := [s for s in sessions if not self._directory.get_entry(s)]):
+            self._add_recipients(replace(command, dealer_keys=[]), unlisted, mask)
+            sessions = list(filter(self._directory.get_entry, sessions))
+        self._add_recipients(command, sessions, mask)
 
     def cancel_segment(self, command: CancelSegment) -> None:
-        if transfer := self.transfers.get(command.segment):
-            self._remove_recipients(
-                transfer, list(filter(None, map(self._sessions.get, command.worker_keys)))
-            )
+        sessions = list(filter(None, map(self._sessions.get, command.worker_keys)))
+        self._cancel_recipients(lambda segment: segment == command.segment, sessions)
 
     def cancel_transfers(self) -> None:
-        for transfer in list(self.transfers.values()):
-            self._remove_recipients(transfer, list(transfer.awaited_tiles))
+        self._cancel_recipients(lambda _: True, list(self._sessions.values()))
 
     def forget_sets(self, set_ids: Collection[str]) -> None:
         """The scheduler cancels no transfer to a worker that has claimed to hold the share."""
-        deleted_ids = set(set_ids)
-        for spec, transfer in list(self.transfers.items()):
-            if get_set_id(spec.sharing_id) in deleted_ids:
-                self._remove_recipients(transfer, list(transfer.awaited_tiles))
+        deleted_ids, sessions = set(set_ids), list(self._sessions.values())
+        self._cancel_recipients(lambda segment: get_set_id(segment.sharing_id) in deleted_ids, sessions)
 
     def remove_session(self, session: Recipient) -> None:
         self._stalled.discard(session)
-        for transfer in list(self.transfers.values()):
-            self._remove_recipients(transfer, [session])
+        self.dealing_state.remove_session(session)
+        self._cancel_recipients(lambda _: True, [session])
 
     def resume_session(self, session: Recipient) -> None:
         """`session` has become writable."""
-        for transfer in [item for item in self.transfers.values() if session in item.awaited_tiles]:
-            self._wake_transfer(transfer)
+        self.dealing_state.stalled_dealers.discard(session)
+        for transfer in list(self.transfers.values()):
+            if session in (transfer.dealing.dealers if transfer.dealing else transfer.awaited_tiles):
+                self._wake_transfer(transfer)
+
+    def _add_recipients(self, command: SendSegment, sessions: Collection[Recipient], mask: int) -> None:
+        key = command.segment, bool(command.dealer_keys)
+        if not (transfer := self.transfers.get(key)):
+            transfer = self.transfers[key] = Transfer(command, (command.size_class, next(self._sequence)))
+            self._start_step(transfer, LoadSegment())
+        for session in sessions:
+            transfer.awaited_tiles[session] = transfer.awaited_tiles.get(session, 0) | mask
+        self._wake_transfer(transfer)
+
+    def _send_directly(self, transfer: Transfer, sessions: Collection[Recipient], mask: int) -> None:
+        self._add_recipients(replace(transfer.command, dealer_keys=[]), sessions, mask)
+
+    def _cancel_recipients(
+        self, is_cancelled: Callable[[SegmentSpec], bool], sessions: list[Recipient]
+    ) -> None:
+        for dealing in list(self.dealing_state.dealings.values()):
+            if is_cancelled(dealing.transfer.command.segment):
+                self.dealing_state.cancel_recipients(dealing, sessions)
+        for transfer in list(self.transfers.values()):
+            if is_cancelled(transfer.command.segment):
+                self._remove_recipients(transfer, sessions)
 
     # Events from steps.
 
@@ -152,7 +157,14 @@ class DistributorState:
         match transfer.phase:
             case BuildTile():
                 return self._encode_next_group(transfer)
-            case EncodeTile():
+            case DealTile() if result is None:
+                transfer.groups.clear()
+                self.dealing_state.abandon_transfer(transfer)
+                return self._encode_next_group(transfer)
+            case EncodeTile() | DealTile():
+                if transfer.dealing:
+                    result, macs = result
+                    transfer.dealing.macs.append(macs)
                 transfer.payloads.extend(zip(transfer.groups.popleft(), result, strict=True))
                 return self._queue_payloads(transfer)
             case LoadSegment():
@@ -197,22 +209,28 @@ class DistributorState:
             is_source_idle and transfer.phase != Wait.FULL_WAVE and self._actions.has_source_waiters(transfer)
         ):
             self._start_step(transfer, CloseSource())
-        elif not any(session.is_writable for session in sessions):
+        elif not self._is_writable(transfer):
             transfer.phase = Wait.WRITABLE_RECIPIENT
-            if transfer.has_source:
+            if transfer.has_source or transfer.dealing:
                 self._set_timer(transfer, now, _MAX_IDLE_SOURCE_S)
         elif not transfer.has_source:
             self._start_step(transfer, OpenSource(transfer.is_resumed))
         elif new_ids := {session.holder_id for session in sessions} - transfer.gate.holder_ids:
             self._start_step(transfer, RecordHolders(new_ids))
-        elif self._wait_for_wave(transfer, now):
+        elif not transfer.is_dealt and self._wait_for_wave(transfer, now):
             transfer.phase = Wait.FULL_WAVE
         elif transfer.is_small:
-            self._start_tile(transfer)
+            if not self._start_tile(transfer):
+                self._advance_transfer(transfer)
         else:
             transfer.phase = Wait.ENCODER
             heapq.heappush(self._encoder_queue, (transfer.priority, transfer))
             self._assign_encoders()
+
+    def _is_writable(self, transfer: Transfer) -> bool:
+        if transfer.is_dealt:
+            return self.dealing_state.is_ready(transfer)
+        return any(session.is_writable for session in transfer.awaited_tiles)
 
     def _wait_for_wave(self, transfer: Transfer, now: float) -> bool:
         """Return True, and set a timer, until 90% of the recipients are writable: at most 10 x `build_s`.
@@ -260,6 +278,11 @@ class DistributorState:
         if transfer.phase is Wait.WRITABLE_RECIPIENT:
             self._advance_transfer(transfer)
 
+    def _wake_dealt_transfers(self) -> None:
+        for transfer in sorted(self.transfers.values(), key=lambda transfer: transfer.priority):
+            if transfer.is_dealt:
+                self._wake_transfer(transfer)
+
     def _remove_recipients(self, transfer: Transfer, sessions: list[Recipient]) -> None:
         for session in sessions:
             transfer.awaited_tiles.pop(session, None)
@@ -277,12 +300,22 @@ class DistributorState:
 
     def _end_transfer(self, transfer: Transfer) -> None:
         transfer.phase = None
-        del self.transfers[transfer.command.segment]
+        del self.transfers[transfer.command.segment, transfer.is_dealt]
+        if transfer.dealing:
+            self.dealing_state.close_dealing(transfer.dealing)
         self._actions.end_transfer(transfer)
 
     # One tile.
 
     def _start_tile(self, transfer: Transfer) -> bool:
+        is_selected = (
+            self.dealing_state.select_tile(transfer) if transfer.is_dealt else self._select_tile(transfer)
+        )
+        if is_selected:
+            self._start_step(transfer, BuildTile(transfer.tile_index))
+        return is_selected
+
+    def _select_tile(self, transfer: Transfer) -> bool:
         """Return False if no recorded holder is writable."""
         holders = [s for s in transfer.awaited_tiles if s.holder_id in transfer.gate.holder_ids]
         if not (writable_sessions := [session for session in holders if session.is_writable]):
@@ -292,7 +325,6 @@ class DistributorState:
         # Each EncodeTile reads all the coefficients from memory, so it serves as many points as fit.
         group_count = divide_up(len(sessions) * transfer.tile_size_bytes, _MAX_ENCODED_BYTES)
         transfer.groups.extend(filter(None, (sessions[index::group_count] for index in range(group_count))))
-        self._start_step(transfer, BuildTile(transfer.tile_index))
         return True
 
     def _list_bufferable_sessions(self, transfer: Transfer, holders: list[Recipient]) -> list[Recipient]:
@@ -307,8 +339,13 @@ class DistributorState:
 
     def _encode_next_group(self, transfer: Transfer) -> None:
         if transfer.groups:
-            self._start_step(transfer, EncodeTile(list(map(transfer.gate.get_point, transfer.groups[0]))))
+            points = list(map(transfer.gate.get_point, transfer.groups[0]))
+            self._start_step(
+                transfer, transfer.dealing.create_step(points) if transfer.dealing else EncodeTile(points)
+            )
         else:
+            if transfer.dealing:
+                self.dealing_state.finish_tile(transfer.dealing)
             self._encoding.discard(transfer)
             self._assign_encoders()
             self._advance_transfer(transfer)
@@ -340,7 +377,12 @@ class DistributorState:
                 self._encode_next_group(transfer)
 
     def _send_payload(self, transfer: Transfer, session: Recipient, payload: Any) -> None:
-        if transfer.gate.admits_session(session, self._actions.get_wall_time()):
-            is_rate_lower_bound = payload.nbytes >= _MIN_PACED_BYTES and not session.get_bytes_in_transit()
+        if not transfer.gate.admits_session(session, self._actions.get_wall_time()):
+            return
+        is_rate_lower_bound = payload.nbytes >= _MIN_PACED_BYTES and not session.get_bytes_in_transit()
+        if dealing := transfer.dealing:
+            session.send_payload(DealerTile(dealing.id, is_rate_lower_bound), payload)
+            dealing.counters.sent_bytes += payload.nbytes
+        else:
             session.send_payload(Tile(transfer.share, transfer.tile_index, is_rate_lower_bound), payload)
-            self._totals.sent_bytes += payload.nbytes
+        self._totals.sent_bytes += payload.nbytes

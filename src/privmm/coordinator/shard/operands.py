@@ -23,6 +23,7 @@ class SharingRetiredError(PrivmmError):
 class LiveOperand:
     def __init__(self, operand: messages.Operand) -> None:
         self.chunks, self.sharing_set = operand.chunks, operand.sharing_set
+        self.entropy_device = operand.entropy_device
         self.gate = PrivacyGate(operand.sharing_set)
 
     def get_sharing(self, sharing_id: str) -> Sharing:

@@ -67,6 +67,7 @@ class Shard:
         send_event = self._link.send_event
         self._distributor = Distributor(
             self._sessions,
+            self._directory,
             self._operands,
             self._segments,
             config.shard_memory_bytes,
@@ -86,7 +87,7 @@ class Shard:
             send_event,
             self._report_failure,
         )
-        self._roles: list[ShardRole] = []
+        self._roles: list[ShardRole] = [self._distributor]
         self._peers = worker_messages.Peers(self._name, 0, None, [])
         self._has_view, self._is_report_due = asyncio.Event(), asyncio.Event()
         self._view_expires_at = 0.0

@@ -1,15 +1,20 @@
 """A transfer: one segment, the tiles that each recipient awaits, and the steps that send them."""
 
 import enum
+import functools
 import math
+import operator
 from collections import deque
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, Protocol
 
-from privmm.coding.geometry import SharingGeometry
+import msgspec
+
+from privmm.coding.geometry import SharingGeometry, Slicing
 from privmm.coordinator.shard.privacy_gate import CertifiedSession, PrivacyGate
-from privmm.protocol.commands import SendSegment
-from privmm.protocol.messages import Tile
+from privmm.protocol.commands import Message, SendSegment
+from privmm.protocol.counters import Counters
 from privmm.protocol.specs import ShareSpec
 
 
@@ -25,7 +30,9 @@ class Recipient(CertifiedSession, Protocol):
 
     def get_min_round_trip_s(self) -> float: ...
 
-    def send_payload(self, message: Tile, payload: Any) -> None: ...
+    def send_message(self, message: msgspec.Struct) -> None: ...
+
+    def send_payload(self, message: msgspec.Struct, payload: Any) -> None: ...
 
 
 class LoadSegment(NamedTuple):
@@ -60,7 +67,21 @@ class EncodeTile(NamedTuple):
     points: list[int]
 
 
-Step = LoadSegment | OpenSource | CloseSource | RecordHolders | BuildTile | EncodeTile
+class DealTile(NamedTuple):
+    """Draw z for the last built tile. The result is a payload for each dealer and a MAC for each recipient.
+
+    It is None if the sharing needs an entropy device that this shard cannot read.
+    """
+
+    slicing: Slicing
+    position: int
+    """Of the tile, in its dealing."""
+    dealer_points: list[int]
+    recipient_points: list[int]
+    mac_keys: list[bytes]
+
+
+Step = LoadSegment | OpenSource | CloseSource | RecordHolders | BuildTile | EncodeTile | DealTile
 """An instruction that takes time. A transfer has at most one in progress."""
 
 
@@ -74,6 +95,41 @@ class Wait(enum.Enum):
 
 
 @dataclass(eq=False, repr=False)
+class Dealing:
+    """Consecutive tiles of a dealt transfer, for one set of recipients."""
+
+    id: bytes
+    transfer: "Transfer"
+    positions: range
+    """Of its tiles, in the transfer's segment."""
+    slicing: Slicing
+    dealers: dict[Recipient, int]
+    """The peer index of each that has got every tile so far."""
+    mac_keys: dict[Recipient, bytes] = field(default_factory=dict)
+    """Of the recipients that the dealers may serve."""
+    macs: list[list[bytes]] = field(default_factory=list)
+    """By tile, and in the order of `mac_keys`."""
+    waiting_recipients: dict[Recipient, None] = field(default_factory=dict)
+    """Those that pull from the dealers, once it is sealed."""
+    quorum: int = 0
+    """The writable dealers that a tile waits for. Once it is sealed, the reports that the others wait for."""
+    deadline: float = math.inf
+    """Of the wait for dealers, and then for recipients."""
+    sealed_at: float = math.inf
+    counters: Counters = field(default_factory=Counters)
+    """The traffic that the scheduler does not know of yet."""
+
+    def __post_init__(self) -> None:
+        self.mask = (1 << self.positions.stop) - (1 << self.positions.start)
+        self.dealer_size_bytes = self.slicing.dealer_size_bytes
+        self.subshare_size_bytes = self.slicing.subshare_size_bytes
+
+    def create_step(self, dealer_points: list[int]) -> DealTile:
+        points = list(map(self.transfer.gate.get_point, self.mac_keys))
+        return DealTile(self.slicing, len(self.macs), dealer_points, points, list(self.mac_keys.values()))
+
+
+@dataclass(eq=False, repr=False)
 class Transfer:
     command: SendSegment
     priority: tuple[int, int]
@@ -82,6 +138,8 @@ class Transfer:
     """None once it has ended."""
     awaited_tiles: dict[Recipient, int] = field(default_factory=dict)
     """Bit n is set if the recipient awaits the segment's tile n."""
+    dealing: Dealing | None = None
+    """The one that a dealt transfer is filling."""
 
     # Set after LoadSegment.
     geometry: SharingGeometry = field(init=False)
@@ -108,6 +166,10 @@ class Transfer:
     """Encoded, and not yet sent."""
 
     @property
+    def is_dealt(self) -> bool:
+        return bool(self.command.dealer_keys)
+
+    @property
     def tiles(self) -> range:
         return range(self.command.segment.first_tile, self.command.segment.stop_tile)
 
@@ -115,22 +177,60 @@ class Transfer:
     def tile_index(self) -> int:
         return self.command.segment.first_tile + self.cursor - 1
 
-    def list_writable_sessions(self) -> list[Recipient]:
-        return [session for session in self.awaited_tiles if session.is_writable]
+    def count_queued_bytes(self) -> int:
+        """The tiles of backpressured recipients do not count, unless they are dealt."""
+        if not (self.is_dealt and self.tile_size_bytes):
+            masks = (mask for session, mask in self.awaited_tiles.items() if session.is_writable)
+            return self.tile_size_bytes * sum(mask.bit_count() for mask in masks)
+        tile_count = self._merge_masks(self.awaited_tiles).bit_count() - len(
+            self.dealing.macs if self.dealing else ()
+        )
+        slice_count = tile_count * self.geometry.coefficient_count * len(self.command.dealer_keys)
+        return max(0, slice_count) * self.tile_size_bytes // self.command.slice_count
+
+    def find_next_tile(self, sessions: Iterable[Recipient]) -> int:
+        """Return the position of the next tile in the cycle that one of `sessions` awaits."""
+        mask = self._merge_masks(sessions)
+        mask = mask >> self.cursor << self.cursor or mask
+        return (mask & -mask).bit_length() - 1
 
     def take_tile(
         self, writable_sessions: list[Recipient], backpressured_sessions: list[Recipient]
     ) -> list[Recipient]:
         """Advance to the next tile that a writable session awaits. Return all of both lists that await it."""
-        mask = 0
-        for session in writable_sessions:
-            mask |= self.awaited_tiles[session]
-        mask = mask >> self.cursor << self.cursor or mask
-        bit = mask & -mask
+        bit = 1 << self.find_next_tile(writable_sessions)
         recipients = [s for s in writable_sessions + backpressured_sessions if self.awaited_tiles[s] & bit]
         for session in recipients:
-            self.awaited_tiles[session] ^= bit
-            if not self.awaited_tiles[session]:
-                del self.awaited_tiles[session]
+            self.remove_tiles(session, bit)
         self.cursor = bit.bit_length()
         return recipients
+
+    def remove_tiles(self, session: Recipient, mask: int) -> None:
+        self.awaited_tiles[session] &= ~mask
+        if not self.awaited_tiles[session]:
+            del self.awaited_tiles[session]
+
+    def _merge_masks(self, sessions: Iterable[Recipient]) -> int:
+        return functools.reduce(operator.or_, map(self.awaited_tiles.__getitem__, sessions), 0)
+
+
+class DistributorActions(Protocol):
+    """No method may call the DistributorState before it returns."""
+
+    def get_time(self) -> float: ...
+
+    def get_wall_time(self) -> float: ...
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None: ...
+
+    def send_event(self, message: Message) -> None:
+        """Send to the scheduler."""
+
+    def start_step(self, transfer: Transfer, step: Step) -> None:
+        """`finish_step` or `fail_step` follows."""
+
+    def end_transfer(self, transfer: Transfer) -> None:
+        """Free all that its steps have acquired."""
+
+    def has_source_waiters(self, transfer: Transfer) -> bool:
+        """Whether another OpenSource waits for the memory of this transfer's plaintext."""

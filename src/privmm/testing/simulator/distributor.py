@@ -5,9 +5,12 @@ from collections import deque
 from collections.abc import Callable
 from typing import TYPE_CHECKING, NamedTuple
 
+import msgspec
+
 from privmm.coding.geometry import get_set_id
 from privmm.coordinator.shard import transfer as steps
 from privmm.coordinator.shard.distributor_state import DistributorState
+from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.privacy_gate import PrivacyGate
 from privmm.coordinator.shard.transfer import Step, Transfer
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
@@ -61,7 +64,11 @@ class SimulatedSession:
     def get_min_round_trip_s(self) -> float:
         return self._clock.round_trip_s
 
-    def send_payload(self, message: Tile, payload: EncodedTile) -> None:
+    def send_message(self, message: msgspec.Struct) -> None:
+        raise NotImplementedError("no simulated worker is listed as a peer")
+
+    def send_payload(self, message: msgspec.Struct, payload: EncodedTile) -> None:
+        assert isinstance(message, Tile)
         checker, (point, size_bytes) = self._cluster.privacy_checker, payload
         checker.check_tile(message.share.sharing_id, self.identity, point, self._clock.now)
         self._cluster.byte_counts["shares"] += size_bytes
@@ -87,7 +94,9 @@ class SimulatedSession:
 class SimulatedDistributor:
     def __init__(self, cluster: "SimulatedCluster", shard: "SimulatedShard", memory_bytes: int) -> None:
         self._cluster, self._clock, self._shard = cluster, cluster.clock, shard
-        self.state = DistributorState(self, shard.sessions, memory_bytes, cluster.totals, self._clock.random)
+        self.state = DistributorState(
+            self, shard.sessions, PeerDirectory(), memory_bytes, cluster.totals, self._clock.random
+        )
         self._gates: dict[str, PrivacyGate] = {}
         """By set ID."""
         self._source_budget_bytes = SOURCE_MEMORY_FRACTION * memory_bytes

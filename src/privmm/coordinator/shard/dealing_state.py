@@ -1,0 +1,239 @@
+"""A shard's decisions about dealings: who deals, who may pull, and when tiles take the direct path instead.
+
+It does no I/O. The DistributorState builds and paces a dealt transfer's tiles, and this class addresses them.
+A dealing fills tile by tile, is sealed once the dealers have all tiles, and closes once no recipient waits.
+No tile is dealt twice in one dealing, so its z is never needed again: a dealer that misses a tile leaves.
+"""
+
+import functools
+import math
+import os
+from collections.abc import Callable, Collection, Mapping
+
+from privmm.coding.geometry import Slicing
+from privmm.coding.masks import draw_keys
+from privmm.coordinator.shard.peer_directory import PeerDirectory
+from privmm.coordinator.shard.transfer import Dealing, DistributorActions, Recipient, Transfer
+from privmm.protocol import dealing_messages as messages
+from privmm.protocol.counters import Counters
+from privmm.scheduling.events import PeerTrafficCounted
+from privmm.scheduling.tuning import MALICIOUS_FRACTION
+
+_MAX_DEALER_BYTES = 8 << 20
+_MAX_RECIPIENT_BYTES = 32 << 20
+"""Of one dealing. A larger one has larger subshares, and delays its first tile for longer."""
+_MAX_DEALER_BUFFER_BYTES = 2 << 20
+_DEALER_TIMEOUT_S = 2.0
+"""The wait for more than a tenth of the dealers, beyond ten times a tile's time on a typical link."""
+_CHECK_INTERVAL_S = 0.5
+_QUORUM_TIMEOUT_S = 60.0
+_STRAGGLER_FACTOR, _STRAGGLER_TIMEOUT_S = 3, 2.0
+"""The last tenth of the recipients gets this multiple of the others' time, and then this long."""
+
+
+class DealingState:
+    def __init__(
+        self,
+        actions: DistributorActions,
+        sessions: Mapping[str, Recipient],
+        directory: PeerDirectory,
+        totals: Counters,
+        send_directly: Callable[[Transfer, Collection[Recipient], int], None],
+        on_free_memory: Callable[[], None],
+    ) -> None:
+        """`send_directly` gets a mask of the transfer's tiles."""
+        self._actions, self._sessions, self._directory = actions, sessions, directory
+        self._totals, self._send_directly, self._on_free_memory = totals, send_directly, on_free_memory
+        self.dealings: dict[bytes, Dealing] = {}
+        self.stalled_dealers: set[Recipient] = set()
+        """They have left a dealing with a full write buffer, and have not been writable since."""
+
+    # Filling.
+
+    def is_ready(self, transfer: Transfer) -> bool:
+        """Whether the dealers have the memory and the link capacity for the transfer's next tile."""
+        if not (dealing := transfer.dealing):
+            size_bytes = sum(item.dealer_size_bytes for item in self.dealings.values())
+            return size_bytes <= transfer.command.dealer_memory_bytes / 2
+        writable_count = sum(dealer.is_writable for dealer in dealing.dealers)
+        is_overdue = self._actions.get_time() >= dealing.deadline
+        return is_overdue or writable_count >= min(dealing.quorum, len(dealing.dealers))
+
+    def select_tile(self, transfer: Transfer) -> bool:
+        """Select the next tile and its dealers. Return False if the transfer must wait, or has changed."""
+        if not self.is_ready(transfer) or not (dealing := transfer.dealing or self._open_dealing(transfer)):
+            return False
+        max_bytes = 0 if self._actions.get_time() >= dealing.deadline else _MAX_DEALER_BUFFER_BYTES
+        for dealer in [item for item in dealing.dealers if not item.is_writable]:
+            if dealer.get_write_buffer_size() >= max_bytes:
+                self.stalled_dealers.add(dealer)
+                del dealing.dealers[dealer]
+                dealer.send_message(messages.CloseDealing(dealing.id))
+        if len(dealing.dealers) < dealing.slicing.threshold:
+            self.abandon_transfer(transfer)
+            return False
+        transfer.cursor = dealing.positions.start + len(dealing.macs) + 1
+        transfer.groups.append(list(dealing.dealers))
+        return True
+
+    def finish_tile(self, dealing: Dealing) -> None:
+        """All payloads of the tile have been sent."""
+        transfer = dealing.transfer
+        tile_bytes = dealing.dealer_size_bytes / len(dealing.positions)
+        timeout_s = _DEALER_TIMEOUT_S + 10 * tile_bytes / transfer.command.link_bytes_per_second
+        dealing.deadline = self._actions.get_time() + timeout_s
+        if len(dealing.macs) == len(dealing.positions):
+            self._seal_dealing(transfer, dealing)
+
+    def abandon_transfer(self, transfer: Transfer) -> None:
+        """Close the dealing that is filling, and send all that the transfer still owes on the direct path."""
+        for session, mask in transfer.awaited_tiles.items():
+            self._fall_back(transfer, [session], mask)
+        transfer.awaited_tiles.clear()
+        if transfer.dealing:
+            self.close_dealing(transfer.dealing)
+
+    def _open_dealing(self, transfer: Transfer) -> Dealing | None:
+        command, gate, wall_time = transfer.command, transfer.gate, self._actions.get_wall_time()
+        dealers_by_point = {
+            gate.get_point(session): session
+            for session in filter(None, map(self._sessions.get, command.dealer_keys))
+            if session not in self.stalled_dealers
+            and gate.admits_session(session, wall_time)
+            and (entry := self._directory.get_entry(session))
+            and entry.address
+        }
+        # Each missing dealer costs a slice, so that the spare dealers still outvote the liars.
+        slice_count = command.slice_count - (len(command.dealer_keys) - len(dealers_by_point))
+        if 2 * slice_count <= command.slice_count:
+            self.abandon_transfer(transfer)
+            return None
+        if not (holders := [s for s in transfer.awaited_tiles if gate.admits_session(s, wall_time)]):
+            return None
+        positions, slicing = _choose_tiles(transfer, transfer.find_next_tile(holders), slice_count)
+        dealers = {session: self._get_index(session) for session in dealers_by_point.values()}
+        dealing = transfer.dealing = Dealing(
+            os.urandom(messages.DEALING_ID_BYTES), transfer, positions, slicing, dealers
+        )
+        dealing.mac_keys = {s: draw_keys(1) for s in holders if transfer.awaited_tiles[s] & dealing.mask}
+        dealing.quorum = self._get_quorum(len(dealers))
+        self.dealings[dealing.id] = dealing
+        message = messages.OpenDealing(dealing.id, slicing, list(map(self._get_index, dealing.mac_keys)))
+        for dealer in dealers:
+            self._directory.send_update(dealer)
+            dealer.send_message(message)
+        return dealing
+
+    def _seal_dealing(self, transfer: Transfer, dealing: Dealing) -> None:
+        transfer.dealing, wall_time = None, self._actions.get_wall_time()
+        fields = dealing.id, dealing.slicing, transfer.share, transfer.tiles[dealing.positions.start]
+        dealer_indexes = list(dealing.dealers.values())
+        for (session, mac_key), *macs in zip(dealing.mac_keys.items(), *dealing.macs, strict=True):
+            if session in transfer.awaited_tiles and transfer.gate.admits_session(session, wall_time):
+                transfer.remove_tiles(session, dealing.mask)
+                dealing.waiting_recipients[session] = None
+                self._directory.send_update(session)
+                session.send_message(messages.DealingSealed(*fields, dealer_indexes, mac_key, macs))
+        dealing.sealed_at = self._actions.get_time()
+        dealing.deadline = dealing.sealed_at + _QUORUM_TIMEOUT_S
+        dealing.quorum = self._get_quorum(len(dealing.waiting_recipients))
+        self._check_dealing(dealing)
+
+    # Sealed dealings.
+
+    def receive_report(self, session: Recipient, report: messages.DealingReport) -> bool:
+        """Return False if the untrusted `report` was not awaited."""
+        dealing = self.dealings.get(report.dealing_id)
+        if not dealing or session not in dealing.waiting_recipients:
+            return False
+        if isinstance(report, messages.DealingFailed):
+            self._fall_back(dealing.transfer, [session], dealing.mask)
+        else:
+            size_bytes = dealing.slicing.threshold * dealing.subshare_size_bytes
+            dealing.counters.peer_bytes += size_bytes
+            self._totals.peer_bytes += size_bytes
+        self._remove_recipient(dealing, session)
+        return True
+
+    def cancel_recipients(self, dealing: Dealing, sessions: Collection[Recipient]) -> None:
+        for session in [item for item in sessions if item in dealing.waiting_recipients]:
+            session.send_message(messages.CancelDealing(dealing.id))
+            self._remove_recipient(dealing, session)
+
+    def remove_session(self, session: Recipient) -> None:
+        self.stalled_dealers.discard(session)
+        for dealing in list(self.dealings.values()):
+            dealing.dealers.pop(session, None)
+            if session in dealing.waiting_recipients:
+                self._remove_recipient(dealing, session)
+
+    def close_dealing(self, dealing: Dealing) -> None:
+        del self.dealings[dealing.id]
+        if dealing.transfer.dealing is dealing:
+            dealing.transfer.dealing = None
+        for dealer in dealing.dealers:
+            dealer.send_message(messages.CloseDealing(dealing.id))
+        self._report_traffic(dealing)
+        self._actions.call_later(0, self._on_free_memory)
+
+    def _remove_recipient(self, dealing: Dealing, session: Recipient) -> None:
+        del dealing.waiting_recipients[session]
+        dealing.quorum -= 1
+        if not dealing.waiting_recipients:
+            self.close_dealing(dealing)
+        elif dealing.quorum == 0:
+            elapsed_s = self._actions.get_time() - dealing.sealed_at
+            dealing.deadline = dealing.sealed_at + _STRAGGLER_FACTOR * elapsed_s + _STRAGGLER_TIMEOUT_S
+            self._report_traffic(dealing)  # The job may end before the stragglers do.
+
+    def _check_dealing(self, dealing: Dealing) -> None:
+        """Dealers know no expiry, so the dealing of an expired or deleted sharing must close."""
+        if dealing.id not in self.dealings:
+            return
+        sessions, is_live = (
+            list(dealing.waiting_recipients),
+            dealing.transfer.gate.is_live(self._actions.get_wall_time()),
+        )
+        if not sessions:
+            self.close_dealing(dealing)
+        elif is_live and self._actions.get_time() < dealing.deadline:
+            self._actions.call_later(_CHECK_INTERVAL_S, functools.partial(self._check_dealing, dealing))
+        else:
+            if is_live:
+                self._fall_back(dealing.transfer, sessions, dealing.mask)
+            self.cancel_recipients(dealing, sessions)
+
+    def _fall_back(self, transfer: Transfer, sessions: Collection[Recipient], mask: int) -> None:
+        size_bytes = (
+            len(sessions) * mask.bit_count() * transfer.share.packed_bytes // transfer.share.tile_count
+        )
+        self._actions.send_event(PeerTrafficCounted(transfer.command.run.run_id, size_bytes))
+        self._send_directly(transfer, sessions, mask)
+
+    def _report_traffic(self, dealing: Dealing) -> None:
+        counters, dealing.counters = dealing.counters, Counters()
+        run_id = dealing.transfer.command.run.run_id
+        self._actions.send_event(PeerTrafficCounted(run_id, counters.sent_bytes, 0, counters.peer_bytes))
+
+    def _get_quorum(self, count: int) -> int:
+        """Return how many of `count` workers to wait for: all but a tenth of the fleet, and at least half."""
+        return max(count - math.ceil(MALICIOUS_FRACTION * len(self._sessions)), math.ceil(count / 2))
+
+    def _get_index(self, session: Recipient) -> int:
+        entry = self._directory.get_entry(session)
+        assert entry, "only listed sessions take part in a dealing"
+        return entry.peer_index
+
+
+def _choose_tiles(transfer: Transfer, position: int, slice_count: int) -> tuple[range, Slicing]:
+    """Divide the transfer's tiles from `position` on equally among few dealings, and return the first."""
+    geometry, share = transfer.geometry, transfer.share
+    dealer_bytes = min(_MAX_DEALER_BYTES, transfer.command.dealer_memory_bytes / 2)
+    share_bytes = min(_MAX_RECIPIENT_BYTES, dealer_bytes * slice_count / geometry.coefficient_count)
+    stop = max(transfer.awaited_tiles.values()).bit_length()
+    dealing_count = math.ceil((stop - position) / max(1, share_bytes // transfer.tile_size_bytes))
+    positions = range(position, position + math.ceil((stop - position) / dealing_count))
+    tile_sizes = [math.prod(share.get_tile_shape(transfer.tiles[index])[1:]) for index in positions]
+    code = geometry.code
+    exponents, mask_count = code.get_exponents(share.side), code.get_mask_count(share.side)
+    return positions, Slicing(code.prime_count, exponents, slice_count, mask_count, tile_sizes)

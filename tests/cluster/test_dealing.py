@@ -1,0 +1,20 @@
+"""Dealt shares on real processes, with honest, wrong, silent and killed dealers."""
+
+import pytest
+
+from tests.cluster.support import run_job
+
+SHAPE = (1200, 400, 100)
+
+
+@pytest.fixture
+def client(client):
+    client.set_policy(data_path="peers")
+    yield client
+    client.set_policy(data_path="auto")
+
+
+@pytest.mark.parametrize("shape", [(1, 1, 1), (7, 33, 5), SHAPE, (300, 9000, 200)])
+def test_dealt_products_are_exact(client, shape):
+    status = run_job(client, 0, shape)
+    assert status.peer_bytes > 0 and status.rejected_piece_count == 0
