@@ -13,7 +13,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.coding.parameters import Code
-from privmm.planning.paths import DataPath
+from privmm.planning.memory import get_dealer_memory_bytes
+from privmm.planning.paths import (
+    DIRECT_PATHS,
+    MALICIOUS_FRACTION,
+    DataPath,
+    Paths,
+    count_dealt_shares,
+    count_slices,
+)
 
 Limit = Literal["compute", "link", "trusted"]
 """The resource that bounds a job: the workers' processors, their links, or the shards."""
@@ -43,7 +51,18 @@ S_PER_PIECE_BYTE = 2e-9
 S_PER_COEFFICIENT = 0.5e-9
 _S_PER_MAC = 1e-11
 S_PER_MESSAGE = 1e-4
+S_PER_DIGESTED_BYTE = 0.35e-9
+"""Of a dealt share: the shard encodes it as before, and computes its MAC in place of sending it."""
+S_PER_PADDED_BYTE = 1e-9
+"""Of a collected piece. The shard and the author each generate its pad."""
 _TRUSTED_CORE_PRICE = 20  # In workers.
+
+_S_PER_PEER_MESSAGE = 2e-4
+"""Workers' CPU time for one subshare or part, at both ends and with its request."""
+_S_PER_PEER_CONNECTION = 5e-3
+"""A batch may start with a handshake between each two workers."""
+_SPOILED_RESULT_COUNT = 2
+"""For each shard: the results in transit, which are sent again if a liar's piece is in them."""
 
 WORKER_CPU_S_PER_BYTE = 2e-9
 """For a byte sent or received, until the workers report their own. See journal/distributor-state.md."""
@@ -121,6 +140,23 @@ class Workload(NamedTuple):
     b: Traffic
     first_fraction: float = 1.0
     """The fraction of the batch's jobs during which all shares of side b must arrive."""
+    paths: Paths = DIRECT_PATHS
+
+
+class Usage(NamedTuple):
+    """What one job takes of the shards, and what its peer paths take of the workers."""
+
+    trusted_cpu_s: float = 0.0
+    share_bytes: float = 0.0
+    """From the shards to the workers."""
+    piece_bytes: float = 0.0
+    """From the workers to the shards."""
+    peer_bytes: float = 0.0
+    role_bytes: float = 0.0
+    """All that dealers and collectors receive or send, and the spare subshares of recipients."""
+    role_mac_count: float = 0.0
+    role_cpu_s: float = 0.0
+    """Without the time for `role_bytes` and `role_mac_count`."""
 
 
 class Estimate(NamedTuple):
@@ -133,9 +169,12 @@ class Estimate(NamedTuple):
     trusted_cpu_s: float
     share_bytes: float
     piece_bytes: float
+    peer_bytes: float = 0.0
 
 
 def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> list[Estimate]:
+    """Estimate each with few holders and with all, and return the cheaper."""
+    usages = [_estimate_usage(item, fleet, fleet.usable_count) for item in workloads]
     cell_counts = np.array([item.cell_count for item in workloads])
     job_counts = np.array([item.job_count for item in workloads])
     s_per_residue = BYTES_PER_RESIDUE / fleet.link_bytes_per_second
@@ -144,14 +183,21 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
     # By workload, side and fraction of the cells that a worker serves.
     download_s = s_per_residue * np.array([_count_downloaded_residues(item) for item in workloads])
     startup_s = download_s[:, :, 0].sum(axis=1) / job_counts
+    is_dealt = np.array([item.paths.is_dealt for item in workloads])
+    download_s[is_dealt] = download_s[is_dealt, :, -1:]  # A dealing serves every worker.
+    # A worker's peer roles take the same time whatever fraction of the cells it serves.
+    role_link_s = np.c_[[item.role_bytes / 2 / fleet.link_bytes_per_second for item in usages]]
+    role_cpu_s = np.c_[[_get_role_cpu_time(item, fleet) for item in usages]]
     sending_s = startup_s[:, None] + np.outer(upload_s, _CELL_FRACTIONS)
     first_fractions = np.c_[[item.first_fraction for item in workloads]]
     link_s = np.maximum(first_fractions * sending_s, first_fractions * download_s[:, 0] + download_s[:, 1])
     link_s += (1 - first_fractions) * np.maximum(sending_s, download_s[:, 0])
+    link_s += role_link_s / max(1, fleet.peer_count)
     traffic_bytes = fleet.link_bytes_per_second * (
         download_s.sum(axis=1) + np.outer(upload_s, _CELL_FRACTIONS)
     )
     cpu_s = np.outer(compute_s, _CELL_FRACTIONS) + fleet.worker_cpu_s_per_byte * traffic_bytes
+    cpu_s += role_cpu_s / max(1, fleet.peer_count)
     # By workload, thread count and fraction: a full-speed worker's time for that fraction of the cells.
     busy_s = cpu_s[:, None] / np.c_[list(fleet.thread_counts)]
     arithmetic_s = compute_s / fleet.thread_counts[0]
@@ -172,23 +218,20 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
     tail_s = _TRUSTED_TAIL_TASK_COUNT * latency_s / job_counts
     estimates = []
     for index, workload in enumerate(workloads):
-        holder_count = min(fleet.usable_count, HOLDER_MARGIN * workload.code.recovery_threshold)
-        usage = _estimate_trusted_usage(workload, holder_count)
-        trusted_s = _estimate_trusted_time(workload, fleet, *usage)
-        # With few holders, a slow one must serve every cell.
-        slowest_s = SLOWDOWN * worker_s[index, 0, -1]
-        if slowest_s <= trusted_s:
-            estimates.append(Estimate("trusted", trusted_s, trusted_s, trusted_s + tail_s[index], *usage))
-            continue
-        usage = _estimate_trusted_usage(workload, fleet.usable_count)
         # Where processors are the limit, every worker gets every reused share. A slow one must have the time.
         reused_count = sum(side.residue_count for side in (workload.a, workload.b) if side.cell_count > 1)
         transfer_s = max(link_s[index, -1], SLOWDOWN * reused_count * s_per_residue)
-        limit: Limit = "link" if transfer_s > arithmetic_s[index] else "compute"
-        trusted_s = _estimate_trusted_time(workload, fleet, *usage)
-        times_s = (max(time_s[index], trusted_s) for time_s in (healthy_s, swinging_s))
-        hostile_s = max(degraded_s[index], trusted_s + tail_s[index])
-        estimates.append(Estimate(limit, next(times_s), next(times_s), hostile_s, *usage))
+        limit: Limit = "link" if transfer_s > arithmetic_s[index] and not is_dealt[index] else "compute"
+        times_s = healthy_s[index], swinging_s[index], degraded_s[index]
+        all_holders = _add_trusted_side(workload, fleet, usages[index], limit, times_s, tail_s[index])
+        # With few holders, a slow one must serve every cell.
+        holder_count = min(fleet.usable_count, HOLDER_MARGIN * workload.code.recovery_threshold)
+        usage, full_s = _estimate_usage(workload, fleet, holder_count), worker_s[index, 0, -1]
+        times_s = full_s, SLOWDOWN * full_s, SLOWDOWN * full_s + tail_s[index]
+        few_holders = _add_trusted_side(workload, fleet, usage, "trusted", times_s, tail_s[index])
+        estimates.append(
+            min(few_holders, all_holders, key=lambda item: compute_cost(item, fleet, workload.job_count))
+        )
     return estimates
 
 
@@ -198,7 +241,33 @@ def compute_cost(estimate: Estimate, fleet: FleetSummary, job_count: int) -> flo
     price_s = estimate.trusted_cpu_s * _TRUSTED_CORE_PRICE / fleet.usable_count
     excess_s = max(0.0, estimate.degraded_s - allowed_s)
     cost_s = estimate.swinging_s + price_s + _BROKEN_PROMISE_PRICE * excess_s
-    return cost_s * math.pow(estimate.share_bytes + estimate.piece_bytes, _BYTE_COST_EXPONENT)
+    size_bytes = estimate.share_bytes + estimate.piece_bytes + estimate.peer_bytes
+    return cost_s * math.pow(size_bytes, _BYTE_COST_EXPONENT)
+
+
+def get_peer_setup_time(fleet: FleetSummary) -> float:
+    """Return what peer paths add to a batch of any size."""
+    return JOB_LATENCY_S + fleet.peer_count * _S_PER_PEER_CONNECTION
+
+
+def _add_trusted_side(
+    workload: Workload,
+    fleet: FleetSummary,
+    usage: Usage,
+    limit: Limit,
+    times_s: tuple[float, float, float],
+    tail_s: float,
+) -> Estimate:
+    """`times_s` are those of the workers alone: healthy, swinging and degraded."""
+    trusted_s = hostile_s = _estimate_trusted_time(workload, fleet, usage)
+    setup_s = 0.0
+    if workload.paths != DIRECT_PATHS:
+        hostile_s = _estimate_trusted_time(workload, fleet, _add_sabotage(workload, fleet, usage))
+        setup_s = get_peer_setup_time(fleet) / workload.job_count
+    healthy_s, swinging_s, degraded_s = setup_s + np.maximum(
+        times_s, (trusted_s, trusted_s, hostile_s + tail_s)
+    )
+    return Estimate(limit, healthy_s, swinging_s, degraded_s, *usage[:4])
 
 
 def _count_downloaded_residues(workload: Workload) -> NDArray[np.float64]:
@@ -241,33 +310,100 @@ def _find_finish_times(
     )
 
 
-def _estimate_trusted_time(
-    workload: Workload, fleet: FleetSummary, cpu_s: float, share_bytes: float, piece_bytes: float
-) -> float:
+def _get_role_cpu_time(usage: Usage, fleet: FleetSummary) -> float:
+    traffic_s = usage.role_bytes * fleet.worker_cpu_s_per_byte
+    return usage.role_cpu_s + traffic_s + usage.role_mac_count / fleet.macs_per_second
+
+
+def _estimate_trusted_time(workload: Workload, fleet: FleetSummary, usage: Usage) -> float:
     """Return the seconds that the shards' processors or links need for one job."""
-    code, time_s = workload.code, cpu_s / min(fleet.shard_count, workload.cell_count * workload.job_count)
+    time_s = usage.trusted_cpu_s / min(fleet.shard_count, workload.cell_count * workload.job_count)
     if not (fleet.shard_rates and fleet.has_slow_coordinator_links):
         return time_s
-    product_bytes = piece_bytes * code.row_splits * code.column_splits / code.recovery_threshold
-    sizes = piece_bytes, share_bytes + product_bytes, piece_bytes + share_bytes + product_bytes
+    outbound_bytes = usage.share_bytes + _count_product_bytes(workload)
+    sizes = usage.piece_bytes, outbound_bytes, usage.piece_bytes + outbound_bytes
     link_s = max(size_bytes / rate for size_bytes, rate in zip(sizes, fleet.shard_rates, strict=True))
     return max(time_s, link_s / fleet.shard_count / _LINK_EFFICIENCY)
 
 
-def _estimate_trusted_usage(workload: Workload, holder_count: float) -> tuple[float, float, float]:
-    """Return the CPU-seconds, share bytes and piece bytes of one job."""
-    code, share_bytes, cpu_s = workload.code, 0.0, 0.0
-    for side in workload.a, workload.b:
-        side_holder_count = code.recovery_threshold if side.cell_count == 1 else holder_count
-        share_bytes += BYTES_PER_RESIDUE * side.residue_count * side_holder_count
-        coefficient_s = S_PER_COEFFICIENT + side_holder_count * _S_PER_MAC
-        cpu_s += side.residue_count * side.coefficient_count * coefficient_s
-        if side.residue_count:
-            cpu_s += side_holder_count * workload.cell_count / side.cell_count * S_PER_MESSAGE
-    task_count = code.recovery_threshold * workload.cell_count
-    residue_count = task_count * workload.piece_residue_count
-    cpu_s += share_bytes * S_PER_SHARE_BYTE + BYTES_PER_RESIDUE * residue_count * S_PER_PIECE_BYTE
-    cpu_s += (
-        task_count * 2 * S_PER_MESSAGE + residue_count * code.row_splits * code.column_splits * _S_PER_MAC
+def _count_product_bytes(workload: Workload) -> float:
+    block_count = workload.cell_count * workload.code.row_splits * workload.code.column_splits
+    return BYTES_PER_RESIDUE * workload.piece_residue_count * block_count
+
+
+def _estimate_usage(workload: Workload, fleet: FleetSummary, holder_count: float) -> Usage:
+    threshold, code = workload.code.recovery_threshold, workload.code
+    shares = (
+        _estimate_share_usage(
+            workload, side, mask_count, fleet, threshold if side.cell_count == 1 else holder_count
+        )
+        for side, mask_count in ((workload.a, code.a_mask_count), (workload.b, code.b_mask_count))
     )
-    return cpu_s, share_bytes, BYTES_PER_RESIDUE * residue_count
+    return _sum_usages(*shares, _estimate_piece_usage(workload, workload.paths.is_collected))
+
+
+def _sum_usages(*usages: Usage) -> Usage:
+    return Usage(*map(sum, zip(*usages, strict=True)))
+
+
+def _estimate_share_usage(
+    workload: Workload, side: Traffic, mask_count: int, fleet: FleetSummary, holder_count: float
+) -> Usage:
+    size_bytes, paths, dealer_count = BYTES_PER_RESIDUE * side.residue_count, workload.paths, fleet.peer_count
+    share_count = workload.cell_count / side.cell_count if size_bytes else 0.0
+    coefficient_count = side.residue_count * side.coefficient_count
+    cpu_s = coefficient_count * (S_PER_COEFFICIENT + holder_count * _S_PER_MAC)
+    cpu_s += holder_count * share_count * S_PER_MESSAGE
+    slice_count = count_slices(dealer_count, mask_count, fleet.usable_count) if paths.is_dealt else 0
+    dealt_count = count_dealt_shares(side.coefficient_count, dealer_count, slice_count) if slice_count else 0
+    if not dealt_count or (dealt_count >= holder_count and not paths.is_forced):
+        return Usage(cpu_s + holder_count * size_bytes * S_PER_SHARE_BYTE, holder_count * size_bytes)
+    # A dealing takes at most half of what its shard may keep on a dealer.
+    dealt_bytes, pull_count = dealt_count * size_bytes, slice_count + mask_count
+    max_dealt_bytes = dealer_count * get_dealer_memory_bytes(fleet.worker_memory_bytes, fleet.shard_count) / 2
+    dealing_count = share_count + dealt_bytes / max_dealt_bytes
+    peer_bytes = holder_count * size_bytes * pull_count / slice_count
+    cpu_s += dealt_count * side.residue_count * pull_count * _S_PER_MAC + dealt_bytes * S_PER_SHARE_BYTE
+    cpu_s += holder_count * size_bytes * S_PER_DIGESTED_BYTE
+    cpu_s += dealing_count * (2 * dealer_count + holder_count) * S_PER_MESSAGE
+    return Usage(
+        cpu_s,
+        dealt_bytes,
+        peer_bytes=peer_bytes,
+        role_bytes=dealt_bytes + 2 * peer_bytes - holder_count * size_bytes,
+        role_mac_count=peer_bytes / BYTES_PER_RESIDUE * (side.coefficient_count + slice_count),
+        role_cpu_s=dealing_count * holder_count * pull_count * _S_PER_PEER_MESSAGE,
+    )
+
+
+def _estimate_piece_usage(workload: Workload, is_collected: bool) -> Usage:
+    code, task_count = workload.code, workload.code.recovery_threshold * workload.cell_count
+    size_bytes = BYTES_PER_RESIDUE * task_count * workload.piece_residue_count
+    mac_count = task_count * workload.piece_residue_count * code.row_splits * code.column_splits
+    cpu_s = task_count * 2 * S_PER_MESSAGE + mac_count * _S_PER_MAC
+    if not is_collected:
+        return Usage(cpu_s + size_bytes * S_PER_PIECE_BYTE, piece_bytes=size_bytes)
+    # The shard interpolates the pads in place of the pieces.
+    result_bytes, pad_s = _count_product_bytes(workload), size_bytes * S_PER_PADDED_BYTE
+    return Usage(
+        cpu_s + pad_s + result_bytes * S_PER_PIECE_BYTE + task_count * 2 * S_PER_MESSAGE,
+        piece_bytes=result_bytes,
+        peer_bytes=size_bytes,
+        role_bytes=size_bytes + result_bytes,
+        role_mac_count=mac_count,
+        role_cpu_s=2 * pad_s + task_count * code.prime_count * _S_PER_PEER_MESSAGE,
+    )
+
+
+def _add_sabotage(workload: Workload, fleet: FleetSummary, usage: Usage) -> Usage:
+    """Each malicious worker asks for all its shares directly, and spoils the collections in progress once."""
+    malicious_count = float(MALICIOUS_FRACTION) * fleet.planned_count
+    share_bytes = BYTES_PER_RESIDUE * (workload.a.residue_count + workload.b.residue_count)
+    share_bytes *= malicious_count * workload.paths.is_dealt
+    usages = [usage, Usage(share_bytes * S_PER_SHARE_BYTE, share_bytes)]
+    if workload.paths.is_collected:
+        audit_fraction = malicious_count / (workload.cell_count * workload.job_count)
+        spoiled_fraction = audit_fraction * _SPOILED_RESULT_COUNT * fleet.shard_count
+        for fraction, is_collected in (audit_fraction, False), (spoiled_fraction, True):
+            usages.append(Usage(*(fraction * item for item in _estimate_piece_usage(workload, is_collected))))
+    return _sum_usages(*usages)

@@ -19,9 +19,12 @@ from privmm.planning.cost_model import (
     Workload,
     compute_cost,
     estimate_workloads,
+    get_peer_setup_time,
 )
-from privmm.planning.paths import DIRECT_PATHS, Paths
+from privmm.planning.paths import Paths
 
+AUTO_USES_PEERS = False
+"""Off until both peer paths have run on a cluster."""
 MAX_CELL_COUNT = 1 << 20
 """Of one job. The error bound in docs/security.md depends on it."""
 MAX_BLOCK_COUNT = 1 << 17
@@ -44,6 +47,8 @@ FLEET_GROWTH_FACTOR = 1.5
 code."""
 _BATCH_CELL_COUNT = 72  # With many, a slow worker's last task is a small part of the time.
 _INTERMEDIATE_CELL_COUNT = 12  # Enough for that where the shards are the limit, with fewer messages.
+_COLLECTED_CELL_COUNTS = (144, 288, 576, 1152)
+"""A liar spoils whole cells, so promise 5 may need many."""
 _MIN_OPEN_CELL_COUNT = 16
 _MIN_CELLS_PER_SHARD = 2
 """A shard collects one cell while it decodes another."""
@@ -124,7 +129,6 @@ class Choice(NamedTuple):
     """How many jobs with the same side a advance together."""
     reason: str
     workload: Workload
-    paths: Paths
 
 
 class _Candidate(NamedTuple):
@@ -156,7 +160,9 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
     def get_cost(option: tuple[_Candidate, Estimate]) -> float:
         return compute_cost(option[1], fleet, problem.job_count) * _get_penalty(option[0], problem)
 
-    if not (options := _estimate_candidates(problem, fleet, is_b_awaited=False)):
+    is_forced = fleet.data_path == "peers"
+    paths = Paths(is_forced, is_forced and not problem.stores_masks, is_forced)
+    if not (options := _estimate_candidates(problem, fleet, paths, is_b_awaited=False)):
         raise build_limit_error(fleet)
     best, estimate = min(options, key=get_cost)
     cohort_cell_count = best.workload.cell_count * problem.get_factors(best.transposed)[0].reuse_count
@@ -165,7 +171,12 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
         and problem.job_count > 1
         and cohort_cell_count > memory.MIN_WINDOW_CELL_COUNT
     ):
-        options = _estimate_candidates(problem, fleet, is_b_awaited=True)
+        options = _estimate_candidates(problem, fleet, paths, is_b_awaited=True)
+        best, estimate = min(options, key=get_cost)
+    # No peer path can win if the whole batch takes less than its setup. That keeps small plans quick.
+    if problem.job_count * estimate.swinging_s > get_peer_setup_time(fleet):
+        for paths in _list_optional_paths(problem, fleet):
+            options += _estimate_candidates(problem, fleet, paths, is_b_awaited=False)
         best, estimate = min(options, key=get_cost)
     layout, code = _build_layout(best, problem), best.workload.code
     if not is_within_limits(layout.a.range_count, layout.b.range_count, layout.a.part_count):
@@ -177,19 +188,32 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
         f"{fleet.usable_count} usable workers; {layout.block_count} stripes"
         f"{', transposed' if best.transposed else ''}; expected reuse {a.reuse_count} and {b.reuse_count}; "
         f"cached sharings: {'a' * bool(best.a_cached) + 'b' * bool(best.b_cached) or 'none'}; "
+        f"{_describe_paths(best.workload.paths)}; "
         f"cheapest of {len(options)} plans, at an estimated {estimate.healthy_s:.3g} s and "
         f"{(estimate.share_bytes + estimate.piece_bytes) / 1e6:.3g} MB a job, limited by {limit}; "
         f"{estimate.swinging_s:.3g} s on a swinging fleet, and "
         f"{estimate.degraded_s:.3g} s with a tenth lying and half slowed 3x"
     )
-    paths = Paths(True, not problem.stores_masks, True) if fleet.data_path == "peers" else DIRECT_PATHS
-    return Choice(
-        layout, estimate, _count_interleaved_jobs(layout, estimate, fleet), reason, best.workload, paths
+    return Choice(layout, estimate, _count_interleaved_jobs(layout, estimate, fleet), reason, best.workload)
+
+
+def _list_optional_paths(problem: Problem, fleet: FleetSummary) -> list[Paths]:
+    """With an entropy device, pads would weaken secrecy, and only the shards that can read it could deal."""
+    if fleet.data_path != "auto" or not fleet.peer_count or problem.stores_masks or not AUTO_USES_PEERS:
+        return []
+    return [Paths(is_dealt=True), Paths(is_collected=True), Paths(is_dealt=True, is_collected=True)]
+
+
+def _describe_paths(paths: Paths) -> str:
+    shares, pieces = (
+        ("dealt" if paths.is_dealt else "direct"),
+        ("collected" if paths.is_collected else "direct"),
     )
+    return f"shares {shares}, pieces {pieces}"
 
 
 def _estimate_candidates(
-    problem: Problem, fleet: FleetSummary, is_b_awaited: bool
+    problem: Problem, fleet: FleetSummary, paths: Paths, is_b_awaited: bool
 ) -> list[tuple[_Candidate, Estimate]]:
     """`is_b_awaited` is whether the first matrix of side a fills the window while all of side b arrives."""
     orientations = (problem.previous.a.transposed,) if problem.previous else (False, True)
@@ -198,7 +222,7 @@ def _estimate_candidates(
         for transposed in orientations
         for code in _iterate_codes(transposed, problem, fleet)
         for group_factor in ((1, _SLOW_LINK_GROUP_FACTOR) if is_b_awaited else (1,))
-        for candidate in _iterate_candidates(code, transposed, problem, fleet, group_factor)
+        for candidate in _iterate_candidates(code, transposed, problem, fleet, paths, group_factor)
         if is_within_limits(candidate.stripe_count, candidate.group_count, candidate.part_count)
     ]
     # A narrow side a has few stripes whatever `min_stripe_count` is, so its cells would stay long.
@@ -283,6 +307,7 @@ def _iterate_candidates(
     transposed: bool,
     problem: Problem,
     fleet: FleetSummary,
+    paths: Paths,
     group_factor: int,
     max_group_count: int | None = None,
 ) -> Iterator[_Candidate]:
@@ -327,7 +352,7 @@ def _iterate_candidates(
         / part_inner
         / (rows * a.item_size + mask_bytes),
         fleet.worker_memory_bytes / _MIN_RESIDENT_A_COUNT / share_row_bytes,
-        _MAX_PIECE_BYTES / (BYTES_PER_RESIDUE * code.prime_count * block_width),
+        _get_max_piece_bytes(code, fleet, paths) / (BYTES_PER_RESIDUE * code.prime_count * block_width),
         max_tile_width,
     )
     total_height = divide_up(a.width, rows)
@@ -343,7 +368,7 @@ def _iterate_candidates(
     fitting_count = max(window_count // min_count, math.ceil(_MIN_KEPT_GROUP_FRACTION * group_count))
     is_narrow = group_count > wide_count
     if not b_cached and not max_group_count and wide_count < fitting_count < group_count:
-        yield from _iterate_candidates(code, transposed, problem, fleet, group_factor, fitting_count)
+        yield from _iterate_candidates(code, transposed, problem, fleet, paths, group_factor, fitting_count)
         return
     stripe_counts: dict[int, Partition | None] = {}
     # A small machine's task lasts longer than a large one's, so a mixed fleet may need more cells.
@@ -356,6 +381,7 @@ def _iterate_candidates(
         _INTERMEDIATE_CELL_COUNT,
         max(_BATCH_CELL_COUNT, fleet.shard_count),
         mixed_count,
+        *(_COLLECTED_CELL_COUNTS if paths.is_collected else ()),
     ):
         count = max(min_count, divide_up(cell_count, problem.job_count * part_count * group_count))
         if count > fleet.shard_count:  # Each shard then collects the stripes whose projections it holds.
@@ -384,8 +410,18 @@ def _iterate_candidates(
             code.prime_count * block_height * block_width,
             Traffic(a_residue_count, code.stride, a.reuse_count * group_count),
             Traffic(b_residue_count, columns * inner + b.mask_count, b.reuse_count * stripe_count),
+            paths=paths,
         )
         yield _Candidate(workload, transposed, stripe_count, group_count, part_count, a_cached, b_cached)
+
+
+def _get_max_piece_bytes(code: Code, fleet: FleetSummary, paths: Paths) -> int:
+    """A collector must have the memory for one prime of a cell."""
+    part_count = memory.get_collection_bytes(code.recovery_threshold, 1)
+    collected_bytes = code.prime_count * (
+        memory.get_role_memory_bytes(fleet.worker_memory_bytes) // part_count
+    )
+    return min(_MAX_PIECE_BYTES, collected_bytes) if paths.is_collected else _MAX_PIECE_BYTES
 
 
 def _get_cost_fraction(factor: Factor, cached: Partition | None) -> float:

@@ -355,5 +355,5 @@ class SimulatedCluster:
             b.reuse_count > 1 or layout.b in b.cached,
             active.list_unfinished_blocks(layout),
             summary.shard_bytes_per_second,
-            choice.paths,
+            choice.workload.paths,
         )

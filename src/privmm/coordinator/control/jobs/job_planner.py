@@ -203,7 +203,7 @@ class JobPlanner:
             interleave_count=choice.interleave_count,
             is_a_reused=a.reuse_count > 1 or choice.layout.a in a.cached,
             is_b_reused=b.reuse_count > 1 or choice.layout.b in b.cached,
-            paths=choice.paths,
+            paths=choice.workload.paths,
         )
         return plan, new_sets
 
