@@ -3,11 +3,12 @@
 import heapq
 from collections import deque
 from collections.abc import Callable
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple, cast
 
 import msgspec
 
 from privmm.coding.geometry import get_set_id
+from privmm.coordinator.sessions import WorkerSession
 from privmm.coordinator.shard import transfer as steps
 from privmm.coordinator.shard.distributor_state import DistributorState
 from privmm.coordinator.shard.peer_directory import PeerDirectory
@@ -20,7 +21,7 @@ from privmm.planning.memory import SOURCE_MEMORY_FRACTION
 from privmm.protocol.commands import Message
 from privmm.protocol.messages import Tile
 from privmm.scheduling.events import ShardBacklogChanged
-from privmm.testing.simulator.clock import COMMIT_LATENCY_S, TIMER_RESOLUTION_S
+from privmm.testing.simulator.clock import COMMIT_LATENCY_S, MESSAGE_LATENCY_S, TIMER_RESOLUTION_S
 from privmm.testing.simulator.worker import SimulatedWorker
 
 if TYPE_CHECKING:
@@ -47,7 +48,7 @@ class SimulatedSession:
         self._cluster, self._clock, self._shard, self._worker = cluster, cluster.clock, shard, worker
         self.key, self.identity, self.holder_id = worker.key, worker.identity, worker.holder_id
         self.is_active = self.is_writable = True
-        self._queued_bytes = 0
+        self._queued_bytes, self._arrived_at = 0, 0.0
         self._acknowledgements = deque[tuple[float, int]]()
         """The time and the size of each tile's."""
 
@@ -64,31 +65,46 @@ class SimulatedSession:
     def get_min_round_trip_s(self) -> float:
         return self._clock.round_trip_s
 
-    def send_message(self, message: msgspec.Struct) -> None:
-        raise NotImplementedError("no simulated worker is listed as a peer")
+    def add_cost(self, cost_s: float) -> None:
+        """No simulated worker floods a shard, so it has no budget."""
 
-    def send_payload(self, message: msgspec.Struct, payload: EncodedTile) -> None:
-        assert isinstance(message, Tile)
-        checker, (point, size_bytes) = self._cluster.privacy_checker, payload
-        checker.check_tile(message.share.sharing_id, self.identity, point, self._clock.now)
+    def send_message(self, message: msgspec.Struct) -> None:
+        """It follows the payloads that are already written."""
+        self._arrived_at = max(self._arrived_at, self._clock.now + MESSAGE_LATENCY_S)
+        deliver = self._worker.network.receive_shard_frame
+        self._clock.call_at(self._arrived_at, deliver, self._shard.name, message, None)
+
+    def send_payload(self, message: msgspec.Struct, payload: Any) -> None:
+        """The payload of a Tile is an EncodedTile."""
+        checker, size_bytes = self._cluster.privacy_checker, payload.nbytes
+        if isinstance(message, Tile):
+            checker.check_tile(message.share.sharing_id, self.identity, payload.point, self._clock.now)
         self._cluster.byte_counts["shares"] += size_bytes
         self._queued_bytes += size_bytes
         if self._queued_bytes > _SOCKET_BUFFER_BYTES + _WRITE_HIGH_WATER_BYTES:
             self.is_writable = False
         shard, worker = self._shard, self._worker
         shard.written_at = shard.processor.reserve_time(size_bytes * _SEND_S_PER_BYTE)
-        arrived_at = max(
-            shard.written_at, shard.link.send_bytes(size_bytes), worker.download_bytes(size_bytes)
+        arrived_at = self._arrived_at = max(
+            self._arrived_at,
+            shard.written_at,
+            shard.link.send_bytes(size_bytes),
+            worker.download_bytes(size_bytes),
         )
         self._acknowledgements.append((arrived_at + self._clock.round_trip_s, size_bytes))
-        self._clock.call_at(arrived_at, self._deliver_tile, message, size_bytes)
+        self._clock.call_at(arrived_at, self._deliver_payload, message, payload)
 
-    def _deliver_tile(self, message: Tile, size_bytes: int) -> None:
-        self._queued_bytes -= size_bytes
-        self._worker.receive_tile(message, size_bytes)
+    def _deliver_payload(self, message: Message, payload: memoryview) -> None:
+        self._queued_bytes -= payload.nbytes
+        if isinstance(message, Tile):
+            self._worker.receive_tile(message, payload.nbytes)
+        else:
+            self._worker.network.receive_shard_frame(self._shard.name, message, payload)
         if not self.is_writable and self.get_write_buffer_size() <= _WRITE_LOW_WATER_BYTES:
             self.is_writable = True
             self._shard.distributor.state.resume_session(self)
+            for role in self._shard.roles:
+                role.resume_session(cast(WorkerSession, self))
 
 
 class SimulatedDistributor:

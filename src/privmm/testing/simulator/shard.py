@@ -5,7 +5,10 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, cast
 
 from privmm.coding.verification import StripeVerifier, get_projection_size
+from privmm.coordinator.sessions import WorkerSession
 from privmm.coordinator.shard.cell import CellPieces, ReceivedPiece
+from privmm.coordinator.shard.peer_directory import PeerDirectory
+from privmm.coordinator.shard.peer_roles import ShardRole
 from privmm.coordinator.shard.piece_receiver_state import PieceReceiverState
 from privmm.planning.cost_model import S_PER_MESSAGE, S_PER_PIECE_BYTE
 from privmm.protocol.commands import (
@@ -17,17 +20,20 @@ from privmm.protocol.commands import (
     ShardCommand,
     Task,
 )
+from privmm.protocol.peer_messages import LeaseRequest, PeerEndpoint
 from privmm.protocol.specs import Run, SegmentSpec, ShareSpec, count_task_macs, get_piece_size
 from privmm.scheduling.events import Event
 from privmm.testing.simulator.clock import TIMER_RESOLUTION_S, Resource
 from privmm.testing.simulator.distributor import SimulatedDistributor, SimulatedSession
 from privmm.testing.simulator.links import Link
+from privmm.testing.simulator.peers import fill_buffer
 from privmm.testing.simulator.worker import SimulatedWorker
 
 if TYPE_CHECKING:
     from privmm.testing.simulator.cluster import SimulatedCluster
 
 _CACHED_PROJECTION_COUNT = 32
+_DIRECTORY_DELAY_S = 0.4
 _RIGHT_PIECE, _WRONG_PIECE = b"right", b"wrong"
 
 
@@ -45,6 +51,8 @@ class SimulatedShard:
         self.written_at = 0.0
         """When the processor ends its last write of a tile."""
         self.sessions: dict[str, SimulatedSession] = {}
+        self.directory = PeerDirectory()
+        self.roles: list[ShardRole] = []
         self.distributor: SimulatedDistributor = SimulatedDistributor(cluster, self, memory_bytes)
         self._is_running = True
         self._block_ids: dict[int, int] = {}
@@ -73,21 +81,45 @@ class SimulatedShard:
     def stop_process(self) -> None:
         self._is_running = False
         self.end_epoch()
+        for key in self.sessions:
+            self._clock.send_message(self._cluster.workers[key].network.remove_shard, self.name)
 
     def add_session(self, worker: SimulatedWorker) -> None:
-        self.sessions[worker.key] = SimulatedSession(self._cluster, self, worker)
+        session = self.sessions[worker.key] = SimulatedSession(self._cluster, self, worker)
+        endpoint = PeerEndpoint(worker.network.peer.fingerprint, 1 if worker.profile.has_peer_port else None)
+        self.directory.add_session(session, endpoint, worker.key)
 
     def remove_session(self, key: str) -> None:
         if session := self.sessions.pop(key, None):
             session.is_active = False
             self.distributor.state.remove_session(session)
+            self.directory.remove_session(session)
+            self.call_later(_DIRECTORY_DELAY_S, self.directory.send_updates)
+            for role in self.roles:
+                role.remove_session(cast(WorkerSession, session))
 
-    def begin_piece(self, key: str, cell_id: int, size_bytes: int) -> float:
-        """Return when the link has carried the piece."""
+    def receive_frame(self, key: str, message: Message, payload: memoryview | None) -> None:
+        """Pass a message of a worker's peer role to the shard's side of that path."""
+        if not (self._is_running and key in self.sessions):
+            return
+        session = cast(WorkerSession, self.sessions[key])
+        role = next((role for role in self.roles if isinstance(message, role.message_types)), ShardRole())
+        if isinstance(message, LeaseRequest):
+            self.directory.renew_lease(session)
+        elif payload is None:
+            role.receive_message(session, message, None)
+        elif (buffer := role.begin_payload(session, message, payload.nbytes)) is not None:
+            role.receive_message(session, message, fill_buffer(buffer, payload))
+
+    def receive_bytes(self, size_bytes: int) -> float:
+        """Return when the link has carried a piece or a collector's result."""
         self._cluster.totals.received_bytes += size_bytes
         self._cluster.byte_counts["pieces"] += size_bytes
-        self.piece_receiver.begin_piece(key, key, cell_id, size_bytes)
         return self.link.receive_bytes(size_bytes)
+
+    def begin_piece(self, key: str, cell_id: int, size_bytes: int) -> float:
+        self.piece_receiver.begin_piece(key, key, cell_id, size_bytes)
+        return self.receive_bytes(size_bytes)
 
     def receive_piece(self, key: str, task: Task, is_right: bool) -> None:
         duration_s = self.message_s + get_piece_size(task.a, task.b) * S_PER_PIECE_BYTE / 2

@@ -14,6 +14,7 @@ from privmm.protocol.specs import ShareSpec, WorkerStatus, count_task_macs, get_
 from privmm.scheduling.events import Event, WorkerJoined, WorkerReported
 from privmm.testing.profile import STALL_FACTOR, falsify_status
 from privmm.testing.simulator.clock import MESSAGE_LATENCY_S, Resource
+from privmm.testing.simulator.peers import SimulatedNetwork
 from privmm.worker.share_cache import CachedShare, ShareCache
 from privmm.worker.state import WorkerState, WorkerTask
 
@@ -57,6 +58,7 @@ class SimulatedWorker:
         self.identity = Identity("worker", key, int(key) + 1, key)
         self.holder_id = get_holder_id(key, self.identity.point)
         self.profile, self.is_connected = profile, True
+        self.network = SimulatedNetwork(cluster, self)
         self.cache = ShareCache(
             self,
             profile.memory_bytes,
@@ -67,9 +69,9 @@ class SimulatedWorker:
         )
         self.state: WorkerState = WorkerState(self, self.cache, cluster.shards)
         self.state.record_speed_probe(profile.macs_per_second)
-        self._downlink, self._disk = Resource(self._clock), Resource(self._clock)
+        self._downlink, self._uplink, self._disk = (Resource(self._clock) for _ in range(3))
         self._traffic_s = 0.0
-        """The time that all bytes so far have taken of the whole processor. They preempt a task."""
+        """The time that bytes and peer roles have taken of the whole processor. They preempt a task."""
         self._uploads = deque[tuple[str, Task]]()
         self._piece_count, self._reported_at, self._reconnect_at = 0, 0.0, 0.0
 
@@ -92,8 +94,19 @@ class SimulatedWorker:
         """Queue bytes on the downlink, and return when the last arrives."""
         return self._downlink.reserve_time(self._draw_transfer_time(size_bytes))
 
+    def upload_bytes(self, size_bytes: int) -> float:
+        """Queue bytes on the uplink, and return when the last leaves."""
+        self.charge_traffic(size_bytes)
+        return self._uplink.reserve_time(self._draw_transfer_time(size_bytes))
+
+    def charge_traffic(self, size_bytes: int) -> None:
+        self.preempt_tasks(size_bytes * self.profile.cpu_s_per_byte)
+
+    def preempt_tasks(self, cpu_s: float) -> None:
+        self._traffic_s += cpu_s / self.profile.thread_count
+
     def receive_tile(self, tile: messages.Tile, size_bytes: int) -> None:
-        self._charge_traffic(size_bytes)
+        self.charge_traffic(size_bytes)
         spec, tiles = tile.share, range(tile.tile_index, tile.tile_index + 1)
         if self.profile.behavior == "refetch":
             self.send_report(messages.ShareLost(spec.sharing_id))
@@ -180,9 +193,6 @@ class SimulatedWorker:
     def _draw_transfer_time(self, size_bytes: int) -> float:
         return self._clock.add_jitter(size_bytes / self.profile.transfer_bytes_per_second)
 
-    def _charge_traffic(self, size_bytes: int) -> None:
-        self._traffic_s += size_bytes * self.profile.cpu_s_per_byte / self.profile.thread_count
-
     def _finish_computation(self, task: WorkerTask, started_at: float, counted_traffic_s: float) -> None:
         """The task's duration so far includes `_traffic_s` up to `counted_traffic_s`."""
         now = self._clock.now
@@ -216,9 +226,7 @@ class SimulatedWorker:
             shard, task = self._uploads[0]
             size_bytes = get_piece_size(task.a, task.b)
             carried_at = self._cluster.shards[shard].begin_piece(self.key, task.cell_id, size_bytes)
-            duration_s = self._draw_transfer_time(size_bytes)
-            self._charge_traffic(size_bytes)
-            self._clock.call_at(self._clock.now + duration_s, self._finish_upload, carried_at)
+            self._clock.call_at(self.upload_bytes(size_bytes), self._finish_upload, carried_at)
 
     def _finish_upload(self, carried_at: float) -> None:
         """`carried_at` is when the coordinator's link has carried the piece."""

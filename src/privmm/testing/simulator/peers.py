@@ -1,0 +1,118 @@
+"""A simulated worker's PeerNetwork: the production RoleRouter, on its modelled link and processor."""
+
+from collections import defaultdict
+from collections.abc import Callable
+from typing import TYPE_CHECKING, NamedTuple, cast
+
+from privmm.protocol.commands import Message
+from privmm.protocol.peer_messages import Peer
+from privmm.testing.simulator.clock import MESSAGE_LATENCY_S, TIMER_RESOLUTION_S, Resource
+from privmm.worker.peers.roles import ResultT
+from privmm.worker.peers.router import RoleRouter
+
+if TYPE_CHECKING:
+    from privmm.testing.simulator.cluster import SimulatedCluster
+    from privmm.testing.simulator.worker import SimulatedWorker
+
+
+class SimulatedPayload(NamedTuple):
+    nbytes: int
+    content: object = None
+
+
+def create_payload(size_bytes: int, content: object = None) -> memoryview:
+    """Return a stand-in for bytes. Its receiver gets this object, in place of a filled buffer."""
+    return cast(memoryview, SimulatedPayload(size_bytes, content))
+
+
+def fill_buffer(buffer: memoryview, payload: memoryview) -> memoryview:
+    if isinstance(payload, memoryview):
+        buffer[:] = payload.cast("B")
+        return buffer
+    return payload
+
+
+class _Timer:
+    def __init__(self, callback: Callable[[], None]) -> None:
+        self._callback: Callable[[], None] | None = callback
+
+    def cancel(self) -> None:
+        self._callback = None
+
+    def fire(self) -> None:
+        if self._callback:
+            self._callback()
+
+
+class SimulatedNetwork(RoleRouter):
+    """Connections are open from the start, and always writable: the links queue what is written."""
+
+    def __init__(self, cluster: "SimulatedCluster", worker: "SimulatedWorker") -> None:
+        super().__init__()
+        self._cluster, self._clock, self._worker = cluster, cluster.clock, worker
+        self.peer = Peer(worker.key, worker.identity.point, worker.key.encode().ljust(32))
+        self.thread = Resource(self._clock)
+        """A function that `run_in_thread` runs reserves its duration here."""
+        self._arrival_times = defaultdict[object, float](float)
+        """By receiver: when its last message arrives."""
+
+    def get_time(self) -> float:
+        return self._clock.now
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> _Timer:
+        timer = _Timer(callback)
+        self._clock.call_at(self._clock.now + delay_s + TIMER_RESOLUTION_S, timer.fire)
+        return timer
+
+    def run_in_thread(self, function: Callable[[], ResultT], callback: Callable[[ResultT], None]) -> None:
+        busy_s, result = self.thread.busy_s, function()
+        self._worker.preempt_tasks(self.thread.busy_s - busy_s)
+        self._clock.call_at(self.thread.free_at, callback, result)
+
+    def is_shard_writable(self, shard: str) -> bool:
+        return True
+
+    def is_writable(self, peer: Peer) -> bool:
+        return True
+
+    def handle_directory_change(self, unlisted_peers: list[Peer]) -> None:
+        for peer in unlisted_peers:
+            self.handle_peer_loss(peer)
+
+    def send_to_shard(self, shard: str, message: Message, payload: memoryview | None = None) -> None:
+        receiver, sent_at = self._cluster.shards[shard], 0.0
+        if payload is not None and self._worker.is_connected:
+            sent_at = max(self._worker.upload_bytes(payload.nbytes), receiver.receive_bytes(payload.nbytes))
+        self._send_frame(shard, sent_at, receiver.receive_frame, self._worker.key, message, payload)
+
+    def send_to_peer(self, peer: Peer, message: Message, payload: memoryview | None = None) -> None:
+        receiver, sent_at = self._cluster.workers[peer.name], 0.0
+        if not receiver.is_connected:
+            return self._clock.send_message(self.handle_peer_loss, peer)
+        if payload is not None and receiver is not self._worker:
+            self._cluster.totals.peer_bytes += payload.nbytes
+            sent_at = max(self._worker.upload_bytes(payload.nbytes), receiver.download_bytes(payload.nbytes))
+        self._send_frame(peer.name, sent_at, receiver.network.receive_frame, self.peer, message, payload)
+
+    def receive_frame(self, peer: Peer, message: Message, payload: memoryview | None) -> None:
+        if payload is None:
+            self.receive_from_peer(peer, message, None)
+        elif (buffer := self.begin_peer_payload(peer, message, payload.nbytes)) is not None:
+            self._worker.charge_traffic(payload.nbytes)
+            self.receive_from_peer(peer, message, fill_buffer(buffer, payload))
+
+    def receive_shard_frame(self, shard: str, message: Message, payload: memoryview | None) -> None:
+        if payload is None:
+            self.receive_from_shard(shard, message, None)
+        elif (buffer := self.begin_shard_payload(shard, message, payload.nbytes)) is not None:
+            self._worker.charge_traffic(payload.nbytes)
+            self.receive_from_shard(shard, message, fill_buffer(buffer, payload))
+
+    def _send_frame(
+        self, receiver: str, sent_at: float, deliver: Callable[..., None], *frame: object
+    ) -> None:
+        """The frames for one receiver arrive in order."""
+        if self._worker.is_connected:
+            arrived_at = max(sent_at, self._clock.now) + MESSAGE_LATENCY_S
+            self._arrival_times[receiver] = max(arrived_at, self._arrival_times[receiver])
+            self._clock.call_at(self._arrival_times[receiver], deliver, *frame)
