@@ -60,7 +60,7 @@ Each coordinator now receives every change from every member. That traffic, dist
 ## Limits
 
 - With one of three members damaged and another down, the two may not agree, and operations fail. Two members cannot outvote one.
-- A damaged Raft leader can send its database to a far-behind member, or to a new one of an external etcd. Then the damage has a majority, and running coordinators stop, as after a rollback.
+- A damaged Raft leader can send its database to another member, so that the damage has a majority: see [the later fix](etcd-copied-damage.md).
 - Past its quota etcd refuses the history key. A deletion is then confirmed only by its keys' absence on a majority.
 - The list of voters can be 10 s old in an idle coordinator. An etcd that has just grown from one member is trusted as one member until then.
 - Only etcd 3.4.23 was run. The newest conda-forge build that could be installed was 3.4.16, which is refused.

@@ -64,7 +64,7 @@ async def test_keys_and_values_round_trip(store):
 
 
 async def test_largest_transaction_and_paged_snapshot(store, monkeypatch):
-    monkeypatch.setattr(etcd_store, "PAGE_ENTRY_COUNT", 7)
+    monkeypatch.setattr("privmm.metadata.etcd.lost_writes.PAGE_ENTRY_COUNT", 7)
     keys = [f"page/{index:03}" for index in range(MAX_TRANSACTION_OPERATIONS)]
     revision = await store.transact(dict.fromkeys(keys, 0), [Write(key, b"x") for key in keys])
     assert await read_prefix(store, "page/") == [Entry(key, b"x", revision) for key in keys]

@@ -10,7 +10,6 @@ from privmm.coordinator.control.membership.erasure import check_etcd_certificate
 from privmm.coordinator.node import serve_coordinator
 from privmm.deploy.etcd.member import JoinGate, open_etcd_store
 from privmm.field.compilation import compile_kernels
-from privmm.metadata.etcd.history import ROLLBACK_MESSAGE
 from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.sqlite import SqliteStore
 from privmm.metadata.store import MetadataStore
@@ -38,8 +37,8 @@ async def _serve(config: CoordinatorConfig) -> None:
         await run_until_stopped(has_diverged, serve_coordinator(config, store, gate.admit_member))
         # After an exit, a service manager would restart the coordinator, which would then serve the old or
         # empty store. An operator must decide that.
-        while has_diverged.is_set():
-            _logger.error("metadata_rolled_back", extra={"error": ROLLBACK_MESSAGE})
+        while isinstance(store, EtcdStore) and has_diverged.is_set():
+            _logger.error("metadata_rolled_back", extra={"error": store.history.error_message})
             await asyncio.sleep(_ROLLBACK_LOG_INTERVAL_S)
 
 

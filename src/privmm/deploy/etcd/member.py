@@ -6,7 +6,7 @@ import logging
 import secrets
 import shutil
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
 from privmm.config import CoordinatorConfig, EtcdConfig
@@ -66,6 +66,8 @@ MAXIMUM_RECLAIM_DUTY_CYCLE = 0.1
 MINIMUM_RESTART_DELAY_S = 0.05
 MAXIMUM_RESTART_DELAY_S = 5.0
 
+_ReplacementCheck = Callable[[str, str], Awaitable[bool]]
+
 logger = logging.getLogger(__name__)
 
 
@@ -105,7 +107,9 @@ async def open_etcd_store(
             member = HostedMember(config, etcd, gateway, check_requested, gate)
             await member.check_uniqueness()
             urls += member.directory.other_client_urls.values()
-            task = asyncio.create_task(member.run(lambda: router.diverged_ids))
+            task = asyncio.create_task(
+                member.run(lambda url, member_id: store.lost_writes.is_replaceable(url, member_id))
+            )
             stack.push_async_callback(cancel_tasks, [task])
         local_url = member.client_url if member else None
         router = EtcdRouter(gateway, urls, local_url, min(2, len(etcd.members)), check_requested.set)
@@ -167,7 +171,7 @@ class HostedMember:
                     f"another process runs the etcd member of {name} at {self.client_url}: stop it first"
                 )
 
-    async def run(self, get_diverged_ids: Callable[[], set[str]] = set) -> None:
+    async def run(self, is_replaceable: _ReplacementCheck | None = None) -> None:
         """Keep a member running until cancelled, or until this coordinator's retired member is removed."""
         delay_s, failed_seed_count = 0.0, 0
         while True:
@@ -200,7 +204,7 @@ class HostedMember:
                     await run_until_stopped(
                         asyncio.Event(),
                         self._supervise_voter(process),
-                        self._scrub_database(path, get_diverged_ids),
+                        self._scrub_database(path, is_replaceable),
                         self._monitor_quota(path),
                     )
             except (PrivmmError, OSError) as error:
@@ -242,12 +246,12 @@ class HostedMember:
             await asyncio.to_thread(self.directory.mark_corrupt, path)
             raise
 
-    async def _scrub_database(self, path: Path, get_diverged_ids: Callable[[], set[str]]) -> None:
+    async def _scrub_database(self, path: Path, is_replaceable: _ReplacementCheck | None) -> None:
         """Raise CorruptRecordError, so that the member starts again with a copy of another's database."""
         verified_at = settled_at = time.monotonic()
         while True:
             await asyncio.sleep(STUCK_JOIN_DURATION_S / 5)
-            if self._member_id in get_diverged_ids():
+            if is_replaceable and await is_replaceable(self.client_url, self._member_id):
                 raise CorruptRecordError("the etcd database differs from those of a majority of the members")
             now = time.monotonic()
             settled_at = settled_at if self._has_learner else now

@@ -1,24 +1,14 @@
 """Checks the records in one member's database. A join copies one database, and deletes another."""
 
 import asyncio
-from collections.abc import AsyncIterator
+import functools
 
 import msgspec
 
 from privmm.metadata.catalog import get_record_types
 from privmm.metadata.checksums import CorruptRecordError, has_checksum, verify_record
-from privmm.metadata.etcd.gateway import (
-    ALL_KEYS,
-    EtcdError,
-    EtcdGateway,
-    KeyValue,
-    RangeReply,
-    Reply,
-    cancel_tasks,
-    decode_key,
-)
-from privmm.metadata.etcd.history import HISTORY_KEYS
-from privmm.metadata.etcd.store import PAGE_ENTRY_COUNT
+from privmm.metadata.etcd.gateway import ALL_KEYS, EtcdError, EtcdGateway, Reply, cancel_tasks, decode_key
+from privmm.metadata.etcd.lost_writes import PageReader, find_lost_write, read_items
 from privmm.metadata.records import Record
 
 PAGE_TIMEOUT_S = 60.0
@@ -35,7 +25,6 @@ async def verify_copy(gateway: EtcdGateway, url: str, voter_url: str) -> None:
     A hidden overwrite changes only a key's revision. A voter with that damage exits when it reads the key.
     """
     await verify_database(gateway, url)
-    await _verify_confirmed_writes(gateway, voter_url)
     request = {**ALL_KEYS, "count_only": True}
     copy = await gateway.post(url, "kv/range", request | {"serializable": True}, _CountReply)
     request["revision"] = copy.header.revision
@@ -43,15 +32,18 @@ async def verify_copy(gateway: EtcdGateway, url: str, voter_url: str) -> None:
     if copy.count < original.count:
         raise CorruptRecordError(f"the copied etcd database has {copy.count} of {original.count} records")
     options = {"revision": copy.header.revision, "keys_only": True}
-    copied_keys = [item async for item in _read_items(gateway, url, serializable=True, **options)]
-    if copied_keys != [item async for item in _read_items(gateway, voter_url, **options)]:
+    copied_keys = [
+        item async for item in read_items(_create_reader(gateway, url), serializable=True, **options)
+    ]
+    if copied_keys != [item async for item in read_items(_create_reader(gateway, voter_url), **options)]:
         raise CorruptRecordError(f"the copied etcd database differs from that of {voter_url}")
+    await _verify_confirmed_writes(gateway, voter_url)
 
 
 async def verify_database(gateway: EtcdGateway, url: str) -> None:
     """Raise CorruptRecordError if the member at `url`, which may be a learner, holds a corrupt record."""
     types = get_record_types()
-    async for item in _read_items(gateway, url, serializable=True):
+    async for item in read_items(_create_reader(gateway, url), serializable=True):
         key = decode_key(item.key)
         verify_record(key, item.value)
         if not has_checksum(item.value) and (record_type := types.get(key.partition("/")[0] + "/")):
@@ -59,19 +51,14 @@ async def verify_database(gateway: EtcdGateway, url: str) -> None:
 
 
 async def _verify_confirmed_writes(gateway: EtcdGateway, voter_url: str) -> None:
-    """Raise unless the voter at `voter_url` holds every transaction of each voter in some majority.
+    """Raise unless the voter at `voter_url` holds every write of each voter in some majority.
 
     One of those has each confirmed write. A voter that lacks it would, with its copy, outvote that one.
     """
 
-    async def read_history(url: str) -> dict[bytes, int]:
-        return {item.key: item.mod_revision async for item in _read_items(gateway, url, **HISTORY_KEYS)}
-
     async def compare_history(url: str) -> None:
-        expected = await read_history(url)
-        stored = await read_history(voter_url)  # The later linearizable read includes the earlier one.
-        if any(stored.get(key, 0) < revision for key, revision in expected.items()):
-            raise CorruptRecordError(f"the etcd database of {voter_url} lacks a write that {url} has")
+        if key := await find_lost_write(_create_reader(gateway, url), _create_reader(gateway, voter_url)):
+            raise CorruptRecordError(f"the etcd database of {voter_url} lacks a write of {key!r} at {url}")
 
     voters = [member for member in await gateway.list_members(voter_url) if not member.is_learner]
     tasks = [asyncio.create_task(compare_history(url)) for voter in voters for url in voter.client_urls[:1]]
@@ -91,15 +78,8 @@ async def _verify_confirmed_writes(gateway: EtcdGateway, voter_url: str) -> None
     raise failure
 
 
-async def _read_items(gateway: EtcdGateway, url: str, **options: object) -> AsyncIterator[KeyValue]:
-    request = {**ALL_KEYS, "limit": PAGE_ENTRY_COUNT, **options}
-    while True:
-        page = await gateway.post(url, "kv/range", request, RangeReply, PAGE_TIMEOUT_S)
-        for item in page.kvs:
-            yield item
-        if not page.more:
-            return
-        request["key"] = page.kvs[-1].key + b"\0"
+def _create_reader(gateway: EtcdGateway, url: str) -> PageReader:
+    return functools.partial(gateway.read_range, url, PAGE_TIMEOUT_S)
 
 
 def _verify_encoding(key: str, value: bytes, record_type: type[Record]) -> None:

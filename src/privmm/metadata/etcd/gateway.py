@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import ssl
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -54,6 +54,8 @@ class KeyValue(msgspec.Struct, frozen=True):
     key: bytes
     value: bytes = b""
     mod_revision: int = 0
+    version: int = 0
+    """The number of writes since the key was created."""
 
 
 class RangeReply(Reply, frozen=True):
@@ -148,6 +150,16 @@ def translate_errors(url: str) -> Iterator[None]:
         raise EtcdError(f"{url}: {getattr(error, 'os_error', error)}") from error
 
 
+@contextlib.contextmanager
+def ignore_missing_revision() -> Iterator[None]:
+    """Suppress the error of a read at a revision that is compacted, or not reached."""
+    try:
+        yield
+    except EtcdError as error:
+        if error.code != OUT_OF_RANGE_CODE:
+            raise
+
+
 class EtcdGateway:
     def __init__(self, credential_directory: Path) -> None:
         context = self._context = create_client_context(credential_directory)
@@ -184,6 +196,9 @@ class EtcdGateway:
         with translate_errors(url):
             async with asyncio.timeout(timeout_s), await self.open_response(url, path, body) as response:
                 return decode_reply(await response.read(), reply_type)
+
+    async def read_range(self, url: str, timeout_s: float, request: Mapping[str, Any]) -> RangeReply:
+        return await self.post(url, "kv/range", request, RangeReply, timeout_s)
 
     async def fetch_page(self, url: str, path: str) -> bytes:
         """Return a page outside the gateway, such as `metrics`, whatever its status."""

@@ -1,10 +1,10 @@
 """Detects that etcd has lost writes which this process has seen, as after a restore or a forced recovery.
 
 A revision alone does not show that: later writes, or a restore's --bump-revision, raise it again. So every
-transaction also writes a history key, which has a random name and one writer. Each write
-of that key requires the previous one. A store in which the key has reached a revision therefore holds the
-write at that revision and all before it, and no compaction removes that proof. Only linearizable replies are
-checked, so a member that lags raises no alarm.
+transaction also writes a history key, which has a random name and one writer. Each write of that key has a
+random value, and requires the previous one. A store in which the key has reached a revision therefore holds
+the write at that revision and all before it, and no compaction removes that proof. Only linearizable replies
+are checked, so a member that lags raises no alarm.
 """
 
 import asyncio
@@ -31,6 +31,11 @@ def generate_history_key() -> bytes:
     return HISTORY_PREFIX + b"/" + secrets.token_hex(8).encode()
 
 
+def is_same_write(first: KeyValue, second: KeyValue) -> bool:
+    """`version` is left out, because a watch does not deliver it."""
+    return (first.key, first.value, first.mod_revision) == (second.key, second.value, second.mod_revision)
+
+
 class Position(NamedTuple):
     revision: int = 0
     last_write: KeyValue = _NO_WRITE
@@ -43,7 +48,7 @@ class Position(NamedTuple):
         """
         stored = reply.kvs[0] if reply.kvs else _NO_WRITE
         return revision >= self.revision and (
-            stored.mod_revision > self.revision or stored == self.last_write
+            stored.mod_revision > self.revision or is_same_write(stored, self.last_write)
         )
 
 
@@ -53,6 +58,7 @@ class HistoryGuard:
         """The latest that a snapshot or a watch has delivered."""
         self.has_diverged = asyncio.Event()
         """It is never cleared."""
+        self.error_message = ROLLBACK_MESSAGE
 
     def observe_entries(self, entries: Sequence[Entry], start_revision: int, end_revision: int) -> None:
         """`entries` are all changes after `start_revision`, which is 0 for a snapshot."""
@@ -67,4 +73,4 @@ class HistoryGuard:
 
     def raise_rollback(self) -> NoReturn:
         self.has_diverged.set()
-        raise ClusterUnavailableError(ROLLBACK_MESSAGE)
+        raise ClusterUnavailableError(self.error_message)

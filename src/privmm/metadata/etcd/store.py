@@ -3,13 +3,12 @@
 import asyncio
 import contextlib
 import re
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+import secrets
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Any
 
 from privmm.metadata.etcd.gateway import (
-    ALL_KEYS,
     NOT_FOUND_CODE,
-    OUT_OF_RANGE_CODE,
     RESOURCE_EXHAUSTED_CODE,
     EtcdError,
     KeepAliveReply,
@@ -22,15 +21,16 @@ from privmm.metadata.etcd.gateway import (
     StatusReply,
     TransactionReply,
     decode_key,
+    ignore_missing_revision,
 )
-from privmm.metadata.etcd.history import LAST_WRITE_READ, HistoryGuard, generate_history_key
+from privmm.metadata.etcd.history import LAST_WRITE_READ, HistoryGuard, generate_history_key, is_same_write
+from privmm.metadata.etcd.lost_writes import LostWriteMonitor, read_items
 from privmm.metadata.etcd.majority import MajorityReader
 from privmm.metadata.etcd.processes import read_start_times
 from privmm.metadata.etcd.router import ATTEMPT_TIMEOUT_S, PROBE_READ, RETRY_DELAY_S, EtcdRouter
 from privmm.metadata.etcd.watch import MajorityWatch
 from privmm.metadata.store import Checkpoint, Entry, Write
 
-PAGE_ENTRY_COUNT = 2000
 DELIVERY_TIMEOUT_S = 0.15
 """How long a transaction waits for the watch to deliver its history key, before it reads that key."""
 MAX_CONCURRENT_TRANSACTIONS = 8
@@ -64,6 +64,9 @@ class EtcdStore:
         self._epoch = 0
         self._epoch_lock = asyncio.Lock()
         self._transaction_slots = asyncio.Semaphore(MAX_CONCURRENT_TRANSACTIONS)
+        self.lost_writes = LostWriteMonitor(
+            router, self.history, self._read_majority_page, self._overwrite_history_key
+        )
 
     def get_checkpoint(self) -> Checkpoint:
         last_write = self.history.position.last_write
@@ -114,16 +117,11 @@ class EtcdStore:
 
     async def read_all(self) -> tuple[list[Entry], int]:
         revision = await self._verify_history()
-        request = {**ALL_KEYS, "limit": PAGE_ENTRY_COUNT}
-        entries: list[Entry] = []
-        while True:
-            async with self._router.limit_operation():
-                [page] = await self._reader.read_ranges([request], revision)
-            entries += [Entry(decode_key(item.key), item.value, item.mod_revision) for item in page.kvs]
-            if not page.more:
-                self.history.observe_entries(entries, 0, revision)
-                return entries, revision
-            request["key"] = page.kvs[-1].key + b"\0"
+        await self.lost_writes.check_members()
+        items = read_items(self._read_majority_page, revision=revision)
+        entries = [Entry(decode_key(item.key), item.value, item.mod_revision) async for item in items]
+        self.history.observe_entries(entries, 0, revision)
+        return entries, revision
 
     async def transact(self, expected_revisions: Mapping[str, int], writes: Sequence[Write]) -> int | None:
         comparisons = [
@@ -141,7 +139,13 @@ class EtcdStore:
         def count_ended_stream() -> None:
             self.ended_watch_count += 1
 
-        watch = MajorityWatch(self._router, revision, self._verify_member, count_ended_stream)
+        watch = MajorityWatch(
+            self._router,
+            revision,
+            self._verify_member,
+            self.lost_writes.request_comparison,
+            count_ended_stream,
+        )
         self._open_watch_count += 1
         try:
             async with contextlib.aclosing(watch.stream_changes()) as changes:
@@ -171,6 +175,7 @@ class EtcdStore:
                 raise
 
     async def close(self) -> None:
+        await self.lost_writes.close()
         await self._reader.close()
         await self._router.close()
 
@@ -179,17 +184,20 @@ class EtcdStore:
         own_write = idle_keys.pop() if idle_keys else KeyValue(generate_history_key())
         key, previous_revision = own_write.key, own_write.mod_revision
         comparisons = [_create_comparison(key, previous_revision), *comparisons]
+        if previous_revision:  # A damaged member can hold a refused write at the same revision.
+            comparisons.append({"key": key, "target": "VALUE", "value": own_write.value})
+        value = secrets.token_hex(4).encode()
         delivery: asyncio.Future[int] = asyncio.Future()
         self._deliveries[key.decode()] = previous_revision, delivery
         try:
             while True:
                 epoch = self._epoch
-                reply = await self._propose_writes(epoch, comparisons, [*writes, Write(key.decode(), b"")])
+                reply = await self._propose_writes(epoch, comparisons, [*writes, Write(key.decode(), value)])
                 if reply and reply.succeeded and self._open_watch_count and not delivery.done():
                     await asyncio.wait([delivery], timeout=DELIVERY_TIMEOUT_S)
                 if delivery.done():
                     revision = delivery.result()
-                elif reply and reply.succeeded and await self._is_write_confirmed(key, reply):
+                elif reply and reply.succeeded and await self._is_write_confirmed(key, value, reply):
                     revision = reply.header.revision
                 else:
                     revision, self._epoch = await self._read_key_revisions([key, EPOCH_KEY])
@@ -199,17 +207,19 @@ class EtcdStore:
                 if reply and reply.succeeded != is_applied:
                     self._router.report_diverged_members({reply.header.member_id})
                 if is_applied or (reply and not reply.succeeded and self._epoch == epoch):
-                    idle_keys.append(KeyValue(key, b"", revision))
+                    idle_keys.append(KeyValue(key, value, revision) if is_applied else own_write)
                     return revision if is_applied else None
         finally:
             self._deliveries.pop(key.decode(), None)
 
-    async def _is_write_confirmed(self, key: bytes, proposer_reply: TransactionReply) -> bool:
+    async def _is_write_confirmed(self, key: bytes, value: bytes, proposer_reply: TransactionReply) -> bool:
         """Return whether a majority, which may include the proposer, wrote `key` at the reply's revision."""
-        expected = [KeyValue(key, b"", proposer_reply.header.revision)]
+        expected = KeyValue(key, value, proposer_reply.header.revision)
 
         def has_write(reply: TransactionReply) -> bool:
-            return reply is proposer_reply or reply.ranges[0].kvs == expected
+            return reply is proposer_reply or any(
+                is_same_write(item, expected) for item in reply.ranges[0].kvs
+            )
 
         replies, _ = await self._reader.collect_votes([{"key": key}], has_write, [proposer_reply])
         return has_write(replies[0])
@@ -298,7 +308,7 @@ class EtcdStore:
         position = self.history.position
         async with self._router.limit_operation():
             revision = await self._read_revision()
-            with _ignore_compaction():
+            with ignore_missing_revision():  # A new snapshot follows a compaction.
                 if position.revision:
                     [reply] = await self._reader.read_ranges([LAST_WRITE_READ], position.revision)
                     if not position.is_included(position.revision, reply):
@@ -309,7 +319,7 @@ class EtcdStore:
         """Raise if the member at `url` lacks a write that this process has seen."""
         position, gateway = self.history.position, self._router.gateway
         for request in ({"key": position.last_write.key}, {**LAST_WRITE_READ, "revision": position.revision}):
-            with _ignore_compaction():
+            with ignore_missing_revision():
                 reply = await gateway.post(url, "kv/range", request, RangeReply, ATTEMPT_TIMEOUT_S)
                 if self.history.has_diverged.is_set() or not position.is_included(
                     reply.header.revision, reply
@@ -318,15 +328,19 @@ class EtcdStore:
                     self._router.report_diverged_members({reply.header.member_id})
                     raise EtcdError(f"{url}: its database differs from the majority's")
 
+    async def _read_majority_page(self, request: Mapping[str, Any]) -> RangeReply:
+        async with self._router.limit_operation():
+            revision = request.get("revision") or await self._read_revision()
+            return (await self._reader.read_ranges([request], revision))[0]
 
-@contextlib.contextmanager
-def _ignore_compaction() -> Iterator[None]:
-    """A position that is compacted needs no check by revision, because a new snapshot follows."""
-    try:
-        yield
-    except EtcdError as error:
-        if error.code != OUT_OF_RANGE_CODE:
-            raise
+    async def _overwrite_history_key(self, key: bytes) -> bool:
+        """Write `key` in an empty transaction, and return True, if it is an idle key of this process."""
+        async with self._router.limit_operation(), self._transaction_slots:
+            if all(item.key != key for item in self._idle_history_keys):
+                return False
+            self._idle_history_keys.sort(key=lambda item: item.key == key)
+            await self._commit_writes([], [])
+            return True
 
 
 def _create_comparison(key: bytes, revision: int, relation: str = "EQUAL") -> dict[str, Any]:

@@ -56,6 +56,7 @@ class MajorityWatch:
         router: EtcdRouter,
         revision: int,
         verify_member: Callable[[str], Awaitable[None]],
+        on_stream_open: Callable[[str], None],
         on_stream_end: Callable[[], None],
     ) -> None:
         """`verify_member` gets the URL of each new stream, and raises if that stream must not vote."""
@@ -63,6 +64,7 @@ class MajorityWatch:
         self._revision = revision
         """The last that was delivered."""
         self._verify_member = verify_member
+        self._on_stream_open = on_stream_open
         self._on_stream_end = on_stream_end
         self._member_ids: dict[str, str] = {}
         """Of the open streams, by URL."""
@@ -140,6 +142,7 @@ class MajorityWatch:
                 response = await self._router.gateway.open_response(url, "watch", request)
                 stack.callback(response.close)
                 created = decode_reply(await response.content.readline(), _WatchMessage).result
+            self._on_stream_open(url)
             await self._verify_member(url)
             stack.callback(self._router.request_probe)  # The voters may have changed.
             if created.header.member_id not in self._router.voter_ids:
