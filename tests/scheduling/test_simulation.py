@@ -2,6 +2,7 @@
 
 import functools
 import math
+from collections import Counter
 
 import pytest
 
@@ -18,6 +19,7 @@ from benchmarks.hostile_fleet.scenarios import (
     simulate_case,
     simulate_swings,
 )
+from privmm.coordinator.shard.distributor_state import DistributorState
 from privmm.testing.simulator.cluster import Settings, SimulatedCluster, SimulatedJob
 from privmm.testing.simulator.worker import EVASIVE_BEHAVIORS, SimulatedProfile
 
@@ -177,12 +179,19 @@ def test_slow_coordinators_are_kept_busy_and_keep_the_promise(headroom):
     assert simulate_case(settings, WORKER_COUNT, case, "mix", 0)[0] <= 2 * healthy_s
 
 
-def test_each_share_of_a_full_size_batch_goes_out_in_one_wave_on_fast_links():
+def test_each_share_of_a_full_size_batch_goes_out_in_one_wave_on_fast_links(monkeypatch):
+    order_counts, send_segment = Counter(), DistributorState.send_segment
+
+    def count_order(state, command):  # A late order may join a running transfer, and is still a wave.
+        order_counts[command.segment] += bool(command.worker_keys)
+        send_segment(state, command)
+
+    monkeypatch.setattr(DistributorState, "send_segment", count_order)
     case = CASES["full/100/cold"]._replace(b_count=3, link_bytes_per_second=4e8).scale_rates(2)
     cluster = SimulatedCluster(SMALL._replace(shard_count=24), [build_profile(case, 1)] * WORKER_COUNT)
     cluster.run_jobs(build_jobs(case._replace(shape=(40_000, 20_000, 4000))))
     assert {choice.estimate.limit for choice in cluster.choices.values()} == {"compute"}
-    assert set(cluster.wave_counts.values()) == {1}
+    assert set(order_counts.values()) == set(cluster.wave_counts.values()) == {1}
 
 
 def test_one_seed_gives_one_result():
