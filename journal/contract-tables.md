@@ -53,7 +53,21 @@ without a name, and a single column that is empty. Those bytes are also a valid 
 | a metadata file that is denied and cannot be listed | save with `as_float`, or as Parquet |
 | distinct dates in the first column, or a distinct `site_id`, beside an unused column of patients | `id_column`; the output shows the chosen column's name |
 
-45b55d6 refused some inputs of the third and the last kind, by the look of their values or names. They are now read.
+45b55d6 refused some inputs of the third and the last kind, by the look of their values or names.
+
+## Refusals added after the review
+
+A second model compared 70 inputs with 45b55d6, and found five kinds of wrong result. Each now has a check that only refuses.
+
+| input | check | rejected alternative |
+|---|---|---|
+| `code,7,3` or `2020,2021` below a header of text | Only the first rows have an ID without digits, or nothing but years. | Refusing at the read would refuse the weights `intercept, x1, x2`, so the refusal applies only to features. |
+| `numpy.savetxt` names with another delimiter, or above another comment | The comments have a word for each column. | Refusing every comment also refused `# export`. |
+| Dates or `site_id` beside an unused `patient` or `MRN` | The unused column has a person's name, and the chosen one has none. | Refusing beside any distinct unused column would refuse `patient_id` beside `name`. |
+| `column_names=False` or `row_ids=False` on a table with labels | Always refused. | The planned rule made the axis bare, which silently changed scores that 45b55d6 had matched by name. |
+| Bare features beside the weights `x1, x0` | The IDs are permuted default names of scikit-learn or R. | A permuted integer index still matches an array by position, as 45b55d6 documents. |
+
+`test_false_makes_a_named_axis_bare` pinned the planned rule, and now expects the refusal.
 
 ## Deleted tests
 

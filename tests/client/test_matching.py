@@ -148,10 +148,14 @@ def test_first_column_holds_the_ids_only_in_a_complete_match(client, create_sour
         client.submit(client.upload(features), client.upload(weights))
 
 
-def test_false_makes_a_named_axis_bare(score):
+@pytest.mark.parametrize(
+    "options", [{"features_options": {"column_names": False}}, {"weights_options": {"row_ids": False}}]
+)
+def test_false_does_not_drop_the_labels_of_a_table(score, options):
     weights = "feature,risk\nvisits,5\nage,25\n"
-    assert score(NAMED, weights, features_options={"column_names": False}) == [320]
-    assert score(NAMED, weights, weights_options={"row_ids": False}) == [320]
+    with pytest.raises(InvalidInputError, match=r"=False is for containers.*Remove it.*id_column=False"):
+        score(NAMED, weights, **options)
+    assert score(NAMED, weights, weights_options={"id_column": False, "ignore_columns": "feature"}) == [320]
 
 
 def test_match_by_position_never_overrides_a_shared_name(score):

@@ -124,3 +124,34 @@ def test_sha256_detects_a_truncated_last_cell(compute_scores):
     with pytest.raises(InvalidInputError, match="sha256"):
         compute_scores(content[:-2], ARRAY_WEIGHTS, sha256=sha256)
     assert compute_scores(content, ARRAY_WEIGHTS, sha256=sha256) == [12054]
+
+
+@pytest.mark.parametrize(
+    "features",
+    [
+        "patient,age,bmi\ncode,7,3\np1,2,5\n",
+        "name,age,bmi\ncode,7,3\npatient,,\np1,2,5\n",
+        "age,bmi\n2020,2021\n2,5\n",
+    ],
+    ids=["codes", "named_index", "years"],
+)
+def test_second_header_row_of_numbers_is_not_a_patient(compute_scores, features):
+    with pytest.raises(InvalidInputError, match=r"line 2 .*second header.*skip_rows=1"):
+        compute_scores(features, ARRAY_WEIGHTS, fill_missing=0)
+    scores = compute_scores(features, ARRAY_WEIGHTS, fill_missing=0, header=True)
+    assert (len(scores), scores[-1]) == (features.count("\n") - 1, 502)
+    assert compute_scores(features, ARRAY_WEIGHTS, fill_missing=0, header=True, skip_rows=1) == scores[1:]
+
+
+def test_first_weight_may_be_the_only_one_without_digits(compute_scores):
+    assert compute_scores("rs7,age\n5,2\n", "term,risk\nage,1\nrs7,100\n") == [502]
+
+
+@pytest.mark.parametrize("prefix", ["x", "V"])
+@pytest.mark.parametrize("features", ["2,5\n", np.array([[2, 5]])], ids=["text", "array"])
+def test_bare_features_refuse_weights_with_permuted_positions(compute_scores, features, prefix):
+    weights = pd.Series({f"{prefix}1": 100, f"{prefix}0": 1})
+    with pytest.raises(InvalidInputError, match=r"Sort the weights.*column_names.*match_by_position"):
+        compute_scores(features, weights, header=False)
+    assert compute_scores(features, weights.sort_index(), header=False) == [502]
+    assert compute_scores(features, weights, header=False, column_names=[f"{prefix}0", f"{prefix}1"]) == [502]

@@ -118,3 +118,15 @@ def test_savetxt_output_has_no_header(read_text, comment, delimiter):
     np.savetxt(file := io.StringIO(), ROWS, delimiter=delimiter, header=comment.replace(",", delimiter))
     rows, matrix = read_text(file.getvalue())
     assert (rows, matrix.column_names, matrix.refusals.unproven_rows) == (ROWS, None, None)
+
+
+@pytest.mark.parametrize(
+    ("comment", "delimiter"), [("a,b,c", " "), ("a b c", ","), ("a,b,c\nexported", ","), ("a\nb\nc", " ")]
+)
+def test_savetxt_comment_with_a_word_for_each_column_needs_an_option(read_text, comment, delimiter):
+    np.savetxt(file := io.StringIO(), ROWS, delimiter=delimiter, header=comment)
+    with pytest.raises(InvalidInputError, match=r"column_names.*header=False"):
+        read_text(file.getvalue())
+    assert read_text(file.getvalue(), header=False)[0] == ROWS
+    rows, matrix = read_text(file.getvalue(), column_names=list("abc"))
+    assert (rows, matrix.column_names) == (ROWS, list("abc"))

@@ -103,3 +103,12 @@ def test_arrow_table_needs_its_row_ids_in_a_column(name, options):
         read_written_ids(pa.Table.from_pandas(frame).sort_by("age"), **options)
     table = pa.Table.from_pandas(frame, preserve_index=True)
     assert read_written_ids(table.sort_by("age"), **options) == ["8", "7"]
+
+
+@pytest.mark.parametrize("other_name", ["date", "site_id"])
+@pytest.mark.parametrize(("name", "ids"), [("patient", TEXT_IDS), ("MRN", NUMERIC_IDS)])
+def test_distinct_labels_do_not_replace_an_unused_patient_column(store_frame, other_name, name, ids):
+    source = store_frame(pd.DataFrame({other_name: list("abcd"), name: ids}).join(COHORT))
+    with pytest.raises(InvalidInputError, match=f"'{name}'.*id_column"):
+        read_written_ids(source, **USED)
+    assert read_written_ids(source, id_column=name, **USED) == list(map(str, ids))

@@ -40,9 +40,11 @@ class Refusals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Raised for features without a complete match, and for any weights: the header may be data."""
     competing_row_ids: str | None = None
     """Raised for any weights: a column of values would give the same complete match as the row IDs."""
+    ambiguous_features: str | None = None
+    """Raised for any features: their first row may be a second header. In weights, it matches no feature."""
 
     def create_feature_axis(self, labels: tuple[str, ...] | None) -> Axis:
-        return Axis(labels, self.undeclared_columns, self.unproven_columns)
+        return Axis(labels, self.undeclared_columns or self.ambiguous_features, self.unproven_columns)
 
     def create_weight_axis(
         self, row_ids: tuple[str, ...] | None, shape: tuple[int, int], has_default_index: bool

@@ -4,17 +4,25 @@ import re
 from collections.abc import Sequence
 
 from privmm.chunks.labels import Axis, is_matched_by_name
-from privmm.client.formats.names import check_unique_names, format_names
+from privmm.client.formats.names import check_unique_names, format_names, is_counter
 from privmm.errors import InvalidInputError
 
 _INTERCEPT_PATTERN = re.compile(r"[\W_]*(intercept|const(ant)?|cons|bias)[\W_]*", re.IGNORECASE)
 """Selects only the advice of an error."""
+_POSITION_PATTERN = re.compile(r"[xXV]([0-9]{1,10})")
+"""The default names of scikit-learn and R."""
 _PARTITION_ADVICE = "List a key of key=value directories in partition_columns to make it a feature"
 
 
 def get_row_order(features: Axis, weights: Axis, match_by_position: bool) -> list[int] | None:
     """Return the index of each feature's weight row, or None if the rows are matched by position."""
     is_by_name, names, row_ids = is_matched_by_name(features, weights), features.labels, weights.labels
+    if names is None and row_ids and not match_by_position and _are_permuted_positions(row_ids):
+        raise InvalidInputError(
+            f"The weights' row IDs ({format_names(row_ids)}) are positions in another order, and the "
+            "features have no names. Sort the weights by position, give the features column_names, or set "
+            "match_by_position=True if both have the same order."
+        )
     if names is None or row_ids is None:
         return None
     if is_by_name:
@@ -26,6 +34,12 @@ def get_row_order(features: Axis, weights: Axis, match_by_position: bool) -> lis
             "feature. Use the same names in both, or set match_by_position=True if both have the same order."
         )
     return None
+
+
+def _are_permuted_positions(labels: Sequence[str]) -> bool:
+    positions = [int(match[1]) for match in map(_POSITION_PATTERN.fullmatch, labels) if match]
+    is_complete = len(positions) == len(labels) and is_counter(list(map(str, sorted(positions))))
+    return is_complete and positions != sorted(positions)
 
 
 def _order_by_name(names: Sequence[str], row_ids: Sequence[str]) -> list[int]:
@@ -51,5 +65,5 @@ def _order_by_name(names: Sequence[str], row_ids: Sequence[str]) -> list[int]:
         advice += f". {_PARTITION_ADVICE}"
     advice += ". Name a column of row IDs in id_column" if missing_names else ""
     if all(map(str.isdecimal, row_ids)):
-        advice += ". If the weights' row IDs are row numbers, set their row_ids=False to match by position"
+        advice += ". If the weights' row IDs are row numbers, set their id_column=False to match by position"
     raise InvalidInputError(f"Feature names and weight row IDs differ; {'; '.join(problems)}. {advice}.")

@@ -15,6 +15,12 @@ FEATURE_ID_NAME = "feature"
 UNUSED_ADVICE = "With missing_weights='zero', a column of features that no model lists may hold anything."
 _ID_ADVICE = "Set id_column to the column of row IDs (name an index level first), or to False for none."
 _ID_NAME_PATTERN = re.compile(r"(?i:(.*[\W_])?id)|.*[a-z]I[Dd]|IID")
+_PERSON_NAME_PATTERN = re.compile(
+    r"(.*[\W_])?(iid|eid|mrn|nhs|seqn|pat|patient|person|participant|pseudonym|u?subj|subject|sample|member)"
+    r"(.?(id|identifier|no\.?|nbr|num|number|key))?|id",
+    re.IGNORECASE,
+)
+"""It only refuses other row IDs beside an unused column of such a name, and never chooses a column."""
 _PLINK_NAMES = ["FID", "IID", "PAT", "MAT", "SEX", "PHENOTYPE"]
 """The columns that precede the genotypes in the .raw format."""
 _INDEX_LEVEL_PATTERN = re.compile(r"__index_level_\d+__|__null_dask_index__")
@@ -31,8 +37,9 @@ class ColumnSelection:
     """The value columns that are read as 0."""
     undeclared_rows: str | None = None
     unproven_rows: str | None = None
+    ambiguous_features: str | None = None
     has_default_index: bool = False
-    """This and the two fields above it are those of MatrixReader."""
+    """This and the three fields above it are those of MatrixReader."""
     alternative_id_names: Sequence[str] = ()
     """Unused columns. If there are any, the row IDs must be unique to be written."""
 
@@ -51,7 +58,7 @@ class ColumnSelection:
         reader.column_names, reader.unused_names = self.value_names, self.unused_names
         reader.row_ids, reader.row_id_name = None if self.id_index is None else [], self.id_name
         reader.undeclared_rows, reader.unproven_rows = self.undeclared_rows, self.unproven_rows
-        reader.has_default_index = self.has_default_index
+        reader.ambiguous_features, reader.has_default_index = self.ambiguous_features, self.has_default_index
         if self.alternative_id_names:
             reader.add_final_check(check_unique_ids)
         return reader
@@ -182,7 +189,9 @@ def _restrict_default_ids(
             f"{description} has no row IDs of text, so any column of numbers may identify the features. "
             "Set id_column to the column that does, or id_column=False to match the rows by position."
         )
-    if unread_names and not (has_text_ids or selection.id_name):
+    has_person_ids = _PERSON_NAME_PATTERN.fullmatch(selection.id_name or "")
+    omits_person = not has_person_ids and any(map(_PERSON_NAME_PATTERN.fullmatch, unread_names))
+    if omits_person or (unread_names and not (has_text_ids or selection.id_name)):
         selection.undeclared_rows = (
             f"{description} has unused columns that may hold its row IDs: {format_names(unread_names)}. "
             f"{_ID_ADVICE}"

@@ -78,8 +78,6 @@ def open_source(
     fill_value = read_fill_value(options.get("fill_missing"))
     if fractional_bits:
         options["expects_decimals"] = True
-    if options.get("column_names") is False:  # A match by position uses every column.
-        options["used_columns"] = options["listed_columns"] = None
     with ExitStack() as resources:
         status = None
         if isinstance(source, str | os.PathLike | Location):

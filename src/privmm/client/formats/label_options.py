@@ -21,11 +21,9 @@ def apply_label_options(reader: MatrixReader, options: ReadSettings) -> None:
     """A container's reader has already applied an option that names one of its vectors."""
     for name in ("column_names", "row_ids"):
         value = options.get(name)
-        if (
-            value is not None
-            and value is not False
-            and not (isinstance(value, str) and value in reader.vector_names)
-        ):
+        if value is False:
+            _check_no_own_labels(reader, name)
+        elif value is not None and not (isinstance(value, str) and value in reader.vector_names):
             _set_labels(reader, name, _read_labels(name, value, options), options)
 
     def declare_rows() -> None:
@@ -43,10 +41,19 @@ def drop_labels(source: MatrixSource, options: ReadSettings) -> None:
     """Apply the value False. The reader keeps its labels, for its error messages and for fill_missing."""
     if options.get("column_names") is False:
         source.column_names = None
-    if options.get("row_ids") is False:
-        source.row_ids = source.row_id_name = None
     if options.get("id_column") is False:
         source.has_default_index = False
+
+
+def _check_no_own_labels(reader: MatrixReader, name: str) -> None:
+    """Refuse False for a table with labels, which versions up to 0.3.3 matched by name despite it."""
+    own_labels = getattr(reader, name)
+    if own_labels is not None and not isinstance(own_labels, DefaultNames):
+        raise InvalidInputError(
+            f"{name}=False is for containers, but {reader.description} is a table with labels. Remove it to "
+            "keep them. To match by position, set id_column=False for the weights, with any column of "
+            "labels in ignore_columns."
+        )
 
 
 def _read_labels(name: str, value: Any, options: ReadSettings) -> list[str]:

@@ -97,6 +97,7 @@ class PartitionedTable:
             undeclared_rows=first.undeclared_rows,
             unproven_rows=first.unproven_rows,
             unproven_columns=first.unproven_columns,
+            ambiguous_features=first.ambiguous_features,
         )
         return self._reader
 

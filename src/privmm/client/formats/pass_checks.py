@@ -86,7 +86,7 @@ def add_competing_id_check(reader: MatrixReader) -> None:
             reader.competing_row_ids = (
                 f"The column {reader.column_names[index] if reader.column_names else index!r} of "
                 f"{reader.description} holds the same numbers as its row IDs, so it may hold row IDs too. "
-                "Set id_column to the column of features, or row_ids=False to match by position."
+                "Set id_column to the column of features, or to False to match by position."
             )
 
     reader.read_blocks = read_and_compare

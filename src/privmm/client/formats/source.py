@@ -51,11 +51,12 @@ class MatrixReader:
     reordered_labels: str | None = None
     """The field `reordered` of the matched Axis."""
     undeclared_rows: str | None = None
-    """This and the next four are the fields of Refusals. A reader may set them until its pass ends."""
+    """This and the next five are the fields of Refusals. A reader may set them until its pass ends."""
     undeclared_columns: str | None = None
     unproven_rows: str | None = None
     unproven_columns: str | None = None
     competing_row_ids: str | None = None
+    ambiguous_features: str | None = None
     number_marks: set[str] = field(default_factory=set)
     """After the pass over text: "," if it has decimal commas, and "." if its dots may group thousands."""
 
@@ -132,6 +133,7 @@ class MatrixSource:
             unproven_rows=reader.unproven_rows,
             unproven_columns=reader.unproven_columns,
             competing_row_ids=reader.competing_row_ids,
+            ambiguous_features=reader.ambiguous_features,
         )
 
     def require_complete_match(self, refusal: str) -> None:

@@ -4,7 +4,7 @@ import re
 from itertools import dropwhile, takewhile
 from typing import NamedTuple
 
-from privmm.client.formats.columns import FEATURE_ID_NAME, is_id_name
+from privmm.client.formats.columns import FEATURE_ID_NAME, ColumnSelection, is_id_name
 from privmm.client.formats.names import format_names, is_counter
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.text.numbers import QUANTITY_PATTERN, is_label
@@ -14,6 +14,7 @@ from privmm.errors import InvalidInputError
 
 _COMMENT_PATTERN = re.compile(r"#(\s|#|$)")
 _SAVETXT_PATTERN = re.compile(r"-?\d(\.\d+)?e[-+]\d+|nan")
+_YEAR_PATTERN = re.compile(r"(19|20)\d\d")
 
 
 class Header(NamedTuple):
@@ -45,7 +46,10 @@ def find_header(
         candidates = _find_text_headers(comments[-1:], rows)
         candidates = [record for record in candidates if not _may_precede_header(record, rows[0], options)]
     if not candidates:
-        return _classify_first_record(description, records, bool(rows), options)
+        first_header = _classify_first_record(description, records, bool(rows), options)
+        if first_header is None and options.get("column_names") is None:
+            _check_comments(description, comments, len(records[0].cells))
+        return first_header
     header = candidates[-1]
     is_comment = header.cells[0].startswith("#")
     return Header(header, _describe_ambiguity(description, header) if is_comment else None)
@@ -92,6 +96,30 @@ def is_evident_header(cells: list[str], options: ReadSettings) -> bool:
     return is_id_name(name) and _is_word(name) and not name.startswith("#") and not may_be_weights
 
 
+def describe_second_header(description: str, rows: list[Record], selection: ColumnSelection) -> str | None:
+    """Return the refusal for features whose first rows, and no later one, have the form of a header.
+
+    Such a row has a word without digits as its ID, as pandas writes a level's name, or has only years.
+    """
+
+    def has_word_id(row: Record) -> bool:
+        return selection.id_index is not None and _is_word(row.get_cell(selection.id_index))
+
+    def has_only_years(row: Record) -> bool:
+        cells = (row.get_cell(index) for index in selection.value_indexes)
+        return len(selection.value_indexes) > 1 and all(map(_YEAR_PATTERN.fullmatch, cells))
+
+    for has_header_form in (has_word_id, has_only_years):
+        other_rows = list(dropwhile(has_header_form, rows))
+        if 0 < len(other_rows) < len(rows) and not any(map(has_header_form, other_rows)):
+            return (
+                f"{description}, line {rows[0].line_number} ({format_names(rows[0].cells)}) may be a second "
+                f"header row. Remove it, or set header=True and skip_rows={rows[0].line_number - 1} if it "
+                "holds the column names. Set only header=True if it holds data."
+            )
+    return None
+
+
 def _find_text_headers(records: list[Record], rows: list[Record]) -> list[Record]:
     """Return those of `records` that name every column in which `rows` have a number."""
     if not records or not rows:
@@ -131,6 +159,16 @@ def _check_text_header(
     is_detached = first_row.line_number > header.line_number + 1 and not header.starts_with_quote
     if _may_precede_header(header, first_row, options) or (has_title_form and is_detached):
         raise InvalidInputError(_describe_ambiguity(description, header))
+
+
+def _check_comments(description: str, comments: list[Record], column_count: int) -> None:
+    """Refuse `comments` above data without a header, if they have a word for each column."""
+    if sum(len(re.findall(r"\w[\w.]*", comment.raw_line)) for comment in comments) >= column_count:
+        raise InvalidInputError(
+            f"{description} starts with a comment that may name its columns. Give those names in "
+            "column_names, or put them directly above the data with the data's delimiter. Set header=False "
+            "to match the columns by position."
+        )
 
 
 def _may_precede_header(record: Record, first_row: Record, options: ReadSettings) -> bool:

@@ -9,7 +9,7 @@ from privmm.client.formats.columns import FEATURE_ID_NAME, ColumnSelection, is_i
 from privmm.client.formats.names import format_names, is_counter
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.text.delimiter import check_single_column, detect_delimiter
-from privmm.client.formats.text.header import find_header, get_rows, parse_names
+from privmm.client.formats.text.header import describe_second_header, find_header, get_rows, parse_names
 from privmm.client.formats.text.numbers import (
     QUANTITY_PATTERN,
     ZERO_PADDED_PATTERN,
@@ -74,6 +74,7 @@ def detect_layout(
     )
     if header and options.get("header") is None:
         _check_single_header(description, selection.value_names, header.record.line_number)
+        selection.ambiguous_features = describe_second_header(description, filled_rows, selection)
     if filled_rows and not given_delimiter:
         data_lines = [row.raw_line for row in filled_rows]
         check_single_column(
