@@ -106,8 +106,8 @@ def rebuild_tiles(
             if secrets.compare_digest(compute_mac(mac_key, position, tile), macs[position]):
                 tiles.append(tile)
                 continue
-            values, wrong_indexes = unpack_rows(subshares[rows, columns], slicing.prime_count, length)
-            wrong_indexes = wrong_indexes or _locate_wrong_rows(slicing, values, [points[r] for r in rows])
+        values, wrong_indexes = unpack_rows(subshares[rows, columns], slicing.prime_count, length)
+        wrong_indexes = wrong_indexes or _locate_wrong_rows(slicing, values, [points[row] for row in rows])
         if not wrong_indexes:
             break
         rows, matrix = [row for index, row in enumerate(rows) if index not in wrong_indexes], None

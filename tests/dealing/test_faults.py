@@ -1,0 +1,245 @@
+"""Every recipient gets its tiles, whatever the dealers and the other recipients do."""
+
+import math
+
+import numpy as np
+import pytest
+
+from privmm.protocol import dealing_messages as messages
+from privmm.protocol.commands import CancelSegment
+from privmm.scheduling.events import PeerTrafficCounted
+from tests.dealing.mesh import MASK_COUNT, SHARD, Mesh
+
+SMALL_MEMORY_BYTES = 1200
+"""Allows dealings of two tiles."""
+
+
+def flip_bit(payload):
+    changed = np.array(payload)
+    changed[-3] ^= 1
+    return changed.data
+
+
+def list_direct_workers(mesh):
+    return [worker for worker in mesh.workers if worker.direct_tiles]
+
+
+def count_pulls(worker):
+    return len(worker.list_received(messages.PullSubshares))
+
+
+@pytest.mark.parametrize("memory_bytes", [1, SMALL_MEMORY_BYTES, 1 << 24])
+def test_honest_dealers_send_no_spare_subshare_within_their_memory(memory_bytes):
+    mesh, held_sizes = Mesh(), []
+    mesh.order_share(dealer_memory_bytes=memory_bytes)
+    dealings = mesh.dealings.values()
+    mesh.run_until(
+        lambda: held_sizes.append(sum(d.dealer_size_bytes for d in dealings)) or not mesh.state.transfers
+    )
+    mesh.run_until_idle()
+    mesh.check_tiles()
+    tile_bytes = mesh.workers[0].list_received(messages.DealerTile)[0][2].nbytes
+    assert not list_direct_workers(mesh) and max(held_sizes) <= max(memory_bytes, tile_bytes)
+    for worker in mesh.workers:
+        assert len(worker.list_subshares()) == (6 + MASK_COUNT) * len(
+            worker.list_received(messages.DealingSealed)
+        )
+    counts = [event for event in mesh.events if isinstance(event, PeerTrafficCounted)]
+    peer_bytes = sum(frame[2].nbytes for worker in mesh.workers for frame in worker.list_subshares())
+    assert sum(event.peer_bytes for event in counts) == mesh.totals.peer_bytes == peer_bytes
+    assert sum(event.sent_bytes for event in counts) == mesh.totals.sent_bytes
+
+
+@pytest.mark.parametrize("change", [flip_bit, lambda payload: np.full(payload.nbytes, 255, np.uint8).data])
+def test_wrong_dealers_are_located_reported_and_then_ignored(change):
+    mesh = Mesh()
+    liars = mesh.workers[:2]
+    for liar in liars:
+        liar.change_subshare = change
+    for _ in range(5):
+        mesh.order_share()
+        mesh.run_until_idle()
+    mesh.check_tiles()
+    assert not list_direct_workers(mesh) and all(count_pulls(liar) <= len(mesh.workers) for liar in liars)
+    names = {name for worker in mesh.workers for report in worker.reports for name in report.worker_names}
+    assert names == {liar.key for liar in liars}
+
+
+def test_too_many_wrong_dealers_cause_the_direct_path_at_once():
+    mesh = Mesh()
+    for liar in mesh.workers[:6]:
+        liar.change_subshare = flip_bit
+    mesh.order_share()
+    assert mesh.run_until_idle() < 1.5 and list_direct_workers(mesh) == mesh.workers
+    mesh.check_tiles()
+
+
+@pytest.mark.parametrize("change", [lambda _: None, lambda payload: payload[1:]], ids=["refusal", "short"])
+def test_other_dealers_replace_those_that_refuse(change):
+    mesh = Mesh()
+    for dealer in mesh.workers[:4]:
+        dealer.change_subshare = change
+    mesh.order_share()
+    assert mesh.run_until_idle() < 1.1 and not list_direct_workers(mesh)
+    mesh.check_tiles()
+
+
+@pytest.mark.parametrize("latency_s", [0.5, 1000])
+def test_a_late_tenth_of_the_dealers_costs_one_short_wait(latency_s):
+    mesh = Mesh()
+    for dealer in mesh.workers[:2]:
+        dealer.peer_latency_s = latency_s
+    durations_s = []
+    for _ in range(6):
+        started_at = mesh.clock.now
+        mesh.order_share(mesh.workers[2:])
+        durations_s.append(mesh.run_until_idle() - started_at)
+    assert durations_s[0] < 0.15 and durations_s[-1] < 0.05 and not list_direct_workers(mesh)
+    mesh.check_tiles(mesh.workers[2:])
+
+
+def test_a_wrong_and_a_silent_dealer_together_are_outvoted():
+    mesh = Mesh()
+    mesh.workers[0].change_subshare, mesh.workers[1].peer_latency_s = flip_bit, 1000
+    mesh.order_share(mesh.workers[2:])
+    assert mesh.run_until_idle() < 1.3 and not list_direct_workers(mesh)
+    mesh.check_tiles(mesh.workers[2:])
+
+
+def test_a_recipient_that_reaches_no_peer_gets_its_tiles_directly():
+    mesh = Mesh()
+    mesh.workers[0].peer_latency_s = 1000
+    mesh.order_share()
+    assert mesh.run_until_idle() < 4.5 and list_direct_workers(mesh) == mesh.workers[:1]
+    mesh.check_tiles()
+
+
+def test_a_fleet_that_reaches_no_peer_gets_its_tiles_directly():
+    mesh = Mesh()
+    for worker in mesh.workers:
+        worker.peer_latency_s = 1000
+    mesh.order_share()
+    assert mesh.run_until_idle() < 11 and list_direct_workers(mesh) == mesh.workers
+    mesh.check_tiles()
+
+
+@pytest.mark.parametrize(("lost_count", "is_direct"), [(4, False), (5, True)])
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_dealers_may_be_lost_at_any_time(lost_count, is_direct, is_sealed):
+    mesh = Mesh()
+    mesh.order_share()
+    mesh.run_until_sealed() if is_sealed else mesh.run_until(
+        lambda: any(d.macs for d in mesh.dealings.values())
+    )
+    for worker in mesh.workers[:lost_count]:
+        worker.peer_latency_s = 1000
+        mesh.remove_worker(worker)
+    assert mesh.run_until_idle() < 1.2 and bool(list_direct_workers(mesh)) == is_direct
+    mesh.check_tiles(mesh.workers[lost_count:])
+
+
+@pytest.mark.parametrize(("frozen_count", "max_duration_s"), [(2, 0.3), (3, 3.0)])
+def test_dealers_that_read_nothing_delay_one_dealing_at_most(frozen_count, max_duration_s):
+    mesh = Mesh()
+    for worker in mesh.workers[:frozen_count]:
+        worker.is_writable, worker.shard_latency_s = False, 1000
+        worker.buffered_bytes = 1 << 30 if frozen_count == 2 else 0
+    mesh.order_share(
+        mesh.workers[frozen_count:],
+        slice_count=7 if frozen_count == 3 else 6,
+        dealer_memory_bytes=SMALL_MEMORY_BYTES,
+    )
+    assert mesh.run_until_idle() < 1 + max_duration_s and not list_direct_workers(mesh)
+    mesh.check_tiles(mesh.workers[frozen_count:])
+
+
+def test_a_pull_that_overtakes_the_dealers_tiles_is_served():
+    mesh = Mesh()
+    for worker in mesh.workers[:6]:
+        worker.shard_latency_s = 0.01
+    mesh.order_share()
+    assert mesh.run_until_idle() < 1.1 and not list_direct_workers(mesh)
+    mesh.check_tiles()
+
+
+def test_a_recipient_that_joins_a_transfer_gets_the_earlier_tiles_from_a_second_cycle():
+    mesh = Mesh()
+    mesh.order_share(mesh.workers[:6], dealer_memory_bytes=SMALL_MEMORY_BYTES)
+    mesh.run_until_sealed()
+    mesh.order_share(mesh.workers[6:], dealer_memory_bytes=SMALL_MEMORY_BYTES)
+    mesh.run_until_idle()
+    mesh.check_tiles()
+    tile_count = len(mesh.workers[0].list_received(messages.DealerTile))
+    assert tile_count < 2 * mesh.sharing.tile_count and not list_direct_workers(mesh)
+
+
+def test_a_worker_without_a_port_receives_and_does_not_deal():
+    mesh = Mesh()
+    portless = mesh.add_worker(13, port=None)
+    mesh.operand.gate.holder_ids.add(portless.holder_id)
+    mesh.order_share(slice_count=7)
+    mesh.run_until_idle()
+    mesh.check_tiles()
+    assert not portless.list_received(messages.OpenDealing) and not list_direct_workers(mesh)
+
+
+def test_a_dealer_without_memory_refuses():
+    mesh = Mesh()
+    mesh.workers[0].dealer._free_bytes = free_bytes = 500
+    mesh.order_share()
+    assert mesh.run_until_idle() < 1.05 and mesh.workers[0].dealer._free_bytes == free_bytes
+    assert all(
+        frame[0] != mesh.workers[0].peer for worker in mesh.workers for frame in worker.list_subshares()
+    )
+    mesh.check_tiles()
+
+
+def test_a_dealer_serves_a_backpressured_recipient_once_it_resumes():
+    mesh = Mesh()
+    dealer, recipient = mesh.workers[:2]
+    dealer.network.blocked_peers.add(recipient.peer)
+    mesh.order_share([recipient], mesh.workers[:8])
+    mesh.run_until(lambda: len(recipient.list_subshares()) == 7)
+    assert not mesh.clock.run_until(lambda: recipient.tiles, 1)
+    dealer.network.blocked_peers.clear()
+    dealer.resume_peer(recipient.peer)
+    mesh.run_until_idle()
+    assert recipient.tiles and not recipient.direct_tiles
+
+
+@pytest.mark.parametrize("step_count", range(0, 400, 37))
+@pytest.mark.parametrize("cause", ["segment", "epoch", "set"])
+def test_a_cancellation_at_any_time_frees_everything(cause, step_count):
+    mesh, steps = Mesh(), iter(range(step_count, -1, -1))
+    mesh.order_share(dealer_memory_bytes=SMALL_MEMORY_BYTES)
+    mesh.run_until(lambda: not next(steps))
+    if cause == "segment":
+        mesh.state.cancel_segment(CancelSegment(mesh.segment, list(mesh.sessions)))
+    else:
+        mesh.state.cancel_transfers() if cause == "epoch" else mesh.state.forget_sets(["set"])
+    cancelled_at = mesh.clock.now
+    assert mesh.run_until_idle() < cancelled_at + 0.02 and not list_direct_workers(mesh)
+    assert all(len(worker.tiles) < mesh.sharing.tile_count for worker in mesh.workers)
+
+
+def test_the_loss_of_a_shard_frees_its_dealings():
+    mesh = Mesh()
+    mesh.order_share()
+    worker = mesh.workers[0]
+    free_bytes = worker.dealer._free_bytes
+    mesh.run_until(lambda: worker.recipient.dealings)
+    worker.remove_shard(SHARD)
+    assert (
+        not worker.dealer.dealings
+        and not worker.recipient.dealings
+        and worker.dealer._free_bytes == free_bytes
+    )
+
+
+def test_a_recipient_gets_the_direct_path_once_for_each_dealing():
+    mesh = Mesh()
+    mesh.order_share()
+    report, worker = messages.DealingFailed(mesh.run_until_sealed().id), mesh.workers[0]
+    results = [mesh.state.dealing_state.receive_report(worker, report) for _ in range(3)]
+    assert mesh.run_until_idle() < math.inf and results == [True, False, False]
+    assert worker.direct_tiles == list(range(mesh.sharing.tile_count))
