@@ -143,7 +143,7 @@ def test_a_sharing_with_stored_masks_is_dealt_only_with_z_from_the_device(monkey
 
 
 def record_view(values, colluder_count, monkeypatch=None):
-    """Return every residue that the first workers get: of a dealing, its fallback, and a second with another m.
+    """Return every residue that the first workers get from two dealings of other m, and their fallbacks.
 
     With `monkeypatch`, both dealings have the same z.
     """
@@ -156,9 +156,7 @@ def record_view(values, colluder_count, monkeypatch=None):
         dealing = mesh.run_until_sealed()
         for worker in colluders:
             pull_from_all(mesh, worker, dealing)
-        mesh.run_until(
-            lambda: any(frame[1].dealing_id == dealing.id for frame in colluders[0].list_subshares())
-        )
+        mesh.run_until(lambda: len(colluders[0].list_subshares()) % 6)
         mesh.receive_report(colluders[0], messages.DealingFailed(dealing.id))
         mesh.run_until_idle()
     assert all(len(worker.list_subshares()) == 12 for worker in colluders) and colluders[0].direct_tiles
@@ -177,7 +175,8 @@ def count_leaked_dimensions(record):
     """The view is linear. It is independent of the data if the data adds nothing to the span of the masks."""
     mask_views = [record(np.zeros((1, 12), np.int64)) for _ in range(SAMPLE_COUNT)]
     data_views = [record(row[None]) for row in np.eye(12, dtype=np.int64)]
-    assert (mask_rank := compute_rank(mask_views)) <= SAMPLE_COUNT - 6
+    mask_rank = compute_rank(mask_views)
+    assert mask_rank <= SAMPLE_COUNT - 6
     return compute_rank(mask_views + data_views) - mask_rank
 
 

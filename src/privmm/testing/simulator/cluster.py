@@ -28,6 +28,7 @@ from privmm.scheduling.job_queue import JobQueue
 from privmm.scheduling.scheduler import Scheduler
 from privmm.scheduling.sizing import MemorySizes
 from privmm.testing.simulator.clock import COMMIT_LATENCY_S, Clock
+from privmm.testing.simulator.dealing import SimulatedDealer, SimulatedRecipient
 from privmm.testing.simulator.links import UNLIMITED_RATES, Link, SimulatedClient
 from privmm.testing.simulator.shard import SimulatedShard
 from privmm.testing.simulator.sharing_sets import PrivacyChecker, SharingSetStore
@@ -110,7 +111,7 @@ class SimulatedCluster:
         self._is_recovering = False
         """From the end of an epoch until the next scheduler knows the fleet."""
         self.sharing_sets = SharingSetStore()
-        self.privacy_checker = PrivacyChecker(self.sharing_sets, self.excluded_keys)
+        self.privacy_checker = PrivacyChecker(self.sharing_sets)
         self.links = [
             Link(self.clock, LinkRates(*(_PAYLOAD_FRACTION * rate for rate in rates)))
             for rates in settings.coordinator_rates or [UNLIMITED_RATES]
@@ -139,6 +140,8 @@ class SimulatedCluster:
     def add_worker(self, profile: SimulatedProfile) -> SimulatedWorker:
         key = str(len(self.workers))
         worker = self.workers[key] = SimulatedWorker(self, key, profile)
+        worker.network.add_role(SimulatedDealer(worker))
+        worker.network.add_role(SimulatedRecipient(self, worker))
         worker.state.register()
         for name, shard in self._running_shards.items():
             shard.add_session(worker)
@@ -147,6 +150,7 @@ class SimulatedCluster:
 
     def exclude_worker(self, key: str) -> None:
         self.excluded_keys.add(key)
+        self.privacy_checker.excluded_at.setdefault(key, self.clock.now)
         self.remove_worker(key)
 
     def remove_worker(self, key: str) -> None:

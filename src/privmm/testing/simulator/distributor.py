@@ -11,7 +11,7 @@ from privmm.coding.geometry import get_set_id
 from privmm.coordinator.sessions import WorkerSession
 from privmm.coordinator.shard import transfer as steps
 from privmm.coordinator.shard.distributor_state import DistributorState
-from privmm.coordinator.shard.peer_directory import PeerDirectory
+from privmm.coordinator.shard.peer_roles import ShardRole
 from privmm.coordinator.shard.privacy_gate import PrivacyGate
 from privmm.coordinator.shard.transfer import Step, Transfer
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
@@ -19,6 +19,7 @@ from privmm.field.primes import get_packed_size
 from privmm.planning import cost_model
 from privmm.planning.memory import SOURCE_MEMORY_FRACTION
 from privmm.protocol.commands import Message
+from privmm.protocol.dealing_messages import DealingDone, DealingFailed, DealingReport
 from privmm.protocol.messages import Tile
 from privmm.scheduling.events import ShardBacklogChanged
 from privmm.testing.simulator.clock import COMMIT_LATENCY_S, MESSAGE_LATENCY_S, TIMER_RESOLUTION_S
@@ -32,6 +33,8 @@ _INPUT_ENTRY_BYTES = 2
 _SEND_S_PER_BYTE = 0.7 * cost_model.S_PER_SHARE_BYTE
 """The part of a share's cost that TLS and the kernel take. The rest is its encoding."""
 _ENCODE_S_PER_BYTE = cost_model.S_PER_SHARE_BYTE - _SEND_S_PER_BYTE
+_DEAL_S_PER_BYTE = 1.2e-9
+"""Of a dealer's input, with its z."""
 _SOCKET_BUFFER_BYTES = 1 << 19
 _WRITE_HIGH_WATER_BYTES, _WRITE_LOW_WATER_BYTES = 1 << 18, 1 << 16
 
@@ -39,6 +42,8 @@ _WRITE_HIGH_WATER_BYTES, _WRITE_LOW_WATER_BYTES = 1 << 18, 1 << 16
 class EncodedTile(NamedTuple):
     point: int
     nbytes: int
+    content: str = ""
+    """The sharing's ID."""
 
 
 class SimulatedSession:
@@ -75,10 +80,10 @@ class SimulatedSession:
         self._clock.call_at(self._arrived_at, deliver, self._shard.name, message, None)
 
     def send_payload(self, message: msgspec.Struct, payload: Any) -> None:
-        """The payload of a Tile is an EncodedTile."""
+        """The payload of a Tile or a DealerTile is an EncodedTile."""
         checker, size_bytes = self._cluster.privacy_checker, payload.nbytes
-        if isinstance(message, Tile):
-            checker.check_tile(message.share.sharing_id, self.identity, payload.point, self._clock.now)
+        if isinstance(payload, EncodedTile):
+            checker.check_tile(payload.content, self.identity, payload.point, self._clock.now)
         self._cluster.byte_counts["shares"] += size_bytes
         self._queued_bytes += size_bytes
         if self._queued_bytes > _SOCKET_BUFFER_BYTES + _WRITE_HIGH_WATER_BYTES:
@@ -107,11 +112,13 @@ class SimulatedSession:
                 role.resume_session(cast(WorkerSession, self))
 
 
-class SimulatedDistributor:
+class SimulatedDistributor(ShardRole):
+    message_types = (DealingDone, DealingFailed)
+
     def __init__(self, cluster: "SimulatedCluster", shard: "SimulatedShard", memory_bytes: int) -> None:
         self._cluster, self._clock, self._shard = cluster, cluster.clock, shard
         self.state = DistributorState(
-            self, shard.sessions, PeerDirectory(), memory_bytes, cluster.totals, self._clock.random
+            self, shard.sessions, shard.directory, memory_bytes, cluster.totals, self._clock.random
         )
         self._gates: dict[str, PrivacyGate] = {}
         """By set ID."""
@@ -119,6 +126,9 @@ class SimulatedDistributor:
         self._source_sizes: dict[Transfer, int] = {}
         self._source_queue: list[tuple[tuple[int, float, int], Transfer]] = []
         self._is_reporting = False
+
+    def receive_message(self, session: WorkerSession, message: Message, payload: memoryview | None) -> None:
+        self.state.dealing_state.receive_report(session, cast(DealingReport, message))
 
     # The DistributorState's actions.
 
@@ -144,6 +154,8 @@ class SimulatedDistributor:
                 self._clock.call_at(built_at, self.state.finish_step, transfer)
             case steps.EncodeTile(points):
                 self._encode_tile(transfer, points)
+            case steps.DealTile():
+                self._deal_tile(transfer, step)
             case steps.LoadSegment():
                 self._cluster.wave_counts[segment] += 1
                 self._clock.call_at(now, self._load_segment, transfer)
@@ -206,5 +218,22 @@ class SimulatedDistributor:
         size_bytes = prime_count * get_packed_size(width * inner)
         tile_s = self._shard.message_s / len(transfer.tiles) + size_bytes * _ENCODE_S_PER_BYTE
         encoded_at = self._shard.processor.reserve_time(len(points) * tile_s)
-        payloads = [EncodedTile(point, size_bytes) for point in points]
+        payloads = [EncodedTile(point, size_bytes, transfer.geometry.id) for point in points]
         self._clock.call_at(encoded_at, self.state.finish_step, transfer, payloads)
+
+    def _deal_tile(self, transfer: Transfer, step: steps.DealTile) -> None:
+        slicing, recipient_count = step.slicing, len(step.recipient_points)
+        size_bytes = slicing.prime_count * get_packed_size(
+            len(slicing.exponents) * slicing.slice_lengths[step.position]
+        )
+        share_bytes = slicing.prime_count * get_packed_size(slicing.tile_sizes[step.position])
+        dealer_s = self._shard.message_s / len(slicing.tile_sizes) + size_bytes * _DEAL_S_PER_BYTE
+        duration_s = (
+            len(step.dealer_points) * dealer_s
+            + recipient_count * share_bytes * cost_model.S_PER_DIGESTED_BYTE
+        )
+        payloads = [EncodedTile(point, size_bytes, transfer.geometry.id) for point in step.dealer_points]
+        result = payloads, [b""] * recipient_count
+        self._clock.call_at(
+            self._shard.processor.reserve_time(duration_s), self.state.finish_step, transfer, result
+        )

@@ -54,6 +54,7 @@ class SimulatedShard:
         self.directory = PeerDirectory()
         self.roles: list[ShardRole] = []
         self.distributor: SimulatedDistributor = SimulatedDistributor(cluster, self, memory_bytes)
+        self.roles.append(self.distributor)
         self._is_running = True
         self._block_ids: dict[int, int] = {}
         """By cell ID."""

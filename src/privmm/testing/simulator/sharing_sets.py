@@ -45,13 +45,18 @@ class PrivacyViolationError(Exception):
 class PrivacyChecker:
     """Sees what is written to the workers' connections. It shares no code or state with a PrivacyGate."""
 
-    def __init__(self, store: SharingSetStore, excluded_names: Collection[str]) -> None:
-        self._store, self._excluded_names = store, excluded_names
+    def __init__(self, store: SharingSetStore) -> None:
+        self._store = store
+        self.excluded_at: dict[str, float] = {}
+        """By worker name."""
         self.points: dict[tuple[str, str], int] = {}
         """By set ID and worker name: the point that the worker has been sent."""
 
     def check_tile(self, sharing_id: str, recipient: Identity, point: int, now: float) -> None:
-        """Raise unless `recipient` may be sent a tile that was evaluated at `point`."""
+        """Raise unless `recipient` may be sent a tile, a dealer's input or a subshare for `point`.
+
+        For a subshare, `now` is the earliest start of the dealer's lease.
+        """
         record, name = self._store.records[get_set_id(sharing_id)], recipient.name
         if (record.id, name) not in self.points:  # A holder is never removed.
             holder_ids = split_holder_ids(record)
@@ -61,7 +66,7 @@ class PrivacyChecker:
                 raise PrivacyViolationError(f"{sharing_id} exceeds its holder limit of {record.holder_limit}")
         if self.points.setdefault((record.id, name), point) != point:
             raise PrivacyViolationError(f"worker {name} got a second point, {point}, of set {record.id}")
-        if name in self._excluded_names:
+        if now >= self.excluded_at.get(name, math.inf):
             raise PrivacyViolationError(f"the excluded worker {name} got a tile of {sharing_id}")
         if now >= record.expires_at:
             raise PrivacyViolationError(f"worker {name} got a tile of the expired sharing {sharing_id}")

@@ -1,0 +1,85 @@
+"""Dealing under the production scheduler, with the PrivacyChecker on every dealer's input and subshare."""
+
+import pytest
+from msgspec.structs import replace
+
+from privmm.coordinator.shard.privacy_gate import PrivacyGate
+from privmm.protocol.dealing_messages import PullSubshares
+from privmm.scheduling.peer_roles import PeerRoles
+from privmm.testing.simulator.cluster import Settings, SimulatedCluster, SimulatedJob
+from privmm.testing.simulator.sharing_sets import PrivacyViolationError
+from privmm.testing.simulator.worker import SimulatedProfile
+
+PROFILE = SimulatedProfile(1e10, 5e7)
+JOBS = [SimulatedJob(a, b, (8000, 2000, 400)) for a in ("a0", "a1") for b in ("b0", "b1")]
+
+
+@pytest.fixture(autouse=True)
+def disable_collecting(monkeypatch):
+    monkeypatch.setattr(PeerRoles, "assign_collectors", lambda *_: [])
+
+
+def create_cluster(behavior="honest", data_path="peers"):
+    profiles = [PROFILE._replace(behavior=behavior)] * 3 + [PROFILE] * 27
+    return SimulatedCluster(Settings(3, 2, data_path=data_path), profiles)
+
+
+def list_dealings(cluster):
+    return [
+        item
+        for shard in cluster.shards.values()
+        for item in shard.distributor.state.dealing_state.dealings.values()
+    ]
+
+
+@pytest.mark.parametrize("behavior", ["bad_dealer", "silent_peer", "paused"])
+def test_a_hostile_tenth_of_the_dealers_costs_little_time_and_few_bytes(behavior):
+    honest, hostile = create_cluster(), create_cluster(behavior)
+    durations_s = [cluster.run_jobs(JOBS) for cluster in (honest, hostile)]
+    assert durations_s[1] < 1.5 * durations_s[0] and not hostile.excluded_keys
+    assert hostile.byte_counts["shares"] < 1.3 * honest.byte_counts["shares"]
+
+
+def test_dealing_sends_fewer_bytes_than_the_direct_path():
+    clusters = create_cluster(), create_cluster(data_path="direct")
+    for cluster in clusters:
+        cluster.run_jobs(JOBS)
+    assert clusters[0].byte_counts["shares"] < 0.7 * clusters[1].byte_counts["shares"]
+
+
+@pytest.mark.parametrize("fault", ["failover", "exclusion"])
+def test_jobs_finish_and_every_dealing_closes_after_a_fault(fault):
+    cluster = create_cluster()
+    run_ids = cluster.submit_jobs(JOBS)
+    assert cluster.clock.run_until(
+        lambda: any(item.waiting_recipients for item in list_dealings(cluster)), 60
+    )
+    if fault == "failover":
+        cluster.start_failover(0.001)
+    for key in list(cluster.workers)[:3] if fault == "exclusion" else ():
+        cluster.exclude_worker(key)
+    assert cluster.clock.run_until(lambda: len(cluster.finish_times) == len(run_ids), 60)
+    cluster.run_for(5)
+    assert not list_dealings(cluster)
+
+
+def test_the_checker_finds_a_dealer_that_evaluates_at_another_point():
+    cluster = create_cluster()
+    dealer = cluster.workers["0"].network._roles_by_type[PullSubshares]
+    evaluate_subshares = dealer.evaluate_subshares
+    dealer.evaluate_subshares = lambda slicing, tiles, points: evaluate_subshares(
+        slicing, tiles, [1] * len(points)
+    )
+    with pytest.raises(PrivacyViolationError, match="second point"):
+        cluster.run_jobs(JOBS)
+
+
+def test_the_checker_finds_a_dealer_that_is_no_recorded_holder(monkeypatch):
+    monkeypatch.setattr(PrivacyGate, "admits_session", lambda *_: True)
+    cluster = create_cluster()
+    cluster.submit_jobs(JOBS)
+    for set_id, record in cluster.sharing_sets.records.items():
+        cluster.sharing_sets.records[set_id] = replace(record, holder_ids=b"", holder_limit=0)
+    monkeypatch.setattr(PrivacyGate, "holder_ids", {worker.holder_id for worker in cluster.workers.values()})
+    with pytest.raises(PrivacyViolationError, match="not a recorded holder"):
+        cluster.run_for(60)
