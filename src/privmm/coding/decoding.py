@@ -1,19 +1,64 @@
-"""Recovery of a stripe's product from R pieces at distinct points."""
+"""Recovery of a stripe's product from R pieces at distinct points, or from its collectors' results.
 
-from collections.abc import Sequence
+With `points` None, `pieces` are the product's K x L blocks, as `finish_interpolation` leaves them.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.coding.pads import iterate_pads
 from privmm.coding.sharing import Sharing
 from privmm.coding.verification import StripeVerifier
+from privmm.field.packed_rows import RowCombiner
 from privmm.field.polynomial import build_interpolation_matrix
-from privmm.field.primes import Buffer, Bytes
+from privmm.field.primes import PRIMES, Buffer, Bytes
 from privmm.field.recovery import recover_blocks
 
 
+class WrongResult(NamedTuple):
+    prime_index: int
+    suspected_point: int | None
+    """A wrong part at this point alone would explain the errors. That proves nothing."""
+
+
+def finish_interpolation(
+    verifier: StripeVerifier, pad_keys: Mapping[int, bytes], pieces: Mapping[int, Buffer], results: Bytes
+) -> WrongResult | None:
+    """Turn the collectors' `results` into the product's blocks, in place, and test those.
+
+    `pad_keys` and the direct `pieces` are by point, and have R points together. `results` has the shape
+    (blocks, primes, part size), and holds the terms of the interpolation that the padded parts contribute.
+    """
+    code, points = verifier.a_sharing.code, [*pad_keys, *pieces]
+    residue_count = verifier.a_sharing.block_width * verifier.b_sharing.block_width
+    matrices = build_interpolation_matrix(points, code.get_product_exponents(), code.prime_count)
+    matrices[:, :, : len(pad_keys)] *= -1
+    parts = [np.frombuffer(piece, np.uint8).reshape(code.prime_count, -1) for piece in pieces.values()]
+    for prime_index, matrix in enumerate(matrices):
+        combiner = RowCombiner(matrix, prime_index, range(len(points)))
+        ranges = iterate_pads(list(pad_keys.values()), prime_index, residue_count, len(points))
+        for byte_range, length, rows in ranges:
+            out = results[:, prime_index, byte_range]
+            for row, part in zip(rows[len(pad_keys) :], parts, strict=True):
+                row[: out.shape[1]] = part[prime_index, byte_range]
+            if not combiner.combine_rows(rows, length, out, is_accumulating=True):
+                return WrongResult(prime_index, None)
+    for prime_index, errors in enumerate(verifier.compute_block_errors(results.reshape(len(results), -1))):
+        if errors.any():
+            # One wrong part adds a multiple of its column of the matrix to the errors of each repetition.
+            syndrome, columns = max(errors, key=np.count_nonzero), matrices[prime_index].astype(np.int64)
+            pivot = np.flatnonzero(syndrome)[0]
+            minors = (np.outer(syndrome, columns[pivot]) - syndrome[pivot] * columns) % PRIMES[prime_index]
+            matches = np.flatnonzero(~minors.any(axis=0)[: len(pad_keys)])
+            return WrongResult(prime_index, points[matches[0]] if len(matches) == 1 else None)
+    return None
+
+
 def decode_packed_stripe(
-    a: Sharing, b: Sharing, points: Sequence[int], pieces: Sequence[Buffer], out: NDArray[np.int64]
+    a: Sharing, b: Sharing, points: Sequence[int] | None, pieces: Sequence[Buffer], out: NDArray[np.int64]
 ) -> None:
     """Write the (a.width x b.width) product to `out`, where pieces[n] passed check_packed_piece(points[n]).
 
@@ -32,7 +77,7 @@ def decode_packed_stripe(
 
 def decode_checked_stripe(
     verifier: StripeVerifier,
-    points: Sequence[int],
+    points: Sequence[int] | None,
     pieces: Sequence[Buffer],
     item_size: int,
     outs: Sequence[Bytes],
@@ -52,11 +97,12 @@ def decode_checked_stripe(
 
 
 def _decode_rows(
-    a: Sharing, b: Sharing, points: Sequence[int], pieces: Sequence[Buffer], outs: Sequence[Bytes]
+    a: Sharing, b: Sharing, points: Sequence[int] | None, pieces: Sequence[Buffer], outs: Sequence[Bytes]
 ) -> None:
-    code = a.code
-    if len(points) != code.recovery_threshold:
-        raise ValueError(f"points must have {code.recovery_threshold} entries, got {len(points)}")
-    interpolation = build_interpolation_matrix(points, code.get_product_exponents(), code.prime_count)
+    code, interpolation = a.code, None
+    if points is not None:
+        if len(points) != code.recovery_threshold:
+            raise ValueError(f"points must have {code.recovery_threshold} entries, got {len(points)}")
+        interpolation = build_interpolation_matrix(points, code.get_product_exponents(), code.prime_count)
     splits, block_shape = (code.row_splits, code.column_splits), (a.block_width, b.block_width)
     recover_blocks(interpolation, pieces, splits, block_shape, outs)

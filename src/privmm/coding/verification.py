@@ -162,12 +162,30 @@ class StripeVerifier:
 
     def check_packed_piece(self, point: int, packed: Buffer) -> bool:
         """Test an untrusted piece in its 12-bit wire form: its length, its range and Freivalds' test."""
+        return self._forms.test_values(packed, self._get_expected_values(point))
+
+    def check_part(self, point: int, prime_index: int, part: Bytes) -> bool:
+        """Like `check_packed_piece`, for one prime's residues."""
+        piece = np.tile(part, self.a_sharing.code.prime_count)
+        return not self._forms.compute_errors(piece.data, self._get_expected_values(point))[prime_index].any()
+
+    def compute_block_errors(self, blocks: Bytes) -> NDArray[np.int64]:
+        """Test the product's K x L blocks, each packed as a piece is. They are coefficients of f(x) g(x)'.
+
+        Return `BilinearForms.compute_errors` as (primes, repetitions, blocks). Correct blocks give zeros.
+        """
+        expected = self._expected_polynomial.astype(np.int64)
+        pairs = zip(blocks, self.a_sharing.code.get_product_exponents(), strict=True)
+        return np.stack([self._forms.compute_errors(block, expected[..., n]) for block, n in pairs], axis=-1)
+
+    def _get_expected_values(self, point: int) -> NDArray[np.int64]:
         group, index = divmod(point, _POINT_GROUP_SIZE)
         if group not in self._expected_values:
             prime_count, _, coefficient_count = self._expected_polynomial.shape
             values = multiply(self._expected_polynomial, _build_powers(group, coefficient_count, prime_count))
             self._expected_values[group] = np.ascontiguousarray(values.transpose(2, 0, 1), np.int64)
-        return self._forms.test_values(packed, self._expected_values[group][index])
+        expected: NDArray[np.int64] = self._expected_values[group][index]
+        return expected
 
     def check_product(self, product: Integers) -> bool:
         """Test a decoded stripe against the plaintext inputs."""

@@ -60,7 +60,7 @@ def _sum_forms(
 
 
 @Kernel
-def _test_forms(
+def _subtract_forms(
     source: int,
     packed_size: int,
     expected: int,
@@ -72,13 +72,13 @@ def _test_forms(
     row_count: int,
     column_count: int,
     scratch: int,
-) -> int:
-    """Return 1 if every residue is valid and every form has its `expected` int64 value modulo its prime."""
+) -> None:
+    """Replace each `expected` int64 by its form less that value, or by -1 if a residue is invalid."""
     values, count = scratch + 2 * BLOCK_LENGTH, row_count * column_count
     totals = values + 2 * (_RANGE_LENGTH + BLOCK_LENGTH + 32)
-    row_step, errors = max(1, _RANGE_LENGTH // column_count), 0
+    row_step = max(1, _RANGE_LENGTH // column_count)
     for index in range(prime_count):
-        prime, first_form = PRIMES[index], index * form_count
+        prime, first_form, errors = PRIMES[index], index * form_count, 0
         for form in range(form_count):
             store_int64(totals, form, -load_int64(expected, first_form + form))
         for row in range(0, row_count, row_step):
@@ -97,8 +97,7 @@ def _test_forms(
                 for form in range(form_count):
                     store_int64(totals, form, load_int64(totals, form) % prime)
         for form in range(form_count):
-            errors |= load_int64(totals, form)
-    return errors == 0
+            store_int64(expected, first_form + form, -1 if errors else load_int64(totals, form))
 
 
 class BilinearForms:
@@ -120,19 +119,15 @@ class BilinearForms:
 
     def test_values(self, packed: Buffer, expected: NDArray[np.int64]) -> bool:
         """Return whether the untrusted `packed` is a valid matrix whose forms are `expected` (p, forms)."""
-        if (
-            expected.dtype != np.int64
-            or expected.shape != self._u.shape[:2]
-            or not expected.flags.c_contiguous
-        ):
-            raise ValueError(f"expected must be contiguous int64 of shape {self._u.shape[:2]}")
-        source = np.frombuffer(packed, np.uint8)
-        return source.size == len(self._u) * self._packed_size and bool(
-            _test_forms(
-                get_address(source),
-                self._packed_size,
-                get_address(expected),
-                *self._arguments,
-                get_scratch_address(),
-            )
-        )
+        return not np.count_nonzero(self.compute_errors(packed, expected))
+
+    def compute_errors(self, packed: Buffer, expected: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Return the forms less `expected`, from 0 to the prime less 1, or -1 where `packed` is invalid."""
+        if expected.dtype != np.int64 or expected.shape != self._u.shape[:2]:
+            raise ValueError(f"expected must be int64 of shape {self._u.shape[:2]}")
+        source, errors = np.frombuffer(packed, np.uint8), expected.copy()
+        if source.size != len(self._u) * self._packed_size:
+            return np.full_like(errors, -1)
+        addresses = get_address(source), self._packed_size, get_address(errors)
+        _subtract_forms(*addresses, *self._arguments, get_scratch_address())
+        return errors

@@ -20,12 +20,12 @@ from privmm.field.panels import BLOCK_DEPTH, PANEL_WIDTH, get_panels_size, pack_
 from privmm.field.primes import PRIMES, Buffer, Bytes, Residues, get_packed_size
 from privmm.field.validation import check_array, check_prime_count
 
-_RANGE_LENGTH = 512
-_RESIDUES_STRIDE = 2 * _RANGE_LENGTH + CACHE_LINE_SIZE
+RANGE_LENGTH = 512
+RESIDUES_STRIDE = 2 * RANGE_LENGTH + CACHE_LINE_SIZE
 
 
 @define_subroutine
-def _multiply_range(
+def multiply_range(
     residues: int,
     left: int,
     row_count: int,
@@ -44,18 +44,18 @@ def _multiply_range(
 
     The range at `next_offset` of each piece is prefetched. Return 0 if and only if the residues are valid.
     """
-    errors, panels = 0, scratch + 2 * _RESIDUES_STRIDE
+    errors, panels = 0, scratch + 2 * RESIDUES_STRIDE
     for pair in range(0, piece_count, 2):
         rows = min(2, piece_count - pair)
         for row in range(rows):
             source = load_int64(pieces, pair + row) + offset
             errors |= unpack_range(
-                scratch + row * _RESIDUES_STRIDE, source, count, start, start + length, prime, 0
+                scratch + row * RESIDUES_STRIDE, source, count, start, start + length, prime, 0
             )
         for column in range(0, length, PANEL_WIDTH):
             width = min(PANEL_WIDTH, length - column)
             record = panels + get_panels_size(piece_count, column) + get_panels_size(pair, width)
-            pack_record(record, scratch + 2 * column, _RESIDUES_STRIDE, width, -1 if rows == 2 else 0)
+            pack_record(record, scratch + 2 * column, RESIDUES_STRIDE, width, -1 if rows == 2 else 0)
     # Each tile prefetches an equal share of the pieces, since the CPU cannot follow so many streams.
     tile_count = -(-length // PANEL_WIDTH) * -(-row_count // TILE_ROW_COUNT)
     piece, tile = 0, 0
@@ -63,12 +63,12 @@ def _multiply_range(
         for row in range(0, row_count, TILE_ROW_COUNT):
             tile += 1
             while piece * tile_count < tile * piece_count:
-                size = _RANGE_LENGTH * 3 // 2 + CACHE_LINE_SIZE
+                size = RANGE_LENGTH * 3 // 2 + CACHE_LINE_SIZE
                 prefetch_rows(load_int64(pieces, piece) + next_offset, 0, 1, size)
                 piece += 1
             multiply_panel(
-                residues + row * _RESIDUES_STRIDE + 2 * column,
-                _RESIDUES_STRIDE,
+                residues + row * RESIDUES_STRIDE + 2 * column,
+                RESIDUES_STRIDE,
                 left + row * LEFT_STRIDE,
                 panels + get_panels_size(piece_count, column),
                 min(PANEL_WIDTH, length - column),
@@ -124,13 +124,17 @@ def _recover(
 ) -> int:
     errors, count, block_count = 0, block_height * block_width, row_splits * column_splits
     padded_count = block_count + block_count % 2
-    prime_stride = padded_count * _RESIDUES_STRIDE
-    for start in range(0, count, _RANGE_LENGTH):
-        length, matrix = min(_RANGE_LENGTH, count - start), left
+    prime_stride = padded_count * RESIDUES_STRIDE
+    for start in range(0, count, RANGE_LENGTH):
+        length, matrix = min(RANGE_LENGTH, count - start), left
         for index in range(prime_count):
-            next_start = start + _RANGE_LENGTH * ((index + 1) // prime_count)
-            for first in range(0, piece_count, BLOCK_DEPTH):
-                errors |= _multiply_range(
+            next_start = start + RANGE_LENGTH * ((index + 1) // prime_count)
+            for block in range(0 if left else block_count):
+                target = residues + index * prime_stride + block * RESIDUES_STRIDE
+                source = load_int64(pieces, block) + index * packed_size
+                errors |= unpack_range(target, source, count, start, start + length, PRIMES[index], 768)
+            for first in range(0, piece_count if left else 0, BLOCK_DEPTH):
+                errors |= multiply_range(
                     residues + index * prime_stride,
                     matrix,
                     block_count,
@@ -153,15 +157,27 @@ def _recover(
                     load_int64(rows, row + start // block_width) + (column + start % block_width) * item_size
                 )
                 prefetch_rows(target, 0, 1, min(length, block_width) * item_size)
-            combine_rows(scratch, residues + block * _RESIDUES_STRIDE, prime_stride, prime_count, length)
+            combine_rows(scratch, residues + block * RESIDUES_STRIDE, prime_stride, prime_count, length)
             _store_range(
                 rows + 8 * row, row_count - row, width, column, block_width, start, length, item_size, scratch
             )
     return errors
 
 
+def prepare_left(matrix: Residues) -> Residues:
+    """Return `matrix` (p, rows, depth) in the layout of `multiply_range`, by blocks of BLOCK_DEPTH."""
+    check_array("matrix", matrix, np.int16, 3)
+    prime_count, row_count, depth = matrix.shape
+    shape = (prime_count, -(-depth // BLOCK_DEPTH), row_count + row_count % 2, LEFT_STRIDE // 2)
+    left = np.empty(shape, np.int16)
+    for index in range(left.shape[1]):
+        columns = matrix[:, :, index * BLOCK_DEPTH : (index + 1) * BLOCK_DEPTH]
+        left[:, index, :row_count, : columns.shape[2]] = columns
+    return left
+
+
 def recover_blocks(
-    matrix: Residues,
+    matrix: Residues | None,
     pieces: Sequence[Buffer],
     splits: tuple[int, int],
     block_shape: tuple[int, int],
@@ -171,15 +187,17 @@ def recover_blocks(
 
     The blocks form a row-major grid of `splits`, and they and the packed pieces have `block_shape`. `outs`
     are consecutive ranges of rows with shape (rows, columns, item size), and may stop short of the grid's
-    last rows and columns. Each item receives the low bytes of its value.
+    last rows and columns. Each item receives the low bytes of its value. Without a `matrix`, `pieces` are
+    the blocks.
     """
-    check_array("matrix", matrix, np.int16, 3)
-    prime_count, block_count, piece_count = matrix.shape
-    check_prime_count(prime_count)
     sources = [np.frombuffer(piece, np.uint8) for piece in pieces]
     packed_size = get_packed_size(block_shape[0] * block_shape[1])
+    left = None if matrix is None else prepare_left(matrix)
+    shape = (sources[0].size // packed_size, len(sources), len(sources)) if matrix is None else matrix.shape
+    prime_count, block_count, piece_count = shape
+    check_prime_count(prime_count)
     if block_count != splits[0] * splits[1] or not 0 < piece_count == len(sources):
-        raise ValueError(f"matrix {matrix.shape} does not match splits {splits} and {len(sources)} pieces")
+        raise ValueError(f"matrix {shape} does not match splits {splits} and {len(sources)} pieces")
     if any(source.size != prime_count * packed_size for source in sources):
         raise ValueError(f"every piece must have {prime_count * packed_size} bytes")
     _, width, item_size = outs[0].shape
@@ -190,14 +208,9 @@ def recover_blocks(
             raise ValueError("outs must be writable, with contiguous rows")
     rows = np.concatenate([get_address(out) + out.strides[0] * np.arange(len(out)) for out in outs])
     piece_addresses = np.array([get_address(source) for source in sources], np.int64)
-    padded_count = block_count + block_count % 2
-    left = np.empty((prime_count, -(-piece_count // BLOCK_DEPTH), padded_count, LEFT_STRIDE // 2), np.int16)
-    for index in range(left.shape[1]):
-        columns = matrix[:, :, index * BLOCK_DEPTH : (index + 1) * BLOCK_DEPTH]
-        left[:, index, :block_count, : columns.shape[2]] = columns
-    residues = get_workspace(prime_count * padded_count * _RESIDUES_STRIDE)
+    residues = get_workspace(prime_count * (block_count + 1) * RESIDUES_STRIDE)
     if _recover(
-        *(get_address(rows), len(rows), width, item_size, get_address(left)),
+        *(get_address(rows), len(rows), width, item_size, 0 if left is None else get_address(left)),
         *(get_address(piece_addresses), piece_count, packed_size, prime_count, *splits, *block_shape),
         *(get_address(residues), get_scratch_address()),
     ):

@@ -8,6 +8,7 @@ from typing import Annotated
 
 import msgspec
 
+from privmm.protocol.collecting_messages import CollectingCommand, CollectingReport, Part
 from privmm.protocol.commands import Message, WorkerCommand
 from privmm.protocol.dealing_messages import DealingCommand, DealingPeerMessage, DealingReport
 from privmm.protocol.peer_messages import DirectoryUpdate, Lease, LeaseRequest, PeerEndpoint
@@ -170,11 +171,11 @@ ControlReport = (
 )
 
 # Each peer path adds its messages to these three.
-RoleReport = LeaseRequest | DealingReport
+RoleReport = LeaseRequest | DealingReport | CollectingReport
 """From a worker to a shard."""
-RoleCommand = DirectoryUpdate | Lease | DealingCommand
+RoleCommand = DirectoryUpdate | Lease | DealingCommand | CollectingCommand
 """From a shard to a worker."""
-PeerMessage = Heartbeat | DealingPeerMessage
+PeerMessage = Heartbeat | DealingPeerMessage | Part
 """From a worker to a worker."""
 
 DataReport = Hello | Heartbeat | LinkProbe | Echo | Offer | Piece | RoleReport

@@ -25,6 +25,8 @@ from privmm.runtime import configure_logging, run_service, run_until_stopped
 from privmm.worker.budgets import choose_budgets
 from privmm.worker.connector import Connector, CoordinatorConnection
 from privmm.worker.meters import LinkMeter, TrafficCostMeter
+from privmm.worker.peers.author import Author
+from privmm.worker.peers.collector import Collector
 from privmm.worker.peers.dealer import Dealer
 from privmm.worker.peers.network import WorkerNetwork
 from privmm.worker.peers.recipient import Recipient
@@ -61,6 +63,8 @@ class Worker:
         self.peers = self.network_type(config, self.connector.shards, self._traffic_cost)
         self.peers.add_role(Dealer(self.peers, self._budgets.memory_bytes))
         self.peers.add_role(Recipient(self.peers, self, self._budgets.memory_bytes, random.Random()))
+        self.peers.add_role(Author(self.peers, self._state))
+        self.peers.add_role(Collector(self.peers, self._budgets.role_memory_bytes))
         self._is_draining = self._has_probed_link = False
         self._is_refused = asyncio.Event()
         self._refusal = ""

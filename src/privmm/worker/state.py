@@ -4,12 +4,13 @@
 """
 
 from collections.abc import Container
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Protocol
 
 from msgspec.structs import replace
 
 from privmm.protocol import commands, messages
+from privmm.protocol.peer_messages import Peer
 from privmm.protocol.specs import WorkerStatus, count_task_macs, get_piece_size
 from privmm.worker.meters import RateMeter
 from privmm.worker.share_cache import ShareCache
@@ -28,6 +29,8 @@ class WorkerTask:
     """Whether its shares are kept in memory."""
     piece: Any = None
     """Set once it is computed, until it is sent."""
+    collection_ids: dict[Peer, int] = field(default_factory=dict)
+    """By collector: where its parts have been pushed."""
 
     @property
     def is_express(self) -> bool:
@@ -90,7 +93,7 @@ class WorkerState:
                 self.start_tasks()
             case commands.Task(cell_id, _, shard):  # Its cell has opened, or has stalled on a lost message.
                 task = self.tasks[cell_id]
-                task.command = replace(task.command, shard=shard)
+                task.command = replace(task.command, shard=shard, is_collected=command.is_collected)
                 self._deliver_piece(task, is_granted=False)
             case commands.Cancel(cell_id) if cell_id in self.tasks:
                 self._end_task(self.tasks[cell_id])
@@ -148,10 +151,11 @@ class WorkerState:
         command = task.command
         if task.piece is None or command.shard is None:
             return
+        is_small = get_piece_size(command.a, command.b) < messages.MIN_GRANTED_BYTES
         if command.shard not in self._shard_names:
             self._actions.send_report(messages.Release(command.cell_id))
             self._end_task(task)
-        elif is_granted or get_piece_size(command.a, command.b) < messages.MIN_GRANTED_BYTES:
+        elif is_granted or (is_small and not command.is_collected):
             self._actions.send_piece(command.shard, command, task.piece)
             self._end_task(task)
         else:

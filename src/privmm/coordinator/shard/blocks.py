@@ -126,19 +126,21 @@ class BlockRunner:
         cell = CellPieces(
             command.run, command.size_class, a.sharing.code.recovery_threshold, piece_size_bytes
         )
-        with self._piece_receiver.receive_pieces(command.cell_id, cell):
+        with self._piece_receiver.receive_pieces(command, cell, (a, b)):
             await cell.has_piece.wait()  # By now, encoding has done the projections.
             verifier = await self._verifiers.build_verifier(*specs)
             cell.set_verifier(verifier)
             await cell.is_complete.wait()
-        pieces = [piece.data for piece in cell.accepted.values()]
+        direct_pieces = cell.list_direct_pieces()
+        points = list(direct_pieces) if cell.blocks is None else None
+        pieces = list(direct_pieces.values() if cell.blocks is None else cell.blocks)
         async with block.lock:
             try:
                 if not await run_computation(
                     len(pieces) * piece_size_bytes,
                     block.product.add_part,
                     verifier,
-                    list(cell.accepted),
+                    points,
                     pieces,
                 ):
                     segments = [
@@ -174,15 +176,16 @@ class BlockRunner:
         try:
             verifier = await self._verifiers.build_full_verifier(*sides)
             forged = [
-                item
-                for point, item in cell.accepted.items()
-                if not verifier.check_packed_piece(point, item.data)
+                cell.accepted[point]
+                for point, data in cell.list_direct_pieces().items()
+                if not verifier.check_packed_piece(point, data)
             ]
             for piece in forged:
                 self._piece_receiver.reject_piece(
                     cell.run, piece.sender.name, 0, "fails the full-strength Freivalds' test"
                 )
-            is_out_of_range = cell.run.is_bound_declared and not forged
+            has_forged_result = cell.blocks is not None and verifier.compute_block_errors(cell.blocks).any()
+            is_out_of_range = cell.run.is_bound_declared and not forged and not has_forged_result
         except PrivmmError as error:  # Another cell's failure may have deleted the sharings and their masks.
             _logger.info(
                 "piece_recheck_abandoned", extra={"run_id": cell.run.run_id, "error": type(error).__name__}

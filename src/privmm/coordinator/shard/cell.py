@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from privmm.coding.verification import StripeVerifier
-from privmm.field.primes import Buffer
+from privmm.field.primes import Buffer, Bytes
 from privmm.protocol.identity import Identity
 from privmm.protocol.specs import Run
 
@@ -13,7 +13,8 @@ from privmm.protocol.specs import Run
 class ReceivedPiece(NamedTuple):
     worker_key: str
     sender: Identity
-    data: Buffer
+    data: Buffer | None
+    """None if collectors hold the piece, which is then untested."""
 
 
 class CellPieces:
@@ -22,7 +23,7 @@ class CellPieces:
     def __init__(self, run: Run, size_class: int, recovery_threshold: int, piece_size_bytes: int) -> None:
         self.run, self.size_class, self.piece_size_bytes = run, size_class, piece_size_bytes
         self._recovery_threshold = recovery_threshold
-        self._verifier: StripeVerifier | None = None
+        self.verifier: StripeVerifier | None = None
         self.unchecked: dict[str, ReceivedPiece] = {}
         """By the sender's name."""
         self.accepted: dict[int, ReceivedPiece] = {}
@@ -30,6 +31,20 @@ class CellPieces:
         self.has_piece, self.is_complete = asyncio.Event(), asyncio.Event()
         self.on_verdict: Callable[[ReceivedPiece, bool | None], None] = lambda piece, is_valid: None
         """Gets None for a second piece at one point, which is not tested."""
+        self.on_full: Callable[[], None] = self.complete
+        """Called whenever the cell has R pieces and its verifier. A collected cell then needs its results."""
+        self.blocks: Bytes | None = None
+        """Of a collected cell: the product's blocks, once they have passed their test."""
+
+    @property
+    def is_full(self) -> bool:
+        return len(self.accepted) == self._recovery_threshold
+
+    def complete(self) -> None:
+        self.is_complete.set()
+
+    def list_direct_pieces(self) -> dict[int, Buffer]:
+        return {point: piece.data for point, piece in self.accepted.items() if piece.data is not None}
 
     def add_piece(self, piece: ReceivedPiece) -> None:
         if replaced := self.unchecked.get(piece.sender.name):
@@ -39,20 +54,27 @@ class CellPieces:
         self._check_pieces()
 
     def set_verifier(self, verifier: StripeVerifier) -> None:
-        self._verifier = verifier
+        self.verifier = verifier
+        if self.is_full:
+            self.on_full()
         self._check_pieces()
 
+    def accept_piece(self, piece: ReceivedPiece) -> None:
+        """Add a piece that has passed its test, or that collectors hold."""
+        self.has_piece.set()
+        is_needed = not self.is_full and piece.sender.point not in self.accepted
+        if is_needed:
+            self.accepted[piece.sender.point] = piece
+        self.on_verdict(piece, is_needed or None)
+        if is_needed and self.is_full and self.verifier:
+            self.on_full()
+
     def _check_pieces(self) -> None:
-        while self._verifier and self.unchecked:
+        while self.verifier and self.unchecked:
             piece = self.unchecked.pop(next(iter(self.unchecked)))
-            point = piece.sender.point
-            is_valid = (
-                None if point in self.accepted else self._verifier.check_packed_piece(point, piece.data)
-            )
-            if is_valid and not self.is_complete.is_set():
-                self.accepted[point] = piece
-                if len(self.accepted) == self._recovery_threshold:
-                    self.is_complete.set()
-            elif is_valid:
-                is_valid = None
-            self.on_verdict(piece, is_valid)
+            if piece.sender.point in self.accepted or piece.data is None:
+                self.on_verdict(piece, None)
+            elif self.verifier.check_packed_piece(piece.sender.point, piece.data):
+                self.accept_piece(piece)
+            else:
+                self.on_verdict(piece, False)

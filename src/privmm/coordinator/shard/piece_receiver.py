@@ -2,44 +2,77 @@
 
 import asyncio
 import contextlib
+import hashlib
 import logging
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Coroutine, Iterator, Sequence
 
 import numpy as np
 
+from privmm.chunks.concurrency import run_computation
+from privmm.coding.decoding import WrongResult, finish_interpolation
+from privmm.coding.pads import add_pad
 from privmm.coordinator import messages
 from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.coordinator.shard.cell import CellPieces
+from privmm.coordinator.shard.collection import Author, CollectedCell
+from privmm.coordinator.shard.operands import LiveOperand, OperandStore, SharingRetiredError
+from privmm.coordinator.shard.peer_directory import PeerDirectory
+from privmm.coordinator.shard.peer_roles import ShardRole
 from privmm.coordinator.shard.piece_receiver_state import PieceReceiverState
+from privmm.coordinator.shard.segments import Segment
+from privmm.field.primes import Bytes
 from privmm.metadata.records import ExclusionRecord
-from privmm.protocol.commands import Message
+from privmm.protocol.collecting_messages import CollectingReport
+from privmm.protocol.commands import Message, OpenCell
 from privmm.protocol.counters import Counters
 from privmm.protocol.messages import Grant
 from privmm.protocol.specs import Run
 from privmm.scheduling import events
 
+_USEFUL_MESSAGE_REFUND_S = 3e-4
+"""More than a message costs its worker's budget, which so never limits an honest collector."""
 _logger = logging.getLogger(__name__)
 
 
-class PieceReceiver:
+class PieceReceiver(ShardRole):
+    message_types = CollectingReport.__args__
+
     def __init__(
         self,
         sessions: SessionTable,
+        directory: PeerDirectory,
+        operands: OperandStore,
         totals: Counters,
         send_event: Callable[[Message], None],
         send_to_main: Callable[[Message], None],
+        report_failure: Callable[[Run, Exception], None],
     ) -> None:
-        self._sessions, self._totals = sessions, totals
+        self._sessions, self._directory, self._operands, self._totals = sessions, directory, operands, totals
         self._send_event, self._send_to_main = send_event, send_to_main
+        self._report_failure = report_failure
         self.state = PieceReceiverState(self)
+        self._unrefreshed_operands: dict[int, list[LiveOperand]] = {}
+        """By cell ID."""
+        self._tasks: set[asyncio.Task[None]] = set()
 
     @contextlib.contextmanager
-    def receive_pieces(self, cell_id: int, cell: CellPieces) -> Iterator[None]:
+    def receive_pieces(self, command: OpenCell, cell: CellPieces, sides: Sequence[Segment]) -> Iterator[None]:
+        cell_id, collections = command.cell_id, self.state.collections
         self.state.open_cell(cell_id, cell)
+        # A pad rests on AES-256, which stored masks exist to avoid.
+        if command.collector_keys and not any(side.operand.sharing_set.chunks for side in sides):
+            self._unrefreshed_operands[cell_id] = [side.operand for side in sides]
+            a, b = (side.sharing for side in sides)
+            collections.open_cell(
+                CollectedCell(collections, command, cell, a, b, [side.operand.gate for side in sides])
+            )
         try:
             yield
         finally:
+            if collected := collections.cells.get(cell_id):
+                self._totals.peer_bytes += collected.peer_bytes
+            self._unrefreshed_operands.pop(cell_id, None)
             self.state.close_cell(cell_id)
 
     def begin_piece(self, session: WorkerSession, cell_id: int, size_bytes: int) -> memoryview | None:
@@ -48,7 +81,73 @@ class PieceReceiver:
         is_needed = self.state.begin_piece(session.key, session.identity.name, cell_id, size_bytes)
         return np.empty(size_bytes, np.uint8).data if is_needed else None
 
+    def begin_payload(self, session: WorkerSession, message: Message, size_bytes: int) -> memoryview | None:
+        self._totals.received_bytes += size_bytes
+        is_expected = self.state.collections.is_payload_expected(session, message, size_bytes)
+        return np.empty(size_bytes, np.uint8).data if is_expected else None
+
+    def receive_message(self, session: WorkerSession, message: Message, payload: memoryview | None) -> None:
+        assert isinstance(message, CollectingReport)
+        if self.state.collections.receive_message(session, message, payload):
+            session.add_cost(-_USEFUL_MESSAGE_REFUND_S)
+
+    def remove_session(self, session: WorkerSession) -> None:
+        self.state.remove_worker(session.key, session.identity.name)
+
     # The PieceReceiverState's actions.
+
+    def get_wall_time(self) -> float:
+        return time.time()
+
+    def is_excluded(self, name: str) -> bool:
+        return self._sessions.is_excluded(name)
+
+    def count_sessions(self) -> int:
+        return len(self._sessions.active)
+
+    def find_collector(self, worker_key: str) -> tuple[WorkerSession, int] | None:
+        session = self._sessions.active.get(worker_key)
+        entry = self._directory.get_entry(session) if session else None
+        return (session, entry.peer_index) if session and entry and entry.address else None
+
+    def send_directory(self, session: WorkerSession) -> None:
+        self._directory.send_update(session)
+
+    def refresh_holders(self, cell: CollectedCell) -> None:
+        for operand in self._unrefreshed_operands.pop(cell.command.cell_id, ()):
+            self._start_task(cell, self._operands.add_holders(operand, []))
+
+    def start_check(self, cell: CollectedCell) -> None:
+        pad_keys = {point: author.pad_key for point, author in cell.used_authors.items()}
+        verifier, pieces = cell.pieces.verifier, cell.pieces.list_direct_pieces()
+        results = [collector.results for collector in cell.collectors]
+
+        def check_results() -> tuple[Bytes, WrongResult | None]:
+            assert verifier
+            blocks = np.empty((cell.block_count, len(results), cell.part_bytes), np.uint8)
+            for prime_index, payloads in enumerate(results):
+                ranges = [np.frombuffer(payload, np.uint8).reshape(len(blocks), -1) for payload in payloads]
+                np.concatenate(ranges, axis=1, out=blocks[:, prime_index])
+                payloads.clear()
+            return blocks, finish_interpolation(verifier, pad_keys, pieces, blocks)
+
+        async def run_check() -> None:
+            blocks, wrong_result = await run_computation(cell.result_bytes, check_results)
+            cell.pieces.blocks = None if wrong_result else blocks.reshape(len(blocks), -1)
+            self.state.collections.finish_check(cell, wrong_result)
+
+        self._start_task(cell, run_check())
+
+    def check_part(
+        self, cell: CollectedCell, author: Author, prime_index: int, payload: memoryview
+    ) -> bool | None:
+        if hashlib.sha256(payload).digest() != author.part_hashes[prime_index]:
+            return None
+        part = add_pad(np.frombuffer(payload, np.uint8), author.pad_key, prime_index, cell.residue_count, -1)
+        assert cell.pieces.verifier
+        return part is not None and cell.pieces.verifier.check_part(
+            author.session.identity.point, prime_index, part
+        )
 
     def get_time(self) -> float:
         return time.monotonic()
@@ -82,3 +181,13 @@ class PieceReceiver:
             )
             self._send_to_main(messages.InvalidPieceReported(record))
             self._sessions.exclude_worker(name)
+
+    def _start_task(self, cell: CollectedCell, coroutine: Coroutine[None, None, None]) -> None:
+        def finish_task(task: asyncio.Task[None]) -> None:
+            self._tasks.discard(task)
+            error = None if task.cancelled() else task.exception()
+            if isinstance(error, Exception) and not isinstance(error, SharingRetiredError):
+                self._report_failure(cell.command.run, error)
+
+        self._tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(finish_task)

@@ -5,12 +5,11 @@ It does no I/O. `shard.piece_receiver` drives it with connections, and the simul
 
 import functools
 import math
-from collections.abc import Callable
 from typing import Protocol
 
 from privmm.coordinator.shard.cell import CellPieces, ReceivedPiece
+from privmm.coordinator.shard.collection_table import CollectingSession, CollectionActions, CollectionTable
 from privmm.coordinator.shard.grants import GrantWindow
-from privmm.protocol.commands import Message
 from privmm.protocol.messages import Offer
 from privmm.protocol.specs import Run
 from privmm.scheduling import events
@@ -19,27 +18,18 @@ _REPORT_DELAY_S = 0.003
 """Verdicts are gathered for this long, except a cell's last."""
 
 
-class PieceReceiverActions(Protocol):
-    def get_time(self) -> float: ...
-
-    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None: ...
-
-    def send_event(self, message: Message) -> None:
-        """Send to the scheduler."""
-
+class PieceReceiverActions(CollectionActions, Protocol):
     def send_grant(self, worker_key: str, cell_id: int) -> bool:
         """Return whether the worker is still connected."""
 
     def accept_piece(self, worker_key: str) -> None: ...
-
-    def reject_piece(self, run: Run, name: str, size_bytes: int, fault: str) -> None:
-        """Exclude the worker `name`. `fault` completes the phrase "a piece that it returned"."""
 
 
 class PieceReceiverState:
     def __init__(self, actions: PieceReceiverActions) -> None:
         self._actions = actions
         self.cells: dict[int, CellPieces] = {}
+        self.collections = CollectionTable(actions, self)
         self._grants = GrantWindow()
         self._grant_timer_at = math.inf
         self._verdicts: dict[int, tuple[list[str], list[str]]] = {}
@@ -53,12 +43,24 @@ class PieceReceiverState:
 
     def close_cell(self, cell_id: int) -> None:
         self._report_verdicts()
+        self.collections.close_cell(cell_id)
         del self.cells[cell_id]
         self._backlogged_ids.discard(cell_id)
         self._grants.close_cell(cell_id)
         self._issue_grants()
 
-    def receive_offer(self, worker_key: str, offer: Offer) -> None:
+    def receive_offer(self, session: CollectingSession, offer: Offer) -> None:
+        if collected := self.collections.cells.get(offer.cell_id):
+            collected.receive_offer(session, offer)
+            self.note_backlog(offer.cell_id)
+        else:
+            self.grant_piece(session.key, offer)
+
+    def withdraw_pieces(self, cell_id: int, worker_keys: list[str]) -> None:
+        self._report_verdicts()
+        self._actions.send_event(events.PiecesWithdrawn(cell_id, worker_keys))
+
+    def grant_piece(self, worker_key: str, offer: Offer) -> None:
         if cell := self.cells.get(offer.cell_id):
             self._grants.add_offer(
                 (offer.cell_id, worker_key),
@@ -67,7 +69,7 @@ class PieceReceiverState:
                 offer.link_bytes_per_second,
             )
             self._issue_grants()
-            self._note_backlog(offer.cell_id)
+            self.note_backlog(offer.cell_id)
 
     def begin_piece(self, worker_key: str, name: str, cell_id: int, size_bytes: int) -> bool:
         """The first bytes of a piece have arrived. Return whether to receive the rest."""
@@ -77,6 +79,8 @@ class PieceReceiverState:
             fault = f"has {size_bytes} bytes, not {cell.piece_size_bytes}"
             self._actions.reject_piece(cell.run, name, size_bytes, fault)
             return False
+        if collected := self.collections.cells.get(cell_id):
+            collected.received_bytes += size_bytes
         return cell is not None
 
     def receive_piece(self, cell_id: int, piece: ReceivedPiece) -> None:
@@ -86,11 +90,12 @@ class PieceReceiverState:
         self._issue_grants()
         if cell:
             cell.add_piece(piece)
-            self._note_backlog(cell_id)
+            self.note_backlog(cell_id)
 
-    def remove_worker(self, worker_key: str) -> None:
+    def remove_worker(self, worker_key: str, name: str) -> None:
+        self.collections.remove_worker(worker_key, name)
         for cell_id in self._grants.remove_worker(worker_key):
-            self._note_backlog(cell_id)
+            self.note_backlog(cell_id)
         self._issue_grants()
 
     def _record_verdict(self, cell_id: int, run: Run, piece: ReceivedPiece, is_valid: bool | None) -> None:
@@ -102,13 +107,15 @@ class PieceReceiverState:
             self._actions.accept_piece(piece.worker_key)
         else:
             fault = "is out of range, or fails Freivalds' test"
-            self._actions.reject_piece(run, piece.sender.name, len(piece.data), fault)
+            self._actions.reject_piece(run, piece.sender.name, self.cells[cell_id].piece_size_bytes, fault)
 
     def _is_backlogged(self, cell_id: int) -> bool:
-        """Whether pieces of the cell wait for this shard, so that no worker is to blame for the delay."""
+        """Whether pieces of the cell wait for this shard or a collector, so that no author is to blame."""
+        if (collected := self.collections.cells.get(cell_id)) and collected.is_backlogged:
+            return True
         return bool(self._grants.waiting_counts[cell_id] or self.cells[cell_id].unchecked)
 
-    def _note_backlog(self, cell_id: int) -> None:
+    def note_backlog(self, cell_id: int) -> None:
         if self._is_backlogged(cell_id) != (cell_id in self._backlogged_ids):
             self._get_verdicts(cell_id)
 
@@ -130,7 +137,7 @@ class PieceReceiverState:
             if not self._actions.send_grant(key, cell_id):
                 self._grants.finish_transfer((cell_id, key), is_tested=False)
                 self._actions.call_later(0, self._issue_grants)
-            self._note_backlog(cell_id)
+            self.note_backlog(cell_id)
         if self._grants.next_expiry < self._grant_timer_at:
             self._grant_timer_at = self._grants.next_expiry
             callback = functools.partial(self._run_grant_timer, self._grant_timer_at)

@@ -76,7 +76,13 @@ class Shard:
             self._report_failure,
         )
         self._piece_receiver = PieceReceiver(
-            self._sessions, self._totals, send_event, self._main.send_message
+            self._sessions,
+            self._directory,
+            self._operands,
+            self._totals,
+            send_event,
+            self._main.send_message,
+            self._report_failure,
         )
         self._blocks = BlockRunner(
             self._piece_receiver,
@@ -87,7 +93,7 @@ class Shard:
             send_event,
             self._report_failure,
         )
-        self._roles: list[ShardRole] = [self._distributor]
+        self._roles: list[ShardRole] = [self._distributor, self._piece_receiver]
         self._peers = worker_messages.Peers(self._name, 0, None, [])
         self._has_view, self._is_report_due = asyncio.Event(), asyncio.Event()
         self._view_expires_at = 0.0
@@ -192,7 +198,6 @@ class Shard:
         for role in self._roles:
             role.remove_session(session)
         self._distributor.state.remove_session(session)
-        self._piece_receiver.state.remove_worker(session.key)
         self._link.send_event(messages.LinkChanged(session.key, False))
         self._is_report_due.set()
 
@@ -214,7 +219,7 @@ class Shard:
                     cell_id, ReceivedPiece(session.key, session.identity, payload)
                 )
             case worker_messages.Offer():
-                self._piece_receiver.state.receive_offer(session.key, message)
+                self._piece_receiver.state.receive_offer(session, message)
             case worker_messages.LinkProbe():
                 session.send_payload(message, memoryview(bytes(worker_messages.LINK_PROBE_BYTES)))
             case LeaseRequest():

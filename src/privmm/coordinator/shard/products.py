@@ -46,7 +46,7 @@ class BlockProduct:
         self.frames: list[tuple[Chunk, Frame]] = []
         """Empty until the last part is added."""
 
-    def add_part(self, verifier: StripeVerifier, points: list[int], pieces: list[Buffer]) -> bool:
+    def add_part(self, verifier: StripeVerifier, points: list[int] | None, pieces: list[Buffer]) -> bool:
         """Decode a cell, and return whether its product passed the end-to-end check."""
         a, b = verifier.a_sharing, verifier.b_sharing
         rows, columns = (
@@ -94,7 +94,7 @@ class BlockProduct:
         ]
 
     def _decode_frames(
-        self, verifier: StripeVerifier, points: list[int], pieces: list[Buffer], chunks: list[Chunk]
+        self, verifier: StripeVerifier, points: list[int] | None, pieces: list[Buffer], chunks: list[Chunk]
     ) -> bool:
         frames = [(chunk, allocate_heap_frame(get_frame_size(chunk))) for chunk in chunks]
         payloads = [frame[HEADER.size :] for _, frame in frames]

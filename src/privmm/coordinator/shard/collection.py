@@ -1,0 +1,359 @@
+"""A shard's decisions about one collected cell. It does no I/O, and never reads a payload.
+
+Each of the cell's R points is either collected or direct: an author whose parts do not reach every collector
+gets a Grant instead. So no dispute between an author and a collector needs a verdict.
+"""
+
+import enum
+import math
+import secrets
+from collections import deque
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Any
+
+from privmm.coding.decoding import WrongResult
+from privmm.coding.geometry import SharingGeometry
+from privmm.coding.masks import draw_keys
+from privmm.coding.pads import split_residues
+from privmm.coordinator.shard.cell import CellPieces, ReceivedPiece
+from privmm.coordinator.shard.privacy_gate import PrivacyGate
+from privmm.field.primes import get_packed_size
+from privmm.planning.memory import get_collection_bytes
+from privmm.protocol import collecting_messages as messages
+from privmm.protocol.commands import OpenCell
+from privmm.protocol.messages import Offer
+from privmm.scheduling import events
+
+if TYPE_CHECKING:
+    from privmm.coordinator.shard.collection_table import CollectingSession, CollectionTable
+
+
+class Phase(enum.Enum):
+    GATHERING = enum.auto()
+    """The cell lacks pieces, or waits for its turn on the shard's link."""
+    RECEIVING = enum.auto()
+    CHECKING = enum.auto()
+    AUDITING = enum.auto()
+    """A result was wrong, and the shard tests the parts that it came from."""
+    DONE = enum.auto()
+
+
+@dataclass(eq=False)
+class Author:
+    session: "CollectingSession"
+    offer: Offer
+    pad_key: bytes = field(default_factory=lambda: draw_keys(1), repr=False)
+    """It is drawn for this record and sent once, so it covers one piece."""
+    forwarded_at: float = math.inf
+    part_hashes: list[bytes] = field(default_factory=list)
+    is_direct: bool = False
+
+    @property
+    def name(self) -> str:
+        return self.session.identity.name
+
+
+@dataclass(eq=False)
+class Collector:
+    session: "CollectingSession"
+    peer_index: int
+    deadline: float
+    """For its next answer."""
+    collection_id: int = field(default_factory=lambda: secrets.randbits(63))
+    is_open: bool = False
+    part_hashes: dict[str, bytes] = field(default_factory=dict)
+    expected_sizes: deque[int] = field(default_factory=deque)
+    """Of the payloads that the current request still needs."""
+    answered_at: float = 0.0
+    results: list[Any] = field(default_factory=list)
+
+
+class CollectedCell:
+    def __init__(
+        self,
+        table: "CollectionTable",
+        command: OpenCell,
+        pieces: CellPieces,
+        a: SharingGeometry,
+        b: SharingGeometry,
+        gates: list[PrivacyGate],
+    ) -> None:
+        """`gates` are those of both sharing sets."""
+        self._table, self._actions, self._gates = table, table.actions, gates
+        self.command, self.pieces, self.code = command, pieces, a.code
+        self.residue_count = a.block_width * b.block_width
+        """Of a part."""
+        self.part_bytes = get_packed_size(self.residue_count)
+        self._collection_bytes = get_collection_bytes(a.code.recovery_threshold, self.part_bytes)
+        self.block_count = a.code.row_splits * a.code.column_splits
+        self.result_bytes = self.block_count * pieces.piece_size_bytes
+        self._candidate_keys = list(command.collector_keys)
+        self.phase = Phase.GATHERING
+        self.collectors: list[Collector] = []
+        """By prime. Without any, all pieces are direct."""
+        self._authors: dict[str, Author] = {}
+        self._pending: dict[str, Author] = {}
+        """By name, as `_authors`: those whose parts some collector lacks."""
+        self._request_id = 0
+        self.used_authors: dict[int, Author] = {}
+        """By point: those of the current results."""
+        self._audit_queue, self._audited_index = deque[Author](), 0
+        self._passed_count, self._has_found_liar = 0, False
+        self.received_bytes = self.peer_bytes = 0
+
+    @property
+    def is_backlogged(self) -> bool:
+        """Whether a collector may be the cause of the cell's delay."""
+        return any(name not in self._table.disputed_names for name in self._pending)
+
+    @property
+    def is_ready(self) -> bool:
+        return self.phase is Phase.GATHERING and self.pieces.is_full and self.pieces.verifier is not None
+
+    # Collectors.
+
+    def open_collections(self) -> None:
+        """Start with the first usable candidates, with new IDs and new pads. Direct pieces are kept."""
+        self.close_collections()
+        self._withdraw_authors(list(self._authors.values()))
+        pending, self._authors, self._pending = self._pending, {}, {}
+        self.phase = Phase.GATHERING
+        found = list(filter(None, map(self._actions.find_collector, self._candidate_keys)))
+        deadline = self._actions.get_time() + self._table.get_answer_timeout_s()
+        for prime_index in range(self.code.prime_count if found else 0):
+            session, peer_index = found[prime_index % len(found)]
+            self.collectors.append(collector := Collector(session, peer_index, deadline))
+            self._table.cells_by_collection[collector.collection_id] = self, prime_index
+            self._actions.send_directory(session)
+            dimensions = prime_index, self.residue_count, self.code.recovery_threshold
+            session.send_message(messages.OpenCollection(collector.collection_id, *dimensions))
+        for author in pending.values():
+            self.receive_offer(author.session, author.offer)
+
+    def close_collections(self) -> None:
+        for collector in self.collectors:
+            del self._table.cells_by_collection[collector.collection_id]
+            collector.session.send_message(messages.CloseCollection(collector.collection_id))
+        self.collectors = []
+
+    def confirm_collection(self, collector: Collector, has_memory: bool) -> None:
+        if collector.is_open:
+            return
+        if not has_memory:
+            self._replace_collectors([collector])
+            return
+        collector.is_open, collector.deadline = True, math.inf
+        for author in list(self._pending.values()):
+            self._forward_piece(author)
+
+    def check_deadlines(self, now: float) -> None:
+        if self.phase in (Phase.CHECKING, Phase.DONE):
+            return
+        timeout_s = self._table.get_push_timeout_s(self)
+        late = [author for author in self._pending.values() if now > author.forwarded_at + timeout_s]
+        for author in late:
+            for collector in self.collectors if author.part_hashes else ():
+                self._table.record_push(collector, author.name, author.name in collector.part_hashes)
+        if failed := [
+            item
+            for item in self.collectors
+            if now > item.deadline or not item.session.is_active or self._table.is_collector_unreachable(item)
+        ]:
+            self._replace_collectors(failed)
+            return
+        for author in late:
+            self._grant_piece(author)
+
+    def _replace_collectors(self, collectors: list[Collector]) -> None:
+        keys = list(dict.fromkeys(collector.session.key for collector in collectors))
+        self._actions.send_event(events.CollectionFailed(self.command.cell_id, keys))
+        for key in keys:
+            self._table.forget_pushes(key)
+        self._candidate_keys = [key for key in self._candidate_keys if key not in keys]
+        self.open_collections()
+
+    # Authors.
+
+    def receive_offer(self, session: "CollectingSession", offer: Offer) -> None:
+        name = session.identity.name
+        if (author := self._authors.get(name)) is None:
+            author = Author(session, offer)
+            if self.collectors and len(self._authors) * self.part_bytes < self._collection_bytes:
+                self._authors[name] = self._pending[name] = author
+                self._forward_piece(author)
+                return
+        if name not in self._authors or author.is_direct or author.session is not session:
+            self._table.receiver.grant_piece(session.key, offer)
+        elif name not in self._pending:  # Its parts were spare, and the scheduler has asked for them again.
+            self._accept_parts(author)
+
+    def record_author_hashes(self, session: "CollectingSession", part_hashes: list[bytes]) -> None:
+        author = self._pending.get(session.identity.name)
+        if author and author.session is session and len(part_hashes) == len(self.collectors):
+            author.part_hashes = part_hashes
+            self._match_hashes(author)
+
+    def record_collector_hashes(self, collector: Collector, part_hashes: dict[str, bytes]) -> int:
+        """Return how many of them were expected."""
+        names = [name for name in part_hashes if name in self._pending and name not in collector.part_hashes]
+        for name in names:
+            collector.part_hashes[name] = part_hashes[name]
+            self._table.record_push(collector, name, True)
+            self._match_hashes(self._pending[name])
+        return len(names)
+
+    def record_push_failure(self, session: "CollectingSession", collector: Collector) -> None:
+        author = self._pending.get(session.identity.name)
+        if author and author.session is session and author.name not in collector.part_hashes:
+            self._table.record_push(collector, author.name, False)
+            self._grant_piece(author)
+
+    def remove_author(self, name: str) -> None:
+        """A session has closed. Parts that the collectors hold stay in use, unless it is excluded."""
+        if author := self._pending.pop(name, None):
+            author.is_direct = True
+        elif name in self._authors and self.phase is not Phase.DONE and self._actions.is_excluded(name):
+            self._withdraw_authors([self._authors[name]])
+
+    def _forward_piece(self, author: Author) -> None:
+        if not all(collector.is_open for collector in self.collectors):
+            return
+        if not all(
+            gate.admits_session(author.session, self._actions.get_wall_time()) for gate in self._gates
+        ):
+            self._actions.refresh_holders(self)  # Another shard may have recorded this newcomer.
+            self._grant_piece(author)
+            return
+        author.forwarded_at = self._actions.get_time()
+        ids = [collector.collection_id for collector in self.collectors]
+        indexes = [collector.peer_index for collector in self.collectors]
+        self._actions.send_directory(author.session)
+        author.session.send_message(messages.Forward(self.command.cell_id, author.pad_key, ids, indexes))
+
+    def _match_hashes(self, author: Author) -> None:
+        held_hashes = [collector.part_hashes.get(author.name) for collector in self.collectors]
+        if author.forwarded_at == math.inf or not author.part_hashes or None in held_hashes:
+            return
+        self.peer_bytes += self.pieces.piece_size_bytes
+        if held_hashes != author.part_hashes:
+            self._grant_piece(author)
+            return
+        del self._pending[author.name]
+        self._table.record_delivery(author)
+        self._accept_parts(author)
+
+    def _accept_parts(self, author: Author) -> None:
+        self.pieces.accept_piece(ReceivedPiece(author.session.key, author.session.identity, None))
+
+    def _grant_piece(self, author: Author) -> None:
+        del self._pending[author.name]
+        author.is_direct = True
+        self._table.disputed_names.add(author.name)
+        if not self.pieces.is_full:
+            self._table.receiver.grant_piece(author.session.key, author.offer)
+
+    def _list_accepted_authors(self) -> dict[int, Author]:
+        accepted = self.pieces.accepted.items()
+        return {point: self._authors[piece.sender.name] for point, piece in accepted if piece.data is None}
+
+    def _withdraw_authors(self, authors: list[Author]) -> None:
+        for author in authors:
+            author.is_direct = True
+        if points := [point for point, author in self._list_accepted_authors().items() if author.is_direct]:
+            keys = [self.pieces.accepted.pop(point).worker_key for point in points]
+            self._table.receiver.withdraw_pieces(self.command.cell_id, keys)
+            if self.phase is Phase.RECEIVING:  # The results are probably wrong, and the link is scarce.
+                self._start_request(Phase.GATHERING)
+                for collector in self.collectors:
+                    collector.session.send_message(messages.FetchParts(collector.collection_id, 0, []))
+
+    # Results and audits.
+
+    def request_results(self) -> None:
+        """The cell `is_ready`, and has its turn. It may turn out to lack pieces, or to need no results."""
+        self.used_authors = self._list_accepted_authors()
+        if excluded := [item for item in self.used_authors.values() if self._actions.is_excluded(item.name)]:
+            self._withdraw_authors(excluded)
+            return
+        if not self.used_authors:
+            self.finish_check(None)
+            return
+        self._start_request(Phase.RECEIVING)
+        names = [author.name for author in self.used_authors.values()]
+        points = [
+            *self.used_authors,
+            *(point for point in self.pieces.accepted if point not in self.used_authors),
+        ]
+        exponents = self.code.get_product_exponents()
+        ranges = split_residues(self.residue_count, messages.get_result_range_length(self.block_count))
+        for collector in self.collectors:
+            self._expect_payloads(collector, [self.block_count * get_packed_size(n) for _, n in ranges])
+            request = messages.Interpolate(
+                collector.collection_id, self._request_id, names, points, exponents
+            )
+            collector.session.send_message(request)
+
+    def is_payload_expected(self, collector: Collector, request_id: int, size_bytes: int) -> bool:
+        sizes = collector.expected_sizes
+        return request_id == self._request_id and bool(sizes) and size_bytes == sizes[0]
+
+    def receive_payload(self, collector: Collector, payload: Any) -> None:
+        self.received_bytes += collector.expected_sizes.popleft()
+        self._table.extend_deadline(collector)
+        if self.phase is Phase.AUDITING:
+            self._audit_part(collector, payload)
+            return
+        collector.results.append(payload)
+        if not any(collector.expected_sizes for collector in self.collectors):
+            self.phase = Phase.CHECKING
+            self._actions.start_check(self)
+
+    def finish_check(self, wrong_result: WrongResult | None) -> None:
+        if wrong_result is None:
+            self.phase = Phase.DONE
+            self.close_collections()
+            self.pieces.complete()
+        elif any(author.is_direct for author in self.used_authors.values()):  # One is excluded already.
+            self._start_request(Phase.GATHERING)
+        else:
+            self._audited_index, point = wrong_result
+            self._fetch_parts([self.used_authors[point]] if point else list(self.used_authors.values()))
+
+    def _start_request(self, phase: Phase) -> None:
+        self.phase, self._request_id = phase, self._request_id + 1
+        for collector in self.collectors:
+            collector.expected_sizes, collector.results, collector.deadline = deque(), [], math.inf
+
+    def _expect_payloads(self, collector: Collector, sizes: list[int]) -> None:
+        collector.expected_sizes, collector.answered_at = deque(sizes), self._actions.get_time()
+        collector.deadline = collector.answered_at + self._table.get_answer_timeout_s()
+
+    def _fetch_parts(self, authors: list[Author]) -> None:
+        self._start_request(Phase.AUDITING)
+        self._audit_queue, self._passed_count, self._has_found_liar = deque(authors), 0, False
+        collector, names = self.collectors[self._audited_index], [author.name for author in authors]
+        self._expect_payloads(collector, [self.part_bytes] * len(names))
+        collector.session.send_message(messages.FetchParts(collector.collection_id, self._request_id, names))
+
+    def _audit_part(self, collector: Collector, payload: Any) -> None:
+        """A part with its author's own hash is evidence against that author alone."""
+        author, run = self._audit_queue.popleft(), self.command.run
+        is_valid = self._actions.check_part(self, author, self._audited_index, payload)
+        if is_valid is None:
+            self._replace_collectors([collector])
+            return
+        self._passed_count += is_valid
+        if not is_valid:
+            self._has_found_liar = True
+            self._withdraw_authors([author])
+            self._actions.reject_piece(run, author.name, 0, "is out of range, or fails Freivalds' test")
+        if self._audit_queue:
+            return
+        if self._has_found_liar:
+            self._start_request(Phase.GATHERING)
+        elif self._passed_count < len(self.used_authors):
+            self._fetch_parts(list(self.used_authors.values()))
+        else:  # The test is linear, so the true interpolation of these parts passes it too.
+            fault = "as a collector is not the interpolation of its parts"
+            self._actions.reject_piece(run, collector.session.identity.name, 0, fault)
+            self._replace_collectors([collector])

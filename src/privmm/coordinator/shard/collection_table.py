@@ -1,0 +1,213 @@
+"""What a shard's collected cells share: its link, its timeouts and its record of failed pushes. No I/O."""
+
+import math
+import statistics
+from collections import defaultdict, deque
+from collections.abc import Callable
+from typing import Any, Protocol
+
+import msgspec
+
+from privmm.coding.decoding import WrongResult
+from privmm.coordinator.shard.collection import Author, CollectedCell, Collector, Phase
+from privmm.coordinator.shard.privacy_gate import CertifiedSession
+from privmm.protocol import collecting_messages as messages
+from privmm.protocol.commands import Message
+from privmm.protocol.messages import Offer
+from privmm.protocol.specs import Run
+from privmm.scheduling import events
+from privmm.scheduling.tuning import MALICIOUS_FRACTION
+
+_WINDOW_CELL_COUNT, _WINDOW_BYTES = 2, 64 << 20
+"""Results that are requested and unchecked stop at the later of these. A liar spoils no others."""
+_CHECK_INTERVAL_S = 0.25
+_SAMPLE_COUNT = 64
+_MIN_PUSH_TIMEOUT_S, _PUSH_TIMEOUT_FACTOR = 2.0, 4
+_MIN_ANSWER_TIMEOUT_S, _ANSWER_TIMEOUT_FACTOR = 4.0, 8
+_INITIAL_LATENCY_S = 0.5
+
+
+class CollectingSession(CertifiedSession, Protocol):
+    key: str
+
+    def send_message(self, message: msgspec.Struct) -> None: ...
+
+
+class CollectionActions(Protocol):
+    def get_time(self) -> float: ...
+
+    def get_wall_time(self) -> float: ...
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None: ...
+
+    def send_event(self, message: Message) -> None:
+        """Send to the scheduler."""
+
+    def reject_piece(self, run: Run, name: str, size_bytes: int, fault: str) -> None:
+        """Exclude the worker `name`. `fault` completes the phrase "a piece that it returned"."""
+
+    def is_excluded(self, name: str) -> bool: ...
+
+    def count_sessions(self) -> int: ...
+
+    def find_collector(self, worker_key: str) -> tuple[CollectingSession, int] | None:
+        """Return the session and the peer index of an active worker that has a peer port."""
+
+    def send_directory(self, session: Any) -> None: ...
+
+    def refresh_holders(self, cell: CollectedCell) -> None:
+        """Read the holders of the cell's sharing sets from the metadata store, in the background."""
+
+    def start_check(self, cell: CollectedCell) -> None:
+        """Remove the pads from the collectors' results, and test them. `finish_check` follows."""
+
+    def check_part(self, cell: CollectedCell, author: Author, prime_index: int, payload: Any) -> bool | None:
+        """Return whether a padded part is correct, or None if it lacks the hash that `author` reported."""
+
+
+class DirectReceiver(Protocol):
+    def grant_piece(self, worker_key: str, offer: Offer) -> None: ...
+
+    def withdraw_pieces(self, cell_id: int, worker_keys: list[str]) -> None: ...
+
+    def note_backlog(self, cell_id: int) -> None: ...
+
+
+class _Latencies:
+    """The median of the latest samples, which no tenth of the workers can set."""
+
+    def __init__(self) -> None:
+        self.samples_s = deque([_INITIAL_LATENCY_S], _SAMPLE_COUNT)
+
+    def get_median_s(self) -> float:
+        return statistics.median_high(self.samples_s)
+
+
+class CollectionTable:
+    def __init__(self, actions: CollectionActions, receiver: DirectReceiver) -> None:
+        self.actions, self.receiver = actions, receiver
+        self.cells: dict[int, CollectedCell] = {}
+        self.cells_by_collection: dict[int, tuple[CollectedCell, int]] = {}
+        """With the collection's prime index."""
+        self.disputed_names: set[str] = set()
+        """The authors whose last push failed. The scheduler times their tasks without regard to collectors."""
+        self._pushes = defaultdict[str, tuple[set[str], set[str]]](lambda: (set(), set()))
+        """By collector key: the authors whose last push to it has failed, and has arrived."""
+        self._push_latencies, self._payload_intervals = _Latencies(), _Latencies()
+        self._has_timer = False
+
+    def open_cell(self, cell: CollectedCell) -> None:
+        self.cells[cell.command.cell_id] = cell
+        cell.pieces.on_full = self._request_results
+        cell.open_collections()
+        if not self._has_timer:
+            self._check_deadlines()
+
+    def close_cell(self, cell_id: int) -> None:
+        if cell := self.cells.pop(cell_id, None):
+            cell.close_collections()
+            counts = 0, cell.received_bytes, cell.peer_bytes
+            self.actions.send_event(events.PeerTrafficCounted(cell.command.run.run_id, *counts))
+            self._request_results()
+
+    def remove_worker(self, worker_key: str, name: str) -> None:
+        self.forget_pushes(worker_key)
+        for cell in self.cells.values():
+            cell.remove_author(name)
+
+    def is_payload_expected(self, session: CollectingSession, message: Message, size_bytes: int) -> bool:
+        if not isinstance(message, messages.Result | messages.FetchedPart):
+            return False
+        if message.collection_id not in self.cells_by_collection:
+            return False
+        cell, prime_index = self.cells_by_collection[message.collection_id]
+        collector = cell.collectors[prime_index]
+        return collector.session is session and cell.is_payload_expected(
+            collector, message.request_id, size_bytes
+        )
+
+    def receive_message(
+        self, session: CollectingSession, message: messages.CollectingReport, payload: Any
+    ) -> bool:
+        """Return whether the message brought an expected hash or payload, and so costs its sender nothing."""
+        if message.collection_id not in self.cells_by_collection:
+            return False
+        cell, prime_index = self.cells_by_collection[message.collection_id]
+        collector, is_useful = cell.collectors[prime_index], False
+        match message:
+            case messages.PartsPushed(_, part_hashes):
+                cell.record_author_hashes(session, part_hashes)
+            case messages.PushFailed():
+                cell.record_push_failure(session, collector)
+            case messages.CollectionOpened(_, has_memory) if collector.session is session:
+                is_useful = not collector.is_open
+                cell.confirm_collection(collector, has_memory)
+            case messages.PartsHeld(_, hashes_by_name) if collector.session is session:
+                is_useful = cell.record_collector_hashes(collector, hashes_by_name) > 0
+            case _ if payload is not None and self.is_payload_expected(session, message, len(payload)):
+                is_useful = True
+                cell.receive_payload(collector, payload)
+        self.receiver.note_backlog(cell.command.cell_id)
+        return is_useful
+
+    def finish_check(self, cell: CollectedCell, wrong_result: WrongResult | None) -> None:
+        if self.cells.get(cell.command.cell_id) is cell:
+            cell.finish_check(wrong_result)
+            self._request_results()
+
+    # What the cells record and ask.
+
+    def record_push(self, collector: Collector, author_name: str, has_arrived: bool) -> None:
+        names = self._pushes[collector.session.key]
+        names[has_arrived].add(author_name)
+        names[not has_arrived].discard(author_name)
+
+    def forget_pushes(self, collector_key: str) -> None:
+        self._pushes.pop(collector_key, None)
+
+    def is_collector_unreachable(self, collector: Collector) -> bool:
+        """Whether most pushes to it fail, and of more authors than can be malicious."""
+        failed, arrived = self._pushes.get(collector.session.key, ((), ()))
+        return len(failed) > len(arrived) and len(failed) > MALICIOUS_FRACTION * self.actions.count_sessions()
+
+    def record_delivery(self, author: Author) -> None:
+        self.disputed_names.discard(author.name)
+        self._push_latencies.samples_s.append(self.actions.get_time() - author.forwarded_at)
+
+    def get_push_timeout_s(self, cell: CollectedCell) -> float:
+        """All authors may push at once, so the collector's link carries R parts before the last arrives."""
+        transfer_s = cell.code.recovery_threshold * cell.part_bytes / cell.command.link_bytes_per_second
+        return _MIN_PUSH_TIMEOUT_S + _PUSH_TIMEOUT_FACTOR * (transfer_s + self._push_latencies.get_median_s())
+
+    def get_answer_timeout_s(self) -> float:
+        return _MIN_ANSWER_TIMEOUT_S + _ANSWER_TIMEOUT_FACTOR * self._payload_intervals.get_median_s()
+
+    def extend_deadline(self, collector: Collector) -> None:
+        """Each payload earns a multiple of the usual interval, so a collector cannot trickle its result."""
+        now = self.actions.get_time()
+        self._payload_intervals.samples_s.append(now - collector.answered_at)
+        earned_s = _ANSWER_TIMEOUT_FACTOR * self._payload_intervals.get_median_s()
+        deadline = min(collector.deadline + earned_s, now + _MIN_ANSWER_TIMEOUT_S + earned_s)
+        collector.answered_at, collector.deadline = now, deadline if collector.expected_sizes else math.inf
+
+    def _request_results(self) -> None:
+        cells = self.cells.values()
+        ready = [cell for cell in cells if cell.is_ready]
+        for cell in sorted(ready, key=lambda cell: (cell.command.size_class, cell.command.cell_id)):
+            sizes = [
+                other.result_bytes
+                for other in cells
+                if other.phase in (Phase.RECEIVING, Phase.CHECKING)
+                and other.command.size_class <= cell.command.size_class
+            ]
+            if len(sizes) < _WINDOW_CELL_COUNT or sum(sizes) < _WINDOW_BYTES or not cell.collectors:
+                cell.request_results()
+
+    def _check_deadlines(self) -> None:
+        self._has_timer = bool(self.cells)
+        for cell_id, cell in self.cells.items():
+            cell.check_deadlines(self.actions.get_time())
+            self.receiver.note_backlog(cell_id)
+        if self._has_timer:
+            self._request_results()
+            self.actions.call_later(_CHECK_INTERVAL_S, self._check_deadlines)

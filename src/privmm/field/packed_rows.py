@@ -1,0 +1,152 @@
+"""Arithmetic on packed rows of one prime, as the parts of pieces travel between workers."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from llvmlite import ir
+
+from privmm.field.copying import load_int64
+from privmm.field.jit import Kernel, get_address, get_scratch_address, get_workspace
+from privmm.field.microkernel import LEFT_STRIDE
+from privmm.field.packing import BLOCK_LENGTH, BLOCK_SIZE, load_block, pack_row, unpack_range
+from privmm.field.panels import BLOCK_DEPTH
+from privmm.field.primes import PRIMES, Bytes, Residues, get_packed_size
+from privmm.field.recovery import RANGE_LENGTH, RESIDUES_STRIDE, multiply_range, prepare_left
+from privmm.field.simd import INT16, INT32, INT64, VECTOR_SIZE, Value, define_intrinsic, emit_if
+
+_INT128 = ir.IntType(BLOCK_LENGTH)
+_LOW_CODE_COUNT = 96
+"""Of a block: the codes that lie in the low 12 bits of its words."""
+
+
+def _check_rows(name: str, rows: Bytes, size_bytes: int) -> None:
+    if rows.dtype != np.uint8 or rows.ndim != 2 or rows.shape[1] < size_bytes or rows.strides[1] != 1:
+        raise ValueError(f"{name} must be contiguous uint8 rows of at least {size_bytes} bytes")
+
+
+@Kernel
+def _combine(
+    out: int,
+    out_stride: int,
+    row_count: int,
+    left: int,
+    sources: int,
+    source_count: int,
+    count: int,
+    prime: int,
+    is_accumulating: int,
+    residues: int,
+    scratch: int,
+) -> int:
+    errors, left_size = 0, (row_count + row_count % 2) * LEFT_STRIDE
+    for start in range(0, count, RANGE_LENGTH):
+        length = min(RANGE_LENGTH, count - start)
+        for row in range(row_count if is_accumulating else 0):
+            target = residues + row * RESIDUES_STRIDE
+            errors |= unpack_range(target, out + row * out_stride, count, start, start + length, prime, 768)
+        for first in range(0, source_count, BLOCK_DEPTH):
+            errors |= multiply_range(
+                residues,
+                left + first // BLOCK_DEPTH * left_size,
+                row_count,
+                sources + 8 * first,
+                min(BLOCK_DEPTH, source_count - first),
+                0,
+                (start + RANGE_LENGTH) * 3 // 2,
+                count,
+                start,
+                length,
+                prime,
+                first + is_accumulating > 0,
+                scratch,
+            )
+        for row in range(row_count):
+            pack_row(out + row * out_stride + start * 3 // 2, residues + row * RESIDUES_STRIDE, length, prime)
+    return errors
+
+
+class RowCombiner:
+    """Multiplies packed rows by `matrix`, whose column i weighs the source row `row_indexes[i]`."""
+
+    def __init__(self, matrix: Residues, prime_index: int, row_indexes: Sequence[int]) -> None:
+        self._row_count, self._prime = len(matrix), PRIMES[prime_index]
+        self._left, self._row_indexes = prepare_left(matrix[None]), np.array(row_indexes, np.int64)
+        if not 0 < matrix.shape[1] == len(row_indexes) or min(row_indexes) < 0:
+            raise ValueError(f"matrix {matrix.shape} does not match {len(row_indexes)} row indexes")
+
+    def combine_rows(self, sources: Bytes, residue_count: int, out: Bytes, is_accumulating: bool) -> bool:
+        """Write or add the product to `out`. Each row begins with `residue_count` packed residues.
+
+        Return False, leaving `out` unspecified, if a row that is read has an invalid residue.
+        """
+        _check_rows("sources", sources, get_packed_size(residue_count))
+        _check_rows("out", out, get_packed_size(residue_count))
+        if len(out) != self._row_count or not out.flags.writeable or self._row_indexes.max() >= len(sources):
+            raise ValueError(f"sources {sources.shape} or out {out.shape} do not match the matrix")
+        addresses = get_address(sources) + sources.strides[0] * self._row_indexes
+        residues = get_workspace((self._row_count + 1) * RESIDUES_STRIDE)
+        return not _combine(
+            *(get_address(out), out.strides[0], self._row_count, get_address(self._left)),
+            *(get_address(addresses), len(addresses), residue_count, self._prime, is_accumulating),
+            *(get_address(residues), get_scratch_address()),
+        )
+
+
+@define_intrinsic
+def _find_invalid_code(block: Value, prime: Value) -> Value:
+    """Return the index of the block's first code that is not below `prime`, or BLOCK_LENGTH."""
+    mask = prime.build_value(0, _INT128)
+    for index, codes in enumerate(load_block(block)):
+        lanes = codes.compare(">=", prime).reinterpret(INT32).convert(_INT128) & 0xFFFFFFFF
+        mask |= lanes << 32 * index
+    return mask.call("llvm.cttz.i128", _INT128, mask.node, ir.IntType(1)(0)).convert(INT64)
+
+
+@define_intrinsic
+def _store_code(block: Value, index: Value, bits: Value) -> None:
+    """Set code `index` of a block to the low 12 of `bits`."""
+    with emit_if(index.compare("<", _LOW_CODE_COUNT)):
+        word = block + index * 2
+        word.store(word.load(INT16) & -0x1000 | bits & 0xFFF)
+    with emit_if(index.compare(">=", _LOW_CODE_COUNT)):
+        for nibble in range(3):
+            word = block + (index - _LOW_CODE_COUNT) * 2 + VECTOR_SIZE * nibble
+            word.store(word.load(INT16) & 0xFFF | bits >> 4 * nibble << 12)
+
+
+@Kernel
+def _resample(
+    rows: int, stride: int, row_count: int, count: int, spare_count: int, prime: int, scratch: int
+) -> int:
+    block_count, tail_count = -(-count // BLOCK_LENGTH), count % BLOCK_LENGTH
+    for row_index in range(row_count):
+        row = rows + row_index * stride
+        spare = stop = row + block_count * BLOCK_SIZE
+        for block in range(row, stop, BLOCK_SIZE):
+            index = _find_invalid_code(block, prime)
+            while index < BLOCK_LENGTH:
+                if spare == stop + 2 * spare_count:
+                    return 1
+                _store_code(block, index, load_int64(spare - 6, 0) >> 48)
+                spare += 2
+                index = _find_invalid_code(block, prime)
+        if tail_count:
+            unpack_range(scratch, stop - BLOCK_SIZE, BLOCK_LENGTH, 0, BLOCK_LENGTH, prime)
+            pack_row(stop - BLOCK_SIZE, scratch, tail_count, prime)
+    return 0
+
+
+def get_random_row_size(residue_count: int, spare_count: int) -> int:
+    return -(-residue_count // BLOCK_LENGTH) * BLOCK_SIZE + 2 * spare_count
+
+
+def resample_rows(rows: Bytes, residue_count: int, spare_count: int, prime_index: int) -> None:
+    """Turn each row of uniform bytes into `residue_count` packed, exactly uniform residues, in place.
+
+    This is rejection sampling. A row is read as whole blocks of 12-bit candidates, and then `spare_count`
+    candidates of two bytes. A candidate that is not below the prime is replaced by the next spare one.
+    """
+    _check_rows("rows", rows, get_random_row_size(residue_count, spare_count))
+    arguments = len(rows), residue_count, spare_count, PRIMES[prime_index], get_scratch_address()
+    if _resample(get_address(rows), rows.strides[0], *arguments):
+        raise ValueError(f"a row has more than spare_count={spare_count} invalid candidates")

@@ -1,0 +1,155 @@
+"""Pads, a collector's interpolation, and the shard's test of its results."""
+
+import numpy as np
+import pytest
+
+from privmm.coding.decoding import WrongResult, decode_packed_stripe, finish_interpolation
+from privmm.coding.pads import add_pad, split_residues
+from privmm.coding.parameters import Code
+from privmm.field.packed_rows import RowCombiner, get_random_row_size, resample_rows
+from privmm.field.packing import pack_residues, unpack_residues
+from privmm.field.primes import PRIMES, get_packed_size
+from privmm.protocol.collecting_messages import Interpolate, OpenCollection
+from privmm.worker.peers.collector import PartStore
+from tests.coding.pipeline import Stripe, create_layout, draw_points, multiply_exactly, pack_piece
+
+
+def pack_part(values, prime_index):
+    residues = np.zeros((prime_index + 1, len(values)), np.int16)
+    residues[prime_index] = values
+    return pack_residues(residues).reshape(prime_index + 1, -1)[prime_index]
+
+
+def unpack_part(part, prime_index, residue_count):
+    data = pack_residues(np.zeros((prime_index + 1, residue_count), np.int16))
+    data[-len(part) :] = part
+    residues = np.empty((prime_index + 1, residue_count), np.int16)
+    assert unpack_residues(data, residues), "a residue is not canonical"
+    return residues[prime_index]
+
+
+def reduce_centred(values, prime):
+    return (values + prime // 2) % prime - prime // 2
+
+
+@pytest.mark.parametrize("is_accumulating", [False, True])
+@pytest.mark.parametrize(("row_count", "depth", "count"), [(1, 1, 1), (7, 23, 1301), (4, 600, 513)])
+@pytest.mark.parametrize("is_worst_case", [False, True])
+def test_combined_rows_are_exact_and_canonical(row_count, depth, count, is_accumulating, is_worst_case):
+    rng = np.random.default_rng(0)
+    for prime_index, prime in enumerate(PRIMES):
+
+        def draw(*shape, bound=prime // 2):
+            return np.full(shape, bound) if is_worst_case else rng.integers(-bound, bound + 1, shape)
+
+        matrix, sources, initial = draw(row_count, depth), draw(depth, count), draw(row_count, count)
+        order = rng.permutation(depth)
+        packed, out = (np.array([pack_part(row, prime_index) for row in rows]) for rows in (sources, initial))
+        combiner = RowCombiner(matrix.astype(np.int16), prime_index, order.tolist())
+        assert combiner.combine_rows(packed, count, out, is_accumulating)
+        expected = reduce_centred(matrix @ sources[order] + is_accumulating * initial, prime)
+        assert np.array_equal([unpack_part(row, prime_index, count) for row in out], expected)
+
+
+def test_resampling_replaces_each_invalid_candidate_by_the_next_valid_spare():
+    rng, prime_index, count, spare_count = np.random.default_rng(0), 5, 20_000, 1024
+    row = rng.integers(0, 256, get_random_row_size(count, spare_count), np.uint8)
+    words = row.view("<u2")
+    blocks, spares = words[:-spare_count].reshape(-1, 3, 32), (words[-spare_count:] & 0xFFF).tolist()
+    high_codes = sum(blocks[:, index] >> 12 << 4 * index for index in range(3))
+    codes = np.concatenate([blocks.reshape(-1, 96) & 0xFFF, high_codes], axis=1).ravel().astype(int)
+    is_invalid = codes >= PRIMES[prime_index]
+    codes[is_invalid] = [code for code in spares if code < PRIMES[prime_index]][: is_invalid.sum()]
+    resample_rows(row[None], count, spare_count, prime_index)
+    residues = unpack_part(row[: get_packed_size(count)], prime_index, count)
+    assert np.array_equal(residues + PRIMES[prime_index] // 2, codes[:count])
+    with pytest.raises(ValueError, match="spare_count=4"):
+        resample_rows(np.full((1, get_random_row_size(1, 4)), 0xFF, np.uint8), 1, 4, 0)
+
+
+def test_padded_zeros_are_uniform_and_differ_by_key_prime_and_range():
+    count, pads = 400_001, []
+    for key, prime_index in (bytes(32), 0), (bytes(32), 5), (b"k" * 32, 0):
+        prime, zeros = PRIMES[prime_index], pack_part(np.zeros(count), prime_index)
+        padded = add_pad(zeros, key, prime_index, count)
+        assert np.array_equal(add_pad(padded, key, prime_index, count, -1), zeros)
+        codes = unpack_part(padded, prime_index, count) + prime // 2
+        chi_square = ((np.bincount(codes, minlength=prime) - count / prime) ** 2).sum() * prime / count
+        assert abs(chi_square - prime) < 5 * (2 * prime) ** 0.5
+        pads += [codes[: 1 << 15], codes[1 << 15 : 1 << 16]]
+    assert np.abs(np.corrcoef(pads) - np.eye(len(pads))).max() < 0.03
+
+
+def test_malformed_part_gets_no_pad():
+    assert add_pad(np.zeros(4, np.uint8), bytes(32), 0, 2) is None
+    assert add_pad(np.full(3, 0xFF, np.uint8), bytes(32), 0, 2) is None
+
+
+class Collection:
+    """One cell, whose last `direct_count` pieces go to the shard."""
+
+    def __init__(self, code, height, width, direct_count=0):
+        rng = np.random.default_rng(0)
+        left, right = rng.integers(-(2**15), 2**15, (height, 9)), rng.integers(-(2**15), 2**15, (9, width))
+        self.code, self.expected = code, multiply_exactly(left, right)
+        stripe = Stripe(rng, create_layout(code, (0, height), (0, 9), (0, width)), left, right)
+        self.points, self.verifier = draw_points(rng, code.recovery_threshold), stripe.build_verifier()
+        self.pieces = dict(zip(self.points, stripe.compute_pieces(self.points), strict=True))
+        self.keys = {point: rng.bytes(32) for point in self.points[: len(self.points) - direct_count]}
+
+    def compute_results(self):
+        count, exponents, results = self.pieces[self.points[0]][0].size, self.code.get_product_exponents(), []
+        for prime_index in range(self.code.prime_count):
+            store = PartStore(OpenCollection(0, prime_index, count, len(self.points)))
+            for row, (point, key) in enumerate(self.keys.items()):
+                part = pack_part(self.pieces[point][prime_index].ravel(), prime_index)
+                store.get_part(row)[:] = add_pad(part, key, prime_index, count)
+            request = Interpolate(0, 0, [], self.points, exponents)
+            interpolate_range = store.prepare_results(request, list(range(len(self.keys))))
+            ranges = [np.array(interpolate_range(*item)) for item in split_residues(count, 512)]
+            results.append(np.concatenate([item.reshape(len(exponents), -1) for item in ranges], axis=1))
+        return np.stack(results, axis=1)
+
+    def finish(self, results):
+        direct = {point: pack_piece(piece) for point, piece in self.pieces.items() if point not in self.keys}
+        return finish_interpolation(self.verifier, self.keys, direct, results)
+
+
+@pytest.mark.parametrize(
+    ("code", "height", "width", "direct_count"),
+    [
+        (Code(1, 1, 1, 1, 1, 4), 1, 1, 0),
+        (Code(5, 1, 2, 3, 3, 4), 1001, 333, 0),
+        (Code(3, 2, 1, 2, 2, 6), 50, 41, 4),
+        (Code(3, 1, 2, 2, 0, 4), 50, 41, 1),
+    ],
+)
+def test_collected_product_is_exact(code, height, width, direct_count):
+    collection, product = Collection(code, height, width, direct_count), np.empty((height, width), np.int64)
+    results, verifier = collection.compute_results(), collection.verifier
+    assert collection.finish(results) is None
+    blocks = list(results.reshape(len(results), -1))
+    decode_packed_stripe(verifier.a_sharing, verifier.b_sharing, None, blocks, product)
+    assert np.array_equal(product, collection.expected)
+
+
+@pytest.mark.parametrize("liar_count", [1, 2])
+def test_wrong_parts_fail_their_prime_and_a_single_one_is_suspected(liar_count):
+    collection = Collection(Code(3, 2, 2, 2, 2, 4), 50, 41, direct_count=2)
+    liars = collection.points[5 : 5 + liar_count]
+    for point in liars:
+        collection.pieces[point][2, 3, 4] = reduce_centred(collection.pieces[point][2, 3, 4] + 1, PRIMES[2])
+    suspected_point = liars[0] if liar_count == 1 else None
+    assert collection.finish(collection.compute_results()) == WrongResult(2, suspected_point)
+    for point, piece in collection.pieces.items():
+        assert collection.verifier.check_part(point, 2, pack_part(piece[2].ravel(), 2)) == (
+            point not in liars
+        )
+
+
+@pytest.mark.parametrize("error_mask", [0x01, 0xFF])
+def test_wrong_or_invalid_result_fails_its_prime(error_mask):
+    collection = Collection(Code(3, 1, 2, 2, 2, 4), 50, 41)
+    results = collection.compute_results()
+    results[4, 1, :2] = results[4, 1, :2] ^ error_mask if error_mask == 1 else error_mask
+    assert collection.finish(results).prime_index == 1
