@@ -31,7 +31,8 @@ class CellPieces:
         self.has_piece, self.is_complete = asyncio.Event(), asyncio.Event()
         self.on_verdict: Callable[[ReceivedPiece, bool | None], None] = lambda piece, is_valid: None
         """Gets None for a second piece at one point, which is not tested."""
-        self.on_full: Callable[[], None] = self.complete
+        self.on_complete: Callable[[], object] = self.is_complete.set
+        self.on_full: Callable[[], object] = self.on_complete
         """Called whenever the cell has R pieces and its verifier. A collected cell then needs its results."""
         self.blocks: Bytes | None = None
         """Of a collected cell: the product's blocks, once they have passed their test."""
@@ -39,9 +40,6 @@ class CellPieces:
     @property
     def is_full(self) -> bool:
         return len(self.accepted) == self._recovery_threshold
-
-    def complete(self) -> None:
-        self.is_complete.set()
 
     def list_direct_pieces(self) -> dict[int, Buffer]:
         return {point: piece.data for point, piece in self.accepted.items() if piece.data is not None}

@@ -39,7 +39,7 @@ class Phase(enum.Enum):
 
 
 @dataclass(eq=False)
-class Author:
+class AuthorRecord:
     session: "CollectingSession"
     offer: Offer
     pad_key: bytes = field(default_factory=lambda: draw_keys(1), repr=False)
@@ -54,7 +54,7 @@ class Author:
 
 
 @dataclass(eq=False)
-class Collector:
+class CollectorRecord:
     session: "CollectingSession"
     peer_index: int
     deadline: float
@@ -79,7 +79,7 @@ class CollectedCell:
         gates: list[PrivacyGate],
     ) -> None:
         """`gates` are those of both sharing sets."""
-        self._table, self._actions, self._gates = table, table.actions, gates
+        self._table, self._actions, self.gates = table, table.actions, gates
         self.command, self.pieces, self.code = command, pieces, a.code
         self.residue_count = a.block_width * b.block_width
         """Of a part."""
@@ -89,15 +89,15 @@ class CollectedCell:
         self.result_bytes = self.block_count * pieces.piece_size_bytes
         self._candidate_keys = list(command.collector_keys)
         self.phase = Phase.GATHERING
-        self.collectors: list[Collector] = []
+        self.collectors: list[CollectorRecord] = []
         """By prime. Without any, all pieces are direct."""
-        self._authors: dict[str, Author] = {}
-        self._pending: dict[str, Author] = {}
+        self._authors: dict[str, AuthorRecord] = {}
+        self._pending: dict[str, AuthorRecord] = {}
         """By name, as `_authors`: those whose parts some collector lacks."""
         self._request_id = 0
-        self.used_authors: dict[int, Author] = {}
+        self.used_authors: dict[int, AuthorRecord] = {}
         """By point: those of the current results."""
-        self._audit_queue, self._audited_index = deque[Author](), 0
+        self._audit_queue, self._audited_index = deque[AuthorRecord](), 0
         self._passed_count, self._has_found_liar = 0, False
         self.received_bytes = self.peer_bytes = 0
 
@@ -118,13 +118,13 @@ class CollectedCell:
         self._withdraw_authors(list(self._authors.values()))
         pending, self._authors, self._pending = self._pending, {}, {}
         self.phase = Phase.GATHERING
-        found = list(filter(None, map(self._actions.find_collector, self._candidate_keys)))
+        found = list(filter(None, map(self._table.find_collector, self._candidate_keys)))
         deadline = self._actions.get_time() + self._table.get_answer_timeout_s()
         for prime_index in range(self.code.prime_count if found else 0):
             session, peer_index = found[prime_index % len(found)]
-            self.collectors.append(collector := Collector(session, peer_index, deadline))
+            self.collectors.append(collector := CollectorRecord(session, peer_index, deadline))
             self._table.cells_by_collection[collector.collection_id] = self, prime_index
-            self._actions.send_directory(session)
+            self._table.directory.send_update(session)
             dimensions = prime_index, self.residue_count, self.code.recovery_threshold
             session.send_message(messages.OpenCollection(collector.collection_id, *dimensions))
         for author in pending.values():
@@ -136,7 +136,7 @@ class CollectedCell:
             collector.session.send_message(messages.CloseCollection(collector.collection_id))
         self.collectors = []
 
-    def confirm_collection(self, collector: Collector, has_memory: bool) -> None:
+    def confirm_collection(self, collector: CollectorRecord, has_memory: bool) -> None:
         if collector.is_open:
             return
         if not has_memory:
@@ -164,7 +164,7 @@ class CollectedCell:
         for author in late:
             self._grant_piece(author)
 
-    def _replace_collectors(self, collectors: list[Collector]) -> None:
+    def _replace_collectors(self, collectors: list[CollectorRecord]) -> None:
         keys = list(dict.fromkeys(collector.session.key for collector in collectors))
         self._actions.send_event(events.CollectionFailed(self.command.cell_id, keys))
         for key in keys:
@@ -177,7 +177,7 @@ class CollectedCell:
     def receive_offer(self, session: "CollectingSession", offer: Offer) -> None:
         name = session.identity.name
         if (author := self._authors.get(name)) is None:
-            author = Author(session, offer)
+            author = AuthorRecord(session, offer)
             if self.collectors and len(self._authors) * self.part_bytes < self._collection_bytes:
                 self._authors[name] = self._pending[name] = author
                 self._forward_piece(author)
@@ -193,7 +193,7 @@ class CollectedCell:
             author.part_hashes = part_hashes
             self._match_hashes(author)
 
-    def record_collector_hashes(self, collector: Collector, part_hashes: dict[str, bytes]) -> int:
+    def record_collector_hashes(self, collector: CollectorRecord, part_hashes: dict[str, bytes]) -> int:
         """Return how many of them were expected."""
         names = [name for name in part_hashes if name in self._pending and name not in collector.part_hashes]
         for name in names:
@@ -202,7 +202,7 @@ class CollectedCell:
             self._match_hashes(self._pending[name])
         return len(names)
 
-    def record_push_failure(self, session: "CollectingSession", collector: Collector) -> None:
+    def record_push_failure(self, session: "CollectingSession", collector: CollectorRecord) -> None:
         author = self._pending.get(session.identity.name)
         if author and author.session is session and author.name not in collector.part_hashes:
             self._table.record_push(collector, author.name, False)
@@ -215,22 +215,20 @@ class CollectedCell:
         elif name in self._authors and self.phase is not Phase.DONE and self._actions.is_excluded(name):
             self._withdraw_authors([self._authors[name]])
 
-    def _forward_piece(self, author: Author) -> None:
+    def _forward_piece(self, author: AuthorRecord) -> None:
         if not all(collector.is_open for collector in self.collectors):
             return
-        if not all(
-            gate.admits_session(author.session, self._actions.get_wall_time()) for gate in self._gates
-        ):
+        if not all(gate.admits_session(author.session, self._actions.get_wall_time()) for gate in self.gates):
             self._actions.refresh_holders(self)  # Another shard may have recorded this newcomer.
             self._grant_piece(author)
             return
         author.forwarded_at = self._actions.get_time()
         ids = [collector.collection_id for collector in self.collectors]
         indexes = [collector.peer_index for collector in self.collectors]
-        self._actions.send_directory(author.session)
+        self._table.directory.send_update(author.session)
         author.session.send_message(messages.Forward(self.command.cell_id, author.pad_key, ids, indexes))
 
-    def _match_hashes(self, author: Author) -> None:
+    def _match_hashes(self, author: AuthorRecord) -> None:
         held_hashes = [collector.part_hashes.get(author.name) for collector in self.collectors]
         if author.forwarded_at == math.inf or not author.part_hashes or None in held_hashes:
             return
@@ -242,21 +240,21 @@ class CollectedCell:
         self._table.record_delivery(author)
         self._accept_parts(author)
 
-    def _accept_parts(self, author: Author) -> None:
+    def _accept_parts(self, author: AuthorRecord) -> None:
         self.pieces.accept_piece(ReceivedPiece(author.session.key, author.session.identity, None))
 
-    def _grant_piece(self, author: Author) -> None:
+    def _grant_piece(self, author: AuthorRecord) -> None:
         del self._pending[author.name]
         author.is_direct = True
         self._table.disputed_names.add(author.name)
         if not self.pieces.is_full:
             self._table.receiver.grant_piece(author.session.key, author.offer)
 
-    def _list_accepted_authors(self) -> dict[int, Author]:
+    def _list_accepted_authors(self) -> dict[int, AuthorRecord]:
         accepted = self.pieces.accepted.items()
         return {point: self._authors[piece.sender.name] for point, piece in accepted if piece.data is None}
 
-    def _withdraw_authors(self, authors: list[Author]) -> None:
+    def _withdraw_authors(self, authors: list[AuthorRecord]) -> None:
         for author in authors:
             author.is_direct = True
         if points := [point for point, author in self._list_accepted_authors().items() if author.is_direct]:
@@ -293,11 +291,11 @@ class CollectedCell:
             )
             collector.session.send_message(request)
 
-    def is_payload_expected(self, collector: Collector, request_id: int, size_bytes: int) -> bool:
+    def is_payload_expected(self, collector: CollectorRecord, request_id: int, size_bytes: int) -> bool:
         sizes = collector.expected_sizes
         return request_id == self._request_id and bool(sizes) and size_bytes == sizes[0]
 
-    def receive_payload(self, collector: Collector, payload: Any) -> None:
+    def receive_payload(self, collector: CollectorRecord, payload: Any) -> None:
         self.received_bytes += collector.expected_sizes.popleft()
         self._table.extend_deadline(collector)
         if self.phase is Phase.AUDITING:
@@ -312,7 +310,7 @@ class CollectedCell:
         if wrong_result is None:
             self.phase = Phase.DONE
             self.close_collections()
-            self.pieces.complete()
+            self.pieces.on_complete()
         elif any(author.is_direct for author in self.used_authors.values()):  # One is excluded already.
             self._start_request(Phase.GATHERING)
         else:
@@ -324,18 +322,18 @@ class CollectedCell:
         for collector in self.collectors:
             collector.expected_sizes, collector.results, collector.deadline = deque(), [], math.inf
 
-    def _expect_payloads(self, collector: Collector, sizes: list[int]) -> None:
+    def _expect_payloads(self, collector: CollectorRecord, sizes: list[int]) -> None:
         collector.expected_sizes, collector.answered_at = deque(sizes), self._actions.get_time()
         collector.deadline = collector.answered_at + self._table.get_answer_timeout_s()
 
-    def _fetch_parts(self, authors: list[Author]) -> None:
+    def _fetch_parts(self, authors: list[AuthorRecord]) -> None:
         self._start_request(Phase.AUDITING)
         self._audit_queue, self._passed_count, self._has_found_liar = deque(authors), 0, False
         collector, names = self.collectors[self._audited_index], [author.name for author in authors]
         self._expect_payloads(collector, [self.part_bytes] * len(names))
         collector.session.send_message(messages.FetchParts(collector.collection_id, self._request_id, names))
 
-    def _audit_part(self, collector: Collector, payload: Any) -> None:
+    def _audit_part(self, collector: CollectorRecord, payload: Any) -> None:
         """A part with its author's own hash is evidence against that author alone."""
         author, run = self._audit_queue.popleft(), self.command.run
         is_valid = self._actions.check_part(self, author, self._audited_index, payload)

@@ -3,16 +3,19 @@
 import math
 import statistics
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any, Protocol
 
 import msgspec
 
 from privmm.coding.decoding import WrongResult
-from privmm.coordinator.shard.collection import Author, CollectedCell, Collector, Phase
-from privmm.coordinator.shard.privacy_gate import CertifiedSession
+from privmm.coding.geometry import SharingGeometry
+from privmm.coordinator.shard.cell import CellPieces
+from privmm.coordinator.shard.collection import AuthorRecord, CollectedCell, CollectorRecord, Phase
+from privmm.coordinator.shard.peer_directory import PeerDirectory
+from privmm.coordinator.shard.privacy_gate import CertifiedSession, PrivacyGate
 from privmm.protocol import collecting_messages as messages
-from privmm.protocol.commands import Message
+from privmm.protocol.commands import Message, OpenCell
 from privmm.protocol.messages import Offer
 from privmm.protocol.specs import Run
 from privmm.scheduling import events
@@ -48,20 +51,15 @@ class CollectionActions(Protocol):
 
     def is_excluded(self, name: str) -> bool: ...
 
-    def count_sessions(self) -> int: ...
-
-    def find_collector(self, worker_key: str) -> tuple[CollectingSession, int] | None:
-        """Return the session and the peer index of an active worker that has a peer port."""
-
-    def send_directory(self, session: Any) -> None: ...
-
     def refresh_holders(self, cell: CollectedCell) -> None:
         """Read the holders of the cell's sharing sets from the metadata store, in the background."""
 
     def start_check(self, cell: CollectedCell) -> None:
         """Remove the pads from the collectors' results, and test them. `finish_check` follows."""
 
-    def check_part(self, cell: CollectedCell, author: Author, prime_index: int, payload: Any) -> bool | None:
+    def check_part(
+        self, cell: CollectedCell, author: AuthorRecord, prime_index: int, payload: Any
+    ) -> bool | None:
         """Return whether a padded part is correct, or None if it lacks the hash that `author` reported."""
 
 
@@ -84,21 +82,35 @@ class _Latencies:
 
 
 class CollectionTable:
-    def __init__(self, actions: CollectionActions, receiver: DirectReceiver) -> None:
-        self.actions, self.receiver = actions, receiver
+    def __init__(
+        self,
+        actions: CollectionActions,
+        receiver: DirectReceiver,
+        sessions: Mapping[str, CollectingSession],
+        directory: PeerDirectory,
+    ) -> None:
+        """`sessions` is a live view of the active ones, by key."""
+        self.actions, self.receiver, self._sessions, self.directory = actions, receiver, sessions, directory
         self.cells: dict[int, CollectedCell] = {}
         self.cells_by_collection: dict[int, tuple[CollectedCell, int]] = {}
         """With the collection's prime index."""
         self.disputed_names: set[str] = set()
-        """The authors whose last push failed. The scheduler times their tasks without regard to collectors."""
+        """The authors whose last push failed. Their pushes do not suspend the scheduler's deadlines."""
         self._pushes = defaultdict[str, tuple[set[str], set[str]]](lambda: (set(), set()))
         """By collector key: the authors whose last push to it has failed, and has arrived."""
         self._push_latencies, self._payload_intervals = _Latencies(), _Latencies()
         self._has_timer = False
 
-    def open_cell(self, cell: CollectedCell) -> None:
-        self.cells[cell.command.cell_id] = cell
-        cell.pieces.on_full = self._request_results
+    def open_cell(
+        self,
+        command: OpenCell,
+        pieces: CellPieces,
+        a: SharingGeometry,
+        b: SharingGeometry,
+        gates: list[PrivacyGate],
+    ) -> None:
+        cell = self.cells[command.cell_id] = CollectedCell(self, command, pieces, a, b, gates)
+        pieces.on_full = self._request_results
         cell.open_collections()
         if not self._has_timer:
             self._check_deadlines()
@@ -144,7 +156,7 @@ class CollectionTable:
                 cell.confirm_collection(collector, has_memory)
             case messages.PartsHeld(_, hashes_by_name) if collector.session is session:
                 is_useful = cell.record_collector_hashes(collector, hashes_by_name) > 0
-            case _ if payload is not None and self.is_payload_expected(session, message, len(payload)):
+            case _ if payload is not None and self.is_payload_expected(session, message, payload.nbytes):
                 is_useful = True
                 cell.receive_payload(collector, payload)
         self.receiver.note_backlog(cell.command.cell_id)
@@ -157,7 +169,13 @@ class CollectionTable:
 
     # What the cells record and ask.
 
-    def record_push(self, collector: Collector, author_name: str, has_arrived: bool) -> None:
+    def find_collector(self, worker_key: str) -> tuple[CollectingSession, int] | None:
+        """Return the session and the peer index of an active worker that has a peer port."""
+        session = self._sessions.get(worker_key)
+        entry = self.directory.get_entry(session) if session else None
+        return (session, entry.peer_index) if session and entry and entry.address else None
+
+    def record_push(self, collector: CollectorRecord, author_name: str, has_arrived: bool) -> None:
         names = self._pushes[collector.session.key]
         names[has_arrived].add(author_name)
         names[not has_arrived].discard(author_name)
@@ -165,12 +183,12 @@ class CollectionTable:
     def forget_pushes(self, collector_key: str) -> None:
         self._pushes.pop(collector_key, None)
 
-    def is_collector_unreachable(self, collector: Collector) -> bool:
+    def is_collector_unreachable(self, collector: CollectorRecord) -> bool:
         """Whether most pushes to it fail, and of more authors than can be malicious."""
         failed, arrived = self._pushes.get(collector.session.key, ((), ()))
-        return len(failed) > len(arrived) and len(failed) > MALICIOUS_FRACTION * self.actions.count_sessions()
+        return len(failed) > len(arrived) and len(failed) > MALICIOUS_FRACTION * len(self._sessions)
 
-    def record_delivery(self, author: Author) -> None:
+    def record_delivery(self, author: AuthorRecord) -> None:
         self.disputed_names.discard(author.name)
         self._push_latencies.samples_s.append(self.actions.get_time() - author.forwarded_at)
 
@@ -182,7 +200,7 @@ class CollectionTable:
     def get_answer_timeout_s(self) -> float:
         return _MIN_ANSWER_TIMEOUT_S + _ANSWER_TIMEOUT_FACTOR * self._payload_intervals.get_median_s()
 
-    def extend_deadline(self, collector: Collector) -> None:
+    def extend_deadline(self, collector: CollectorRecord) -> None:
         """Each payload earns a multiple of the usual interval, so a collector cannot trickle its result."""
         now = self.actions.get_time()
         self._payload_intervals.samples_s.append(now - collector.answered_at)

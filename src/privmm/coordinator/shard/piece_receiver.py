@@ -15,7 +15,7 @@ from privmm.coding.pads import add_pad
 from privmm.coordinator import messages
 from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.coordinator.shard.cell import CellPieces
-from privmm.coordinator.shard.collection import Author, CollectedCell
+from privmm.coordinator.shard.collection import AuthorRecord, CollectedCell
 from privmm.coordinator.shard.operands import LiveOperand, OperandStore, SharingRetiredError
 from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.peer_roles import ShardRole
@@ -48,10 +48,10 @@ class PieceReceiver(ShardRole):
         send_to_main: Callable[[Message], None],
         report_failure: Callable[[Run, Exception], None],
     ) -> None:
-        self._sessions, self._directory, self._operands, self._totals = sessions, directory, operands, totals
+        self._sessions, self._operands, self._totals = sessions, operands, totals
         self._send_event, self._send_to_main = send_event, send_to_main
         self._report_failure = report_failure
-        self.state = PieceReceiverState(self)
+        self.state = PieceReceiverState(self, sessions.active, directory)
         self._unrefreshed_operands: dict[int, list[LiveOperand]] = {}
         """By cell ID."""
         self._tasks: set[asyncio.Task[None]] = set()
@@ -64,9 +64,7 @@ class PieceReceiver(ShardRole):
         if command.collector_keys and not any(side.operand.sharing_set.chunks for side in sides):
             self._unrefreshed_operands[cell_id] = [side.operand for side in sides]
             a, b = (side.sharing for side in sides)
-            collections.open_cell(
-                CollectedCell(collections, command, cell, a, b, [side.operand.gate for side in sides])
-            )
+            collections.open_cell(command, cell, a, b, [side.operand.gate for side in sides])
         try:
             yield
         finally:
@@ -102,17 +100,6 @@ class PieceReceiver(ShardRole):
     def is_excluded(self, name: str) -> bool:
         return self._sessions.is_excluded(name)
 
-    def count_sessions(self) -> int:
-        return len(self._sessions.active)
-
-    def find_collector(self, worker_key: str) -> tuple[WorkerSession, int] | None:
-        session = self._sessions.active.get(worker_key)
-        entry = self._directory.get_entry(session) if session else None
-        return (session, entry.peer_index) if session and entry and entry.address else None
-
-    def send_directory(self, session: WorkerSession) -> None:
-        self._directory.send_update(session)
-
     def refresh_holders(self, cell: CollectedCell) -> None:
         for operand in self._unrefreshed_operands.pop(cell.command.cell_id, ()):
             self._start_task(cell, self._operands.add_holders(operand, []))
@@ -139,7 +126,7 @@ class PieceReceiver(ShardRole):
         self._start_task(cell, run_check())
 
     def check_part(
-        self, cell: CollectedCell, author: Author, prime_index: int, payload: memoryview
+        self, cell: CollectedCell, author: AuthorRecord, prime_index: int, payload: memoryview
     ) -> bool | None:
         if hashlib.sha256(payload).digest() != author.part_hashes[prime_index]:
             return None

@@ -5,11 +5,13 @@ It does no I/O. `shard.piece_receiver` drives it with connections, and the simul
 
 import functools
 import math
+from collections.abc import Mapping
 from typing import Protocol
 
 from privmm.coordinator.shard.cell import CellPieces, ReceivedPiece
 from privmm.coordinator.shard.collection_table import CollectingSession, CollectionActions, CollectionTable
 from privmm.coordinator.shard.grants import GrantWindow
+from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.protocol.messages import Offer
 from privmm.protocol.specs import Run
 from privmm.scheduling import events
@@ -26,10 +28,15 @@ class PieceReceiverActions(CollectionActions, Protocol):
 
 
 class PieceReceiverState:
-    def __init__(self, actions: PieceReceiverActions) -> None:
+    def __init__(
+        self,
+        actions: PieceReceiverActions,
+        sessions: Mapping[str, CollectingSession],
+        directory: PeerDirectory,
+    ) -> None:
         self._actions = actions
         self.cells: dict[int, CellPieces] = {}
-        self.collections = CollectionTable(actions, self)
+        self.collections = CollectionTable(actions, self, sessions, directory)
         self._grants = GrantWindow()
         self._grant_timer_at = math.inf
         self._verdicts: dict[int, tuple[list[str], list[str]]] = {}

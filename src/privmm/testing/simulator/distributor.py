@@ -18,6 +18,7 @@ from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.field.primes import get_packed_size
 from privmm.planning import cost_model
 from privmm.planning.memory import SOURCE_MEMORY_FRACTION
+from privmm.protocol.collecting_messages import Forward
 from privmm.protocol.commands import Message
 from privmm.protocol.dealing_messages import DealingDone, DealingFailed, DealingReport
 from privmm.protocol.messages import Tile
@@ -75,6 +76,8 @@ class SimulatedSession:
 
     def send_message(self, message: msgspec.Struct) -> None:
         """It follows the payloads that are already written."""
+        if isinstance(message, Forward):
+            self._shard.piece_receiver.check_forward(self, message)
         self._arrived_at = max(self._arrived_at, self._clock.now + MESSAGE_LATENCY_S)
         deliver = self._worker.network.receive_shard_frame
         self._clock.call_at(self._arrived_at, deliver, self._shard.name, message, None)

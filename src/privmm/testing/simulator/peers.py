@@ -45,7 +45,7 @@ class _Timer:
 
 
 class SimulatedNetwork(RoleRouter):
-    """Connections are open from the start, and always writable: the links queue what is written."""
+    """Connections are open from the start, and those to peers are always writable."""
 
     def __init__(self, cluster: "SimulatedCluster", worker: "SimulatedWorker") -> None:
         super().__init__()
@@ -70,7 +70,7 @@ class SimulatedNetwork(RoleRouter):
         self._clock.call_at(self.thread.free_at, callback, result)
 
     def is_shard_writable(self, shard: str) -> bool:
-        return True
+        return self._arrival_times[shard] <= self._clock.now + 2 * MESSAGE_LATENCY_S
 
     def is_writable(self, peer: Peer) -> bool:
         return True
@@ -83,10 +83,13 @@ class SimulatedNetwork(RoleRouter):
         receiver, sent_at = self._cluster.shards[shard], 0.0
         if payload is not None and self._worker.is_connected:
             sent_at = max(self._worker.upload_bytes(payload.nbytes), receiver.receive_bytes(payload.nbytes))
+            self._clock.call_at(sent_at, self.resume_shard, shard)
         self._send_frame(shard, sent_at, receiver.receive_frame, self._worker.key, message, payload)
 
     def send_to_peer(self, peer: Peer, message: Message, payload: memoryview | None = None) -> None:
         receiver, sent_at = self._cluster.workers[peer.name], 0.0
+        if "silent_peer" in (self._worker.profile.behavior, receiver.profile.behavior):
+            return None
         if not receiver.is_connected:
             return self._clock.send_message(self.handle_peer_loss, peer)
         if payload is not None and receiver is not self._worker:

@@ -51,6 +51,15 @@ class PrivacyChecker:
         """By worker name."""
         self.points: dict[tuple[str, str], int] = {}
         """By set ID and worker name: the point that the worker has been sent."""
+        self._pad_keys: set[bytes] = set()
+
+    def check_pad_key(self, key: bytes, sharing_ids: Collection[str], author: Identity, now: float) -> None:
+        """Raise unless `key` is new, and `author` may hold both shares of the piece that it covers."""
+        for sharing_id in sharing_ids:
+            self.check_tile(sharing_id, author, author.point, now)
+        if key in self._pad_keys:
+            raise PrivacyViolationError(f"worker {author.name} got a pad key that is already in use")
+        self._pad_keys.add(key)
 
     def check_tile(self, sharing_id: str, recipient: Identity, point: int, now: float) -> None:
         """Raise unless `recipient` may be sent a tile, a dealer's input or a subshare for `point`.

@@ -14,6 +14,7 @@ from privmm.protocol.specs import ShareSpec, WorkerStatus, count_task_macs, get_
 from privmm.scheduling.events import Event, WorkerJoined, WorkerReported
 from privmm.testing.profile import STALL_FACTOR, falsify_status
 from privmm.testing.simulator.clock import MESSAGE_LATENCY_S, Resource
+from privmm.testing.simulator.collecting import add_collecting_roles
 from privmm.testing.simulator.peers import SimulatedNetwork
 from privmm.worker.share_cache import CachedShare, ShareCache
 from privmm.worker.state import WorkerState, WorkerTask
@@ -68,6 +69,7 @@ class SimulatedWorker:
             lambda: self.state.start_tasks(),
         )
         self.state: WorkerState = WorkerState(self, self.cache, cluster.shards)
+        add_collecting_roles(self.network, self)
         self.state.record_speed_probe(profile.macs_per_second)
         self._downlink, self._uplink, self._disk = (Resource(self._clock) for _ in range(3))
         self._traffic_s = 0.0
@@ -89,6 +91,11 @@ class SimulatedWorker:
             self._release_task(command.cell_id)
         elif not (isinstance(command, Task) and self.profile.behavior in _DEAF_BEHAVIORS):
             self.state.receive_command(command)
+
+    def count_piece(self) -> bool:
+        """Return whether the piece that leaves now is right."""
+        self._piece_count += 1
+        return self._piece_count <= _HONEST_PIECE_COUNTS.get(self.profile.behavior, math.inf)
 
     def download_bytes(self, size_bytes: int) -> float:
         """Queue bytes on the downlink, and return when the last arrives."""
@@ -170,12 +177,10 @@ class SimulatedWorker:
 
     def send_offer(self, shard: str, offer: messages.Offer) -> None:
         if self._is_answer_due(offer.cell_id, self.send_offer, shard, offer):
-            self._clock.send_message(
-                self._cluster.shards[shard].piece_receiver.receive_offer, self.key, offer
-            )
+            self._clock.send_message(self._cluster.shards[shard].receive_offer, self.key, offer)
 
     def send_piece(self, shard: str, task: Task, piece: object) -> None:
-        is_granted = get_piece_size(task.a, task.b) >= messages.MIN_GRANTED_BYTES
+        is_granted = task.is_collected or get_piece_size(task.a, task.b) >= messages.MIN_GRANTED_BYTES
         if self.profile.behavior != "silent" and (
             is_granted or self._is_answer_due(task.cell_id, self.send_piece, shard, task, piece)
         ):
@@ -231,11 +236,10 @@ class SimulatedWorker:
     def _finish_upload(self, carried_at: float) -> None:
         """`carried_at` is when the coordinator's link has carried the piece."""
         shard, task = self._uploads.popleft()
-        self._piece_count += 1
-        is_right = self._piece_count <= _HONEST_PIECE_COUNTS.get(self.profile.behavior, math.inf)
+        is_right = self.count_piece()
         if self.is_connected:
             arrived_at = max(carried_at, self._clock.now) + MESSAGE_LATENCY_S
             self._clock.call_at(
-                arrived_at, self._cluster.shards[shard].receive_piece, self.key, task, is_right
+                arrived_at, self._cluster.shards[shard].piece_receiver.receive_piece, self.key, task, is_right
             )
         self._start_upload()

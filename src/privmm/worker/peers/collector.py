@@ -93,29 +93,29 @@ class Collector(PeerRole):
         create_store: Callable[[messages.OpenCollection], PartStore] = PartStore,
     ) -> None:
         self._network, self._memory_bytes, self._create_store = network, memory_bytes, create_store
-        self._collections: dict[int, _Collection] = {}
+        self.collections: dict[int, _Collection] = {}
 
     def receive_from_shard(self, shard: str, message: Message, payload: memoryview | None) -> None:
         assert isinstance(message, messages.CollectorCommand)
         if isinstance(message, messages.OpenCollection):
             self._open_collection(shard, message)
-        elif collection := self._collections.get(message.collection_id):
+        elif collection := self.collections.get(message.collection_id):
             collection.replies = deque(collection.list_replies(message))
             self._send_reply(collection)
             if isinstance(message, messages.CloseCollection):
-                del self._collections[message.collection_id]
+                del self.collections[message.collection_id]
 
     def resume_shard(self, shard: str) -> None:
-        for collection in self._collections.values():
+        for collection in self.collections.values():
             self._send_reply(collection)
 
     def handle_shard_loss(self, shard: str) -> None:
-        for collection_id in [key for key, item in self._collections.items() if item.shard == shard]:
+        for collection_id in [key for key, item in self.collections.items() if item.shard == shard]:
             self.receive_from_shard(shard, messages.CloseCollection(collection_id), None)
 
     def begin_peer_payload(self, peer: Peer, message: Message, size_bytes: int) -> memoryview | None:
         assert isinstance(message, messages.Part)
-        collection = self._collections.get(message.collection_id)
+        collection = self.collections.get(message.collection_id)
         if (
             collection is None
             or peer.name in collection.rows
@@ -127,17 +127,17 @@ class Collector(PeerRole):
 
     def receive_from_peer(self, peer: Peer, message: Message, payload: memoryview | None) -> None:
         assert isinstance(message, messages.Part)
-        if payload is not None and (collection := self._collections.get(message.collection_id)):
+        if payload is not None and (collection := self.collections.get(message.collection_id)):
             if not collection.unreported_rows:
                 self._network.call_later(_REPORT_DELAY_S, functools.partial(self._report_parts, collection))
             collection.unreported_rows[peer.name] = collection.rows[peer.name]
 
     def _open_collection(self, shard: str, command: messages.OpenCollection) -> None:
         size_bytes = get_collection_bytes(command.recovery_threshold, get_packed_size(command.residue_count))
-        used_bytes = sum(collection.size_bytes for collection in self._collections.values())
+        used_bytes = sum(collection.size_bytes for collection in self.collections.values())
         if has_memory := used_bytes + size_bytes <= self._memory_bytes:
             store = self._create_store(command)
-            self._collections[command.collection_id] = _Collection(shard, command, store, size_bytes)
+            self.collections[command.collection_id] = _Collection(shard, command, store, size_bytes)
         self._network.send_to_shard(shard, messages.CollectionOpened(command.collection_id, has_memory))
 
     def _report_parts(self, collection: _Collection) -> None:
