@@ -5,14 +5,13 @@ from unittest.mock import Mock
 
 from privmm.coordinator.shard.link_probe import LinkProber
 from privmm.planning.cost_model import FleetSummary
-from privmm.protocol.counters import Counters
 from privmm.testing import WorkerProfile
 from tests.cluster.support import check_result, draw_inputs, list_events, run_job, start_cluster
 
 WORKER_COUNT, LINK_BYTES_PER_SECOND = 5, 2e7
 
 
-def test_only_a_long_batch_is_preceded_by_a_probe_and_it_measures_no_more_than_the_links_carry():
+def test_only_a_large_batch_is_preceded_by_a_probe_and_it_measures_no_more_than_the_links_carry():
     profile = WorkerProfile(link_bytes_per_second=LINK_BYTES_PER_SECOND)
     with start_cluster(WORKER_COUNT, 1, [profile] * WORKER_COUNT) as cluster:
         client, [coordinator] = cluster.connect(), cluster.coordinators
@@ -32,11 +31,20 @@ def test_only_a_long_batch_is_preceded_by_a_probe_and_it_measures_no_more_than_t
 
 
 async def test_worker_that_answers_without_reading_does_not_raise_the_outbound_rate():
-    session = Mock(is_writable=False, on_echo=None)
-    prober = LinkProber(Mock(active={"worker": session}), Counters())
-    phase = asyncio.create_task(prober._run_phase(is_inbound=False, is_outbound=True))
+    session = Mock(is_writable=False, on_echo=None, get_transferred_bytes=lambda: (0, 0))
+    prober = LinkProber(Mock(active={"worker": session}))
+    phase = asyncio.create_task(prober._run_phase(0.2, is_inbound=False, is_outbound=True))
     while not phase.done():
         if session.on_echo:
             session.on_echo(session, 0)
         await asyncio.sleep(0.001)
     assert session.send_payload.call_count == 1 and phase.result() == 0
+
+
+async def test_uploads_that_bypass_a_thin_uplink_at_most_double_its_measured_rate():
+    session = Mock(get_transferred_bytes=Mock(side_effect=[(0, 0), (1000, 0)]))
+    prober = LinkProber(Mock(active={"worker": session}))
+    sample = asyncio.create_task(prober._sample_rate(0.1, (True, False)))
+    await asyncio.sleep(0)
+    prober._request_bytes += 10**9
+    assert 0 < await sample <= 2 * 1000 / 0.1

@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from privmm.planning.memory import count_window_cells
 from privmm.protocol.commands import OpenCell, Preload
-from privmm.scheduling import events, tuning
+from privmm.scheduling import events
 from privmm.scheduling.fleet import measure_pace, summarize_fleet
 from tests.scheduling.harness import RECOVERY_THRESHOLD, STATUS, Harness, build_spec
 
@@ -37,7 +38,7 @@ def test_each_size_class_has_a_bounded_window():
     harness.add_job("large", 1000, size_class=2)
     large_count = len(harness.cell_ids)
     harness.add_job("small", 1000)
-    assert large_count == tuning.MIN_WINDOW_CELL_COUNT + 2 * tuning.WINDOW_CELLS_PER_SHARD
+    assert large_count == count_window_cells(2)
     assert len(harness.cell_ids) == 2 * large_count
 
 

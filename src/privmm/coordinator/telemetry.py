@@ -26,6 +26,8 @@ class WorkerReport(msgspec.Struct):
     """False if it has stalled a plan, and has not answered since."""
     cpu_s_per_byte: float = 0.0
     peer_roles: PeerRoleState = "none"
+    is_local: bool = False
+    """Whether it connects from the leader's own machine."""
 
 
 class Telemetry(msgspec.Struct):

@@ -15,6 +15,8 @@ class LinkRatesRecord(Record, frozen=True, kw_only=True):
     """The mean over the shards, with all of them busy."""
     worker_count: int
     measured_at: float
+    duration_s: float = 3.0
+    """Of the probe. A longer one is more precise."""
 
 
 def get_shard_rates(catalog: Catalog) -> LinkRates | None:

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.coding.parameters import Code
-from privmm.planning.memory import get_dealer_memory_bytes
+from privmm.planning.memory import count_window_cells, get_dealer_memory_bytes
 from privmm.planning.paths import (
     DIRECT_PATHS,
     MALICIOUS_FRACTION,
@@ -40,6 +40,8 @@ _BYTE_COST_EXPONENT = 0.1
 BYTES_PER_RESIDUE = 1.5
 _LINK_EFFICIENCY = 0.8
 """Of the probed rates, which leave out encoding, decoding and waits."""
+PROBED_WORKER_COUNT = 24
+"""For each shard. Their payloads amount to about a send window, so a probe delays etcd no more than a job."""
 _TAIL_TASK_COUNT = 7.0  # At the end, the wait for a silent worker and then a slow worker's task.
 _TRUSTED_TAIL_TASK_COUNT = (4 + 1) * SLOWDOWN
 """After the shards' last share: a task becomes overdue among slow ones, and a slow one replaces it."""
@@ -99,11 +101,14 @@ class FleetSummary(NamedTuple):
     peer_count: int = 0
     """The usable workers that can deal and collect."""
     data_path: DataPath = "auto"
+    shared_core_count: int | None = None
+    """The cores of the leader's machine, if most workers run on it too."""
 
     @property
     def has_slow_coordinator_links(self) -> bool:
         """Whether the probe found their limit: the fast workers' links alone could have carried more."""
-        fleet_rate = _FAST_FRACTION * self.usable_count * self.link_bytes_per_second
+        probed_count = min(self.usable_count, PROBED_WORKER_COUNT * self.shard_count)
+        fleet_rate = _FAST_FRACTION * probed_count * self.link_bytes_per_second
         return self.shard_rates is not None and self.shard_count * self.shard_rates.outbound < fleet_rate
 
     @property
@@ -227,7 +232,12 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
         # With few holders, a slow one must serve every cell.
         holder_count = min(fleet.usable_count, HOLDER_MARGIN * workload.code.recovery_threshold)
         usage, full_s = _estimate_usage(workload, fleet, holder_count), worker_s[index, 0, -1]
-        times_s = full_s, SLOWDOWN * full_s, SLOWDOWN * full_s + tail_s[index]
+        # One that replaces a malicious holder starts only after the first window of cells.
+        window_fraction = min(
+            1.0, count_window_cells(fleet.shard_count) / (workload.cell_count * workload.job_count)
+        )
+        replacement_s = window_fraction * _estimate_trusted_time(workload, fleet, usage)
+        times_s = full_s, SLOWDOWN * full_s, SLOWDOWN * full_s + replacement_s
         few_holders = _add_trusted_side(workload, fleet, usage, "trusted", times_s, tail_s[index])
         estimates.append(
             min(few_holders, all_holders, key=lambda item: compute_cost(item, fleet, workload.job_count))
@@ -260,11 +270,13 @@ def _add_trusted_side(
 ) -> Estimate:
     """`times_s` are those of the workers alone: healthy, swinging and degraded."""
     trusted_s = hostile_s = _estimate_trusted_time(workload, fleet, usage)
-    setup_s = 0.0
+    extra_s = 0.0
     if workload.paths != DIRECT_PATHS:
         hostile_s = _estimate_trusted_time(workload, fleet, _add_sabotage(workload, fleet, usage))
-        setup_s = get_peer_setup_time(fleet) / workload.job_count
-    healthy_s, swinging_s, degraded_s = setup_s + np.maximum(
+        extra_s = get_peer_setup_time(fleet) / workload.job_count
+    if fleet.shared_core_count:  # The roles then delay the shards too.
+        extra_s += _get_role_cpu_time(usage, fleet) / fleet.shared_core_count
+    healthy_s, swinging_s, degraded_s = extra_s + np.maximum(
         times_s, (trusted_s, trusted_s, hostile_s + tail_s)
     )
     return Estimate(limit, healthy_s, swinging_s, degraded_s, *usage[:4])

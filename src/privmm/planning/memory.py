@@ -13,9 +13,14 @@ FETCH_MEMORY_FRACTION = 0.25
 """Of a worker's memory: shares in transit."""
 MIN_WINDOW_CELL_COUNT = 96
 """The cells of one size class that may be open at once, however few the shards."""
-WINDOW_CELLS_PER_SHARD = 2
+_WINDOW_CELLS_PER_SHARD = 2
 _CHECK_ROW_BYTES = 128
 _MIN_ROLE_MEMORY_BYTES = 1 << 26
+
+
+def count_window_cells(shard_count: int) -> int:
+    """Return how many cells of one size class may be open at once. Each costs the scheduler time."""
+    return MIN_WINDOW_CELL_COUNT + _WINDOW_CELLS_PER_SHARD * shard_count
 
 
 def get_role_memory_bytes(share_memory_bytes: int) -> int:

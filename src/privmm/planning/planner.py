@@ -362,9 +362,7 @@ def _iterate_candidates(
         requested_count //= 2
     min_count = max(divide_up(total_height, max(1, int(max_block_height))), requested_count)
     # With narrow groups, a worker holds only some stripes. It is idle while the window has none of them.
-    window_count = (
-        memory.MIN_WINDOW_CELL_COUNT + memory.WINDOW_CELLS_PER_SHARD * fleet.shard_count
-    ) // part_count
+    window_count = memory.count_window_cells(fleet.shard_count) // part_count
     fitting_count = max(window_count // min_count, math.ceil(_MIN_KEPT_GROUP_FRACTION * group_count))
     is_narrow = group_count > wide_count
     if not b_cached and not max_group_count and wide_count < fitting_count < group_count:

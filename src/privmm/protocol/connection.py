@@ -7,6 +7,7 @@ message and the size.
 
 import asyncio
 import fcntl
+import ipaddress
 import logging
 import socket
 import struct
@@ -20,6 +21,7 @@ import msgspec
 _PREFIX = struct.Struct("<II")
 _WRITE_HIGH_WATER_BYTES = 1 << 18
 _SIOCOUTQNSD = 0x894B
+_TCP_INFO_BYTES = struct.Struct("=120xQQ")  # tcpi_bytes_acked and tcpi_bytes_received.
 _TCP_INFO_MIN_RTT = struct.Struct("=148xI")  # tcpi_min_rtt of `struct tcp_info`, in microseconds.
 _TCP_INFO_OUT_OF_ORDER = struct.Struct("=224xI")  # tcpi_rcv_ooopack, which Linux has from 5.4 on.
 _TCP_INFO_PROGRESS = struct.Struct("=3xB20xI28xI")  # tcpi_probes, tcpi_unacked and tcpi_last_ack_recv (ms).
@@ -34,6 +36,12 @@ _encoder = msgspec.msgpack.Encoder()
 _logger = logging.getLogger(__name__)
 
 MessageT = TypeVar("MessageT")
+
+
+def is_local_connection(transport: asyncio.BaseTransport) -> bool:
+    """Return whether the other end is in this machine's network namespace."""
+    own, peer = transport.get_extra_info("sockname"), transport.get_extra_info("peername")
+    return bool(own and peer) and (peer[0] == own[0] or ipaddress.ip_address(peer[0]).is_loopback)
 
 
 class PeerError(Exception):
@@ -106,6 +114,11 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
         queued_bytes = self._read_queue_size(termios.TIOCOUTQ)
         is_in_network = queued_bytes and queued_bytes > self._read_queue_size(_SIOCOUTQNSD)
         return self.transport.get_write_buffer_size() + queued_bytes if is_in_network else 0
+
+    def get_transferred_bytes(self) -> tuple[int, int]:
+        """Return how many bytes the kernel has received, and how many the peer has acknowledged."""
+        acknowledged_bytes, received_bytes = self._read_tcp_info(_TCP_INFO_BYTES)
+        return received_bytes, acknowledged_bytes
 
     def get_min_round_trip_s(self) -> float:
         """Return the shortest recent round trip that the kernel has seen, or 0 for a closed connection."""

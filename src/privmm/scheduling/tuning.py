@@ -1,6 +1,6 @@
 """The scheduler's tuning values. journal/scheduler-policies.md leads to the evidence."""
 
-from privmm.planning import memory, paths
+from privmm.planning import paths
 
 # What the scheduler believes of the fleet.
 
@@ -35,9 +35,6 @@ reach it as reach any other, and stays so until half do not."""
 
 # The window of open cells.
 
-MIN_WINDOW_CELL_COUNT = memory.MIN_WINDOW_CELL_COUNT
-WINDOW_CELLS_PER_SHARD = memory.WINDOW_CELLS_PER_SHARD
-"""Their sum bounds the open cells of each size class. Each costs time in every `advance`."""
 CONSUMER_MEMORY_FRACTION = 0.5
 """Of the shards' memory for cells: the blocks of all consumers, which each get an equal quota."""
 MAX_BORROWING_FACTOR = 3

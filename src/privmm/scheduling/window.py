@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from privmm.planning.memory import get_piece_buffer_bytes, get_product_buffer_bytes
+from privmm.planning.memory import count_window_cells, get_piece_buffer_bytes, get_product_buffer_bytes
 from privmm.protocol.commands import Cancel, CloseBlock, OpenCell, Outbox, Preload, Task
 from privmm.protocol.specs import JobSpec
 from privmm.scheduling import tuning
@@ -87,9 +87,7 @@ class Window:
         self.may_open, self._has_moved = False, True
         if not self._fleet.usable:
             return
-        max_count = tuning.MIN_WINDOW_CELL_COUNT + tuning.WINDOW_CELLS_PER_SHARD * len(
-            self._fleet.live_shards
-        )
+        max_count = count_window_cells(len(self._fleet.live_shards))
         stalled_jobs = self.stalled_jobs = self._find_stalled_jobs()
         class_counts = Counter(
             (cell.task.size_class, cell.job in stalled_jobs) for cell in self.cells.values()

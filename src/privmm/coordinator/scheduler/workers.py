@@ -11,7 +11,7 @@ from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.protocol import messages
 from privmm.protocol.commands import Message
-from privmm.protocol.connection import encode_frame
+from privmm.protocol.connection import encode_frame, is_local_connection
 from privmm.scheduling import events
 from privmm.scheduling.scheduler import Scheduler
 
@@ -85,6 +85,7 @@ class WorkerLinks:
                 worker not in fleet.unresponsive,
                 worker.status.cpu_s_per_byte,
                 self._scheduler.peer_roles.get_state(worker),
+                is_local_connection(session.transport),
             )
             for worker in fleet.workers.values()
             for session in [self.table.active[worker.key]]

@@ -12,71 +12,74 @@ import msgspec
 import numpy as np
 from aiohttp import web
 from aiohttp.typedefs import Handler
-from numpy.typing import NDArray
 
 from privmm.coordinator.sessions import SessionTable, WorkerSession
-from privmm.planning.cost_model import LinkRates
+from privmm.planning.cost_model import PROBED_WORKER_COUNT, LinkRates
 from privmm.protocol.authorization import IDENTITY_KEY
-from privmm.protocol.counters import Counters
+from privmm.protocol.connection import is_local_connection
 from privmm.protocol.messages import ECHO_FILLER, Echo
 
 LINK_PROBE_ROUTE = "/link-probe"
-_SAMPLE_WORKER_COUNT = 24
-"""Their payloads in transit amount to about a send window, so the probe delays etcd no more than a job."""
-_WARM_UP_S, _SAMPLE_S = 0.25, 0.75
-LINK_PROBE_DURATION_S = 3 * (_WARM_UP_S + _SAMPLE_S)
+LINK_PROBE_BYTES_PER_SHARD = 2 * PROBED_WORKER_COUNT * len(ECHO_FILLER)
+"""What even the shortest probe moves."""
+_WARM_UP_FRACTION = 0.25
 
 
 class LinkProber:
-    def __init__(self, sessions: SessionTable, totals: Counters) -> None:
-        """`totals` counts the shard's shares and pieces, which share the link with the probe."""
-        self._sessions, self._totals = sessions, totals
-        self._other_bytes = np.zeros(2)
-        """Inbound and outbound: filler, and the bodies of the data port's requests."""
+    def __init__(self, sessions: SessionTable) -> None:
+        self._sessions = sessions
+        self._request_bytes = np.zeros(2)
+        """Inbound and outbound: the bodies of the data port's requests from other machines."""
 
     @web.middleware
     async def count_request_bytes(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """A batch's uploads are in progress when its first job is planned."""
+        is_remote = request.transport is not None and not is_local_connection(request.transport)
         response = await handler(request)
-        sizes = request.content_length or 0, response.content_length or 0
-        self._other_bytes += sizes
+        sizes = is_remote * np.array([request.content_length or 0, response.content_length or 0])
+        self._request_bytes += sizes
         if request[IDENTITY_KEY].role == "coordinator":  # The requester does not count its end.
-            self._other_bytes += sizes[::-1]
+            self._request_bytes += sizes[::-1]
         return response
 
     async def measure_rates(self, request: web.Request) -> web.Response:
-        inbound = await self._run_phase(is_inbound=True, is_outbound=False)
-        outbound = await self._run_phase(is_inbound=False, is_outbound=True)
-        total = await self._run_phase(is_inbound=True, is_outbound=True)
+        phase_s = float(request.query["duration_s"]) / 3
+        inbound = await self._run_phase(phase_s, is_inbound=True, is_outbound=False)
+        outbound = await self._run_phase(phase_s, is_inbound=False, is_outbound=True)
+        total = await self._run_phase(phase_s, is_inbound=True, is_outbound=True)
         rates = LinkRates(inbound, outbound, total)
         return web.Response(body=msgspec.json.encode(rates), content_type="application/json")
 
-    async def _run_phase(self, is_inbound: bool, is_outbound: bool) -> float:
+    async def _run_phase(self, duration_s: float, is_inbound: bool, is_outbound: bool) -> float:
         """Return the bytes per second in the given directions."""
-        directions = np.array([is_inbound, is_outbound])
 
         def send_echo(session: WorkerSession) -> None:
             session.send_payload(Echo(is_inbound), ECHO_FILLER[: is_outbound * len(ECHO_FILLER)])
 
         def receive_echo(session: WorkerSession, size_bytes: int) -> None:
-            self._other_bytes[0] += size_bytes
             if session.is_writable:  # A worker may answer without reading.
-                self._other_bytes[1] += is_outbound * len(ECHO_FILLER)
                 send_echo(session)
 
         sessions = list(self._sessions.active.values())
-        sessions = random.sample(sessions, min(len(sessions), _SAMPLE_WORKER_COUNT))
+        sessions = random.sample(sessions, min(len(sessions), PROBED_WORKER_COUNT))
         try:
             for session in sessions:
                 session.on_echo = receive_echo
                 send_echo(session)
-            await asyncio.sleep(_WARM_UP_S)
-            started_at, initial_bytes = time.monotonic(), self._count_bytes()
-            await asyncio.sleep(_SAMPLE_S)
-            return float((self._count_bytes() - initial_bytes) @ directions / (time.monotonic() - started_at))
+            await asyncio.sleep(_WARM_UP_FRACTION * duration_s)
+            return await self._sample_rate((1 - _WARM_UP_FRACTION) * duration_s, (is_inbound, is_outbound))
         finally:
             for session in sessions:
                 session.on_echo = None
 
-    def _count_bytes(self) -> NDArray[np.float64]:
-        return np.array(np.add(self._other_bytes, (self._totals.received_bytes, self._totals.sent_bytes)))
+    async def _sample_rate(self, duration_s: float, directions: tuple[bool, bool]) -> float:
+        """The kernel's counts include shares and pieces, and echoes that are still incomplete."""
+        sessions, started_at = list(self._sessions.active.values()), time.monotonic()
+        initial_bytes = [session.get_transferred_bytes() for session in sessions]
+        initial_request_bytes = self._request_bytes.copy()
+        await asyncio.sleep(duration_s)
+        sizes = np.subtract([session.get_transferred_bytes() for session in sessions], initial_bytes)
+        worker_bytes = sizes.reshape(-1, 2).clip(0).sum(axis=0) @ directions
+        # Requests share the machine's link with the workers, but may not share an uplink in front of it.
+        request_bytes = min(worker_bytes, (self._request_bytes - initial_request_bytes) @ directions)
+        return float(worker_bytes + request_bytes) / (time.monotonic() - started_at)

@@ -113,7 +113,7 @@ class Shard:
             HELD_CHUNK_ROUTE, self._blocks.send_held_chunk, name="held", allow_head=False
         )
         application.router.add_get(FILLER_ROUTE, send_filler, allow_head=False)
-        prober = LinkProber(self._sessions, self._totals)
+        prober = LinkProber(self._sessions)
         application.middlewares.append(self._require_current_view)
         application.middlewares.append(prober.count_request_bytes)
         application.router.add_post(LINK_PROBE_ROUTE, prober.measure_rates)

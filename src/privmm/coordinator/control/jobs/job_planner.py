@@ -11,10 +11,12 @@ from privmm.coding.parameters import Partition
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.jobs import job_records
 from privmm.coordinator.control.jobs.holders import count_eligible_workers
+from privmm.coordinator.control.jobs.link_rates import BatchSize
 from privmm.coordinator.control.jobs.mask_keys import encrypt_mask_keys
 from privmm.coordinator.control.jobs.sharing_index import SharingIndex
 from privmm.coordinator.messages import FleetReport, get_holder_id
 from privmm.errors import PrivmmError
+from privmm.machine import count_cores
 from privmm.metadata.access_records import get_policy
 from privmm.metadata.link_records import get_shard_rates
 from privmm.metadata.path_records import get_data_path
@@ -50,11 +52,13 @@ class JobPlanner:
         self._batch_codes = OrderedDict[Hashable, planner.BatchCode]()
         self._last_grouping = (0.0, False)
         """The submission time of a request, and its result of `should_group_by_b`."""
+        self._core_count = count_cores()
         self._report: FleetReport | None = None
         self._holder_ids: set[bytes] = set()
         self.usable_count = 0
         """The distinct points of the workers that take tasks."""
         self.responsive_count = self._peer_count = 0
+        self._shared_core_count: int | None = None
         self._usable_sizes: list[int] = []
         self._responsive_sizes: list[int] = []
         """The memory of the largest worker at each point."""
@@ -70,6 +74,8 @@ class JobPlanner:
         self._usable_sizes = list({worker.point: worker.memory_bytes for worker in workers}.values())
         self._responsive_sizes = list({w.point: w.memory_bytes for w in workers if w.is_responsive}.values())
         self._peer_count = len({worker.point for worker in workers if worker.peer_roles == "active"})
+        is_local = 2 * sum(worker.is_local for worker in workers) > len(workers)
+        self._shared_core_count = self._core_count if is_local else None
         if len(self._usable_sizes) != self.usable_count:
             self._resized_at = time.monotonic()
         self.usable_count, self.responsive_count = len(self._usable_sizes), len(self._responsive_sizes)
@@ -84,14 +90,16 @@ class JobPlanner:
             shard_rates=get_shard_rates(self._catalog),
             peer_count=min(usable_count, self._peer_count),
             data_path=get_data_path(self._catalog),
+            shared_core_count=self._shared_core_count,
         )
 
-    def estimate_new_batch_duration(self, job: JobRecord) -> float:
-        """Return the seconds that the job's batch would take, or 0 if the batch has its code already."""
+    def estimate_new_batch(self, job: JobRecord) -> BatchSize:
+        """Return the size of the job's batch, or an empty one if the batch has its code already."""
         if job.plan or self._get_batch_key(job) in self._batch_codes or not (trial := self._try_plan(job)):
-            return 0.0
-        problem, choice = trial
-        return problem.job_count * choice.estimate.healthy_s
+            return BatchSize()
+        job_count, estimate = trial[0].job_count, trial[1].estimate
+        size_bytes = job_count * (estimate.share_bytes + estimate.piece_bytes)
+        return BatchSize(job_count * estimate.healthy_s, size_bytes / self.summarize_fleet().shard_count)
 
     def should_group_by_b(self, job: JobRecord) -> bool:
         """Whether the job belongs to a grid whose Bs exceed the workers' caches, while its As fit."""

@@ -1,9 +1,13 @@
-"""Probes the coordinators' links before a long batch is planned, because a batch keeps its first code."""
+"""Probes the coordinators' links before a large batch is planned, because a batch keeps its first code.
+
+Only a probe shows whether a batch is long. So a short one comes first, and then a longer one if needed.
+"""
 
 import asyncio
 import logging
 import math
 import time
+from typing import NamedTuple
 
 import aiohttp
 import msgspec
@@ -13,59 +17,87 @@ from yarl import URL
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable
 from privmm.coordinator.control.jobs.write_group import WriteGroup
-from privmm.coordinator.shard.link_probe import LINK_PROBE_DURATION_S, LINK_PROBE_ROUTE
+from privmm.coordinator.shard.link_probe import LINK_PROBE_BYTES_PER_SHARD, LINK_PROBE_ROUTE
 from privmm.metadata.link_records import LINK_RATES_NAME, LinkRatesRecord
 from privmm.metadata.records import CoordinatorRecord
 from privmm.planning.cost_model import LinkRates
 
-_MIN_BATCH_DURATION_S = 20 * LINK_PROBE_DURATION_S
-"""The probe adds at most 5% to a batch's time."""
+_PROBE_FRACTION = 0.04
+"""Of a batch's time."""
+_MIN_PROBE_S, _MAX_PROBE_S = 0.15, 3.0
+_MIN_PROBE_GROWTH_FACTOR = 2
+"""A probe is repeated only by one that is this many times as long."""
+_MIN_BATCH_BYTES_PER_SHARD = 10 * LINK_PROBE_BYTES_PER_SHARD
+_MIN_BYTES_PER_SECOND = 1e4
+"""A short probe of a thin link may see no byte in one of its phases."""
 _MAX_AGE_S = 3600.0
 _MAX_FLEET_GROWTH_FACTOR = 1.5
 """The links of a smaller fleet may have limited the last probe."""
 _RETRY_DELAY_S = 60.0
-_TIMEOUT = aiohttp.ClientTimeout(total=3 * LINK_PROBE_DURATION_S)
+_TIMEOUT = aiohttp.ClientTimeout(total=3 * _MAX_PROBE_S)
 _HOLD_KEY = "/link-probe"  # No consumer's ID has a slash.
 _logger = logging.getLogger(__name__)
+
+
+class BatchSize(NamedTuple):
+    """As the planner estimates it."""
+
+    duration_s: float = 0.0
+    bytes_per_shard: float = 0.0
+
+    def get_probe_duration(self, rates: LinkRates | None) -> float:
+        link_s = self.bytes_per_shard / rates.total if rates else 0.0
+        return min(_MAX_PROBE_S, _PROBE_FRACTION * max(self.duration_s, link_s))
 
 
 class LinkRateKeeper:
     def __init__(self, context: Context, table: JobTable) -> None:
         self._context, self._table = context, table
-        self._worker_count = 0
-        self._ended_at = -math.inf
+        self._worker_count, self._duration_s = 0, 0.0
+        self._failed_at = -math.inf
         self.is_probe_due = asyncio.Event()
 
-    def hold_for_probe(self, job: ActiveJob, batch_duration_s: float, worker_count: int) -> bool:
+    def hold_for_probe(self, job: ActiveJob, batch: BatchSize, worker_count: int) -> bool:
         """Return whether the job must wait for a probe. The end of the probe resumes it."""
         record = self._context.catalog.get(LinkRatesRecord, LINK_RATES_NAME)
+        duration_s = max(_MIN_PROBE_S, batch.get_probe_duration(record.shard_rates if record else None))
         is_current = (
             record is not None
             and time.time() < record.measured_at + _MAX_AGE_S
             and worker_count < _MAX_FLEET_GROWTH_FACTOR * record.worker_count
+            and duration_s < _MIN_PROBE_GROWTH_FACTOR * record.duration_s
         )
-        has_just_probed = time.monotonic() < self._ended_at + _RETRY_DELAY_S
-        if is_current or has_just_probed or batch_duration_s < _MIN_BATCH_DURATION_S:
+        is_large = batch.bytes_per_shard >= _MIN_BATCH_BYTES_PER_SHARD or duration_s == _MAX_PROBE_S
+        if is_current or not is_large or time.monotonic() < self._failed_at + _RETRY_DELAY_S:
             return False
         self._table.hold_job(job, _HOLD_KEY)
         if not self._worker_count:
-            self._worker_count = worker_count
+            self._worker_count, self._duration_s = worker_count, duration_s
             self.is_probe_due.set()
         return True
 
     async def run_due_probe(self) -> None:
         if not self._worker_count:
             return
+        is_stored = False
         try:
-            await self._store_rates(await self._probe_shards())
+            if samples := await self._probe_shards():
+                await self._store_rates(samples)
+                is_stored = True
         finally:
-            self._worker_count, self._ended_at = 0, time.monotonic()
+            self._worker_count, self._failed_at = 0, -math.inf if is_stored else time.monotonic()
             self._table.resume_jobs(_HOLD_KEY)
 
     async def _probe_shards(self) -> list[LinkRates]:
         async def probe_shard(record: CoordinatorRecord, index: int) -> LinkRates | None:
             host, port = record.endpoint.host, record.endpoint.get_data_port(index)
-            url = URL.build(scheme="https", host=host, port=port, path=LINK_PROBE_ROUTE)
+            url = URL.build(
+                scheme="https",
+                host=host,
+                port=port,
+                path=LINK_PROBE_ROUTE,
+                query={"duration_s": self._duration_s},
+            )
             try:
                 async with self._context.chunks.session.post(
                     url, timeout=_TIMEOUT, raise_for_status=True
@@ -77,14 +109,20 @@ class LinkRateKeeper:
 
         records = self._context.catalog.get_all(CoordinatorRecord).values()
         probes = [probe_shard(record, index) for record in records for index in range(record.shard_count)]
-        return [rates for rates in await asyncio.gather(*probes) if rates and min(rates) > 0]
+        return [rates for rates in await asyncio.gather(*probes) if rates]
 
     async def _store_rates(self, samples: list[LinkRates]) -> None:
-        if not samples:
-            return
-        rates = LinkRates(*np.mean(samples, axis=0).tolist())
-        _logger.info("links_probed", extra={"shard_count": len(samples), **rates._asdict()})
+        rates = LinkRates(*np.mean(samples, axis=0).clip(_MIN_BYTES_PER_SECOND).tolist())
+        _logger.info(
+            "links_probed",
+            extra={"shard_count": len(samples), "duration_s": self._duration_s, **rates._asdict()},
+        )
         group = WriteGroup(self._context, self._table.epoch)
-        record = LinkRatesRecord(shard_rates=rates, worker_count=self._worker_count, measured_at=time.time())
+        record = LinkRatesRecord(
+            shard_rates=rates,
+            worker_count=self._worker_count,
+            measured_at=time.time(),
+            duration_s=self._duration_s,
+        )
         group.put(LINK_RATES_NAME, record)
         await group.commit()

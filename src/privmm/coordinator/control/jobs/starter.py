@@ -66,7 +66,7 @@ class JobStarter:
                     continue
                 table.queue.set_running(run_id, True)
                 if not has_masks and self._link_rates.hold_for_probe(
-                    job, self._planner.estimate_new_batch_duration(job.record), self._planner.usable_count
+                    job, self._planner.estimate_new_batch(job.record), self._planner.usable_count
                 ):
                     continue
                 taken.append(job)
