@@ -67,6 +67,23 @@ def test_values_do_not_set_the_primes(harness, client, inner_count, convert):
     assert [len(counts) for counts in prime_counts.values()] == [1, 1]
 
 
+@pytest.mark.parametrize("value", [2.0, 2.5, 2.0**45], ids=["exact", "decimal", "large"])
+@pytest.mark.parametrize(
+    ("options", "prime_count"), [({}, 5), ({"precision_bits": 24}, 6), ({"tolerance": 1e30}, 6)], ids=str
+)
+def test_decimals_take_five_primes_at_full_width(harness, client, value, options, prime_count):
+    harness.finishes_jobs = True
+
+    def check_product(product, blocks):
+        assert np.concatenate(list(blocks)).ravel() == pytest.approx([20_000 * value, 0], rel=1e-3)
+        job = harness.get_records(JobRecord)[product.job.id]
+        widths = [harness.get_records(MatrixRecord)[key].value_bits for key in (job.a_id, job.b_id)]
+        assert count_product_primes(20_000, *widths, job.result_bits) == prime_count
+
+    features, weights = {"a": np.repeat([[1.0], [0.0]], 20_000, 1)}, {"b": np.full((20_000, 1), value)}
+    assert not client.run_batch(features, weights, consumer=check_product, as_float=True, **options).failures
+
+
 def test_public_features_do_not_show_which_columns_a_model_lists(harness, client):
     harness.finishes_jobs = True
     features, integers = pd.DataFrame({"age": [54.5, 61.0, 70.25], "bmi": [22.0, 31.5, 27.0]}), []

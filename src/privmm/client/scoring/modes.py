@@ -21,6 +21,8 @@ from privmm.planning.planner import MAX_BLOCK_INNER
 from privmm.protocol.api import MAX_PRECISION_BITS
 
 _MAX_SCALED_VALUE_BITS = 32
+_DEFAULT_MAX_PRIME_COUNT = 5
+"""A sixth would cost a fifth more of all work and traffic, for 2.5 bits (journal/five-primes.md)."""
 
 
 def _has_decimal_type(factor: Factor) -> bool:
@@ -41,12 +43,6 @@ def _measure_whole_numbers(factor: Factor) -> tuple[int, int] | None:
     return magnitude, inner_count
 
 
-def _count_capacity_bits(factor_bits: int, inner_count: int) -> int:
-    """Return the width that a product's primes hold. `factor_bits` is the sum of both factors' widths."""
-    prime_count = count_primes(inner_count << factor_bits - 2)
-    return min((math.prod(PRIMES[:prime_count]) // 2).bit_length(), 64)
-
-
 class Mode:
     """May read every input. An invalid one has no say here: its upload reports the error."""
 
@@ -58,6 +54,11 @@ class Mode:
         self.has_decimals = scoring.allows_scaling and (
             scoring.has_precision_bits or any(map(_has_decimal_type, free_factors))
         )
+        self._are_all_free = len(free_factors) == len(features) + len(weights)
+        # Only then does the client recompute a score that lacks precision, instead of refusing it.
+        self._saves_primes = (
+            self._are_all_free and not scoring.has_precision_bits and scoring.tolerance is None
+        )
         # Workers can decode a public input, so its scaling must not depend on the private values.
         is_visible = scoring.result_bits is None and any(factor.options["public"] for factor in free_factors)
         self.is_scaled = self.has_decimals and (
@@ -65,7 +66,6 @@ class Mode:
             or is_visible
             or not self._are_products_exact(features, weights, free_factors)
         )
-        self._are_all_free = len(free_factors) == len(features) + len(weights)
         self.scales_every_input = self.is_scaled and self._are_all_free
         # The coordinator judges declared bits, and the rounding of an uploaded input, for a whole job.
         self.checks_columns_separately = (
@@ -97,7 +97,7 @@ class Mode:
         bits, inner_count = precision_bits or self._scoring.precision_bits, max(1, inner_count)
         if not self._fills_primes(bits, inner_count):
             return IntegerRange(bits, math.isqrt(inner_count << 2 * bits - 2))
-        max_norm = math.isqrt((1 << _count_capacity_bits(2 * bits, inner_count) - 1) - 1)
+        max_norm = math.isqrt((1 << self._count_capacity_bits(2 * bits, inner_count) - 1) - 1)
         return IntegerRange(min(max_norm.bit_length() + 1, _MAX_SCALED_VALUE_BITS), max_norm)
 
     def suggest_precision(self, inner_count: int, ratio: float) -> str | None:
@@ -115,14 +115,21 @@ class Mode:
         is_deep = factor.side == "features" and column_count > MAX_BLOCK_INNER
         return _MAX_SCALED_VALUE_BITS if is_deep and self._are_all_free else self._scoring.precision_bits
 
+    def _count_capacity_bits(self, factor_bits: int, inner_count: int) -> int:
+        """Return the width that a product's primes hold. `factor_bits` is the sum of both factors' widths."""
+        prime_count = count_primes(inner_count << factor_bits - 2)
+        if self._saves_primes and inner_count <= MAX_BLOCK_INNER:
+            prime_count = min(prime_count, _DEFAULT_MAX_PRIME_COUNT)
+        return min((math.prod(PRIMES[:prime_count]) // 2).bit_length(), 64)
+
     def _fills_primes(self, precision_bits: int, inner_count: int) -> bool:
         """Beyond MAX_BLOCK_INNER, the primes follow from the inputs' widths and not from result_bits."""
-        needs_all_primes = _count_capacity_bits(2 * precision_bits, inner_count) == 64
+        needs_all_primes = self._count_capacity_bits(2 * precision_bits, inner_count) == 64
         return self.scales_every_input and (inner_count <= MAX_BLOCK_INNER or needs_all_primes)
 
     def _get_capacity_bits(self, features: Factor, weights: Factor, inner_count: int) -> int:
         bits = sum(factor.declared_bits or self._scoring.precision_bits for factor in (features, weights))
-        return _count_capacity_bits(bits, max(1, inner_count))
+        return self._count_capacity_bits(bits, max(1, inner_count))
 
     def _are_products_exact(
         self, features: Sequence[Factor], weights: Sequence[Factor], free_factors: Iterable[Factor]
@@ -138,7 +145,7 @@ class Mode:
             (a_bound, a_count), (b_bound, b_count) = (
                 measures.get(factor) or (1 << (factor.declared_bits or 1) - 1, 0) for factor in (a, b)
             )
-            inner_count = max(a_count, b_count)
+            inner_count = a_count + (self._scoring.intercept is not None) if a_count else b_count
             bits = self._get_capacity_bits(a, b, inner_count)
             # An intercept is one more term, whose feature is 1.
             is_too_large = (inner_count * a_bound + 1) * b_bound >= 1 << bits - 1
