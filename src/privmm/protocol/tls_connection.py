@@ -15,11 +15,17 @@ from cryptography.hazmat.bindings.openssl.binding import Binding
 from OpenSSL import SSL
 
 _SLICE_BYTES = 1 << 16
-"""OpenSSL encrypts this much at a time. Each connection keeps an output BIO of about this size."""
+"""OpenSSL encrypts this much at a time, into an output BIO that grows to about this size."""
 _MAX_POST_HANDSHAKE_STEP_COUNT = 64
 """A key update takes one to three steps of OpenSSL's state machine."""
 _ffi: Any = Binding.ffi
 _lib: Any = Binding().lib
+
+
+def _check_allocation(pointer: Any) -> Any:
+    if pointer == _ffi.NULL:
+        raise MemoryError
+    return pointer
 
 
 class TlsConnection(SSL.Connection):
@@ -44,9 +50,7 @@ class TlsConnection(SSL.Connection):
         """Have OpenSSL read the first `size_bytes` in place. They replace any input that is still unread."""
         self._input = _ffi.from_buffer(ciphertext)
         self._input_bytes = len(ciphertext) if size_bytes is None else size_bytes
-        self._input_bio = _lib.BIO_new_mem_buf(self._input, self._input_bytes)
-        if self._input_bio == _ffi.NULL:
-            raise MemoryError
+        self._input_bio = _check_allocation(_lib.BIO_new_mem_buf(self._input, self._input_bytes))
         _lib.BIO_set_mem_eof_return(self._input_bio, -1)  # An empty BIO means "retry", and not "closed".
         _lib.SSL_set_bio(self._ssl, self._input_bio, self._from_ssl)
 
@@ -88,6 +92,11 @@ class TlsConnection(SSL.Connection):
                     self._raise_ssl_error(self._ssl, result)
                 offset += _lib.BIO_read(self._from_ssl, target + offset, len(buffer) - offset)
         return offset
+
+    def release_output(self) -> None:
+        """Replace the output BIO, which must be empty, since a memory BIO never shrinks."""
+        self._from_ssl = _check_allocation(_lib.BIO_new(_lib.BIO_s_mem()))
+        _lib.SSL_set_bio(self._ssl, self._input_bio, self._from_ssl)
 
     def read_output(self) -> bytes:
         """Return the records of a handshake or an alert."""

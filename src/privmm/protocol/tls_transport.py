@@ -146,6 +146,7 @@ class TlsTransport(asyncio.Transport):
                     size_bytes = 0
         if size_bytes:
             self._send_records(records[:size_bytes])
+        self._tls.release_output()
         if not self._is_protocol_paused and self._backlog_bytes > self._high_water_bytes:
             self._is_protocol_paused = True
             self._protocol.pause_writing()

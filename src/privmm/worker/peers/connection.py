@@ -19,7 +19,6 @@ _PARSED_BYTE_COST_S = 1e-8
 _DISCARDED_BYTE_COST_S = 1e-9
 _PAYLOAD_REFUND_S = 10 * _MESSAGE_COST_S
 """For each payload that a role sends or accepts, so that the budget never limits useful work."""
-_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(messages.PeerMessage)
 
 
 class PeerListener(Protocol):
@@ -41,6 +40,7 @@ class PeerListener(Protocol):
 class PeerConnection(Connection[Message]):
     """It sends no heartbeats, since a fleet has one for each pair. The roles' timeouts cover silence."""
 
+    decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(messages.PeerMessage)
     max_message_bytes = MAX_PEER_MESSAGE_BYTES
     max_payload_bytes = MAX_PEER_PAYLOAD_BYTES
     max_write_buffer_bytes = 2 * MAX_PEER_PAYLOAD_BYTES
@@ -48,7 +48,7 @@ class PeerConnection(Connection[Message]):
     keepalive_idle_s = 600
 
     def __init__(self) -> None:
-        super().__init__(_decoder)
+        super().__init__(self.decoder)
         self._resume_timer: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:

@@ -121,10 +121,7 @@ class WorkerNetwork(RoleRouter):
             tls.limit_key_updates()
             return link
 
-        # Only a worker that reaches a shard by loopback shares a machine with the peers that do.
-        own_hosts = {shard.transport.get_extra_info("sockname")[0] for shard in self._shards.values()}
-        is_local = any(map(addresses.is_loopback, own_hosts))
-        listed_addresses = self._directories.get_addresses(link.peer)
+        listed_addresses, is_local = self._directories.get_addresses(link.peer), self.permits_loopback()
         permitted_addresses = [item for item in listed_addresses if addresses.is_permitted(item[0], is_local)]
         if not permitted_addresses:
             raise PrivmmError(f"none of the addresses {listed_addresses} is permitted")
@@ -133,6 +130,11 @@ class WorkerNetwork(RoleRouter):
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             connected = await connect_to_any(permitted_addresses)
             await start_tls_client(self.create_connection, connected, self._context, check_pin)
+
+    def permits_loopback(self) -> bool:
+        """Only a worker that reaches a shard by loopback shares a machine with the peers that do."""
+        own_hosts = {shard.transport.get_extra_info("sockname")[0] for shard in self._shards.values()}
+        return any(map(addresses.is_loopback, own_hosts))
 
     def create_connection(self) -> PeerConnection:
         return PeerConnection()
