@@ -13,7 +13,7 @@ import math
 import secrets
 import socket
 import ssl
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, Literal, cast, get_args
 
@@ -276,14 +276,20 @@ def get_current_context(context: SSL.Context) -> SSL.Context:
 
 def _build_transport_context(directory: Path) -> SSL.Context:
     create_client_context(directory)  # Reports an expired or unreadable credential.
-    context = SSL.Context(SSL.TLS_METHOD)
-    context.set_min_proto_version(SSL.TLS1_3_VERSION)
-    context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
+    context = create_tls_context()
     context.load_verify_locations(directory / CA_FILE_NAME)
     if (directory / ISSUER_FILE_NAME).exists():
         context.load_verify_locations(directory / ISSUER_FILE_NAME)
     context.use_certificate_chain_file(directory / CERTIFICATE_FILE_NAME)
     context.use_privatekey_file(directory / KEY_FILE_NAME)
+    return context
+
+
+def create_tls_context(verify: Callable[..., bool] | None = None) -> SSL.Context:
+    """Return a context for mutual TLS 1.3 on a TlsTransport, as yet without certificates."""
+    context = SSL.Context(SSL.TLS_METHOD)
+    context.set_min_proto_version(SSL.TLS1_3_VERSION)
+    context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT, verify)
     context.set_options(SSL.OP_NO_TICKET)
     context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
     # One call then encrypts a whole buffer, and not one record.

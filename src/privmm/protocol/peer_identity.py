@@ -4,7 +4,7 @@ It chains to no authority and has no serverAuth, so no client takes a peer port 
 """
 
 import datetime
-from typing import NamedTuple
+from functools import cached_property
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes
@@ -13,38 +13,32 @@ from OpenSSL import SSL
 
 from privmm.errors import PrivmmError
 from privmm.protocol.certificates import generate_key
-from privmm.protocol.identity import create_subject, get_certificate_identity
+from privmm.protocol.identity import create_subject, create_tls_context, get_certificate_identity
 from privmm.protocol.peer_messages import Peer
 
-_SSL_MODE_ENABLE_PARTIAL_WRITE = 1
 
-
-class PeerCredential(NamedTuple):
-    peer: Peer
-    context: SSL.Context
-    """For both ends. It only proves possession of a certificate's key: compare the result of `read_peer`."""
-
-
-def create_peer_credential(name: str, point: int) -> PeerCredential:
+class PeerCredential:
     """The key stays in memory. The certificate is valid while a shard lists it, whatever its dates say."""
-    key, subject = generate_key(), create_subject("worker", name, point)
-    certificate = (
-        x509.CertificateBuilder(subject, subject, key.public_key(), x509.random_serial_number())
-        .not_valid_before(datetime.datetime(2000, 1, 1))
-        .not_valid_after(datetime.datetime(9999, 12, 31))
-        .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH]), critical=False)
-        .sign(key, hashes.SHA256())
-    )
-    context = SSL.Context(SSL.TLS_METHOD)
-    context.set_min_proto_version(SSL.TLS1_3_VERSION)
-    context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT, _is_leaf)
-    context.use_certificate(certificate)
-    context.use_privatekey(key)
-    context.set_options(SSL.OP_NO_TICKET)
-    context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
-    context.clear_mode(_SSL_MODE_ENABLE_PARTIAL_WRITE)
-    context.set_mode(SSL.MODE_RELEASE_BUFFERS)
-    return PeerCredential(Peer(name, point, certificate.fingerprint(hashes.SHA256())), context)
+
+    def __init__(self, name: str, point: int) -> None:
+        self._key, subject = generate_key(), create_subject("worker", name, point)
+        self._certificate = (
+            x509.CertificateBuilder(subject, subject, self._key.public_key(), x509.random_serial_number())
+            .not_valid_before(datetime.datetime(2000, 1, 1))
+            .not_valid_after(datetime.datetime(9999, 12, 31))
+            .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH]), critical=False)
+            .sign(self._key, hashes.SHA256())
+        )
+        self.peer = Peer(name, point, self._certificate.fingerprint(hashes.SHA256()))
+
+    @cached_property
+    def context(self) -> SSL.Context:
+        """For both ends. It only proves possession of a certificate's key, so compare `read_peer`."""
+        context = create_tls_context(_is_leaf)
+        context.set_mode(SSL.MODE_RELEASE_BUFFERS)
+        context.use_certificate(self._certificate)
+        context.use_privatekey(self._key)
+        return context
 
 
 def _is_leaf(connection: SSL.Connection, certificate: object, error: int, depth: int, is_valid: int) -> bool:

@@ -6,6 +6,7 @@ identities that have connected from it.
 """
 
 import asyncio
+import math
 import socket
 import time
 from collections import Counter, OrderedDict
@@ -15,6 +16,8 @@ from privmm.protocol.tls_transport import TlsTransport
 
 MAX_PENDING_HANDSHAKE_COUNT = 4096
 """From one address. It exceeds the number of evaluation points, and so the size of a fleet."""
+MAX_PINNED_HANDSHAKE_COUNT = 1024
+"""On a worker's peer port, from all addresses together. They take about 60 MB."""
 MAX_OPEN_CONNECTION_COUNT = 8
 """Of one untrusted identity."""
 HANDSHAKE_BURST_COUNT = 32
@@ -50,7 +53,8 @@ class _RateLimit:
 
 
 class PeerLimits:
-    def __init__(self) -> None:
+    def __init__(self, max_handshake_count: float = math.inf) -> None:
+        self._max_handshake_count, self._handshake_count = max_handshake_count, 0
         self._address_rates, self._name_rates = _RateLimit(), _RateLimit()
         self._address_locks = WeakValueDictionary[str, asyncio.Lock]()
         self._throttle_lock = asyncio.Lock()
@@ -60,11 +64,12 @@ class PeerLimits:
         """By name, oldest first."""
 
     def add_handshake(self, address: str, task: asyncio.Task[None], connected: socket.socket) -> None:
-        """Cancel the oldest handshake of an address that has too many."""
+        """Cancel the oldest handshake of an address that has too many, or has most when all have too many."""
 
         def remove_handshake(_: object) -> None:
             if task.cancelled():  # It may not have started.
                 connected.close()
+            self._handshake_count -= task in tasks
             tasks.pop(task, None)
             if not tasks and self._handshakes.get(address) is tasks:
                 del self._handshakes[address]
@@ -72,8 +77,12 @@ class PeerLimits:
         tasks = self._handshakes.setdefault(address, {})
         tasks[task] = None
         task.add_done_callback(remove_handshake)
-        if len(tasks) > MAX_PENDING_HANDSHAKE_COUNT:
-            del tasks[oldest := next(iter(tasks))]
+        self._handshake_count += 1
+        is_full = self._handshake_count > self._max_handshake_count
+        if is_full or len(tasks) > MAX_PENDING_HANDSHAKE_COUNT:
+            excess_tasks = max(self._handshakes.values(), key=len) if is_full else tasks
+            del excess_tasks[oldest := next(iter(excess_tasks))]
+            self._handshake_count -= 1
             oldest.cancel()
 
     async def wait_for_step(self, address: str) -> None:

@@ -13,7 +13,7 @@ from OpenSSL import SSL
 from privmm.errors import PrivmmError
 from privmm.protocol.identity import describe_certificate, get_current_context, get_peer_identity
 from privmm.protocol.tls_connection import TlsConnection
-from privmm.protocol.tls_limits import PeerLimits
+from privmm.protocol.tls_limits import MAX_PINNED_HANDSHAKE_COUNT, PeerLimits
 from privmm.protocol.tls_transport import TlsTransport, convert_tls_error
 
 HANDSHAKE_TIMEOUT_S = 60.0
@@ -89,7 +89,7 @@ async def accept_tls_connections(
     """On exit, close `listener` and the connections that have not completed their handshake."""
     loop = asyncio.get_running_loop()
     tasks: set[asyncio.Task[None]] = set()
-    limits = PeerLimits()
+    limits = PeerLimits(MAX_PINNED_HANDSHAKE_COUNT) if check_pin else PeerLimits()
 
     async def admit_peer(connected: socket.socket, address: str) -> None:
         unproven_step_count = 0

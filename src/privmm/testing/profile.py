@@ -27,6 +27,8 @@ Behavior = Literal[
     "withhold",
     "refetch",
 ]
+PeerBehavior = Literal["bad_dealer", "bad_collector", "silent_peer", "false_accuser", "staggered"]
+BEHAVIORS = (*typing.get_args(Behavior), *typing.get_args(PeerBehavior))
 
 
 @dataclasses.dataclass(frozen=True)
@@ -34,17 +36,17 @@ class WorkerProfile:
     macs_per_second: float | None = None
     """A task takes at least rows x inner x columns / this, however many primes it has."""
     link_bytes_per_second: float | None = None
-    """Caps the worker's link, each way."""
-    behavior: Behavior = "honest"
+    """Caps the worker's link, each way, for coordinators and peers together."""
+    behavior: Behavior | PeerBehavior = "honest"
     """docs/scheduling.md describes each."""
     share_log_directory: Path | str | None = None
-    """Receives one .npz file for each prime of each share tile."""
+    """Receives one .npz file for each prime of each share tile, and `<point>.peers`. See `load_peer_log`."""
     trace_directory: Path | str | None = None
     """Receives `<point>.trace`, with a line for each grant, task and wrong piece. See `load_trace`."""
 
     def __post_init__(self) -> None:
-        if self.behavior not in typing.get_args(Behavior):
-            raise InvalidInputError(f"behavior {self.behavior!r} is not one of {typing.get_args(Behavior)}")
+        if self.behavior not in BEHAVIORS:
+            raise InvalidInputError(f"behavior {self.behavior!r} is not one of {BEHAVIORS}")
         for name in ("macs_per_second", "link_bytes_per_second"):
             rate = getattr(self, name)
             if rate is not None and not rate > 0:

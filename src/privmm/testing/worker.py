@@ -1,8 +1,10 @@
 """The production worker, wrapped so that it follows a WorkerProfile."""
 
 import asyncio
+import contextlib
 import logging
 import signal
+import socket
 import threading
 import time
 import uuid
@@ -18,26 +20,34 @@ from privmm.field.gemm import PackedMatrix
 from privmm.field.packing import pack_residues, unpack_residues
 from privmm.field.primes import MAX_POINT, PRIMES, Bytes, Residues
 from privmm.protocol import messages
+from privmm.protocol.collecting_messages import Forward
 from privmm.protocol.commands import Task
 from privmm.protocol.specs import ShareSpec, WorkerStatus
 from privmm.runtime import configure_logging, run_service, run_until_stopped, wait_for_event
+from privmm.testing.peers import ProfiledNetwork
 from privmm.testing.profile import STALL_FACTOR, TraceEvent, WorkerProfile, falsify_status, load_profile
 from privmm.testing.throttling import ThrottledConnection, ThrottledLink
 from privmm.worker.connector import CoordinatorConnection
 from privmm.worker.node import Worker
+from privmm.worker.state import WorkerTask
 
 _LATE_HONEST_PIECE_COUNT = 3
 _TYPICAL_PRIME_COUNT = 4
 _PROTOCOL_BEHAVIORS = ("hoard", "withhold", "refetch")
-_LYING_BEHAVIORS = ("random", "single_entry", "late", "replay", "malformed", "coordinated")
+_LYING_BEHAVIORS = ("random", "single_entry", "late", "replay", "malformed", "coordinated", "staggered")
 _POLL_INTERVAL_S = 0.01
 _logger = logging.getLogger(__name__)
 
 
 class ProfiledWorker(Worker):
+    network_type = ProfiledNetwork
+    peers: ProfiledNetwork
+
     def __init__(self, config: WorkerConfig, profile: WorkerProfile) -> None:
         super().__init__(config)
         self._downlink, self._uplink = ThrottledLink(), ThrottledLink()
+        self.peers.links, self.peers.send_report = (self._downlink, self._uplink), self.send_report
+        self._cell_claim: socket.socket | None = None
         self._processor = threading.Lock()
         self._random = np.random.default_rng(self.point)
         self._piece_count = 0
@@ -57,13 +67,13 @@ class ProfiledWorker(Worker):
             previous = self._profile.behavior
             self._set_profile(load_profile(path))
             if self._profile.behavior != previous:
-                self._piece_count = 0
+                self._piece_count, self._cell_claim = 0, None
                 if previous in (*_PROTOCOL_BEHAVIORS, "silent") and self.connector.control:
                     stale_control = self.connector.control
                     stale_control.abort()  # The scheduler forgets the commands that were ignored.
 
     def _set_profile(self, profile: WorkerProfile) -> None:
-        self._profile = profile
+        self._profile = self.peers.profile = profile
         self._downlink.bytes_per_second = self._uplink.bytes_per_second = profile.link_bytes_per_second
 
     def create_connection(self, is_control: bool) -> CoordinatorConnection:
@@ -85,22 +95,26 @@ class ProfiledWorker(Worker):
     ) -> None:
         if isinstance(message, Task):
             self._trace_event("grant", time.monotonic())
+        if isinstance(message, Forward) and (task := self._state.tasks.get(message.cell_id)):
+            self._trace_lie(task.piece)
         match self._profile.behavior, message:
             case (
-                ("hoard" | "withhold" | "refetch", messages.Grant())
+                ("hoard" | "withhold" | "refetch", messages.Grant() | Forward())
                 | ("hoard" | "refetch", Task())
-                | ("hoard", messages.Tile())
+                | ("silent", Forward())
             ):
                 pass
             case "withhold", Task(cell_id, _, shard):
                 self.send_report(messages.PieceHeld(cell_id))
                 if shard and shard in self.connector.shards:
                     self.send_offer(shard, messages.Offer(cell_id, 1e15))
-            case "refetch", messages.Tile(spec, tile_index):
-                if tile_index == spec.tile_count - 1:
-                    self.send_report(messages.ShareLost(spec.sharing_id))
             case _:
                 super().receive_message(connection, message, payload)
+
+    def start_computation(self, task: WorkerTask, a: Residues, b: PackedMatrix) -> None:
+        if self._profile.behavior == "staggered" and self._cell_claim is None:
+            self._cell_claim = _claim_cell(task.command)
+        super().start_computation(task, a, b)
 
     def compute_piece(self, a: Residues, b: PackedMatrix, cancelled: threading.Event) -> Bytes:
         profile = self._profile
@@ -126,15 +140,21 @@ class ProfiledWorker(Worker):
         return answer
 
     def send_piece(self, shard: str, task: Task, piece: Bytes) -> None:
-        if id(piece) in self._wrong_pieces:
-            self._trace_event("lie", time.monotonic())
+        self._trace_lie(piece)
         if self._profile.behavior != "silent":
             super().send_piece(shard, task, piece)
 
     def store_tile(self, spec: ShareSpec, tile_index: int, payload: memoryview) -> None:
         if self._profile.share_log_directory is not None:
             self._log_tile(Path(self._profile.share_log_directory), spec, tile_index, payload)
-        super().store_tile(spec, tile_index, payload)
+        if self._profile.behavior not in ("hoard", "refetch"):
+            super().store_tile(spec, tile_index, payload)
+        elif self._profile.behavior == "refetch" and tile_index == spec.tile_count - 1:
+            self.send_report(messages.ShareLost(spec.sharing_id))
+
+    def _trace_lie(self, piece: object) -> None:
+        if id(piece) in self._wrong_pieces:
+            self._trace_event("lie", time.monotonic())
 
     def _trace_event(self, kind: str, started_at: float) -> None:
         if self._profile.trace_directory is not None:
@@ -156,6 +176,8 @@ class ProfiledWorker(Worker):
                 piece = piece.copy()
                 piece[0, 0, 0] = (piece[0, 0, 0] + 1 + PRIMES[0] // 2) % PRIMES[0] - PRIMES[0] // 2
             case "late" if self._piece_count > _LATE_HONEST_PIECE_COUNT:
+                piece = self._change_entry(piece)
+            case "staggered" if self._cell_claim:
                 piece = self._change_entry(piece)
         packed = pack_residues(piece.reshape(len(piece), -1))
         if self._profile.behavior == "malformed":
@@ -186,6 +208,16 @@ class ProfiledWorker(Worker):
         index = self._random.integers(changed.size)
         changed[index] += -1 if changed[index] > 0 else 1
         return changed.reshape(piece.shape)
+
+
+def _claim_cell(task: Task) -> socket.socket | None:
+    """Return None if another liar of this machine has the cell. An abstract socket is the lock."""
+    claim = socket.socket(socket.AF_UNIX)
+    with contextlib.suppress(OSError):
+        claim.bind(f"\0{task.a.sharing_id} {task.b.sharing_id}")
+        return claim
+    claim.close()
+    return None
 
 
 def _exceed_range(piece: Residues) -> Bytes:

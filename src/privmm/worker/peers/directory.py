@@ -35,6 +35,9 @@ class Directories:
         listing = self._shards[shard].listings.get(peer_index) if shard in self._shards else None
         return listing.peer if listing else None
 
+    def list_peers(self) -> list[Peer]:
+        return list(self._listings)
+
     def is_listed(self, peer: Peer) -> bool:
         return peer in self._listings
 

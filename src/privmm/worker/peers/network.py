@@ -11,7 +11,7 @@ from privmm.config import WorkerConfig
 from privmm.errors import PrivmmError
 from privmm.protocol.commands import Message
 from privmm.protocol.identity import load_identity
-from privmm.protocol.peer_identity import create_peer_credential, read_peer
+from privmm.protocol.peer_identity import PeerCredential, read_peer
 from privmm.protocol.peer_messages import Peer, PeerEndpoint
 from privmm.protocol.tls_connection import TlsConnection
 from privmm.protocol.tls_sockets import accept_tls_connections, connect_to_any, start_tls_client
@@ -40,7 +40,8 @@ class WorkerNetwork(RoleRouter):
         super().__init__()
         self._loop, self._shards, self._traffic_cost = asyncio.get_running_loop(), shards, traffic_cost
         identity = load_identity(config.credential_directory)
-        self.peer, self._context = create_peer_credential(identity.name, identity.point)
+        self._credential = PeerCredential(identity.name, identity.point)
+        self.peer = self._credential.peer
         self._listener: socket.socket | None = None
         self.endpoint = PeerEndpoint(self.peer.fingerprint)
         if config.peer_port is not None:
@@ -54,15 +55,23 @@ class WorkerNetwork(RoleRouter):
 
     @contextlib.asynccontextmanager
     async def serve(self) -> AsyncIterator[None]:
-        async with contextlib.AsyncExitStack() as stack:
-            stack.callback(lambda: self.handle_directory_change(list(self._links)))
-            if self._listener:
-                await stack.enter_async_context(
-                    accept_tls_connections(
-                        self.create_connection, self._listener, self._context, self._admit_peer
-                    )
-                )
-            yield
+        with self._listener or contextlib.nullcontext():
+            accept_task = asyncio.create_task(self._accept_peers())
+            try:
+                yield
+            finally:
+                accept_task.cancel()
+                await asyncio.wait([accept_task])
+                self.handle_directory_change(list(self._links))
+
+    async def _accept_peers(self) -> None:
+        """Until a peer path is first used, no connection is accepted."""
+        while not self._directories.list_peers():
+            await self._directory_changed.wait()
+        if self._listener:
+            context = self._credential.context
+            async with accept_tls_connections(self.create_connection, self._listener, context, self._admit_peer):
+                await asyncio.Future()
 
     # The PeerNetwork.
 
@@ -129,7 +138,7 @@ class WorkerNetwork(RoleRouter):
             await asyncio.sleep(_CONNECT_INTERVAL_S)
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             connected = await connect_to_any(permitted_addresses)
-            await start_tls_client(self.create_connection, connected, self._context, check_pin)
+            await start_tls_client(self.create_connection, connected, self._credential.context, check_pin)
 
     def permits_loopback(self) -> bool:
         """Only a worker that reaches a shard by loopback shares a machine with the peers that do."""
