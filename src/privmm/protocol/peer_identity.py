@@ -3,18 +3,20 @@
 It chains to no authority and has no serverAuth, so no client takes a peer port for a coordinator.
 """
 
+import contextlib
 import datetime
 from functools import cached_property
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.x509.oid import ExtendedKeyUsageOID
-from OpenSSL import SSL
+from OpenSSL import SSL, crypto
 
 from privmm.errors import PrivmmError
 from privmm.protocol.certificates import generate_key
 from privmm.protocol.identity import create_subject, create_tls_context, get_certificate_identity
 from privmm.protocol.peer_messages import Peer
+from privmm.protocol.tls_connection import TlsConnection
 
 
 class PeerCredential:
@@ -33,25 +35,42 @@ class PeerCredential:
 
     @cached_property
     def context(self) -> SSL.Context:
-        """For both ends. It only proves possession of a certificate's key, so compare `read_peer`."""
+        """It only proves possession of a certificate's key, so a server must look up `read_peer`."""
         context = create_tls_context(_is_leaf)
         context.set_mode(SSL.MODE_RELEASE_BUFFERS)
         context.use_certificate(self._certificate)
         context.use_privatekey(self._key)
         return context
 
+    def create_client(self, peer: Peer) -> TlsConnection:
+        """Return a connection whose handshake fails unless `peer` answers.
 
-def _is_leaf(connection: SSL.Connection, certificate: object, error: int, depth: int, is_valid: int) -> bool:
+        It fails before this end sends its certificate. Otherwise a worker could announce the address of an
+        honest one, which would take the refused connection for the loss of this worker.
+        """
+
+        def is_pinned(_: object, certificate: crypto.X509, error: int, depth: int, is_valid: int) -> bool:
+            with contextlib.suppress(PrivmmError):
+                return depth == 0 and read_peer(certificate) == peer
+            return False
+
+        tls = TlsConnection(self.context)
+        tls.set_verify(SSL.VERIFY_PEER, is_pinned)
+        tls.set_connect_state()
+        return tls
+
+
+def _is_leaf(_: object, certificate: crypto.X509, error: int, depth: int, is_valid: int) -> bool:
     return depth == 0
 
 
-def read_peer(tls: SSL.Connection) -> Peer:
-    """Return what the other end's certificate claims. It is true only if a directory has an equal Peer.
+def read_peer(presented: crypto.X509 | None) -> Peer:
+    """Return what a certificate claims. It is true only if a directory has an equal Peer.
 
     A worker that announces another's fingerprint gains nothing, since the name and the point then differ.
     """
     try:
-        certificate = tls.get_peer_certificate(as_cryptography=True)
+        certificate = presented.to_cryptography() if presented else None
         identity = get_certificate_identity(certificate) if certificate else None
     except (ValueError, TypeError, x509.InvalidVersion) as error:
         raise PrivmmError(f"the peer's certificate is malformed: {error}") from error

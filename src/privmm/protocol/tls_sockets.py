@@ -54,14 +54,11 @@ async def connect_to_any(addresses: Iterable[tuple[str, int]]) -> socket.socket:
 
 
 async def start_tls_client(
-    create_protocol: Callable[[], ProtocolT],
-    connected: socket.socket,
-    context: SSL.Context,
-    check_pin: PinCheck | None = None,
+    create_protocol: Callable[[], ProtocolT], connected: socket.socket, context: SSL.Context
 ) -> ProtocolT:
-    tls = TlsConnection(context if check_pin else get_current_context(context))
+    tls = TlsConnection(get_current_context(context))
     tls.set_connect_state()
-    return (await _start_transport(create_protocol, connected, tls, context, check_pin))[1]
+    return (await start_transport(create_protocol, connected, tls, context))[1]
 
 
 @contextlib.asynccontextmanager
@@ -102,7 +99,7 @@ async def accept_tls_connections(
         try:
             tls = TlsConnection(context if check_pin else get_current_context(context))
             tls.set_accept_state()
-            transport, _ = await _start_transport(
+            transport, _ = await start_transport(
                 create_protocol, connected, tls, context, check_pin, wait_for_step
             )
             identity, unproven_step_count = get_peer_identity(transport), 0
@@ -138,12 +135,12 @@ async def accept_tls_connections(
             await asyncio.wait(tasks)
 
 
-async def _start_transport(
+async def start_transport(
     create_protocol: Callable[[], ProtocolT],
     connected: socket.socket,
     tls: TlsConnection,
     context: SSL.Context,
-    check_pin: PinCheck | None,
+    check_pin: PinCheck | None = None,
     wait_for_step: Callable[[], Awaitable[None]] | None = None,
 ) -> tuple[TlsTransport, ProtocolT]:
     try:

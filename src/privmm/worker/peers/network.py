@@ -14,7 +14,7 @@ from privmm.protocol.identity import load_identity
 from privmm.protocol.peer_identity import PeerCredential, read_peer
 from privmm.protocol.peer_messages import Peer, PeerEndpoint
 from privmm.protocol.tls_connection import TlsConnection
-from privmm.protocol.tls_sockets import accept_tls_connections, connect_to_any, start_tls_client
+from privmm.protocol.tls_sockets import accept_tls_connections, connect_to_any, start_transport
 from privmm.worker.connector import CoordinatorConnection
 from privmm.worker.meters import TrafficCostMeter
 from privmm.worker.peers import addresses
@@ -70,7 +70,9 @@ class WorkerNetwork(RoleRouter):
             await self._directory_changed.wait()
         if self._listener:
             context = self._credential.context
-            async with accept_tls_connections(self.create_connection, self._listener, context, self._admit_peer):
+            async with accept_tls_connections(
+                self.create_connection, self._listener, context, self._admit_peer
+            ):
                 await asyncio.Future()
 
     # The PeerNetwork.
@@ -124,9 +126,7 @@ class WorkerNetwork(RoleRouter):
         super().receive_from_peer(peer, message, payload)
 
     async def connect_to_peer(self, link: PeerLink) -> None:
-        async def check_pin(tls: TlsConnection) -> PeerLink:
-            if read_peer(tls) != link.peer:
-                raise PrivmmError(f"another certificate than that of {link.peer.name} answered")
+        async def get_link(tls: TlsConnection) -> PeerLink:
             tls.limit_key_updates()
             return link
 
@@ -137,8 +137,9 @@ class WorkerNetwork(RoleRouter):
         async with self._connect_lock:
             await asyncio.sleep(_CONNECT_INTERVAL_S)
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            tls = self._credential.create_client(link.peer)
             connected = await connect_to_any(permitted_addresses)
-            await start_tls_client(self.create_connection, connected, self._credential.context, check_pin)
+            await start_transport(self.create_connection, connected, tls, self._credential.context, get_link)
 
     def permits_loopback(self) -> bool:
         """Only a worker that reaches a shard by loopback shares a machine with the peers that do."""
@@ -149,7 +150,7 @@ class WorkerNetwork(RoleRouter):
         return PeerConnection()
 
     async def _admit_peer(self, tls: TlsConnection) -> PeerLink:
-        peer = read_peer(tls)
+        peer = read_peer(tls.get_peer_certificate())
         async with asyncio.timeout(LISTING_TIMEOUT_S):
             while not self._directories.is_listed(peer):
                 await self._directory_changed.wait()
