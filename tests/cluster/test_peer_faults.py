@@ -64,10 +64,10 @@ def test_staggered_liars_are_excluded(cluster, client, tmp_path):
 
 def test_the_share_log_and_the_link_cap_cover_peer_traffic(cluster, client, tmp_path):
     bytes_per_second = 2e6
-    set_profiles(cluster.workers, share_log_directory=tmp_path, link_bytes_per_second=bytes_per_second)
+    set_profiles(cluster.workers, tmp_path, link_bytes_per_second=bytes_per_second)
     status = run_job(client, 3, SHAPE)
     set_profiles(cluster.workers)
-    logs = load_peer_log(tmp_path).values()
+    logs = [log for directory in tmp_path.iterdir() for log in load_peer_log(directory).values()]
     assert {DealerTile, Subshares} <= {type(record.message) for log in logs for record in log}
     size_bytes = max(sum(len(record.payload or b"") for record in log) for log in logs)
     assert status.elapsed_s > size_bytes / bytes_per_second / 2 > 0.05

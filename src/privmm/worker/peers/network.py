@@ -55,25 +55,15 @@ class WorkerNetwork(RoleRouter):
 
     @contextlib.asynccontextmanager
     async def serve(self) -> AsyncIterator[None]:
-        with self._listener or contextlib.nullcontext():
-            accept_task = asyncio.create_task(self._accept_peers())
-            try:
-                yield
-            finally:
-                accept_task.cancel()
-                await asyncio.wait([accept_task])
-                self.handle_directory_change(list(self._links))
-
-    async def _accept_peers(self) -> None:
-        """Until a peer path is first used, no connection is accepted."""
-        while not self._directories.list_peers():
-            await self._directory_changed.wait()
-        if self._listener:
-            context = self._credential.context
-            async with accept_tls_connections(
-                self.create_connection, self._listener, context, self._admit_peer
-            ):
-                await asyncio.Future()
+        async with contextlib.AsyncExitStack() as stack:
+            stack.callback(lambda: self.handle_directory_change(list(self._links)))
+            if self._listener:
+                context = self._credential.context
+                server = accept_tls_connections(
+                    self.create_connection, self._listener, context, self._admit_peer
+                )
+                await stack.enter_async_context(server)
+            yield
 
     # The PeerNetwork.
 
