@@ -104,8 +104,8 @@ class DealingState:
             and entry.address
         }
         # Each missing dealer costs a slice, so that the spare dealers still outvote the liars.
-        slice_count = command.slice_count - (len(command.dealer_keys) - len(dealers_by_point))
-        if 2 * slice_count <= command.slice_count:
+        slice_count = max(1, command.slice_count - (len(command.dealer_keys) - len(dealers_by_point)))
+        if 2 * slice_count < command.slice_count:
             self.abandon_transfer(transfer)
             return None
         if not (holders := [s for s in transfer.awaited_tiles if gate.admits_session(s, wall_time)]):
