@@ -133,6 +133,7 @@ async def start_leader(directory, **settings):
         record = CoordinatorRecord(name=config.name, endpoint=config.endpoint, shard_count=1)
         epoch = await catalog.commit_writes({}, {(CoordinatorRecord, config.name): record})
         chunks = Mock(copy_count=1)
+        chunks.session.post.side_effect = ConnectionRefusedError("no shard runs, so a link probe fails")
         chunks.store.directory = config.data_directory
         chunks.store.measure_writable_bytes.return_value = 1 << 50
         leader = Leader(Context(config, catalog, Mock(), chunks, Mock()), epoch)
