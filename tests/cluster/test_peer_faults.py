@@ -12,6 +12,7 @@ from OpenSSL import SSL
 
 from privmm.config import save_config
 from privmm.protocol import messages
+from privmm.protocol.collecting_messages import Part
 from privmm.protocol.connection import encode_frame
 from privmm.protocol.dealing_messages import DealerTile, Subshares
 from privmm.protocol.identity import load_identity
@@ -62,15 +63,12 @@ def test_staggered_liars_are_excluded(cluster, client, tmp_path):
         client.reinstate_worker(liar.name)
 
 
-def test_the_share_log_and_the_link_cap_cover_peer_traffic(cluster, client, tmp_path):
-    bytes_per_second = 2e6
-    set_profiles(cluster.workers, tmp_path, link_bytes_per_second=bytes_per_second)
-    status = run_job(client, 3, SHAPE)
+def test_the_share_log_covers_throttled_peer_traffic(cluster, client, tmp_path):
+    set_profiles(cluster.workers, tmp_path, link_bytes_per_second=1e7)
+    run_job(client, 3, SHAPE)
     set_profiles(cluster.workers)
     logs = [log for directory in tmp_path.iterdir() for log in load_peer_log(directory).values()]
-    assert {DealerTile, Subshares} <= {type(record.message) for log in logs for record in log}
-    size_bytes = max(sum(len(record.payload or b"") for record in log) for log in logs)
-    assert status.elapsed_s > size_bytes / bytes_per_second / 2 > 0.05
+    assert {DealerTile, Subshares, Part} <= {type(x.message) for log in logs for x in log if x.payload}
 
 
 def test_missing_and_unreachable_peer_ports_cost_only_time(cluster, client):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import ssl
+import time
 from unittest.mock import Mock
 
 import msgspec
@@ -32,6 +33,7 @@ from privmm.protocol.peer_messages import (
 )
 from privmm.protocol.tls_connection import TlsConnection
 from privmm.protocol.tls_limits import PeerLimits
+from privmm.testing.throttling import ThrottledLink, ThrottledPeerConnection
 from privmm.worker.meters import TrafficCostMeter
 from privmm.worker.peers import addresses, link, network
 from privmm.worker.peers.connection import PeerConnection
@@ -169,6 +171,24 @@ async def test_all_pairs_that_connect_at_once_lose_no_message(fleet):
         assert not node.role.lost_peers
         for source in nodes:
             assert [number for peer, number, _ in node.role.notes if peer == source.peer] == list(range(50))
+
+
+@pytest.mark.parametrize("capped_index", [0, 1])
+async def test_a_test_workers_link_cap_covers_its_peers(fleet, monkeypatch, capped_index):
+    monkeypatch.setattr(ThrottledPeerConnection, "decoder", NoteConnection.decoder)
+    receiver, sender = nodes = [await fleet.add_node() for _ in range(2)]
+    links, data = [ThrottledLink(), ThrottledLink()], memoryview(bytes(range(100)))
+    links[capped_index].bytes_per_second = 10_000
+    nodes[capped_index].create_connection = lambda: ThrottledPeerConnection().set_links(*links)
+    started_at = time.monotonic()
+    for number in range(20):
+        sender.send_to_peer(receiver.peer, Note(number), data)
+    await wait_until_async(lambda: len(receiver.role.notes) == 20)
+    assert time.monotonic() - started_at > 0.19
+    assert receiver.role.notes == [(sender.peer, number, data) for number in range(20)]
+    assert all(
+        note[2] is buffer for note, buffer in zip(receiver.role.notes, receiver.role.buffers, strict=True)
+    )
 
 
 async def test_nothing_of_an_unlisted_certificate_is_read(fleet, credentials, monkeypatch):
