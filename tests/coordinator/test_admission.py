@@ -439,7 +439,7 @@ async def test_later_job_overtakes_a_promoted_one_only_before_its_last_quarter(l
     for elapsed_s, deadline_s in (age_s, 10_000), (1100, 1000):
         inputs = await leader.create_inputs(SHAPE)
         [job] = await leader.submit_jobs(inputs, deadline_s=deadline_s, submitted_at=time.time() - elapsed_s)
-        await leader.wait_until(lambda job=job: queue.get_position(job.run_id).matrix_sequence < 0)
+        await leader.wait_until(lambda job=job: queue.get_position(job.run_id).due_at < 2 * time.time())
         positions.append(queue.get_position(job.run_id))
     assert (positions[1] < positions[0]) == is_overtaken
 

@@ -1,3 +1,5 @@
+import itertools
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
@@ -9,10 +11,10 @@ from tests.coding.pipeline import create_layout
 LARGE, SMALL, TINY = (10_000, 1000, 100), (1000, 100, 100), (10, 10, 10)
 
 
-def add_jobs(queue, names, shape=LARGE, request="r", owner=None):
+def add_jobs(queue, names, shape=LARGE, request="r", owner=None, client=""):
     """A name's two letters are its A and its B."""
     for name in names:
-        queue.add_job(name, shape, (name[0], name[1]), request, owner)
+        queue.add_job(name, shape, (name[0], name[1]), request, owner, client_name=client)
 
 
 def start_jobs(queue, is_lane_ready=lambda _: True):
@@ -48,17 +50,85 @@ def test_a_grid_passes_over_the_side_that_fits_the_caches(a_count, b_count, expe
     assert start_jobs(queue) == expected
 
 
-def test_requests_with_the_same_input_take_turns():
+def run_jobs(queue, cost_by_input=None, after_job=lambda name: None):
+    """Serve the started job of the lowest group, as the scheduler does. Return the jobs in that order."""
+    groups, order = {}, []
+    while True:
+        for name in start_jobs(queue):
+            groups[name] = queue.assign_group(name, (cost_by_input or {}).get(name[0], 1.0), 1)
+        if not groups:
+            return order
+        order.append(name := min(groups, key=groups.get))
+        del groups[name]
+        queue.remove_job(name)
+        after_job(name)
+
+
+@pytest.mark.parametrize("shape", [TINY, LARGE])
+def test_each_job_of_an_interactive_client_passes_the_grids_of_two_others(shape):
+    queue = JobQueue()
+    for client, inputs in ("first", "ab"), ("second", "cd"):
+        add_jobs(queue, [f"{a}x{index}" for a in inputs for index in range(100)], shape, client=client)
+    submitted_names = []
+
+    def submit_job(name):
+        if name[0] != "i" and int(name[2:]) % 10 == 0:
+            submitted_names.append((name, f"ix{len(submitted_names)}"))
+            add_jobs(queue, [submitted_names[-1][1]], shape, name, client="interactive")
+
+    order = run_jobs(queue, after_job=submit_job)
+    assert max(order.index(later) - order.index(name) for name, later in submitted_names) <= 8
+
+
+def test_clients_get_equal_time_whatever_their_jobs_cost():
+    queue = JobQueue()
+    for name in "ab":
+        add_jobs(queue, [f"{name}x{index}" for index in range(400)], TINY, client=name)
+    counts = Counter(name[0] for name in run_jobs(queue, {"a": 1.0, "b": 4.0})[:200])
+    assert counts["a"] == pytest.approx(4 * counts["b"], rel=0.1)
+
+
+def test_clients_alternate_by_cohort_so_that_each_is_sent_once():
+    queue = JobQueue()
+    for client, inputs in ("first", "abc"), ("second", "def"):
+        add_jobs(queue, [f"{a}x{index}" for a in inputs for index in range(20)], client=client)
+    assert "".join(key for key, _ in itertools.groupby(name[0] for name in run_jobs(queue))) == "adbecf"
+
+
+def test_late_client_gets_no_credit_from_a_job_that_stalled():
+    queue = JobQueue()
+    add_jobs(queue, ["sx"], TINY, client="stalled")
+    queue.assign_group(*start_jobs(queue), 1.0, 1)
+    add_jobs(queue, [f"ax{index}" for index in range(400)], TINY, client="a")
+
+    def end_stall(name):
+        if name == "ax199":
+            queue.remove_job("sx")
+            add_jobs(queue, [f"bx{index}" for index in range(200)], TINY, client="b")
+
+    assert Counter(name[0] for name in run_jobs(queue, after_job=end_stall)[200:300])["a"] >= 45
+
+
+def test_many_clients_start_few_more_jobs_than_one():
+    queue = JobQueue()
+    for client in range(100):
+        add_jobs(queue, [f"ax{client}-{index}" for index in range(10)], client=str(client))
+    assert len(start_jobs(queue)) == 100
+
+
+def test_later_request_joins_the_turn_of_its_input():
     queue = JobQueue()
     add_jobs(queue, ["ax", "ay"], request="first")
+    add_jobs(queue, ["by"], request="other")
+    queue.remove_job("ax")
     add_jobs(queue, ["au", "av"], request="second")
-    assert start_jobs(queue) == ["ax", "au", "ay", "av"]
+    assert start_jobs(queue) == ["ay", "au", "av", "by"]
 
 
 def test_interleaved_jobs_have_one_group():
     queue = JobQueue()
     add_jobs(queue, ["ax", "ay", "az"])
-    first, second, third = (queue.get_position(name).get_group(2) for name in ("ax", "ay", "az"))
+    first, second, third = (queue.assign_group(name, 1.0, 2) for name in ("ax", "ay", "az"))
     assert first == second < third
 
 
@@ -120,7 +190,8 @@ def test_ended_jobs_leave_nothing_while_their_input_stays_in_use_and_their_lane_
     for index in range(10_000):
         queue.add_job(f"later-{index}", LARGE, ("a", "b"), index, None)
         queue.remove_job(f"later-{index}")
-    assert [list(matrix.requests) for matrix in queue._matrices.values()] == [["first"]]
+    [flow] = queue._classes[get_size_class(LARGE)].flows.values()
+    assert len(queue._entries) == flow.job_count == MAX_RUNNING_JOB_COUNT + 1 and not flow.open_turns
     assert sum(map(len, queue._heaps.values())) < 4 * MAX_RUNNING_JOB_COUNT
     queue.remove_job("first-0")
     assert list(queue.iterate_startable_jobs(lambda _: True)) == [f"first-{MAX_RUNNING_JOB_COUNT}"]
@@ -176,17 +247,6 @@ def test_grids_with_waiting_large_jobs_do_not_keep_a_stream_ahead_of_an_older_jo
     assert queue.get_position("by") < queue.get_position("ax4")
 
 
-def test_grid_that_ends_one_job_before_an_older_grid_keeps_their_position_shared():
-    queue = JobQueue()
-    add_jobs(queue, ["ax", "ay"], request="first")
-    add_jobs(queue, ["au", "av"], request="second")
-    add_jobs(queue, ["by"], request="other")
-    queue.remove_job("au")
-    add_jobs(queue, ["aw"], request="third")
-    assert queue.get_position("aw") < queue.get_position("by")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="large_models_delay_older_job")
 def test_large_jobs_between_small_ones_do_not_keep_a_stream_ahead_of_an_older_job():
     queue = JobQueue()
     for index in range(10):

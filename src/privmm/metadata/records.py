@@ -133,6 +133,8 @@ class Plan(msgspec.Struct, frozen=True):
     """The responsive workers at that time, and at least R."""
     limit: Limit = "compute"
     interleave_count: int = 1
+    cost_s: float = 0.0
+    """The estimated time of the job on the healthy fleet, by which clients share the cluster."""
     is_a_reused: bool = False
     is_b_reused: bool = False
     """Whether other jobs are expected to use that side's sharings."""
@@ -192,6 +194,7 @@ class JobRecord(Record, frozen=True, kw_only=True):
     result_bits: int | None = None
     """The submitter's public bound on the entries. Unlike one from shapes, the product may pass it."""
     batch_id: str | None = None
+    client_name: str = ""
     is_scaled: bool = False
     request_index: int = 0
     """Among the jobs of its request, which share `submitted_at`."""

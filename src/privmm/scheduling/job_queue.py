@@ -1,4 +1,9 @@
-"""The order in which queued jobs start, chosen so that workers' caches hit. Each event costs O(log n)."""
+"""The order of jobs: fair queuing among clients, in turns during which the workers' caches hit.
+
+A flow is one client's jobs of one size class. It runs in order of arrival, except that the jobs with the same
+larger input form a turn. Each quantum of a turn gets a virtual finish time: its flow's previous one, or the
+class's clock if that is later, plus its cost. The scheduler serves the earliest. Each event costs O(log n).
+"""
 
 import heapq
 import itertools
@@ -12,7 +17,11 @@ from privmm.coding.parameters import Layout
 from privmm.planning.cost_model import FleetSummary
 
 MAX_RUNNING_JOB_COUNT = 64
-"""In each lane. Their shares are sent ahead, so this covers the jobs of a cohort and some of the next."""
+"""In each lane, divided by the flows of its size class. Their shares are sent ahead, so this covers the jobs
+of a cohort and some of the next. It is also the most jobs of a quantum."""
+_JOB_OVERHEAD_S = 0.005
+"""The coordinators' time for any job, which a plan's estimate omits."""
+_NOT_DUE = 1 << 62
 _MAX_EXPRESS_MACS = 1 << 22
 _MAX_EXPRESS_ENTRIES = 1 << 16
 
@@ -40,48 +49,56 @@ def should_group_by_b(layout: Layout, a_count: int, b_count: int, fleet: FleetSu
 
 
 class Position(NamedTuple):
-    """Jobs with the same input, by default the larger, run together. The requests that have it take turns."""
+    """The order in which the jobs of a lane start."""
 
     size_class: int
-    matrix_sequence: int
+    due_at: int
+    """_NOT_DUE until the job is promoted."""
+    turn_sequence: int
     job_index: int
-    """Among the jobs of one request with that input."""
-    request_sequence: int
-
-    def get_group(self, interleave_count: int) -> tuple[int, ...]:
-        return self.matrix_sequence, self.job_index // interleave_count, self.request_sequence
 
 
 @dataclass
-class _Request:
+class _Quantum:
+    finish_s: float
+    job_cost_s: float
+    unfinished_count: int
+
+
+@dataclass
+class _Turn:
     sequence: int
-    matrix_sequence: int
-    indexes: Iterator[int]
+    request: Hashable
     job_count: int = 0
-    lender: "_Request | None" = None
-    """The request that drew its `matrix_sequence`, if that is another."""
-    lender_job_count: int = 0
-    """When this request arrived."""
-    class_job_counts: Counter[int] = field(default_factory=Counter)
-    """`job_count` by size class."""
+    closing_index: int = 0
+    """That of the last job of `request`. Other requests join until this job or a later one has ended, so no
+    stream of them keeps the turn ahead of older jobs."""
+    quanta: dict[int, _Quantum] = field(default_factory=dict)
+    """By job index // MAX_RUNNING_JOB_COUNT, once a job of it has a plan."""
 
 
 @dataclass
-class _Matrix:
-    lender: _Request | None = None
-    """The request whose position new ones share, until it ends or one of them ends its jobs of a size class
-    before any of the lender's. So no stream of requests keeps its position ahead of older jobs."""
-    sequence: int = -1
-    """Of the last lender."""
-    first_index: int = 0
-    """For a new request. It follows the jobs that have ended, so it does not starve an older request."""
-    requests: dict[Hashable, _Request] = field(default_factory=dict)
-    """Those that have a job in the queue."""
+class _Flow:
+    job_count: int = 0
+    finish_s: float = 0.0
+    open_turns: dict[str, _Turn] = field(default_factory=dict)
+    """By matrix ID."""
+
+
+@dataclass
+class _SizeClass:
+    flows: dict[str, _Flow] = field(default_factory=dict)
+    """By the name of each client that has jobs."""
+    max_finish_s: float = 0.0
+    """Of the quanta that have been served."""
+    clock_s: float = 0.0
+    """`max_finish_s`, less the remaining cost of the quantum that was served last."""
 
 
 class _Lane(NamedTuple):
     size_class: int
-    owner: Hashable
+    client_name: str
+    consumer_id: Hashable
     is_reserved: bool = False
     retry_level: int = 0
 
@@ -91,23 +108,27 @@ class _Entry:
     position: Position
     lane: _Lane
     matrix_id: str
-    request: Hashable
+    turn: _Turn
     is_running: bool = False
     is_reserved: bool = False
     retry_level: int = 0
     is_waiting: bool = False
     """Whether it is in its lane's heap."""
 
+    @property
+    def quantum_index(self) -> int:
+        return self.position.job_index // MAX_RUNNING_JOB_COUNT
+
 
 class JobQueue:
-    """A lane is the jobs of one size class and one consumer. No lane waits for another's jobs to end."""
+    """A lane is the jobs of one flow and one consumer. No lane waits for another's jobs to end."""
 
     def __init__(self) -> None:
         self._sequence = itertools.count()
-        self._matrices: dict[str, _Matrix] = {}
+        self._classes = defaultdict[int, _SizeClass](_SizeClass)
         self._entries: dict[str, _Entry] = {}
-        self._heaps = defaultdict[Hashable, list[tuple[Position, str]]](list)
-        self._running_counts = Counter[Hashable]()
+        self._heaps = defaultdict[_Lane, list[tuple[Position, str]]](list)
+        self._running_counts = Counter[_Lane]()
 
     def __contains__(self, run_id: str) -> bool:
         return run_id in self._entries
@@ -121,52 +142,56 @@ class JobQueue:
         shape: tuple[int, int, int],
         input_ids: tuple[str, str],
         request: Hashable,
-        owner: Hashable,
+        consumer_id: Hashable,
         groups_by_b: bool = False,
+        client_name: str = "",
     ) -> None:
         matrix_id, size_class = input_ids[groups_by_b or shape[0] < shape[2]], get_size_class(shape)
-        matrix = self._matrices.setdefault(matrix_id, _Matrix())
-        if request not in matrix.requests:
-            sequence = next(self._sequence)
-            if lender := matrix.lender:
-                indexes = itertools.count(matrix.first_index)
-                jobs = _Request(sequence, lender.sequence, indexes, 0, lender, lender.job_count)
-            else:
-                matrix.sequence, matrix.first_index = sequence, 0
-                jobs = matrix.lender = _Request(sequence, sequence, itertools.count())
-            matrix.requests[request] = jobs
-        jobs = matrix.requests[request]
-        jobs.job_count += 1
-        jobs.class_job_counts[size_class] += 1
-        position = Position(
-            size_class,
-            jobs.matrix_sequence if size_class else jobs.sequence,
-            next(jobs.indexes),
-            jobs.sequence,
-        )
-        self._entries[run_id] = _Entry(position, _Lane(size_class, owner), matrix_id, request)
+        flow = self._classes[size_class].flows.setdefault(client_name, _Flow())
+        flow.job_count += 1
+        turn = flow.open_turns.get(matrix_id) or _Turn(next(self._sequence), request)
+        if size_class:  # No share of an express job is sent ahead.
+            flow.open_turns[matrix_id] = turn
+        if request == turn.request:
+            turn.closing_index = turn.job_count
+        position = Position(size_class, _NOT_DUE, turn.sequence, turn.job_count)
+        turn.job_count += 1
+        self._entries[run_id] = _Entry(position, _Lane(size_class, client_name, consumer_id), matrix_id, turn)
         self.set_running(run_id, False)
 
     def remove_job(self, run_id: str) -> None:
-        if entry := self._entries.get(run_id):
-            self._count_running(entry, False)
-            del self._entries[run_id]
-            matrix = self._matrices[entry.matrix_id]
-            jobs = matrix.requests[entry.request]
-            jobs.job_count -= 1
-            jobs.class_job_counts[entry.lane.size_class] -= 1
-            if jobs.matrix_sequence == matrix.sequence:
-                matrix.first_index = max(matrix.first_index, entry.position.job_index + 1)
-            if not jobs.class_job_counts[entry.lane.size_class]:
-                has_overtaken = jobs.lender is not None and jobs.lender.job_count == jobs.lender_job_count
-                if has_overtaken and matrix.lender is jobs.lender:
-                    matrix.lender = None
-            if not jobs.job_count:
-                del matrix.requests[entry.request]
-                if matrix.lender is jobs:
-                    matrix.lender = None
-            if not matrix.requests:
-                del self._matrices[entry.matrix_id]
+        if not (entry := self._entries.pop(run_id, None)):
+            return
+        self._count_running(entry, False)
+        size_class, turn = self._classes[entry.lane.size_class], entry.turn
+        flow = size_class.flows[entry.lane.client_name]
+        flow.job_count -= 1
+        if not flow.job_count:
+            del size_class.flows[entry.lane.client_name]
+        if flow.open_turns.get(entry.matrix_id) is turn and entry.position.job_index >= turn.closing_index:
+            del flow.open_turns[entry.matrix_id]
+        if quantum := turn.quanta.get(entry.quantum_index):
+            quantum.unfinished_count = max(0, quantum.unfinished_count - 1)
+            size_class.max_finish_s = max(size_class.max_finish_s, quantum.finish_s)
+            size_class.clock_s = size_class.max_finish_s - quantum.unfinished_count * quantum.job_cost_s
+
+    def assign_group(self, run_id: str, cost_s: float, interleave_count: int) -> tuple[int, ...]:
+        """Return the job's priority in its size class. The first job of a quantum charges it to the flow.
+
+        `cost_s` is the time of the job's plan at the measured speeds of the fleet.
+        """
+        entry = self._entries[run_id]
+        turn, position = entry.turn, entry.position
+        if not (quantum := turn.quanta.get(entry.quantum_index)):
+            size_class, job_cost_s = self._classes[entry.lane.size_class], cost_s + _JOB_OVERHEAD_S
+            flow = size_class.flows[entry.lane.client_name]
+            job_count = min(
+                MAX_RUNNING_JOB_COUNT, turn.job_count - MAX_RUNNING_JOB_COUNT * entry.quantum_index
+            )
+            flow.finish_s = max(flow.finish_s, size_class.clock_s) + job_count * job_cost_s
+            quantum = turn.quanta[entry.quantum_index] = _Quantum(flow.finish_s, job_cost_s, job_count)
+        finish_us = int(1e6 * quantum.finish_s)
+        return position.due_at, finish_us, turn.sequence, position.job_index // interleave_count
 
     def mark_reserved(self, run_id: str) -> None:
         """Note that the job holds result space. If it stops, it waits in a lane of its own kind.
@@ -180,8 +205,8 @@ class JobQueue:
         self._entries[run_id].retry_level = 1 + is_repeated
 
     def create_last_group(self) -> tuple[int, ...]:
-        """Return a group that follows that of every job in the queue."""
-        return (next(self._sequence),)
+        """Return a group that follows those of `assign_group`."""
+        return _NOT_DUE + 1, next(self._sequence)
 
     def set_running(self, run_id: str, is_running: bool) -> None:
         """A job that is not running waits at its position."""
@@ -203,16 +228,17 @@ class JobQueue:
     def promote_job(self, run_id: str, due_at: float = 0.0) -> None:
         """Move a job ahead of all but express jobs and promoted ones with an earlier `due_at`."""
         entry = self._entries[run_id]
-        size_class, matrix_sequence, *rest = entry.position
-        offset = (int(due_at) << 29) - (1 << 62)  # Negative, and within the int64 of a message.
-        entry.position = Position(min(size_class, 1), matrix_sequence + offset, *rest)
+        entry.position = entry.position._replace(
+            size_class=min(entry.position.size_class, 1), due_at=int(due_at)
+        )
         if entry.is_waiting:
             self.set_running(run_id, False)
 
     def iterate_startable_jobs(self, is_lane_ready: Callable[[str], bool]) -> Iterator[str]:
         """Suspend and yield the first jobs of each lane that has room. `is_lane_ready` gets its first job."""
         for lane, heap in sorted(self._heaps.items(), key=lambda item: item[1][0]):
-            while heap and self._running_counts[lane] < MAX_RUNNING_JOB_COUNT:
+            max_count = math.ceil(MAX_RUNNING_JOB_COUNT / max(1, len(self._classes[lane.size_class].flows)))
+            while heap and self._running_counts[lane] < max_count:
                 position, run_id = heap[0]
                 is_current = self._is_waiting_at(position, run_id)
                 if is_current and not is_lane_ready(run_id):

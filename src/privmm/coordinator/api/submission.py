@@ -259,6 +259,7 @@ class _Submission:
             result_bits=self._body.result_bits,
             is_scaled=bool(a.scaling or b.scaling),
             batch_id=self._body.batch_id,
+            client_name=self._call.actor,
             request_id=self.request_id,
             request_index=self._job_indexes[job_id],
             consumer_id=consumer.id if consumer else None,

@@ -353,7 +353,7 @@ class SimulatedCluster:
             ),
             layout,
             position.size_class,
-            position.get_group(choice.interleave_count),
+            self._queue.assign_group(run_id, choice.estimate.healthy_s, choice.interleave_count),
             choice.estimate.limit,
             a.reuse_count > 1 or layout.a in a.cached,
             b.reuse_count > 1 or layout.b in b.cached,

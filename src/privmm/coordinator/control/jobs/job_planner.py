@@ -209,6 +209,7 @@ class JobPlanner:
             worker_count=max(self.responsive_count, choice.layout.code.recovery_threshold),
             limit=choice.estimate.limit,
             interleave_count=choice.interleave_count,
+            cost_s=float(choice.estimate.healthy_s),
             is_a_reused=a.reuse_count > 1 or choice.layout.a in a.cached,
             is_b_reused=b.reuse_count > 1 or choice.layout.b in b.cached,
             paths=choice.workload.paths,

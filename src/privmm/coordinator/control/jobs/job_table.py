@@ -102,6 +102,7 @@ class JobTable:
             record.submitted_at,
             record.consumer_id,
             groups_by_b,
+            record.client_name,
         )
         self.may_start.set()
         return job
@@ -120,10 +121,10 @@ class JobTable:
 
     def send_position(self, job: ActiveJob) -> None:
         """Give a started job the priority of its position in the queue."""
-        if job.run and job.record.plan:
-            position = self.queue.get_position(job.record.run_id)
-            group = position.get_group(job.record.plan.interleave_count)
-            self.send_to_scheduler(PromoteJob(job.record.run_id, position.size_class, group))
+        if job.run and (plan := job.record.plan):
+            size_class = self.queue.get_position(job.record.run_id).size_class
+            group = self.queue.assign_group(job.record.run_id, plan.cost_s, plan.interleave_count)
+            self.send_to_scheduler(PromoteJob(job.record.run_id, size_class, group))
 
     def requeue_job(self, job: ActiveJob) -> None:
         """Take the job from the scheduler, and let it start again."""

@@ -195,7 +195,7 @@ class JobStarter:
         job.bytes_per_piece = count_unstored_bytes(job) / max(1, job.missing_piece_count)
         job.delay, self._table.started[record.run_id] = None, job
         position = self._table.queue.get_position(record.run_id)
-        group = position.get_group(plan.interleave_count)
+        group = self._table.queue.assign_group(record.run_id, plan.cost_s, plan.interleave_count)
         if job.is_failing:
             group = self._table.queue.create_last_group()
         _logger.info(
