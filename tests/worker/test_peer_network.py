@@ -75,6 +75,8 @@ class NoteRole(PeerRole):
 class Node(network.WorkerNetwork):
     """It is also its own session in the shard's directory."""
 
+    connection_factory = NoteConnection
+
     def __init__(self, credential_directory, port):
         self.identity, self.role = load_identity(credential_directory), NoteRole()
         self.shard, self.connections, self.now = Mock(), [], 0.0
@@ -90,7 +92,7 @@ class Node(network.WorkerNetwork):
         self.add_role(self.role)
 
     def create_connection(self):
-        self.connections.append(NoteConnection())
+        self.connections.append(self.connection_factory())
         return self.connections[-1]
 
     def get_time(self):
@@ -179,7 +181,7 @@ async def test_a_test_workers_link_cap_covers_its_peers(fleet, monkeypatch, capp
     receiver, sender = nodes = [await fleet.add_node() for _ in range(2)]
     links, data = [ThrottledLink(), ThrottledLink()], memoryview(bytes(range(100)))
     links[capped_index].bytes_per_second = 10_000
-    nodes[capped_index].create_connection = lambda: ThrottledPeerConnection().set_links(*links)
+    nodes[capped_index].connection_factory = lambda: ThrottledPeerConnection().set_links(*links)
     started_at = time.monotonic()
     for number in range(20):
         sender.send_to_peer(receiver.peer, Note(number), data)
