@@ -121,6 +121,7 @@ def parse_options():
     add("--window", type=int, help="groups on the cluster at once")
     add("--clients", dest="client_count", type=int)
     add("--client-bytes-per-second", type=float)
+    add("--local-clients", dest="has_local_clients", action="store_true", default=None)
     add("--link-factor", type=float, help="multiplies the coordinators' rates")
     add("--workers", dest="worker_count", type=int, help="T is a tenth of this")
     add("--loss-at-s", type=float, help="when a further tenth of the fleet vanishes")

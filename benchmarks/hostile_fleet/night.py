@@ -1,6 +1,7 @@
 """The night in simulated time, on the machines of docs/performance.md, from first upload to last download."""
 
 import itertools
+import math
 import random
 from collections import Counter
 from typing import NamedTuple
@@ -14,7 +15,7 @@ from benchmarks.hostile_fleet.scenarios import (
 )
 from privmm.planning.cost_model import LinkRates
 from privmm.testing.simulator.cluster import Settings, SimulatedBatch, SimulatedCluster, SimulatedJob
-from privmm.testing.simulator.links import SimulatedClient
+from privmm.testing.simulator.links import Link, SimulatedClient
 from privmm.testing.simulator.worker import SimulatedProfile
 
 FLEETS = ("swinging", "fixed", "full", "healthy")
@@ -35,6 +36,8 @@ class Night(NamedTuple):
     """Groups on the cluster at once."""
     client_count: int = 8
     client_bytes_per_second: float = 150e6
+    has_local_clients: bool = False
+    """Whether the clients run on the coordinators' machines, and share their links."""
     link_factor: float = 1.0
     """Multiplies the coordinators' rates."""
     worker_count: int = 300
@@ -72,7 +75,12 @@ class NightRun:
         ]
         cluster = self.cluster = SimulatedCluster(night.settings, profiles, night.seed)
         for index in range(night.client_count):
-            cluster.clients[str(index)] = SimulatedClient(cluster.clock, night.client_bytes_per_second)
+            rate = night.client_bytes_per_second
+            link = Link(cluster.clock, LinkRates(rate, rate, math.inf))
+            is_local = night.has_local_clients
+            cluster.clients[str(index)] = SimulatedClient(
+                cluster.links[index % len(cluster.links)] if is_local else link
+            )
         cohorts = range(night.cohort_count)
         self._groups = [
             self._list_jobs(cohorts[first : first + night.group_size], index)
@@ -120,7 +128,6 @@ class NightRun:
         )
         self._uploaded_ids |= widths.keys()
         routes = list(itertools.product(cluster.clients.values(), cluster.links))
-        cluster.byte_counts["uploads"] += size_bytes
         progress = Counter()
 
         def finish_part():
@@ -132,7 +139,8 @@ class NightRun:
         for client, link in routes:
             part_bytes = size_bytes // len(routes)
             cluster.copy_bytes("uploads", part_bytes, link, cluster.get_other_link(link))
-            client.link.start_transfer(part_bytes, link, finish_part)
+            cluster.count_client_bytes("uploads", part_bytes, client, link)
+            client.link.start_transfer(0 if client.link is link else part_bytes, link, finish_part)
 
     def _finish_job(self, job):
         self._unfinished = [jobs for jobs in (jobs - {job} for jobs in self._unfinished) if jobs]

@@ -11,6 +11,7 @@ from privmm.protocol.counters import Counters
 CONSUMER_LEASE_S = 15.0
 """This long after a consumer's last poll, its jobs go on as stored jobs."""
 MAX_POLL_WAIT_S = 2.0
+_MAX_HOST_COUNT = 1024
 
 
 class HeldBlock(msgspec.Struct, frozen=True):
@@ -22,7 +23,7 @@ class HeldBlock(msgspec.Struct, frozen=True):
     chunks: tuple[Chunk, ...]
 
 
-class StreamPoll(Request, frozen=True, kw_only=True):
+class StreamPoll(Request, frozen=True, kw_only=True, omit_defaults=True):
     session_id: Annotated[str, msgspec.Meta(max_length=64)]
     """Random for each run of the consumer. A new one starts its unfinished jobs from their first rows."""
     delivered_rows: Annotated[dict[str, Dimension], msgspec.Meta(max_length=MAX_UNFINISHED_JOB_COUNT)]
@@ -31,6 +32,8 @@ class StreamPoll(Request, frozen=True, kw_only=True):
     """The products whose next rows the consumer has asked for."""
     lost_block_ids: tuple[int, ...] = ()
     """Blocks that could not be read. They are computed again."""
+    local_hosts: Annotated[tuple[str, ...], msgspec.Meta(max_length=_MAX_HOST_COUNT)] = ()
+    """The coordinators' hosts that are the consumer's own machine."""
     version: int = -1
     wait_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_POLL_WAIT_S)] = 0.0
     """How long the reply may wait for a version other than `version`."""

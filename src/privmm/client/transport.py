@@ -93,6 +93,10 @@ class Transport:
         """Avoid the coordinators that `other` has found silent. Any thread may call this."""
         self._endpoints, self._suspected_until = list(other._endpoints), dict(other._suspected_until)
 
+    def get_hosts(self) -> set[str]:
+        """Return the hosts of the profile's coordinators, and of those discovered since."""
+        return {endpoint.host for endpoint in self._endpoints}
+
     def set_coordinators(self, coordinators: Sequence[CoordinatorRecord]) -> None:
         self._discovered_at = time.monotonic()
         self.chunks.set_coordinators(coordinators)

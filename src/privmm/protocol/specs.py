@@ -94,6 +94,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     shard_bytes_per_second: float | None = None
     """The probed outbound rate of a shard, if the coordinators' links are slower than the workers'."""
     paths: Paths = DIRECT_PATHS
+    local_coordinators: frozenset[str] = frozenset()
+    """The coordinators on the consumer's machine, whose blocks reach it without crossing a link."""
 
 
 class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):

@@ -96,6 +96,10 @@ class Job:
         """On slow links a worker would finish pieces faster than it can send them, and all would be late."""
         return self.spec.limit != "link"
 
+    def is_remote_shard(self, shard: FleetShard) -> bool:
+        """Whether the consumer is on a coordinator's machine, and `shard` is on another."""
+        return bool(self.spec.local_coordinators) and shard.coordinator not in self.spec.local_coordinators
+
     def get_priority(self, block_index: int) -> Priority:
         return self.spec.size_class, self.spec.group, block_index, self.sequence
 

@@ -45,6 +45,8 @@ URGENT_MEMORY_FRACTION = 0.1
 wait."""
 HOME_SHARD_LEAD = 1.5
 """In open cells: the preference for the shard that has a stripe's projection, and so computes its checks."""
+REMOTE_SHARD_PENALTY = 0.5
+"""In open cells: it only breaks ties, so that a consumer's machine gets no more than its part of the work."""
 MIN_PRELOAD_BYTES = 32 << 20
 """A smaller share is read from a worker's disk while the task before it runs, and needs no notice."""
 

@@ -5,7 +5,7 @@ import heapq
 import itertools
 import operator
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
@@ -96,18 +96,29 @@ class Window:
             self._open_parts(partial_block, max_count, class_counts)
         queue = sorted((job.get_priority(job.pending[-1]), job) for job in self.jobs.values() if job.pending)
         consumer_count = len({job.spec.run.consumer_id for job in self.jobs.values()} - {None})
+
+        def may_open_block(job: Job) -> bool:
+            return (
+                class_counts[job.spec.size_class, job in stalled_jobs] < max_count
+                and not self._awaits_consumer(job, consumer_count)
+                and self._roles.may_open_cell(job, *self.get_block_shares(job, job.pending[-1], 0))
+            )
+
         while queue:
-            job = heapq.heappop(queue)[1]
-            cell_count = class_counts[job.spec.size_class, job in stalled_jobs]
-            if cell_count >= max_count or self._awaits_consumer(job, consumer_count):
+            if not may_open_block(job := queue[0][1]):
+                heapq.heappop(queue)
                 continue
-            if not self._roles.may_open_cell(job, *self.get_block_shares(job, job.pending[-1], 0)):
-                continue
-            if not (block := self._open_block(job)):
+            if not (shard := self._choose_shard(job)):
                 if job not in stalled_jobs:
                     return
                 queue = sorted(item for item in queue if item[1] not in stalled_jobs)
                 continue
+            if job.is_remote_shard(shard) and (local_choice := self._find_local_block(job, may_open_block)):
+                job, shard = local_choice
+                queue = sorted(item for item in queue if item[1] is not job)
+            else:
+                heapq.heappop(queue)
+            block = self._open_block(job, shard)
             self._open_parts(block, max_count, class_counts)
             if job.pending:
                 heapq.heappush(queue, (job.get_priority(job.pending[-1]), job))
@@ -218,20 +229,42 @@ class Window:
             if is_idle or shard.reserved_bytes + size_bytes <= fraction * shard.capacity_bytes:
                 yield shard
 
-    def _open_block(self, job: Job) -> Block | None:
+    def _choose_shard(self, job: Job) -> FleetShard | None:
+        """Return the least loaded shard with room for the next block of `job`."""
         a, b = self.get_block_shares(job, job.pending[-1], 0)
-        size_bytes = get_product_buffer_bytes(a.geometry.width, b.geometry.width)
         home = a.segments[0].shard if len(a.segments) == 1 else None
 
         def get_load(shard: FleetShard) -> tuple[float, int]:
             lead = tuning.HOME_SHARD_LEAD if shard.name == home else 0
+            lead = -tuning.REMOTE_SHARD_PENALTY if job.is_remote_shard(shard) else lead
             return shard.cell_count - lead, shard.reserved_bytes
 
-        shards = self._iterate_shards(size_bytes + _get_cell_size(a, b), job)
+        shards = self._iterate_shards(_get_block_size(a, b) + _get_cell_size(a, b), job)
         if any(shard.coordinator != job.avoided_coordinator for shard in self._fleet.live_shards):
             shards = (shard for shard in shards if shard.coordinator != job.avoided_coordinator)
-        if (shard := min(shards, key=get_load, default=None)) is None:
-            return None
+        return min(shards, key=get_load, default=None)
+
+    def _find_local_block(
+        self, urgent_job: Job, may_open_block: Callable[[Job], bool]
+    ) -> tuple[Job, FleetShard] | None:
+        """Return a job whose consumer's machine has a free shard, to open before `urgent_job`.
+
+        The search ends after a window's length of blocks. Those of a machine that is behind accumulate in
+        that range until it holds no other, and then go to remote shards. So no shard stays idle.
+        """
+        consumer_ids = {urgent_job.spec.run.consumer_id}
+        for job, _ in itertools.islice(self.iterate_pending_blocks(), len(self.cells)):
+            if job.spec.size_class != urgent_job.spec.size_class:
+                continue
+            if job.spec.local_coordinators and job.spec.run.consumer_id not in consumer_ids:
+                consumer_ids.add(job.spec.run.consumer_id)
+                shard = self._choose_shard(job) if may_open_block(job) else None
+                if shard and not job.is_remote_shard(shard):
+                    return job, shard
+        return None
+
+    def _open_block(self, job: Job, shard: FleetShard) -> Block:
+        size_bytes = _get_block_size(*self.get_block_shares(job, job.pending[-1], 0))
         block = Block(next(self._ids), job, job.pending.pop(), shard, size_bytes)
         self.blocks[block.id] = job.blocks[block.index] = block
         job.last_opened_index = max(job.last_opened_index, block.index)
@@ -303,6 +336,10 @@ class Window:
             self._fleet.pace.link_bytes_per_second,
         )
         self._outbox.send_to_shard(shard.name, command)
+
+
+def _get_block_size(a: Share, b: Share) -> int:
+    return get_product_buffer_bytes(a.geometry.width, b.geometry.width)
 
 
 def _get_cell_size(a: Share, b: Share) -> int:

@@ -14,6 +14,7 @@ import aiohttp
 from privmm.chunks.streams import HeldBlock, StreamPoll, StreamReply
 from privmm.chunks.transfer import is_exact_cover
 from privmm.client.batch.block_reader import BlockReader, RowRange, Rows, list_ranges
+from privmm.client.batch.local_hosts import LocalHosts
 from privmm.client.connection import Connection
 from privmm.client.transport import RETRY_DELAY_S, create_path
 from privmm.config import ClientConfig
@@ -33,6 +34,7 @@ class BlockStream:
         self._delivered_rows: dict[str, int] = {}
         self._reading_run_ids: set[str] = set()
         self._lost_ids: set[int] = set()
+        self._local_hosts = LocalHosts()
         self._error: BaseException | None = None
         self._changed, self._has_news = asyncio.Event(), asyncio.Event()
         self._reader: BlockReader
@@ -181,6 +183,7 @@ class BlockStream:
             delivered_rows=self._delivered_rows,
             reading_run_ids=tuple(self._reading_run_ids),
             lost_block_ids=tuple(self._lost_ids),
+            local_hosts=self._local_hosts.select(self._connection.transport.get_hosts()),
             version=version,
             wait_s=wait_s,
         )

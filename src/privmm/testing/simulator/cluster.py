@@ -221,10 +221,15 @@ class SimulatedCluster:
                 size_bytes = _PRODUCT_ENTRY_BYTES * cell.a.geometry.width * cell.b.geometry.width
                 release = functools.partial(self.term.send_call, self._release_block, block.id)
                 if consumer_id:
-                    self.byte_counts["products"] += size_bytes
-                    self.clients[consumer_id].read_block(link, size_bytes, release)
+                    client = self.clients[consumer_id]
+                    self.count_client_bytes("products", size_bytes, client, link)
+                    client.read_block(link, size_bytes, release)
                 else:
                     self.copy_bytes("products", size_bytes, link, self.get_other_link(link), release)
+
+    def count_client_bytes(self, kind: str, size_bytes: int, client: SimulatedClient, link: Link) -> None:
+        if client.link is not link:
+            self.byte_counts[kind] += size_bytes * (2 if client.link in self.links else 1)
 
     def get_other_link(self, link: Link) -> Link:
         """Return the link of a random other coordinator, or `link` if there is none."""
@@ -341,6 +346,7 @@ class SimulatedCluster:
             set_id = set_ids.get((matrix_id, partition))
             return set_id or self.sharing_sets.create_set(matrix_id, partition, holder_ids)
 
+        client_link = self.clients[job.consumer_id].link if job.consumer_id else None
         return JobSpec(
             Run(
                 run_id,
@@ -360,4 +366,7 @@ class SimulatedCluster:
             active.list_unfinished_blocks(layout),
             summary.shard_bytes_per_second,
             choice.workload.paths,
+            frozenset(
+                name.partition("/")[0] for name, shard in self.shards.items() if shard.link is client_link
+            ),
         )

@@ -47,8 +47,9 @@ class SimulatedClient:
 
     _CONCURRENT_READ_COUNT = 4
 
-    def __init__(self, clock: Clock, bytes_per_second: float) -> None:
-        self.link = Link(clock, LinkRates(bytes_per_second, bytes_per_second, math.inf))
+    def __init__(self, link: Link) -> None:
+        """`link` may be a coordinator's, if the client runs on that machine."""
+        self.link = link
         self._waiting_reads = deque[tuple[Link, int, Callable[[], None]]]()
         self._read_count = 0
 
@@ -63,4 +64,4 @@ class SimulatedClient:
             self._waiting_reads.append((sender, size_bytes, on_done))
         else:
             self._read_count += 1
-            sender.start_transfer(size_bytes, self.link, finish_read)
+            sender.start_transfer(0 if sender is self.link else size_bytes, self.link, finish_read)

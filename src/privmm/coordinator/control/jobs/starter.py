@@ -22,7 +22,7 @@ from privmm.coordinator.messages import MemoryShortage
 from privmm.coordinator.stored_masks import count_mask_bytes
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.metadata.access_records import POLICY_KEY, get_policy, has_lost_access_changes
-from privmm.metadata.records import JobRecord, Plan, SharingSetRecord
+from privmm.metadata.records import CoordinatorRecord, JobRecord, Plan, SharingSetRecord
 from privmm.protocol.api import MAX_MANIFEST_BYTES
 from privmm.protocol.specs import JobSpec, Run
 from privmm.scheduling.events import StartJob
@@ -215,9 +215,14 @@ class JobStarter:
                     indexes,
                     self._planner.summarize_fleet().shard_bytes_per_second,
                     plan.paths,
+                    self._find_local_coordinators(consumer_id),
                 )
             )
         )
+
+    def _find_local_coordinators(self, consumer_id: str | None) -> frozenset[str]:
+        hosts, records = self._streams.get_local_hosts(consumer_id), self._catalog.get_all(CoordinatorRecord)
+        return frozenset(name for name, record in records.items() if record.endpoint.host in hosts)
 
     def _get_runnable_plan(self, job: ActiveJob) -> Plan | None:
         is_runnable = (

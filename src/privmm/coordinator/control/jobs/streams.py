@@ -42,6 +42,7 @@ class _Consumer:
     session_id: str | None = None
     """None before the first poll, and after the lease has lapsed."""
     has_lapsed: bool = False
+    local_hosts: tuple[str, ...] = ()
     delivered_rows: dict[str, int] = field(default_factory=dict)
     reading_run_ids: set[str] = field(default_factory=set)
     suspended_run_ids: set[str] = field(default_factory=set)
@@ -100,6 +101,9 @@ class Streams:
         is_streamable = not layout.a.transposed and band_bytes <= min(_MAX_BAND_BYTES, self._get_pool_bytes())
         return record.consumer_id if is_streamable and not job.entry_count else None
 
+    def get_local_hosts(self, consumer_id: str | None) -> tuple[str, ...]:
+        return self._consumers[consumer_id].local_hosts if consumer_id else ()
+
     def release_space(self, run_id: str) -> None:
         if consumer_id := self._consumer_ids.pop(run_id, None):
             self._consumers[consumer_id].stored_sizes.pop(run_id, None)
@@ -145,7 +149,7 @@ class Streams:
         consumer = self._get_consumer(consumer_id)
         if consumer.session_id != poll.session_id:  # A rerun has none of the earlier run's rows.
             self._restart_jobs(consumer_id, poll.session_id)
-        consumer.polled_at = time.monotonic()
+        consumer.polled_at, consumer.local_hosts = time.monotonic(), poll.local_hosts
         for run_id in poll.delivered_rows.keys() & self._table.jobs.keys():
             if poll.delivered_rows[run_id] > consumer.delivered_rows.get(run_id, 0):
                 consumer.delivered_rows[run_id] = poll.delivered_rows[run_id]
