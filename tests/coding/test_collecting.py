@@ -100,7 +100,7 @@ class Collection:
     def compute_results(self):
         count, exponents, results = self.pieces[self.points[0]][0].size, self.code.get_product_exponents(), []
         for prime_index in range(self.code.prime_count):
-            store = PartStore(OpenCollection(0, prime_index, count, len(self.points)))
+            store = PartStore(OpenCollection(0, prime_index, count, len(self.points), b""))
             for row, (point, key) in enumerate(self.keys.items()):
                 part = pack_part(self.pieces[point][prime_index].ravel(), prime_index)
                 store.get_part(row)[:] = add_pad(part, key, prime_index, count)

@@ -4,6 +4,7 @@ An author answers a Forward with PartsPushed to the shard, and a Part to each co
 only if its author and its collector report the same hash, so it can later prove whose fault a wrong one is.
 """
 
+import hashlib
 from typing import Annotated
 
 import msgspec
@@ -17,6 +18,11 @@ _RANGE_ALIGNMENT = 512
 
 PartHash = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 """The SHA-256 of a padded part."""
+
+
+def compute_ticket(ticket_key: bytes, author_name: str) -> bytes:
+    """Return what admits one author's part, so that unsolicited parts cannot fill a collection."""
+    return hashlib.blake2s(author_name.encode(), key=ticket_key, digest_size=16).digest()
 
 
 def get_result_range_length(block_count: int) -> int:
@@ -33,6 +39,7 @@ class OpenCollection(Message, frozen=True):
     prime_index: int
     residue_count: int
     recovery_threshold: int
+    ticket_key: bytes
 
 
 class Interpolate(Message, frozen=True):
@@ -94,6 +101,7 @@ class Forward(Message, frozen=True):
     pad_key: bytes
     collection_ids: list[int]
     peer_indexes: list[int]
+    tickets: list[bytes]
 
 
 class PartsPushed(Message, frozen=True):
@@ -110,6 +118,7 @@ class PushFailed(Message, frozen=True):
 
 class Part(Message, frozen=True):
     collection_id: int
+    ticket: bytes
 
 
 CollectorCommand = OpenCollection | Interpolate | FetchParts | CloseCollection

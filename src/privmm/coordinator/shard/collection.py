@@ -60,6 +60,7 @@ class CollectorRecord:
     deadline: float
     """For its next answer."""
     collection_id: int = field(default_factory=lambda: secrets.randbits(63))
+    ticket_key: bytes = field(default_factory=lambda: draw_keys(1), repr=False)
     is_open: bool = False
     part_hashes: dict[str, bytes] = field(default_factory=dict)
     expected_sizes: deque[int] = field(default_factory=deque)
@@ -119,14 +120,16 @@ class CollectedCell:
         pending, self._authors, self._pending = self._pending, {}, {}
         self.phase = Phase.GATHERING
         found = list(filter(None, map(self._table.find_collector, self._candidate_keys)))
-        deadline = self._actions.get_time() + self._table.get_answer_timeout_s()
+        deadline = self._table.get_time() + self._table.get_answer_timeout_s()
         for prime_index in range(self.code.prime_count if found else 0):
             session, peer_index = found[prime_index % len(found)]
             self.collectors.append(collector := CollectorRecord(session, peer_index, deadline))
             self._table.cells_by_collection[collector.collection_id] = self, prime_index
             self._table.directory.send_update(session)
             dimensions = prime_index, self.residue_count, self.code.recovery_threshold
-            session.send_message(messages.OpenCollection(collector.collection_id, *dimensions))
+            session.send_message(
+                messages.OpenCollection(collector.collection_id, *dimensions, collector.ticket_key)
+            )
         for author in pending.values():
             self.receive_offer(author.session, author.offer)
 
@@ -222,11 +225,14 @@ class CollectedCell:
             self._actions.refresh_holders(self)  # Another shard may have recorded this newcomer.
             self._grant_piece(author)
             return
-        author.forwarded_at = self._actions.get_time()
+        author.forwarded_at = self._table.get_time()
         ids = [collector.collection_id for collector in self.collectors]
         indexes = [collector.peer_index for collector in self.collectors]
+        tickets = [messages.compute_ticket(item.ticket_key, author.name) for item in self.collectors]
         self._table.directory.send_update(author.session)
-        author.session.send_message(messages.Forward(self.command.cell_id, author.pad_key, ids, indexes))
+        author.session.send_message(
+            messages.Forward(self.command.cell_id, author.pad_key, ids, indexes, tickets)
+        )
 
     def _match_hashes(self, author: AuthorRecord) -> None:
         held_hashes = [collector.part_hashes.get(author.name) for collector in self.collectors]
@@ -323,7 +329,7 @@ class CollectedCell:
             collector.expected_sizes, collector.results, collector.deadline = deque(), [], math.inf
 
     def _expect_payloads(self, collector: CollectorRecord, sizes: list[int]) -> None:
-        collector.expected_sizes, collector.answered_at = deque(sizes), self._actions.get_time()
+        collector.expected_sizes, collector.answered_at = deque(sizes), self._table.get_time()
         collector.deadline = collector.answered_at + self._table.get_answer_timeout_s()
 
     def _fetch_parts(self, authors: list[AuthorRecord]) -> None:

@@ -99,7 +99,7 @@ class CollectionTable:
         self._pushes = defaultdict[str, tuple[set[str], set[str]]](lambda: (set(), set()))
         """By collector key: the authors whose last push to it has failed, and has arrived."""
         self._push_latencies, self._payload_intervals = _Latencies(), _Latencies()
-        self._has_timer = False
+        self._has_timer, self._check_at, self._paused_s = False, 0.0, 0.0
 
     def open_cell(
         self,
@@ -113,7 +113,7 @@ class CollectionTable:
         pieces.on_full = self._request_results
         cell.open_collections()
         if not self._has_timer:
-            self._check_deadlines()
+            self._schedule_check()
 
     def close_cell(self, cell_id: int) -> None:
         if cell := self.cells.pop(cell_id, None):
@@ -169,6 +169,10 @@ class CollectionTable:
 
     # What the cells record and ask.
 
+    def get_time(self) -> float:
+        """This clock stops while the shard is paused or busy, since it then reads no answer."""
+        return self.actions.get_time() - self._paused_s
+
     def find_collector(self, worker_key: str) -> tuple[CollectingSession, int] | None:
         """Return the session and the peer index of an active worker that has a peer port."""
         session = self._sessions.get(worker_key)
@@ -190,7 +194,7 @@ class CollectionTable:
 
     def record_delivery(self, author: AuthorRecord) -> None:
         self.disputed_names.discard(author.name)
-        self._push_latencies.samples_s.append(self.actions.get_time() - author.forwarded_at)
+        self._push_latencies.samples_s.append(self.get_time() - author.forwarded_at)
 
     def get_push_timeout_s(self, cell: CollectedCell) -> float:
         """All authors may push at once, so the collector's link carries R parts before the last arrives."""
@@ -202,7 +206,7 @@ class CollectionTable:
 
     def extend_deadline(self, collector: CollectorRecord) -> None:
         """Each payload earns a multiple of the usual interval, so a collector cannot trickle its result."""
-        now = self.actions.get_time()
+        now = self.get_time()
         self._payload_intervals.samples_s.append(now - collector.answered_at)
         earned_s = _ANSWER_TIMEOUT_FACTOR * self._payload_intervals.get_median_s()
         deadline = min(collector.deadline + earned_s, now + _MIN_ANSWER_TIMEOUT_S + earned_s)
@@ -221,11 +225,16 @@ class CollectionTable:
             if len(sizes) < _WINDOW_CELL_COUNT or sum(sizes) < _WINDOW_BYTES or not cell.collectors:
                 cell.request_results()
 
+    def _schedule_check(self) -> None:
+        self._has_timer, self._check_at = True, self.get_time() + _CHECK_INTERVAL_S
+        self.actions.call_later(_CHECK_INTERVAL_S, self._check_deadlines)
+
     def _check_deadlines(self) -> None:
-        self._has_timer = bool(self.cells)
+        self._has_timer = False
+        self._paused_s += max(0.0, self.get_time() - self._check_at)
         for cell_id, cell in self.cells.items():
-            cell.check_deadlines(self.actions.get_time())
+            cell.check_deadlines(self.get_time())
             self.receiver.note_backlog(cell_id)
-        if self._has_timer:
+        if self.cells:
             self._request_results()
-            self.actions.call_later(_CHECK_INTERVAL_S, self._check_deadlines)
+            self._schedule_check()

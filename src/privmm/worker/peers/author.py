@@ -65,5 +65,5 @@ class Author(PeerRole):
             shard, messages.PartsPushed(ids[0], [part_hash for _, part_hash in parts])
         )
         task.collection_ids = dict(zip(peers, ids, strict=True))
-        for peer, collection_id, (part, _) in zip(peers, ids, parts, strict=True):
-            self._network.send_to_peer(peer, messages.Part(collection_id), part)
+        for peer, collection_id, ticket, (part, _) in zip(peers, ids, forward.tickets, parts, strict=True):
+            self._network.send_to_peer(peer, messages.Part(collection_id, ticket), part)

@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import hmac
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -118,6 +119,9 @@ class Collector(PeerRole):
         collection = self.collections.get(message.collection_id)
         if (
             collection is None
+            or not hmac.compare_digest(
+                message.ticket, messages.compute_ticket(collection.command.ticket_key, peer.name)
+            )
             or peer.name in collection.rows
             or size_bytes != get_packed_size(collection.command.residue_count)
             or len(collection.rows) * size_bytes >= collection.size_bytes
