@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.hostile_fleet.scenarios import force_splits
-from privmm.coordinator.shard import collection
+from privmm.coordinator.shard import collection, collection_table
 from privmm.coordinator.shard.collection import Phase
 from privmm.coordinator.shard.privacy_gate import PrivacyGate
 from privmm.protocol import collecting_messages as messages
@@ -87,7 +87,8 @@ def test_audits_exclude_the_liars_and_no_other(behavior):
     assert cluster.excluded_keys == find_keys(cluster, behavior)
 
 
-def test_a_staggered_liar_costs_a_few_results_and_one_part():
+def test_a_staggered_liar_costs_a_few_results_and_one_part(monkeypatch):
+    monkeypatch.setattr(collection_table, "_WINDOW_BYTES", 0)  # As at full size, the cell count is the limit.
     cluster, fetched_counts = start_job(), []
 
     def count_parts(message, payload):
@@ -189,7 +190,7 @@ def test_a_pause_of_the_shard_fails_no_collector():
     wait_for_cell(cluster, lambda cell: cell.phase is Phase.RECEIVING)
     cluster.clock._events = [(time_s + 30, *rest) for time_s, *rest in cluster.clock._events]
     for shard in cluster.shards.values():
-        cluster.clock.call_at(cluster.clock.now + 30, shard.piece_receiver.state.collections._check_deadlines)
+        cluster.clock.call_at(cluster.clock.now + 30, shard.piece_receiver.state.collections._check_cells)
     finish_job(cluster)
     assert not list_rested_keys(cluster)
 

@@ -52,12 +52,13 @@ class Deadlines:
             if worker in lagging:
                 expected_s = assignment.expected_s + assignment.shard_s
                 late_at = min(late_at, assignment.assigned_at + tuning.LATE_FACTOR * expected_s)
+            overdue_at = math.inf if assignment.is_pushing else overdue_at
             if now >= overdue_at:
                 self._mark_overdue(cell, worker)
                 continue
             if now >= late_at:
                 cell.set_timing(worker, Timing.LATE)
-                self._fleet.late |= worker.as_set
+                self._fleet.late |= NO_WORKERS if assignment.is_pushing else worker.as_set
             next_at = overdue_at if now >= late_at else late_at
             earliest_at = now + tuning.MIN_CHECK_INTERVAL_FRACTION * assignment.expected_s
             cell.check_at = min(cell.check_at, max(next_at, earliest_at))

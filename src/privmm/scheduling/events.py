@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 
+import msgspec
+
 from privmm.protocol.commands import Message
 from privmm.protocol.specs import JobSpec, SegmentSpec, WorkerStatus
 
@@ -53,6 +55,8 @@ class PiecesChecked(Message, frozen=True):
     accepted_keys: list[str]
     duplicate_keys: list[str]
     is_backlogged: bool
+    push_states: dict[str, bool] = msgspec.field(default_factory=dict)
+    """By key: True once an author waits for collectors, and False once it must send its piece directly."""
 
 
 class PiecesWithdrawn(Message, frozen=True):

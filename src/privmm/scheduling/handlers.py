@@ -248,6 +248,10 @@ class EventHandlers:
         if not (cell := self._window.cells.get(event.cell_id)):
             return
         cell.is_backlogged = event.is_backlogged
+        for key, is_pushing in event.push_states.items():
+            if (author := self._fleet.workers.get(key)) and (assignment := cell.assignments.get(author)):
+                assignment.is_pushing = is_pushing
+                assignment.assigned_at = assignment.assigned_at if is_pushing else now
         accepted_keys, duplicate_keys = event.accepted_keys, event.duplicate_keys
         if cell.task.is_collected:
             workers = filter(None, map(self._fleet.workers.get, (*accepted_keys, *duplicate_keys)))

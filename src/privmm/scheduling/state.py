@@ -152,6 +152,8 @@ class Assignment:
     """Whether the worker lacked one of the cell's shares when it got the task."""
     is_held: bool = False
     """Whether the worker claims to have finished the piece."""
+    is_pushing: bool = False
+    """Whether its piece waits for collectors. The shard times that, since either worker may be at fault."""
 
 
 class CellState(enum.Enum):

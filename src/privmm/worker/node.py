@@ -64,7 +64,8 @@ class Worker:
         self.peers.add_role(Dealer(self.peers, self._budgets.memory_bytes))
         self.peers.add_role(Recipient(self.peers, self, self._budgets.memory_bytes, random.Random()))
         self.peers.add_role(Author(self.peers, self._state))
-        self.peers.add_role(Collector(self.peers, self._budgets.role_memory_bytes))
+        self._collector = Collector(self.peers, self._budgets.role_memory_bytes)
+        self.peers.add_role(self._collector)
         self._is_draining = self._has_probed_link = False
         self._is_refused = asyncio.Event()
         self._refusal = ""
@@ -84,7 +85,7 @@ class Worker:
         self._state.report_status()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_DRAIN_TIMEOUT_S):
-                while self._state.tasks:
+                while self._state.tasks or self._collector.collections:
                     await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
         self._state.cancel_tasks()
         await self.connector.close()

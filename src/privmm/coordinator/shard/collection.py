@@ -104,8 +104,8 @@ class CollectedCell:
 
     @property
     def is_backlogged(self) -> bool:
-        """Whether a collector may be the cause of the cell's delay."""
-        return any(name not in self._table.disputed_names for name in self._pending)
+        """Whether so many pieces wait for collectors that the cell's delay says nothing of the fleet."""
+        return 2 * len(self._pending) >= self.code.recovery_threshold
 
     @property
     def is_ready(self) -> bool:
@@ -131,6 +131,7 @@ class CollectedCell:
                 messages.OpenCollection(collector.collection_id, *dimensions, collector.ticket_key)
             )
         for author in pending.values():
+            self._table.receiver.report_push(self.command.cell_id, author.session.key, False)
             self.receive_offer(author.session, author.offer)
 
     def close_collections(self) -> None:
@@ -155,8 +156,7 @@ class CollectedCell:
         timeout_s = self._table.get_push_timeout_s(self)
         late = [author for author in self._pending.values() if now > author.forwarded_at + timeout_s]
         for author in late:
-            for collector in self.collectors if author.part_hashes else ():
-                self._table.record_push(collector, author.name, author.name in collector.part_hashes)
+            self._record_pushes(author)
         if failed := [
             item
             for item in self.collectors
@@ -183,6 +183,7 @@ class CollectedCell:
             author = AuthorRecord(session, offer)
             if self.collectors and len(self._authors) * self.part_bytes < self._collection_bytes:
                 self._authors[name] = self._pending[name] = author
+                self._table.receiver.report_push(self.command.cell_id, session.key, True)
                 self._forward_piece(author)
                 return
         if name not in self._authors or author.is_direct or author.session is not session:
@@ -201,7 +202,6 @@ class CollectedCell:
         names = [name for name in part_hashes if name in self._pending and name not in collector.part_hashes]
         for name in names:
             collector.part_hashes[name] = part_hashes[name]
-            self._table.record_push(collector, name, True)
             self._match_hashes(self._pending[name])
         return len(names)
 
@@ -239,6 +239,7 @@ class CollectedCell:
         if author.forwarded_at == math.inf or not author.part_hashes or None in held_hashes:
             return
         self.peer_bytes += self.pieces.piece_size_bytes
+        self._record_pushes(author)
         if held_hashes != author.part_hashes:
             self._grant_piece(author)
             return
@@ -246,13 +247,19 @@ class CollectedCell:
         self._table.record_delivery(author)
         self._accept_parts(author)
 
+    def _record_pushes(self, author: AuthorRecord) -> None:
+        for collector, part_hash in zip(self.collectors, author.part_hashes, strict=False):
+            self._table.record_push(
+                collector, author.name, collector.part_hashes.get(author.name) == part_hash
+            )
+
     def _accept_parts(self, author: AuthorRecord) -> None:
         self.pieces.accept_piece(ReceivedPiece(author.session.key, author.session.identity, None))
 
     def _grant_piece(self, author: AuthorRecord) -> None:
         del self._pending[author.name]
         author.is_direct = True
-        self._table.disputed_names.add(author.name)
+        self._table.receiver.report_push(self.command.cell_id, author.session.key, False)
         if not self.pieces.is_full:
             self._table.receiver.grant_piece(author.session.key, author.offer)
 

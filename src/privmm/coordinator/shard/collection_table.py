@@ -25,7 +25,7 @@ _WINDOW_CELL_COUNT, _WINDOW_BYTES = 2, 64 << 20
 """Results that are requested and unchecked stop at the later of these. A liar spoils no others."""
 _CHECK_INTERVAL_S = 0.25
 _SAMPLE_COUNT = 64
-_MIN_PUSH_TIMEOUT_S, _PUSH_TIMEOUT_FACTOR = 2.0, 4
+_MIN_PUSH_TIMEOUT_S, _PUSH_TIMEOUT_FACTOR = 0.5, 4
 _MIN_ANSWER_TIMEOUT_S, _ANSWER_TIMEOUT_FACTOR = 4.0, 8
 _INITIAL_LATENCY_S = 0.5
 
@@ -66,6 +66,8 @@ class CollectionActions(Protocol):
 class DirectReceiver(Protocol):
     def grant_piece(self, worker_key: str, offer: Offer) -> None: ...
 
+    def report_push(self, cell_id: int, worker_key: str, is_pushing: bool) -> None: ...
+
     def withdraw_pieces(self, cell_id: int, worker_keys: list[str]) -> None: ...
 
     def note_backlog(self, cell_id: int) -> None: ...
@@ -94,8 +96,6 @@ class CollectionTable:
         self.cells: dict[int, CollectedCell] = {}
         self.cells_by_collection: dict[int, tuple[CollectedCell, int]] = {}
         """With the collection's prime index."""
-        self.disputed_names: set[str] = set()
-        """The authors whose last push failed. Their pushes do not suspend the scheduler's deadlines."""
         self._pushes = defaultdict[str, tuple[set[str], set[str]]](lambda: (set(), set()))
         """By collector key: the authors whose last push to it has failed, and has arrived."""
         self._push_latencies, self._payload_intervals = _Latencies(), _Latencies()
@@ -126,6 +126,8 @@ class CollectionTable:
         self.forget_pushes(worker_key)
         for cell in self.cells.values():
             cell.remove_author(name)
+        if self.cells:  # It may be a collector, and an audit may be the caller.
+            self.actions.call_later(0, self._check_cells)
 
     def is_payload_expected(self, session: CollectingSession, message: Message, size_bytes: int) -> bool:
         if not isinstance(message, messages.Result | messages.FetchedPart):
@@ -188,12 +190,11 @@ class CollectionTable:
         self._pushes.pop(collector_key, None)
 
     def is_collector_unreachable(self, collector: CollectorRecord) -> bool:
-        """Whether most pushes to it fail, and of more authors than can be malicious."""
+        """Whether a fifth of the pushes to it fail, and those of more authors than can be malicious."""
         failed, arrived = self._pushes.get(collector.session.key, ((), ()))
-        return len(failed) > len(arrived) and len(failed) > MALICIOUS_FRACTION * len(self._sessions)
+        return 4 * len(failed) > len(arrived) and len(failed) > MALICIOUS_FRACTION * len(self._sessions)
 
     def record_delivery(self, author: AuthorRecord) -> None:
-        self.disputed_names.discard(author.name)
         self._push_latencies.samples_s.append(self.get_time() - author.forwarded_at)
 
     def get_push_timeout_s(self, cell: CollectedCell) -> float:
@@ -219,7 +220,7 @@ class CollectionTable:
             sizes = [
                 other.result_bytes
                 for other in cells
-                if other.phase in (Phase.RECEIVING, Phase.CHECKING)
+                if other.phase not in (Phase.GATHERING, Phase.DONE)
                 and other.command.size_class <= cell.command.size_class
             ]
             if len(sizes) < _WINDOW_CELL_COUNT or sum(sizes) < _WINDOW_BYTES or not cell.collectors:
@@ -227,14 +228,17 @@ class CollectionTable:
 
     def _schedule_check(self) -> None:
         self._has_timer, self._check_at = True, self.get_time() + _CHECK_INTERVAL_S
-        self.actions.call_later(_CHECK_INTERVAL_S, self._check_deadlines)
+        self.actions.call_later(_CHECK_INTERVAL_S, self._run_timer)
 
-    def _check_deadlines(self) -> None:
+    def _run_timer(self) -> None:
         self._has_timer = False
+        self._check_cells()
+        if self.cells:
+            self._schedule_check()
+
+    def _check_cells(self) -> None:
         self._paused_s += max(0.0, self.get_time() - self._check_at)
         for cell_id, cell in self.cells.items():
             cell.check_deadlines(self.get_time())
             self.receiver.note_backlog(cell_id)
-        if self.cells:
-            self._request_results()
-            self._schedule_check()
+        self._request_results()

@@ -6,6 +6,7 @@ It does no I/O. `shard.piece_receiver` drives it with connections, and the simul
 import functools
 import math
 from collections.abc import Mapping
+from dataclasses import dataclass, field
 from typing import Protocol
 
 from privmm.coordinator.shard.cell import CellPieces, ReceivedPiece
@@ -18,6 +19,13 @@ from privmm.scheduling import events
 
 _REPORT_DELAY_S = 0.003
 """Verdicts are gathered for this long, except a cell's last."""
+
+
+@dataclass
+class _Verdicts:
+    accepted_keys: list[str] = field(default_factory=list)
+    duplicate_keys: list[str] = field(default_factory=list)
+    push_states: dict[str, bool] = field(default_factory=dict)
 
 
 class PieceReceiverActions(CollectionActions, Protocol):
@@ -39,8 +47,8 @@ class PieceReceiverState:
         self.collections = CollectionTable(actions, self, sessions, directory)
         self._grants = GrantWindow()
         self._grant_timer_at = math.inf
-        self._verdicts: dict[int, tuple[list[str], list[str]]] = {}
-        """By cell: the accepted and the duplicate pieces' worker keys that are not yet reported."""
+        self._verdicts: dict[int, _Verdicts] = {}
+        """By cell: those that are not yet reported."""
         self._backlogged_ids: set[int] = set()
 
     def open_cell(self, cell_id: int, cell: CellPieces) -> None:
@@ -62,6 +70,9 @@ class PieceReceiverState:
             self.note_backlog(offer.cell_id)
         else:
             self.grant_piece(session.key, offer)
+
+    def report_push(self, cell_id: int, worker_key: str, is_pushing: bool) -> None:
+        self._get_verdicts(cell_id).push_states[worker_key] = is_pushing
 
     def withdraw_pieces(self, cell_id: int, worker_keys: list[str]) -> None:
         self._report_verdicts()
@@ -106,11 +117,11 @@ class PieceReceiverState:
         self._issue_grants()
 
     def _record_verdict(self, cell_id: int, run: Run, piece: ReceivedPiece, is_valid: bool | None) -> None:
-        accepted_keys, duplicate_keys = self._get_verdicts(cell_id)
+        verdicts = self._get_verdicts(cell_id)
         if is_valid is None:
-            duplicate_keys.append(piece.worker_key)
+            verdicts.duplicate_keys.append(piece.worker_key)
         elif is_valid:
-            accepted_keys.append(piece.worker_key)
+            verdicts.accepted_keys.append(piece.worker_key)
             self._actions.accept_piece(piece.worker_key)
         else:
             fault = "is out of range, or fails Freivalds' test"
@@ -126,16 +137,19 @@ class PieceReceiverState:
         if self._is_backlogged(cell_id) != (cell_id in self._backlogged_ids):
             self._get_verdicts(cell_id)
 
-    def _get_verdicts(self, cell_id: int) -> tuple[list[str], list[str]]:
+    def _get_verdicts(self, cell_id: int) -> _Verdicts:
         if not self._verdicts:
             self._actions.call_later(_REPORT_DELAY_S, self._report_verdicts)
-        return self._verdicts.setdefault(cell_id, ([], []))
+        return self._verdicts.setdefault(cell_id, _Verdicts())
 
     def _report_verdicts(self) -> None:
-        for cell_id, keys in self._verdicts.items():
+        for cell_id, verdicts in self._verdicts.items():
             is_backlogged = self._is_backlogged(cell_id)
             (self._backlogged_ids.add if is_backlogged else self._backlogged_ids.discard)(cell_id)
-            self._actions.send_event(events.PiecesChecked(cell_id, *keys, is_backlogged))
+            keys = verdicts.accepted_keys, verdicts.duplicate_keys
+            self._actions.send_event(
+                events.PiecesChecked(cell_id, *keys, is_backlogged, verdicts.push_states)
+            )
         self._verdicts.clear()
 
     def _issue_grants(self) -> None:
