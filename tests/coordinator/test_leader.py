@@ -203,6 +203,15 @@ async def test_deleted_sets_leave_the_index_behind_one_that_lives(leader):
     assert len(index._expiries) < 2000
 
 
+@pytest.mark.parametrize(("host", "is_local"), [("127.0.0.1", True), ("192.0.2.1", False)])
+async def test_job_names_the_coordinators_on_its_consumers_machine(leader, host, is_local):
+    leader.set_fleet(POINTS, shard_memory_bytes=64 << 20)
+    poll = StreamPoll(session_id="session", delivered_rows={}, reading_run_ids=(), local_hosts=(host,))
+    await leader.dispatcher.streams.poll("consumer", poll)
+    spec = await leader.start_job(await leader.create_inputs(SHAPE), consumer_id="consumer")
+    assert len(spec.local_coordinators) == is_local
+
+
 async def test_absent_consumers_are_forgotten_while_the_cluster_is_busy(leader, monkeypatch):
     monkeypatch.setattr(streams, "CONSUMER_LEASE_S", 0.0)
     directory = leader.dispatcher.streams

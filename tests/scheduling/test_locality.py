@@ -1,4 +1,4 @@
-"""A consumer on a coordinator's machine gets its blocks from that machine's shards, unless they are behind."""
+"""A consumer on a coordinator's machine gets its blocks from its own shards, unless they are behind."""
 
 import heapq
 import random
@@ -31,7 +31,11 @@ def run_cells(job_counts, slowdowns=(1, 1, 1, 1), is_local=True):
         for index in range(job_count):
             local_coordinators = frozenset([coordinator] if is_local else [])
             spec = build_spec(
-                f"{coordinator}x{index}", 20, a="a", consumer=coordinator, local_coordinators=local_coordinators
+                f"{coordinator}x{index}",
+                20,
+                a="a",
+                consumer=coordinator,
+                local_coordinators=local_coordinators,
             )
             harness.send_event(events.StartJob(spec))
     harness.advance()
@@ -59,7 +63,11 @@ def test_blocks_stay_on_their_consumers_machines_in_a_full_window():
 
 @pytest.mark.parametrize(
     ("job_counts", "slowdowns", "min_local_fraction"),
-    [((4, 4, 4, 4), (1, 1, 1, 4), 0.75), ((8, 0, 0, 0), (1, 1, 1, 1), 0.2), ((8, 2, 1, 1), (1, 1, 1, 1), 0.5)],
+    [
+        ((4, 4, 4, 4), (1, 1, 1, 4), 0.75),
+        ((8, 0, 0, 0), (1, 1, 1, 1), 0.2),
+        ((8, 2, 1, 1), (1, 1, 1, 1), 0.5),
+    ],
     ids=["slow coordinator", "one consumer", "uneven consumers"],
 )
 def test_other_shards_take_the_blocks_of_a_machine_that_is_behind(job_counts, slowdowns, min_local_fraction):
