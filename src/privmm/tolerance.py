@@ -49,6 +49,19 @@ def bound_spreads(scores: Floats, error_bounds: Floats) -> Floats:
     return np.where(spreads > math.ulp(0.0), spreads, 0.0)
 
 
+def bound_spreads_quickly(scores: Floats, max_error_bounds: Floats) -> Floats:
+    """Return a looser lower bound than `bound_spreads`, with one sort. `scores` must have a row.
+
+    At least half of a column's scores are within its spread of the median, so the narrowest interval that
+    holds half of them is at most twice the spread.
+    """
+    columns = scores.T.copy()
+    columns.sort()
+    step = (len(scores) - 1) // 2
+    widths = (columns[:, step:] - columns[:, : len(scores) - step]).min(axis=1)
+    return np.asarray((widths / 2 - max_error_bounds).clip(0))
+
+
 class Refusal(msgspec.Struct, frozen=True):
     """The scores of a product whose error bounds exceed their limits. It holds no label."""
 

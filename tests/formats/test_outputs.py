@@ -1,8 +1,11 @@
 import csv
 import json
 
+import duckdb
 import numpy as np
 import pandas as pd
+import polars as pl
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from fsspec.implementations.memory import MemoryFileSystem
@@ -167,3 +170,17 @@ def test_pending_write_can_be_aborted_where_close_commits(eager_output):
     with pytest.raises(FileNotFoundError):
         location.write_bytes(b"superseded")
     assert eager_output.read_bytes() == b"complete"
+
+
+@pytest.mark.parametrize("dtype", ["int64", "float32", "float64"])
+@pytest.mark.parametrize("shape", [(0, 2), (1, 1), (70, 20), (20_000, 2)], ids=str)
+def test_three_readers_agree_on_a_parquet_output(tmp_path, shape, dtype):
+    path, values = tmp_path / "c.parquet", np.random.default_rng(0).integers(-99, 99, shape).astype(dtype)
+    row_ids = [["", "é" * 200, f"p{row}"][row % 3] for row in range(shape[0])]
+    names = [f'риск."{index}"' for index in range(shape[1])]
+    options = {"as_float": dtype != "int64", "float_dtype": dtype, "buffer_size_bytes": values.nbytes // 17}
+    write_matrix(path, shape, np.array_split(values, 3), row_ids=row_ids, column_names=names, **options)
+    tables = pq.read_table(path), pl.read_parquet(path).to_arrow(), pa.table(duckdb.read_parquet(str(path)))
+    for table in tables:
+        assert table.column_names == ["id", *names] and table["id"].to_pylist() == row_ids
+        np.testing.assert_array_equal(np.array([table[name] for name in names]).T, values, strict=True)

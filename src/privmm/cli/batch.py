@@ -1,6 +1,7 @@
 """`privmm batch`, and its subcommands `list`, `status` and `products`."""
 
 import contextlib
+import dataclasses
 from typing import TYPE_CHECKING, Any
 
 import click
@@ -35,9 +36,14 @@ _INPUT_DIRECTORY = PathOrUrlType(exists=True, file_okay=False)
 @add_option(
     "--format",
     type=click.Choice(["npy", "parquet", "csv", "tsv", "csv.gz", "tsv.gz"]),
-    default="npy",
+    show_default="npy, or parquet with --top-k",
     help="Tables keep row IDs and column names; npy does not.",
 )
+@add_option("--link", type=click.Choice(["logistic"]), help="Write probabilities. Implies --as-float.")
+@add_option(
+    "--output-dtype", type=click.Choice(["float64", "float32"]), help="Of the scores. Implies --as-float."
+)
+@add_option("--top-k", type=POSITIVE_INTEGER, metavar="N", help="Write only each column's N highest scores.")
 @add_input_options("features")
 @add_input_options("weights", "--fractional-bits", "weights_fractional_bits")
 @add_option(
@@ -59,6 +65,7 @@ _INPUT_DIRECTORY = PathOrUrlType(exists=True, file_okay=False)
     show_default="half of the cluster's free space",
     help="Limit on the products that the cluster stores for this batch, such as 50GB.",
 )
+@add_option("--client-memory", type=SIZE, default="3GiB", help="Limit on the memory of this process.")
 @add_option("--dry-run", is_flag=True, help="Upload nothing. Print the plan and its estimated costs.")
 @add_option("--json", "as_json", is_flag=True, help="Print the summary as JSON.")
 @run_options
@@ -84,8 +91,9 @@ def group(as_json: bool, dry_run: bool, **arguments: Any) -> None:
     for name, path in paths.items():
         if path is None:
             raise click.UsageError(f"Missing option '--{name}'.")
+    arguments["as_float"] |= bool(arguments["link"] or arguments["output_dtype"])
     scoring, display = pop_scoring_options(arguments, "features", "weights"), ProgressDisplay()
-    names = ("format", "part", "name", "batch_id", "force_takeover", "window", "result_space", "deadline_s")
+    names = arguments.keys() & {field.name for field in dataclasses.fields(BatchOptions)}
     options = BatchOptions(progress=display.show_progress, **{name: arguments.pop(name) for name in names})
     plan = BatchPlan(paths["features"], paths["weights"], paths["output"], scoring, options)
     for path in plan.ignored_paths:

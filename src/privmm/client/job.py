@@ -1,5 +1,6 @@
 """Handles of acknowledged jobs, with the semantics of concurrent.futures."""
 
+import itertools
 import math
 import queue
 import tempfile
@@ -9,7 +10,7 @@ from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import CancelledError, Future
 from contextlib import ExitStack, closing, suppress
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -20,22 +21,31 @@ from privmm.chunks.manifests import Manifest, RowReader, split_rows
 from privmm.chunks.scales import Scales, read_scales
 from privmm.client.arguments import check_flag
 from privmm.client.connection import Connection
-from privmm.client.formats import PathOrUrl, check_output_path, parse_location, write_matrix
+from privmm.client.formats import Location, PathOrUrl, check_output_path, parse_location, write_matrix
 from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.suffixes import get_suffix
 from privmm.client.labels import decode_labels, read_label_bytes
 from privmm.client.progress import Progress, open_progress
-from privmm.client.scoring.conversion import ScoreConverter, ScoreSettings
+from privmm.client.scoring.conversion import (
+    PREDICTION_ROW_COUNT,
+    MispredictionError,
+    ScoreConverter,
+    ScoreSettings,
+)
+from privmm.client.scoring.links import OutputOptions, ScoreTransform
 from privmm.client.threads import SIGNAL_CHECK_PERIOD_S
 from privmm.client.transport import NotFoundError, create_path
 from privmm.errors import InvalidInputError, JobFailedError, PrivmmError
 from privmm.protocol.api import JobInfo, JobState, JobStatus, WaitReply, WaitRequest
-from privmm.tolerance import ToleranceError
+from privmm.tolerance import Floats, ToleranceError
 
 MAX_BLOCK_BYTES = 256 << 20
 PREFETCH_BLOCK_COUNT = 3
 MIN_TIMEOUT_S = 0.1
-MAX_SPOOL_MEMORY_BYTES = 64 << 20
+MAX_SPOOL_MEMORY_BYTES = 16 << 20
+
+Blocks = Generator[NDArray[Any], None, None]
+ResultT = TypeVar("ResultT")
 
 
 class Job:
@@ -46,6 +56,8 @@ class Job:
         self.info = info
         """The last description that this handle received. `get_status` gets a current one."""
         self.score_settings = ScoreSettings()
+        self.output_options = OutputOptions()
+        """Set by a batch."""
         self._submitted_info = info
         self._connection = connection
         self._owner = owner  # Keeps the Client from being collected, which would close the connection.
@@ -95,7 +107,7 @@ class Job:
         product = self._connection.run(self._read_rows(manifest, (0, self.shape[0])))
         converter = self._create_converter(manifest, as_float)
         if converter and converter.needs_spreads:
-            converter.measure_spreads([product])
+            [product] = converter.measure_spreads([product])
         blocks = list(self._convert_blocks(manifest, [product], converter))
         return blocks[0] if len(blocks) == 1 else np.concatenate([np.empty((0, self.shape[1])), *blocks])
 
@@ -107,11 +119,44 @@ class Job:
         converter = self._create_converter(manifest, self._check_as_float(as_float))
         return self._iterate_scores(manifest, converter, withholds_blocks=True)
 
-    def iterate_provisional_blocks(self, as_float: bool) -> Generator[NDArray[Any], None, None]:
-        """Like `iterate_blocks`, but a ToleranceError comes only after the last block."""
-        manifest = self._wait_for_manifest(None)
+    def read_provisional_blocks(
+        self, read_blocks: Callable[[Blocks], ResultT], as_float: bool, destination: Location | None = None
+    ) -> ResultT:
+        """Call `read_blocks` with blocks that may raise a ToleranceError after the last one.
+
+        It must then discard them, as for any error, and may be called a second time.
+        """
+        return self._read_provisional_blocks(
+            self._wait_for_manifest(None), read_blocks, as_float, destination
+        )
+
+    def _read_provisional_blocks(
+        self,
+        manifest: Manifest,
+        read_blocks: Callable[[Blocks], ResultT],
+        as_float: bool,
+        destination: Location | None,
+    ) -> ResultT:
         converter = self._create_converter(manifest, self._check_as_float(as_float))
-        return self._iterate_scores(manifest, converter)
+        # The disk that holds the output has room for its integers.
+        directory = str(destination.path.parent) if isinstance(destination, LocalLocation) else None
+        with (
+            suppress(MispredictionError),
+            closing(self._iterate_scores(manifest, converter, directory=directory)) as blocks,
+        ):
+            return read_blocks(blocks)
+        assert converter
+        with closing(self._convert_blocks(manifest, converter.discard_product(), converter)) as blocks:
+            return read_blocks(blocks)
+
+    def transform_scores(self, blocks: Iterable[Floats]) -> Blocks:
+        """Apply `output_options` to all of the product's blocks, and then extend `info.error_bound`."""
+        transform = ScoreTransform(self.output_options)
+        yield from map(transform.transform_block, blocks)
+        if self.info.error_bound is not None:
+            self._set_error_bound(transform.bound_error(self.info.error_bound))
+        if cause := transform.find_refusal(self.info.error_bound, self.score_settings.tolerance):
+            raise ToleranceError(cause)
 
     def get_labels(self, timeout: float | None = None) -> Labels:
         """Wait for the job, and return the row IDs of a and the column names of b."""
@@ -124,34 +169,34 @@ class Job:
         timeout: float | None = None,
         as_float: bool = False,
         names: tuple[str, str] | None = None,
+        buffer_size_bytes: int | None = None,
     ) -> None:
         """Stream the product to a file or URL, atomically. The suffix selects the format.
 
         Tables keep the labels. Their metadata has the error bound, and `names` or else the matrices' names.
+        `buffer_size_bytes` limits a Parquet row group, which is otherwise up to 128 MiB.
         """
         as_float = self._check_as_float(as_float)
         check_output_path(path)
         manifest = self._wait_for_manifest(timeout)
         labels = Labels() if get_suffix(path) == ".npy" else self._read_declared_labels(manifest)
         cohort_name, model_name = names or (self.info.a_name, self.info.b_name)
-        converter = self._create_converter(manifest, as_float)
-        # The disk that holds the output has room for its integers.
-        location = parse_location(path)
-        directory = str(location.path.parent) if isinstance(location, LocalLocation) else None
-        with closing(self._iterate_scores(manifest, converter, directory=directory)) as blocks:
-            write_matrix(
-                path,
-                self.shape,
-                blocks,
-                row_ids=labels.row_ids,
-                row_id_name=labels.row_id_name,
-                column_names=labels.column_names,
-                fractional_bits=self.fractional_bits,
-                as_float=as_float,
-                cohort_name=cohort_name,
-                model_name=model_name,
-                error_bound=self.info.error_bound,
-            )
+        write_blocks = partial(
+            write_matrix,
+            path,
+            self.shape,
+            row_ids=labels.row_ids,
+            row_id_name=labels.row_id_name,
+            column_names=labels.column_names,
+            fractional_bits=self.fractional_bits,
+            as_float=as_float,
+            cohort_name=cohort_name,
+            model_name=model_name,
+            error_bound=lambda: self.info.error_bound,
+            float_dtype=self.output_options.float_dtype,
+            buffer_size_bytes=buffer_size_bytes,
+        )
+        self._read_provisional_blocks(manifest, write_blocks, as_float, parse_location(path))
 
     def _check_as_float(self, as_float: object) -> bool:
         if not check_flag("as_float", as_float) and self.info.is_scaled:
@@ -164,8 +209,11 @@ class Job:
         if as_float:
             scales = self._read_scales(manifest) if info.is_scaled else (Scales(), Scales())
             converter = ScoreConverter(info, *scales, self.score_settings)
-        self.info = msgspec.structs.replace(self.info, error_bound=(converter or info).error_bound)
+        self._set_error_bound((converter or info).error_bound)
         return converter
+
+    def _set_error_bound(self, error_bound: float | None) -> None:
+        self.info = msgspec.structs.replace(self.info, error_bound=error_bound)
 
     def _read_scales(self, manifest: Manifest) -> tuple[Scales, Scales]:
         transport = self._connection.transport
@@ -187,25 +235,41 @@ class Job:
             integers: Iterable[NDArray[Any]] = resources.enter_context(
                 closing(self._iterate_blocks(manifest))
             )
+            is_small = 8 * math.prod(self.shape) <= MAX_SPOOL_MEMORY_BYTES
+            is_predicted = False
+            if converter and converter.needs_spreads:
+                if not (withholds_blocks or is_small):
+                    first_rows, integers = _peek_rows(integers, PREDICTION_ROW_COUNT)
+                    is_predicted = converter.predict_proof(first_rows)
+                    del first_rows
+                measure = converter.verify_prediction if is_predicted else converter.measure_spreads
+                integers = measure(integers)
             # A streamed product can be read only once, and its pace must not show which rows are recomputed.
-            if converter and (converter.needs_spreads or converter.may_recompute):
-                read_integers = _hold_blocks(integers, resources, directory)
-                if converter.needs_spreads:
-                    converter.measure_spreads(read_integers())
-                integers = read_integers()
+            if converter and not is_predicted and (converter.needs_spreads or converter.may_recompute):
+                integers = _hold_blocks(integers, resources, is_small, directory)
             blocks = resources.enter_context(closing(self._convert_blocks(manifest, integers, converter)))
             may_refuse = self.info.refusal or (converter and converter.may_refuse)
-            yield from _hold_blocks(blocks, resources)() if withholds_blocks and may_refuse else blocks
+            yield from (
+                _hold_blocks(blocks, resources, is_small) if withholds_blocks and may_refuse else blocks
+            )
 
     def _convert_blocks(
         self, manifest: Manifest, blocks: Iterable[NDArray[np.int64]], converter: ScoreConverter | None
     ) -> Generator[NDArray[Any], None, None]:
         """A refused product is read like any other, so that workers cannot tell it apart."""
-        yield from converter.convert_blocks(blocks) if converter else blocks
-        if refusal := self.info.refusal or (converter and converter.find_refusal()):
-            labels = self._read_labels(manifest)
-            raise ToleranceError(refusal.describe(labels.row_ids, labels.column_names))
-        self.info = msgspec.structs.replace(self.info, error_bound=(converter or self.info).error_bound)
+
+        def iterate_checked_scores() -> Blocks:
+            yield from converter.convert_blocks(blocks) if converter else blocks
+            if refusal := self.info.refusal or (converter and converter.find_refusal()):
+                labels = self._read_labels(manifest)
+                raise ToleranceError(refusal.describe(labels.row_ids, labels.column_names))
+            self._set_error_bound((converter or self.info).error_bound)
+
+        with closing(iterate_checked_scores()) as scores:
+            # The highest scores are selected first, and only they are transformed.
+            yield from (
+                self.transform_scores(scores) if converter and not self.output_options.top_k else scores
+            )
 
     def _has_ended(self) -> bool:
         return self._is_deleted or self.info.state not in _UNFINISHED_STATES
@@ -290,24 +354,34 @@ class Job:
 _UNFINISHED_STATES: tuple[JobState, ...] = ("queued", "running")
 
 
+def _peek_rows(blocks: Iterable[NDArray[Any]], min_count: int) -> tuple[NDArray[Any], Iterable[NDArray[Any]]]:
+    """Return at least the first `min_count` rows, or else all, and the same blocks again."""
+    blocks, first_blocks = iter(blocks), list[NDArray[Any]]()
+    while sum(len(item) for item in first_blocks) < min_count and (block := next(blocks, None)) is not None:
+        first_blocks.append(block)
+    first_rows = first_blocks[0] if len(first_blocks) == 1 else np.concatenate(first_blocks)
+    return first_rows, itertools.chain(iter([first_rows]), blocks)
+
+
 def _hold_blocks(
-    blocks: Iterable[NDArray[Any]], resources: ExitStack, directory: str | None = None
-) -> Callable[[], Iterator[NDArray[Any]]]:
-    """Read all `blocks` into a temporary file. It has no name, so nothing outlives a crash."""
-    file = resources.enter_context(tempfile.SpooledTemporaryFile(MAX_SPOOL_MEMORY_BYTES, dir=directory))  # noqa: SIM115
+    blocks: Iterable[NDArray[Any]], resources: ExitStack, is_in_memory: bool, directory: str | None = None
+) -> Iterator[NDArray[Any]]:
+    """Read all `blocks` into memory or a temporary file. It has no name, so nothing outlives a crash."""
+    if is_in_memory:
+        return iter(list(blocks))
+    file = resources.enter_context(tempfile.TemporaryFile(dir=directory))  # noqa: SIM115
     layouts = []
     for block in blocks:
         file.write(np.ascontiguousarray(block).reshape(-1).data)
         layouts.append((block.shape, block.dtype))
+    file.seek(0)
 
-    def read_blocks() -> Iterator[NDArray[Any]]:
-        file.seek(0)
-        for shape, dtype in layouts:
-            block = np.empty(shape, dtype)
-            file.readinto(block.reshape(-1).data)
-            yield block
+    def read_block(shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
+        block = np.empty(shape, dtype)
+        file.readinto(block.reshape(-1).data)
+        return block
 
-    return read_blocks
+    return itertools.starmap(read_block, layouts)
 
 
 def as_completed(

@@ -2,13 +2,14 @@
 
 import functools
 import tempfile
-from collections.abc import Callable, Iterable, Sequence
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import CancelledError, wait
-from contextlib import closing, nullcontext, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 from typing import NamedTuple, cast
 
 from privmm.chunks.manifests import Matrix
-from privmm.client.batch.budget import JobBudget
+from privmm.client.batch.budget import JobBudget, get_result_size
 from privmm.client.batch.consumer_job import ConsumerJob
 from privmm.client.batch.detachable_job import DetachableJob
 from privmm.client.batch.ledger import Ledger
@@ -19,6 +20,7 @@ from privmm.client.batch.packs import PackedProduct
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.spool import Spool, create_spool, translate_denied_replacement
 from privmm.client.batch.streamed_job import StreamedJob
+from privmm.client.batch.top_scores import save_top_scores
 from privmm.client.core import CoreClient
 from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.parallel import map_in_threads
@@ -34,6 +36,7 @@ from privmm.tolerance import ToleranceError
 _PRODUCT_ERRORS = (JobFailedError, CancelledError, InvalidInputError)
 """They fail one job's products. Any other error ends the batch."""
 _CONSUMER_DELAY_S = 0.02
+_MIN_BUFFER_BYTES = 16 << 20
 
 
 class Delivery(NamedTuple):
@@ -60,11 +63,12 @@ class Deliverer:
     ) -> None:
         self._budget, self._record_return = budget, record_return
         self._client, self._plan, self._ledger, self._preparer = client, plan, ledger, preparer
+        self._free_bytes, self._lock = plan.options.client_memory // 4, threading.Lock()
 
     def deliver_job(self, product: Product, job: Job) -> dict[Product, Delivery]:
         """Deliver a job that streams or has ended. After an exception the job remains, for a rerun."""
-        directory = self._plan.output_directory
-        is_text = directory is not None and f".{self._plan.options.format}" in TEXT_SUFFIXES
+        directory, options = self._plan.output_directory, self._plan.options
+        is_text = directory is not None and f".{options.format}" in TEXT_SUFFIXES and not options.top_k
         with create_spool(self._ledger) if is_text else nullcontext(self._write_output) as write_product:
             deliver = functools.partial(self._deliver_product, write_product)
             if isinstance(product, PackedProduct):
@@ -112,6 +116,7 @@ class Deliverer:
     ) -> Delivery:
         try:
             self._preparer.prepare_job(job, *product.inputs)
+            job.output_options = self._plan.options
             return Delivery(None, None, spool=write_product(product, job))
         except _PRODUCT_ERRORS as error:
             self._budget.raise_if_aborted()
@@ -123,8 +128,12 @@ class Deliverer:
     def _write_output(self, product: Product, job: Job) -> None:
         plan, as_float = self._plan, product.scoring.as_float
         if plan.output_directory is not None:
-            with translate_denied_replacement(product):
-                job.save(self._ledger.get_output_location(product), as_float=as_float, names=product.names)
+            location = self._ledger.get_output_location(product)
+            with translate_denied_replacement(product), self._reserve_buffer(job) as size_bytes:
+                if plan.options.top_k:
+                    save_top_scores(job, location, as_float, product.names)
+                else:
+                    job.save(location, as_float=as_float, names=product.names, buffer_size_bytes=size_bytes)
         elif plan.options.consumer is not None:
             with closing(job.iterate_blocks(as_float=as_float)) as blocks:
                 try:
@@ -136,6 +145,18 @@ class Deliverer:
                 finally:
                     self._record_return()
         self._ledger.record_output(product, job.info.error_bound or 0.0, job.fractional_bits)
+
+    @contextmanager
+    def _reserve_buffer(self, job: Job) -> Iterator[int]:
+        """Take a part of what is free. A writer must not wait, since its blocks can hold up other jobs."""
+        with self._lock:
+            size_bytes = min(get_result_size(job.shape), max(_MIN_BUFFER_BYTES, self._free_bytes // 4))
+            self._free_bytes -= size_bytes
+        try:
+            yield size_bytes
+        finally:
+            with self._lock:
+                self._free_bytes += size_bytes
 
 
 def _map_without_limit(deliver: Callable[[Product], Delivery], products: Sequence[Product]) -> list[Delivery]:

@@ -14,6 +14,7 @@ from privmm.client.batch.budget import get_result_size
 from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.inputs import Input
 from privmm.client.batch.ledger import Ledger
+from privmm.client.batch.link_checks import find_link_refusals
 from privmm.client.batch.packs import open_input, pack_products
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.summary import measure_blas_speed
@@ -217,6 +218,7 @@ def estimate_batch(plan: BatchPlan, client: CoreClient) -> BatchEstimate:
     )
     estimator = _Estimator(client, plan, estimate)
     refusals = ledger.find_refusals(products, estimator._preparer.get_variant)
+    refusals |= find_link_refusals(client._connection, plan, products)
     estimate.failures |= {item.output_name: cause for item, cause in refusals.items()}
     estimator.add_products([product for product in products if product not in refusals])
     if estimate.plans:

@@ -12,9 +12,12 @@ from privmm.chunks.manifests import Matrix
 from privmm.client.arguments import check_duration, check_flag
 from privmm.client.formats import OUTPUT_SUFFIXES
 from privmm.client.job import Job
+from privmm.client.scoring.links import OutputOptions
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import DEFAULT_DEADLINE_S, check_name
 from privmm.protocol.batch_api import BATCH_ID_PATTERN, MAX_PART_COUNT
+
+DEFAULT_CLIENT_MEMORY_BYTES = 3 << 30
 
 
 class BatchProduct(NamedTuple):
@@ -38,10 +41,10 @@ Consumer = Callable[[BatchProduct, Iterator[NDArray[Any]]], object]
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
-class BatchOptions:
+class BatchOptions(OutputOptions):
     """
     Attributes:
-        format: The suffix of the output files, without its dot.
+        format: The suffix of the output files, without its dot. The default is npy, or with top_k parquet.
         consumer: Replaces the output files. It gets each product and an iterator over its row blocks, on a
             thread of its own. The product is deleted when it returns.
         part: (index, count). This client computes the products of every count-th right factor.
@@ -51,12 +54,13 @@ class BatchOptions:
         force_takeover: Take over from an earlier run even if its pending writes cannot be aborted.
         window: The groups of left factors that are on the cluster at once. None follows the disks.
         result_space: The limit in bytes on products that the cluster stores and does not stream.
+        client_memory: The limit in bytes on this process's memory.
         download_count: The stored products that are delivered at once. Streamed ones are not limited.
         expected_use_counts: For inputs that are a Matrix: their uses by this batch and by later jobs.
         progress: Called before the first product and after each, on any thread.
     """
 
-    format: str = "npy"
+    format: str = ""
     consumer: Consumer | None = None
     part: tuple[int, int] = (0, 1)
     pairs: Collection[tuple[str, str]] | None = None
@@ -66,11 +70,16 @@ class BatchOptions:
     deadline_s: float = DEFAULT_DEADLINE_S
     window: int | None = None
     result_space: int | None = None
+    client_memory: int = DEFAULT_CLIENT_MEMORY_BYTES
     download_count: int = 2
     expected_use_counts: Mapping[Matrix, int] = dataclasses.field(default_factory=dict)
     progress: Callable[[BatchProgress], object] | None = None
 
     def __post_init__(self) -> None:
+        super().__post_init__()
+        object.__setattr__(self, "format", self.format or ("parquet" if self.top_k else "npy"))
+        if self.top_k and (self.format == "npy" or self.consumer):
+            raise InvalidInputError("top_k writes a table: it needs a format other than npy, and no consumer")
         if f".{self.format}" not in OUTPUT_SUFFIXES:
             formats = ", ".join(suffix[1:] for suffix in OUTPUT_SUFFIXES)
             raise InvalidInputError(f"format must be one of {formats}, not {self.format!r}")
@@ -87,7 +96,12 @@ class BatchOptions:
             raise InvalidInputError(
                 f"batch_id must be 1 to 32 ASCII letters, digits or underscores, not {self.batch_id!r}"
             )
-        for name, minimum in (("window", 1), ("download_count", 1), ("result_space", 0)):
+        for name, minimum in (
+            ("window", 1),
+            ("download_count", 1),
+            ("result_space", 0),
+            ("client_memory", 1),
+        ):
             value = getattr(self, name)
             if value is not None and not (isinstance(value, numbers.Integral) and int(value) >= minimum):
                 raise InvalidInputError(f"{name} must be an integer of at least {minimum}, not {value!r}")

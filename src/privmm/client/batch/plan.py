@@ -34,6 +34,7 @@ class Product:
     names: tuple[str, str]
     output_name: str
     scoring: ScoringOptions
+    output_settings: Sequence[object] = dataclasses.field(default=(), kw_only=True)
 
     @property
     def inputs(self) -> tuple[Input, Input]:
@@ -49,7 +50,7 @@ class Product:
 
     @property
     def output_key(self) -> str:
-        return compute_key(self.job_key, self.scoring.as_float)
+        return compute_key(self.job_key, self.scoring.as_float, *self.output_settings)
 
 
 def count_products_per_job(products: Sequence[Product]) -> float:
@@ -109,7 +110,7 @@ class BatchPlan:
         """Of all parts, by left factor."""
         names = sorted(product.names for product in all_products)
         sides = [describe_options(item) for item in (scoring.features_options, scoring.weights_options)]
-        settings = (scoring.as_float, sides, scoring.list_job_settings())
+        settings = (scoring.as_float, sides, scoring.list_job_settings(), *options.list_output_settings())
         self.shared_id = compute_key(names, self.part_count, options.name, settings)[:12]
         """A key of what is the same on every machine. Other batches may have it too."""
 
@@ -161,8 +162,11 @@ class BatchPlan:
 
     def _list_products(self, features: InputListing, weights: InputListing) -> list[Product]:
         pairs = None if self.options.pairs is None else {tuple(pair) for pair in self.options.pairs}
+        suffix, settings = self.options.format, self.options.list_output_settings()
         products = [
-            Product(a, b, (a_name, b_name), f"{a_name}__{b_name}.{self.options.format}", self.scoring)
+            Product(
+                a, b, (a_name, b_name), f"{a_name}__{b_name}.{suffix}", self.scoring, output_settings=settings
+            )
             for index, (a_name, a) in enumerate(features.inputs)
             # Alternating directions start each sweep with the weights that workers have used most recently.
             for b_name, b in weights.inputs[:: -1 if index % 2 else 1]
@@ -210,8 +214,9 @@ def create_plan(
     features: object, weights: object, output_directory: PathOrUrl | None, options: dict[str, Any]
 ) -> BatchPlan:
     """`options` are the attributes of BatchOptions and ScoringKeywords."""
-    names = options.keys() & BatchOptions.__annotations__.keys()
-    scoring = ScoringOptions(**{name: value for name, value in options.items() if name not in names})
-    return BatchPlan(
-        features, weights, output_directory, scoring, BatchOptions(**{name: options[name] for name in names})
-    )
+    names = options.keys() & {field.name for field in dataclasses.fields(BatchOptions)}
+    batch_options = BatchOptions(**{name: options[name] for name in names})
+    keywords = {name: value for name, value in options.items() if name not in names}
+    if batch_options.link or batch_options.output_dtype:
+        keywords["as_float"] = True
+    return BatchPlan(features, weights, output_directory, ScoringOptions(**keywords), batch_options)

@@ -11,6 +11,7 @@ from privmm.client.batch.budget import choose_result_limit, get_free_bytes, get_
 from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.delivery import Delivery
 from privmm.client.batch.ledger import Ledger, open_ledger
+from privmm.client.batch.link_checks import find_link_refusals
 from privmm.client.batch.manifests import read_manifests
 from privmm.client.batch.matrices import BatchMatrices
 from privmm.client.batch.options import BatchProgress
@@ -144,6 +145,7 @@ class _Run:
             refusals = ledger.find_refusals(
                 (item for item in self.missing if item not in spooled), preparer.get_variant
             )
+            refusals |= find_link_refusals(own_client._connection, plan, self.missing)
             for product, cause in refusals.items():
                 report_delivery(product, Delivery(None, cause))
             uncomputed = [item for item in self.missing if item not in spooled and item not in refusals]

@@ -10,7 +10,7 @@ import secrets
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError
-from contextlib import closing, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any, BinaryIO
 
@@ -87,13 +87,18 @@ def create_spool(ledger: Ledger) -> Iterator[Callable[[Product, Job], Spool]]:
     """Yield a function that adds a product. All are durable when the context exits."""
     spool, size_bytes = Spool(ledger, secrets.token_hex(12)), 0
 
-    def add_product(product: Product, job: Job) -> Spool:
+    def append_blocks(blocks: Iterator[NDArray[Any]]) -> int:
+        """Return their offset."""
         nonlocal size_bytes
-        offset_bytes, labels = size_bytes, job.get_labels()
-        with closing(job.iterate_provisional_blocks(product.scoring.as_float)) as blocks:
-            for block in blocks:
-                file.write(np.ascontiguousarray(block).data)
-                size_bytes += block.nbytes
+        offset_bytes = size_bytes
+        for block in blocks:
+            file.write(np.ascontiguousarray(block).data)
+            size_bytes += block.nbytes
+        return offset_bytes
+
+    def add_product(product: Product, job: Job) -> Spool:
+        labels = job.get_labels()
+        offset_bytes = job.read_provisional_blocks(append_blocks, product.scoring.as_float)
         spool.index.row_ids, spool.index.row_id_name = labels.row_ids, labels.row_id_name
         spool.index.products[_get_key(product)] = SpooledProduct(
             offset_bytes, job.shape, labels.column_names, job.fractional_bits, job.info.error_bound or 0.0
@@ -189,6 +194,7 @@ class TextFormatter:
                     cohort_name=product.names[0],
                     model_name=product.names[1],
                     error_bound=spooled.error_bound,
+                    float_dtype=self._plan.options.float_dtype,
                 )
         except InvalidInputError as error:
             return str(error)
@@ -198,11 +204,13 @@ class TextFormatter:
     def _read_blocks(
         self, file: BinaryIO, lock: threading.Lock, spooled: SpooledProduct
     ) -> Iterator[NDArray[Any]]:
-        (row_count, column_count), as_float = spooled.shape, self._plan.scoring.as_float
-        height = 1 + READ_SIZE_BYTES // max(1, 8 * column_count)
+        row_count, column_count = spooled.shape
+        dtype = self._plan.options.float_dtype if self._plan.scoring.as_float else np.dtype(np.int64)
+        row_bytes = dtype.itemsize * column_count
+        height = 1 + READ_SIZE_BYTES // max(1, row_bytes)
         for row in range(0, row_count if column_count else 0, height):
             self._raise_if_stopped()
             with lock:
-                file.seek(spooled.offset_bytes + 8 * column_count * row)
-                data = file.read(8 * column_count * min(height, row_count - row))
-            yield np.frombuffer(data, np.float64 if as_float else np.int64).reshape(-1, column_count)
+                file.seek(spooled.offset_bytes + row_bytes * row)
+                data = file.read(row_bytes * min(height, row_count - row))
+            yield np.frombuffer(data, dtype).reshape(-1, column_count)

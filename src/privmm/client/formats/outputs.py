@@ -1,11 +1,11 @@
 """Atomic, streaming output of a product."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from privmm.client.formats.locations import PathOrUrl, parse_location
 from privmm.client.formats.provenance import Provenance, open_text_output
@@ -38,14 +38,17 @@ def write_matrix(
     as_float: bool = False,
     cohort_name: str | None = None,
     model_name: str | None = None,
-    error_bound: float | None = None,
+    error_bound: float | Callable[[], float | None] | None = None,
+    float_dtype: DTypeLike = np.float64,
+    buffer_size_bytes: int | None = None,
 ) -> None:
     """Write int64 row blocks in the format of path's suffix. On any error, path is unchanged.
 
-    With as_float, integers are divided by 2**fractional_bits, and float64 blocks are written as they are.
+    With as_float, integers are divided by 2**fractional_bits, and float_dtype blocks are written as they are.
     A .npy file holds no labels.
     A block is consumed before the next is requested, so its buffer may be reused.
     cohort_name, model_name and error_bound (in the units of a score) go into the output's metadata.
+    Parquet calls an error_bound function after the last block. buffer_size_bytes limits its row groups.
     """
     location = parse_location(path)
     check_output_path(location)
@@ -53,12 +56,16 @@ def write_matrix(
     for name, labels, count in (("row_ids", row_ids, shape[0]), ("column_names", column_names, shape[1])):
         if labels is not None and len(labels) != count:
             raise InvalidInputError(f"{name} has {len(labels)} entries, but shape {shape} needs {count}.")
-    dtype = np.dtype(np.float64 if as_float else np.int64)
+    dtype = np.dtype(float_dtype if as_float else np.int64)
     if as_float:
         blocks = (block if block.dtype == dtype else block * 2.0**-fractional_bits for block in blocks)
     value_blocks = _check_blocks(blocks, shape, dtype)
     suffix = get_suffix(location)
-    provenance = Provenance(0 if as_float else fractional_bits, cohort_name, model_name, error_bound)
+
+    def get_provenance() -> Provenance:
+        bound = error_bound() if callable(error_bound) else error_bound
+        return Provenance(0 if as_float else fractional_bits, cohort_name, model_name, bound)
+
     if suffix == ".npy":
         with location.open_output() as file:
             header = {"descr": dtype.str, "fortran_order": False, "shape": shape}
@@ -71,10 +78,12 @@ def write_matrix(
     labels_of_table = table_writers.TableLabels(shape[1], column_names, row_ids, row_id_name)
     if suffix in PARQUET_SUFFIXES:
         with location.open_output() as file:
-            table_writers.write_parquet(file, value_blocks, labels_of_table, dtype, provenance)
+            table_writers.write_parquet(
+                file, value_blocks, shape[0], labels_of_table, dtype, get_provenance, buffer_size_bytes
+            )
     else:
         with open_text_output(
-            location, provenance, labels_of_table.is_labelled, labels_of_table.is_header_evident
+            location, get_provenance(), labels_of_table.is_labelled, labels_of_table.is_header_evident
         ) as file:
             table_writers.write_text(file, value_blocks, labels_of_table, suffix)
 

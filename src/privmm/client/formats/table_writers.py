@@ -2,7 +2,7 @@
 
 import gzip
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, BinaryIO
 
 import numpy as np
@@ -11,17 +11,20 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from privmm.chunks.labels import Labels
+from privmm.client.formats.locations import Location
 from privmm.client.formats.names import check_unique_names
 from privmm.client.formats.parallel import map_in_threads
-from privmm.client.formats.provenance import Provenance
+from privmm.client.formats.parquet_writer import ParquetWriter
+from privmm.client.formats.provenance import Provenance, open_text_output
+from privmm.client.formats.suffixes import PARQUET_SUFFIXES, get_suffix
 from privmm.client.formats.text.header import is_evident_header
 from privmm.client.formats.text.numbers import is_label
 
 ID_COLUMN_KEY = b"privmm.id_column"
 _ROW_GROUP_SIZE_BYTES = 128 << 20
-_WRITE_BUFFER_BYTES = 1 << 20
+_MAX_ROW_GROUP_HEIGHT = 1 << 20
 _TEXT_BATCH_CELL_COUNT = 1 << 18
-_TRANSPOSE_ROW_COUNT = 64
 _FORMULA_PATTERN = re.compile(r"[\t\r\n]|\s*[=+\-@]")
 _SIGNED_NUMBER_PATTERN = re.compile(r"[+-][0-9]+(\.[0-9]+)?")
 _QUOTED_CHARACTER_PATTERN = re.compile(r'[",;\t\r\n]')
@@ -56,78 +59,73 @@ class TableLabels:
 def write_parquet(
     file: BinaryIO,
     blocks: Iterable[NDArray[Any]],
+    row_count: int,
     labels: TableLabels,
     dtype: np.dtype[Any],
-    provenance: Provenance,
+    get_provenance: Callable[[], Provenance],
+    buffer_size_bytes: int | None,
 ) -> None:
     check_unique_names(labels.names, "column name in a Parquet output")
-    types = [pa.from_numpy_dtype(dtype)] * labels.column_count
-    metadata = {key.encode(): value for key, value in provenance.get_fields().items()}
-    if labels.row_ids is not None:
-        types.insert(0, pa.string())
-    metadata[ID_COLUMN_KEY] = "" if labels.row_ids is None else labels.names[0]
-    schema = pa.schema(zip(labels.names, types, strict=True), metadata)
-    columns = np.empty((labels.column_count, _choose_row_group_height(labels.column_count, dtype)), dtype)
-    # These arrays are views of the reused buffer. Arrow's cost for each is paid once, not in each row group.
-    cells, height = pa.array(columns.reshape(-1)), columns.shape[1]
-    values = pa.Table.from_arrays(
-        [cells.slice(index * height, height) for index in range(labels.column_count)],
-        labels.names[labels.row_ids is not None :],
-    )
-    # Arrow makes several small writes for each column, and each one to a Python file takes the GIL.
-    stream = pa.BufferedOutputStream(pa.PythonFile(file, "w"), _WRITE_BUFFER_BYTES)
-    first_row = 0
-    try:
-        # Scores rarely repeat and are not sorted, so dictionaries and statistics would only cost time.
-        # The time to compress them depends on their values, and would show in the pace of workers' tasks.
-        with pq.ParquetWriter(
-            stream, schema, compression="none", use_dictionary=False, write_statistics=False
-        ) as writer:
-            for row_count in _fill_row_groups(blocks, columns):
-                table = values if row_count == height else values.slice(0, row_count)
-                if labels.row_ids is not None:
-                    ids = pa.array(labels.row_ids[first_row : first_row + row_count], pa.string())
-                    table = (
-                        table.add_column(0, labels.names[0], ids) if len(columns) else pa.table([ids], schema)
-                    )
-                writer.write_table(table, row_group_size=row_count)
-                first_row += row_count
-    finally:
-        stream.detach()  # Flushes, and leaves `file` open.
+    size_bytes = min(_ROW_GROUP_SIZE_BYTES, buffer_size_bytes or _ROW_GROUP_SIZE_BYTES)
+    height = size_bytes // (dtype.itemsize * max(1, labels.column_count))
+    writer = ParquetWriter(file, labels.names, dtype, labels.row_ids)
+    writer.write_blocks(blocks, row_count, min(max(1, height), _MAX_ROW_GROUP_HEIGHT))
+    id_name = "" if labels.row_ids is None else labels.names[0]
+    writer.write_footer(get_provenance().get_fields() | {ID_COLUMN_KEY.decode(): id_name})
 
 
-def _choose_row_group_height(column_count: int, dtype: np.dtype[Any]) -> int:
-    """A row group has a fixed cost per column, so that of a wide table is up to twice the usual size."""
-    row_count = max(1, _ROW_GROUP_SIZE_BYTES // (dtype.itemsize * max(1, column_count)))
-    return min(1 << 20, max(row_count, min(2 * row_count, 4000)))
+def write_ranking(
+    location: Location, scores: NDArray[Any], rows: NDArray[np.intp], labels: Labels, provenance: Provenance
+) -> None:
+    """Write a long table. `scores` and their `rows` have a row for each outcome, in the order of rank."""
+    suffix, (outcome_count, rank_count) = get_suffix(location), scores.shape
+    is_parquet, id_name = suffix in PARQUET_SUFFIXES, labels.row_id_name or "id"
+
+    def select_labels(texts: Sequence[str], indexes: NDArray[np.intp]) -> Any:
+        return pa.array(texts if is_parquet else map(_escape_text, texts), pa.large_string()).take(indexes)
+
+    outcomes = labels.column_names or list(map(str, range(outcome_count)))
+    columns = {
+        "outcome": select_labels(outcomes, np.arange(outcome_count).repeat(rank_count)),
+        "rank": np.tile(np.arange(1, rank_count + 1), outcome_count),
+    }
+    if labels.row_ids is None:
+        columns["row"] = rows.ravel()
+    else:
+        id_name = f"row_{id_name}" if id_name in (*columns, "score") else id_name
+        columns[id_name] = select_labels(labels.row_ids, rows.ravel())
+    table = pa.table(columns | {"score": scores.ravel()})
+    if is_parquet:
+        with (
+            location.open_output() as file,
+            pq.ParquetWriter(file, table.schema, store_schema=False) as writer,
+        ):
+            writer.write_table(table)
+            writer.add_key_value_metadata(provenance.get_fields())
+        return
+    with open_text_output(location, provenance, has_header=True, is_header_evident=True) as file:
+        delimiter = _get_delimiter(suffix)
+        file.write(
+            _compress_text(f"{delimiter.join(map(_escape_text, table.column_names))}\n".encode(), suffix)
+        )
+        for batch in table.to_batches(_TEXT_BATCH_CELL_COUNT):
+            lines = pc.binary_join_element_wise(*(column.cast(pa.string()) for column in batch), delimiter)
+            file.write(_compress_text(_join_lines(lines), suffix))
 
 
-def _fill_row_groups(blocks: Iterable[NDArray[Any]], columns: NDArray[Any]) -> Iterator[int]:
-    """Transpose each row group into `columns`, and yield its row count."""
-    column_count, capacity = columns.shape
-    step = max(_TRANSPOSE_ROW_COUNT, (1 << 15) // max(1, column_count))
-    row_count = 0
-    for block in blocks:
-        while len(block):
-            part = block[: min(step, capacity - row_count)]
-            columns[:, row_count : row_count + len(part)] = part.T
-            block = block[len(part) :]
-            row_count += len(part)
-            if row_count == capacity:
-                yield capacity
-                row_count = 0
-    if row_count:
-        yield row_count
+def _get_delimiter(suffix: str) -> str:
+    return "\t" if suffix.startswith(".tsv") else ","
+
+
+def _compress_text(data: Any, suffix: str) -> Any:
+    """Concatenated gzip members are one valid file, and compress in parallel."""
+    return gzip.compress(data, 1, mtime=0) if suffix.endswith(".gz") else data
 
 
 def write_text(file: BinaryIO, blocks: Iterable[NDArray[Any]], labels: TableLabels, suffix: str) -> None:
     """Write UTF-8 lines, with a header only if there are labels."""
-    delimiter = "\t" if suffix.startswith(".tsv") else ","
+    delimiter = _get_delimiter(suffix)
     step = max(1, _TEXT_BATCH_CELL_COUNT // max(1, labels.column_count))
-
-    def encode(data: Any) -> Any:
-        # Concatenated gzip members are one valid file, and compress in parallel.
-        return gzip.compress(data, 1, mtime=0) if suffix.endswith(".gz") else data
 
     def iterate_batches() -> Iterator[tuple[NDArray[Any], Sequence[str] | None]]:
         first_row = 0
@@ -138,8 +136,12 @@ def write_text(file: BinaryIO, blocks: Iterable[NDArray[Any]], labels: TableLabe
                 first_row += len(rows)
 
     header = f"{delimiter.join(map(_escape_text, labels.names))}\n" if labels.is_labelled else ""
-    file.write(encode(header.encode()))
-    file.writelines(map_in_threads(lambda batch: encode(_format_rows(*batch, delimiter)), iterate_batches()))
+    file.write(_compress_text(header.encode(), suffix))
+    file.writelines(
+        map_in_threads(
+            lambda batch: _compress_text(_format_rows(*batch, delimiter), suffix), iterate_batches()
+        )
+    )
 
 
 def _format_rows(rows: NDArray[Any], row_ids: Sequence[str] | None, delimiter: str) -> Any:
@@ -150,6 +152,10 @@ def _format_rows(rows: NDArray[Any], row_ids: Sequence[str] | None, delimiter: s
     if row_ids:
         id_cells = pa.array([_escape_text(row_id) for row_id in row_ids], pa.string())
         lines = pc.binary_join_element_wise(id_cells, lines, delimiter) if rows.shape[1] else id_cells
+    return _join_lines(lines)
+
+
+def _join_lines(lines: Any) -> Any:
     lines = pa.concat_arrays([lines, pa.array([""])])  # Terminates the last line.
     return pc.binary_join(pa.ListArray.from_arrays([0, len(lines)], lines), "\n")[0].as_buffer()
 

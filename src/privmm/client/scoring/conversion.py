@@ -3,6 +3,9 @@
 The coordinator checks a job at submission, unless its features are centred: only the client has the
 unrounded weights that give the centres' scores. The client then compares each score's bound with its limit.
 It recomputes a score that fails, or else refuses the product.
+
+The default limits follow from the spreads, which are known only after the last row. So a product is either
+held until then, or converted at once if its first rows predict that every bound is far below its limit.
 """
 
 import collections
@@ -27,6 +30,7 @@ from privmm.tolerance import (
     LimitCheck,
     Refusal,
     bound_spreads,
+    bound_spreads_quickly,
     compute_spreads,
     select_evenly,
 )
@@ -35,8 +39,16 @@ _MAX_RELIABLE_RATIO = 100
 """Of a bound to the default tolerance. Beyond it, the scores that set the tolerance may be mostly error."""
 _MIN_WIDTH = 64
 """Narrower models get blocks of one height, and so share a cached cohort."""
+_PREDICTION_MARGIN = 4
+PREDICTION_ROW_COUNT = 128
+_BLOCK_BYTES = 4 << 20
+"""The steps of a block's conversion find it in the CPU's cache."""
 
 Integers = NDArray[np.signedinteger[Any]]
+
+
+class MispredictionError(Exception):
+    """The scores that were converted before their spreads were known may miss the tolerance."""
 
 
 class ScoreSettings(NamedTuple):
@@ -88,6 +100,7 @@ class ScoreConverter:
         self._sample_rows = select_evenly(row_count, SPREAD_ROW_COUNT)
         self._check = LimitCheck()
         self._may_recompute_spreads = self.needs_spreads
+        self._is_product_discarded = False
 
     @property
     def may_refuse(self) -> bool:
@@ -97,25 +110,51 @@ class ScoreConverter:
     def may_recompute(self) -> bool:
         return self.may_refuse and (self.needs_spreads or self._settings.recomputes_any_score)
 
-    def measure_spreads(self, blocks: Iterable[Integers]) -> None:
-        """If `needs_spreads`, call it first, with a pass of its own over the product."""
-        rows, samples, start = self._sample_rows, [np.empty((0, len(self._limits)), np.int64)], 0
+    def predict_proof(self, first_rows: Integers) -> bool:
+        """Return whether the spreads will probably prove every score, and `discard_product` is possible."""
+        rows = select_evenly(len(first_rows), PREDICTION_ROW_COUNT)
+        spreads = bound_spreads_quickly(self._scale_rows(first_rows[rows], rows), self._max_bounds)
+        is_proven = (_PREDICTION_MARGIN * self._max_bounds <= RELATIVE_LIMIT * spreads).all()
+        return bool(is_proven) and self._settings.recomputes_any_score
+
+    def measure_spreads(self, blocks: Iterable[Integers]) -> Iterator[Integers]:
+        """Yield `blocks`, and then set the limits. If `needs_spreads`, the product must pass through it."""
+        rows, start = self._sample_rows, 0
+        scores = np.empty((len(rows), len(self._limits)))
         for block in blocks:
-            samples.append(block[rows[(start <= rows) & (rows < start + len(block))] - start])
+            indexes = slice(*np.searchsorted(rows, [start, start + len(block)]))
+            scores[indexes] = self._scale_rows(block[rows[indexes] - start], rows[indexes])
             start += len(block)
-        if len(self._limits):
-            scores = np.concatenate(samples) * self._column_units * self._row_units[rows]
-            self._limits = RELATIVE_LIMIT * bound_spreads(scores, self._compute_bounds(rows))
-            self._apparent_limits = RELATIVE_LIMIT * compute_spreads(scores)
+            yield block
+        self._limits = RELATIVE_LIMIT * bound_spreads_quickly(scores, self._max_bounds)
+        self._apparent_limits = self._limits.copy()
+        if len(columns := np.flatnonzero(self._max_bounds > self._limits)):
+            scores, bounds = scores[:, columns], self._compute_bounds(rows, columns)
+            self._limits[columns] = RELATIVE_LIMIT * bound_spreads(scores, bounds)
+            self._apparent_limits[columns] = RELATIVE_LIMIT * compute_spreads(scores)
+
+    def verify_prediction(self, blocks: Iterable[Integers]) -> Iterator[Integers]:
+        """Like `measure_spreads`, for blocks that are converted at once. It may raise MispredictionError."""
+        yield from self.measure_spreads(blocks)
+        if self.may_refuse:
+            self._recompute_spreads()
+        if self.may_refuse:
+            raise MispredictionError
+
+    def discard_product(self) -> Iterator[Integers]:
+        """After a MispredictionError, return blocks for which `convert_blocks` recomputes every score."""
+        self._is_product_discarded = True
+        shape = (len(self._row_units), len(self._limits))
+        return iter([np.broadcast_to(np.int64(0), shape)])
 
     def convert_blocks(self, blocks: Iterable[Integers]) -> Iterator[Floats]:
         """The scores are provisional until `find_refusal` has returned None."""
         rows, max_bound, may_refuse = slice(0, 0), 0.0, self.may_refuse
+        height = 1 + _BLOCK_BYTES // (8 * max(1, len(self._limits)))
         with closing(_InputCursor(self._settings, self._height)) as cursor:
-            for block in regroup_rows(blocks, self._height) if may_refuse else blocks:
+            for block in regroup_rows(blocks, self._height) if may_refuse else _split_blocks(blocks, height):
                 rows = slice(rows.stop, rows.stop + len(block))
-                scores = block * self._column_units
-                scores *= self._row_units[rows]
+                scores = self._scale_rows(block, rows)
                 scores += self._offsets
                 if may_refuse:
                     max_bound = max(max_bound, self._check_scores(cursor, rows, block, scores))
@@ -136,8 +175,15 @@ class ScoreConverter:
         more_bits = self._settings.suggest_precision(4 * self._check.max_ratio) if is_curable else None
         return self._check.create_refusal(float(self._max_bounds.max()), more_bits)
 
-    def _compute_bounds(self, rows: slice | Indexes) -> Floats:
-        return np.asarray(self._row_units[rows] * self._column_bounds + self._constant_bounds)
+    def _scale_rows(self, integers: Integers, rows: slice | Indexes) -> Floats:
+        scores = integers.astype(np.float64)
+        scores *= self._column_units
+        scores *= self._row_units[rows]
+        return scores
+
+    def _compute_bounds(self, rows: slice | Indexes, columns: slice | Indexes = slice(None)) -> Floats:
+        bounds = self._row_units[rows] * self._column_bounds[columns] + self._constant_bounds[columns]
+        return np.asarray(np.full_like(bounds, np.inf) if self._is_product_discarded else bounds)
 
     def _find_unproven(self, scores: Floats, bounds: Floats) -> NDArray[np.bool_]:
         relative_limits = RELATIVE_LIMIT * np.abs(scores) if self.needs_spreads else 0.0
@@ -158,6 +204,9 @@ class ScoreConverter:
 
         Returns the largest bound.
         """
+        max_bounds = self._compute_bounds(rows.start + self._row_units[rows].argmax(axis=0))
+        if (max_bounds <= self._limits).all():
+            return float(max_bounds.max())
         bounds = self._compute_bounds(rows)
         is_unproven = self._find_unproven(scores, bounds)
         if self._may_recompute_spreads and is_unproven.any():
@@ -174,6 +223,11 @@ class ScoreConverter:
         limits = np.where(bounds > self._apparent_limits, self._apparent_limits, self._limits)
         self._check.add_rows(np.arange(rows.start, rows.stop), bounds * is_unproven, limits)
         return float(bounds.max())
+
+
+def _split_blocks(blocks: Iterable[Integers], max_height: int) -> Iterator[Integers]:
+    for block in blocks:
+        yield from np.array_split(block, -(-len(block) // max_height) or 1)
 
 
 class _InputCursor:

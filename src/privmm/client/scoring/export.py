@@ -23,6 +23,7 @@ from privmm.client.scoring.affine_steps import (
     iterate_steps,
     list_active_transformers,
 )
+from privmm.client.scoring.links import NOT_LOGISTIC_INDEX_NAME, has_logistic_link
 from privmm.errors import InvalidInputError
 from privmm.tolerance import Floats
 
@@ -83,7 +84,11 @@ def export_weights(estimator: Any, name: str = "score", feature_names: Sequence[
         classes = [f"{positive}_vs_{negative}" for positive, negative in itertools.combinations(classes, 2)]
     suffixes = classes if len(classes) == weights.shape[1] else range(weights.shape[1])
     columns = [name] if weights.shape[1] == 1 else [f"{name}_{suffix}" for suffix in suffixes]
-    table = pandas.DataFrame(weights, pandas.Index([*names, _INTERCEPT_ID], name="feature"), columns)
+    is_logistic = has_logistic_link(
+        partial(_compute_scores, Step(estimator, "predict_proba"), fitted_names), weights
+    )
+    index = pandas.Index([*names, _INTERCEPT_ID], name="feature" if is_logistic else NOT_LOGISTIC_INDEX_NAME)
+    table = pandas.DataFrame(weights, index, columns)
     # Such a column may hold text or IDs. Another branch of the estimator may still use it.
     is_dropped = table.index.isin(_find_dropped_names(steps)) & ~weights.any(axis=1)
     return table[~is_dropped]
