@@ -86,7 +86,7 @@ class Node(network.WorkerNetwork):
             coordinators=[],
             cache_directory=credential_directory,
             peer_port=port,
-            peer_host=HOST,
+            peer_host=None if port is None else HOST,
         )
         super().__init__(config, {SHARD: self.shard}, TrafficCostMeter())
         self.add_role(self.role)

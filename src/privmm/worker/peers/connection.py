@@ -14,9 +14,9 @@ from privmm.scheduling.message_budget import MessageBudget
 
 _CONNECTION_COST_S = 2e-3
 _MESSAGE_COST_S = 5e-5
-_READ_COST_S = 1e-5
+_SHORT_READ_BYTES, _SHORT_READ_COST_S = 1 << 10, 1e-5
 _PARSED_BYTE_COST_S = 1e-8
-_DISCARDED_BYTE_COST_S = 1e-9
+_DISCARDED_BYTE_COST_S = 1e-10
 _PAYLOAD_REFUND_S = 10 * _MESSAGE_COST_S
 """For each payload that a role sends or accepts, so that the budget never limits useful work."""
 
@@ -85,10 +85,12 @@ class PeerConnection(Connection[Message]):
 
     def buffer_updated(self, nbytes: int) -> None:
         """Stop reading while the peer is in debt."""
+        if nbytes < _SHORT_READ_BYTES:
+            self._budget.add_cost(_SHORT_READ_COST_S)
         if not self._remaining_bytes:
-            self._budget.add_cost(_READ_COST_S + nbytes * _PARSED_BYTE_COST_S)
+            self._budget.add_cost(nbytes * _PARSED_BYTE_COST_S)
         elif self._payload is None:
-            self._budget.add_cost(_READ_COST_S + nbytes * _DISCARDED_BYTE_COST_S)
+            self._budget.add_cost(nbytes * _DISCARDED_BYTE_COST_S)
         super().buffer_updated(nbytes)
         pause_s = self._budget.update_credit(time.monotonic())
         if pause_s and self.is_open and self._resume_timer is None:

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 
 from privmm.config import WorkerConfig
-from privmm.errors import PrivmmError
+from privmm.errors import InvalidInputError, PrivmmError
 from privmm.protocol.commands import Message
 from privmm.protocol.identity import load_identity
 from privmm.protocol.peer_identity import PeerCredential, read_peer
@@ -44,6 +44,8 @@ class WorkerNetwork(RoleRouter):
         self.peer = self._credential.peer
         self._listener: socket.socket | None = None
         self.endpoint = PeerEndpoint(self.peer.fingerprint)
+        if config.peer_host and config.peer_port is None:
+            raise InvalidInputError("peer_host has no effect without peer_port: set both, or neither")
         if config.peer_port is not None:
             host = addresses.resolve_own_host(config.peer_host) if config.peer_host else None
             self._listener = addresses.create_listener(host, config.peer_port)
