@@ -189,6 +189,9 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
     def flush(self, payload: memoryview | None = None) -> None:
         if self._flush_handle:
             self._flush_handle.cancel()
+        if payload is not None and payload.nbytes < _TLS_RECORD_BYTES:  # One record costs less than two.
+            self._outbox.append(bytes(payload))
+            payload = None
         frames = b"".join(self._outbox)
         self._outbox.clear()
         self._flush_handle, self._is_flush_urgent = None, False

@@ -16,6 +16,7 @@ from OpenSSL import SSL
 
 _SLICE_BYTES = 1 << 16
 """OpenSSL encrypts this much at a time, into an output BIO that grows to about this size."""
+_KEPT_OUTPUT_BYTES = 1 << 10
 _MAX_POST_HANDSHAKE_STEP_COUNT = 64
 """A key update takes one to three steps of OpenSSL's state machine."""
 _ffi: Any = Binding.ffi
@@ -34,6 +35,7 @@ class TlsConnection(SSL.Connection):
         self._into_ssl = None  # set_input frees this BIO, so bio_write must not use it.
         self._error: SSL.Error | None = None
         self._post_handshake_step_count = 0
+        self._has_output_grown = True  # By the handshake.
         self.set_input(b"")
 
     def limit_key_updates(self) -> None:
@@ -48,7 +50,7 @@ class TlsConnection(SSL.Connection):
 
     def set_input(self, ciphertext: bytes | bytearray, size_bytes: int | None = None) -> None:
         """Have OpenSSL read the first `size_bytes` in place. They replace any input that is still unread."""
-        self._input = _ffi.from_buffer(ciphertext)
+        self._input, self._is_input_used_up = _ffi.from_buffer(ciphertext), False
         self._input_bytes = len(ciphertext) if size_bytes is None else size_bytes
         self._input_bio = _check_allocation(_lib.BIO_new_mem_buf(self._input, self._input_bytes))
         _lib.BIO_set_mem_eof_return(self._input_bio, -1)  # An empty BIO means "retry", and not "closed".
@@ -64,6 +66,8 @@ class TlsConnection(SSL.Connection):
 
         An error is raised only after the data that precedes it has been returned.
         """
+        if self._is_input_used_up:
+            return 0
         offset, result, read = 0, 1, _lib.SSL_read
         if self._error is None:
             with _ffi.from_buffer(buffer, require_writable=True) as target:
@@ -73,7 +77,9 @@ class TlsConnection(SSL.Connection):
                     and (result := read(self._ssl, target + offset, size_bytes - offset)) > 0
                 ):
                     offset += result
-        if result <= 0 and _lib.SSL_get_error(self._ssl, result) != _lib.SSL_ERROR_WANT_READ:
+        if result <= 0 and _lib.SSL_get_error(self._ssl, result) == _lib.SSL_ERROR_WANT_READ:
+            self._is_input_used_up = True
+        elif result <= 0:
             try:
                 self._raise_ssl_error(self._ssl, result)
             except SSL.Error as error:
@@ -85,6 +91,7 @@ class TlsConnection(SSL.Connection):
     def encrypt_into(self, plaintext: memoryview, buffer: memoryview) -> int:
         """Write the records of the bytes `plaintext` to `buffer`, which must hold them. Return their size."""
         offset = 0
+        self._has_output_grown |= len(plaintext) > _KEPT_OUTPUT_BYTES
         with _ffi.from_buffer(plaintext) as source, _ffi.from_buffer(buffer, require_writable=True) as target:
             for start in range(0, len(plaintext), _SLICE_BYTES):
                 result = _lib.SSL_write(self._ssl, source + start, min(_SLICE_BYTES, len(plaintext) - start))
@@ -94,9 +101,10 @@ class TlsConnection(SSL.Connection):
         return offset
 
     def release_output(self) -> None:
-        """Replace the output BIO, which must be empty, since a memory BIO never shrinks."""
-        self._from_ssl = _check_allocation(_lib.BIO_new(_lib.BIO_s_mem()))
-        _lib.SSL_set_bio(self._ssl, self._input_bio, self._from_ssl)
+        """Replace the output BIO, which must be empty, if it has grown. A memory BIO never shrinks."""
+        if self._has_output_grown:
+            self._from_ssl, self._has_output_grown = _check_allocation(_lib.BIO_new(_lib.BIO_s_mem())), False
+            _lib.SSL_set_bio(self._ssl, self._input_bio, self._from_ssl)
 
     def read_output(self) -> bytes:
         """Return the records of a handshake or an alert."""
