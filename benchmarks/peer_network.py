@@ -27,6 +27,7 @@ from privmm.protocol.commands import Message
 from privmm.protocol.connection import Connection
 from privmm.protocol.identity import create_client_context, create_server_context
 from privmm.protocol.peer_messages import DirectoryUpdate, PeerEntry
+from privmm.runtime import keep_freed_buffers
 from privmm.worker.meters import TrafficCostMeter
 from privmm.worker.peers.connection import PeerConnection
 from privmm.worker.peers.network import WorkerNetwork
@@ -211,6 +212,7 @@ def main():
     parser.add_argument("--transport", choices=["privmm", "library", "tcp"], default="privmm")
     options = parser.parse_args()
     raise_file_limit()
+    keep_freed_buffers()
     with tempfile.TemporaryDirectory() as directory:
         figures = measure_network(Path(directory), options)
     print(json.dumps({name: round(value, 2) for name, value in figures.items()}))

@@ -3,6 +3,8 @@
 import os
 import re
 import shlex
+import socket
+import ssl
 import subprocess
 import sys
 import time
@@ -10,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 
+import psutil
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -19,7 +22,7 @@ from privmm.deploy.credentials.tokens import decode_token
 from privmm.deploy.enrollment import join_cluster
 from privmm.errors import InvalidInputError
 from privmm.protocol.certificates import format_expiry
-from privmm.protocol.identity import load_identity
+from privmm.protocol.identity import create_client_context, load_identity
 from privmm.runtime import die_with_parent
 from tests.deploy.helpers import check_product, get_worker_states, send_request
 from tests.waiting import wait_until
@@ -239,3 +242,19 @@ def test_alert_rules_use_only_exported_metrics(cluster):
     }
     used_names = set(re.findall(r"privmm_\w+", (DEPLOY_DIRECTORY / "prometheus/alerts.yml").read_text()))
     assert len(used_names) > 5 and used_names <= names
+
+
+def test_a_worker_listens_on_the_peer_port_of_its_environment(cluster, run_cli, start_cli, monkeypatch):
+    client, [token] = cluster.connect(), create_tokens(run_cli, "dealer-1")
+    options = ["--data-directory", "dealer"]
+    monkeypatch.setenv("PRIVMM_PEER_PORT", "0")
+    assert "peer_host must be" in refuse_join(start_cli, token, *options, "--peer-host", "0.0.0.0")
+    process = start_cli("worker", "run", "--join", token, *options)
+    wait_until(lambda: get_worker_states(client).get("dealer-1") == "active")
+    [listener] = [item for item in psutil.Process(process.pid).net_connections() if item.status == "LISTEN"]
+    context = create_client_context(client.config.credential_directory)
+    with (
+        socket.create_connection(("127.0.0.1", listener.laddr.port)) as connection,
+        pytest.raises(ssl.SSLCertVerificationError, match=r"self.signed"),
+    ):
+        context.wrap_socket(connection)

@@ -57,6 +57,7 @@ class NoteRole(PeerRole):
 
     def __init__(self):
         self.notes, self.buffers, self.lost_peers, self.resumed_peers = [], [], [], []
+        self.connected_peers = []
 
     def begin_peer_payload(self, peer, message, size_bytes):
         self.buffers.append(memoryview(bytearray(size_bytes)))
@@ -67,6 +68,9 @@ class NoteRole(PeerRole):
 
     def handle_peer_loss(self, peer):
         self.lost_peers.append(peer)
+
+    def handle_first_connection(self, peer):
+        self.connected_peers.append(peer)
 
     def resume_peer(self, peer):
         self.resumed_peers.append(peer)
@@ -86,7 +90,7 @@ class Node(network.WorkerNetwork):
             coordinators=[],
             cache_directory=credential_directory,
             peer_port=port,
-            peer_host=None if port is None else HOST,
+            peer_host=HOST,
         )
         super().__init__(config, {SHARD: self.shard}, TrafficCostMeter())
         self.add_role(self.role)
@@ -159,6 +163,14 @@ async def test_a_worker_without_a_port_pulls_and_pushes_on_one_connection(fleet)
     assert portless.role.notes[0][2] is portless.role.buffers[0] and portless.role.buffers[0] == data
     assert (portless.peer.name, portless.peer.point) == ("w2", 2)
     assert len(listener.connections) == len(portless.connections) == 1
+
+
+async def test_workers_that_expect_traffic_open_one_connection_for_each_pair(fleet):
+    nodes = [await fleet.add_node() for _ in range(3)]
+    for node in nodes:
+        node.connect_peers(other.peer for other in nodes)
+    await wait_until_async(lambda: all(len(node.role.connected_peers) == 2 for node in nodes))
+    assert [len(node.connections) for node in nodes] == [2, 2, 2]
 
 
 async def test_all_pairs_that_connect_at_once_lose_no_message(fleet):

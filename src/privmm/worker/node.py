@@ -21,7 +21,7 @@ from privmm.field.tasks import multiply_shares
 from privmm.protocol import commands, messages
 from privmm.protocol.identity import load_identity
 from privmm.protocol.specs import ShareSpec, WorkerStatus
-from privmm.runtime import configure_logging, run_service, run_until_stopped
+from privmm.runtime import configure_logging, keep_freed_buffers, run_service, run_until_stopped
 from privmm.worker.budgets import choose_budgets
 from privmm.worker.connector import Connector, CoordinatorConnection
 from privmm.worker.meters import LinkMeter, TrafficCostMeter
@@ -257,5 +257,6 @@ def run_worker(config: WorkerConfig, on_peers: Callable[[messages.Peers], None] 
         await worker.run(stop)
 
     configure_logging()
+    keep_freed_buffers()
     compile_kernels()
     run_service(serve)

@@ -27,6 +27,8 @@ class LinkListener(Protocol):
 
     def receive_from_peer(self, peer: Peer, message: Message, payload: memoryview | None) -> None: ...
 
+    def handle_first_connection(self, peer: Peer) -> None: ...
+
     def resume_peer(self, peer: Peer) -> None: ...
 
     def handle_peer_loss(self, peer: Peer) -> None: ...
@@ -47,16 +49,21 @@ class PeerLink:
         self._has_queued_payload = False
         self._connect_task: asyncio.Task[None] | None = None
         self._retry_delay_s = self._retry_at = 0.0
+        self._has_connected = False
 
     @property
     def is_writable(self) -> bool:
         return self._connections[0].is_writable if self._connections else not self._has_queued_payload
 
+    def connect(self) -> None:
+        if not (self._connections or self._connect_task):
+            self._connect_task = self._loop.create_task(self._connect())
+
     def send_message(self, message: Message, payload: memoryview | None) -> None:
         if not self._connections:
             self._queued_frames.append((message, payload))
             self._has_queued_payload |= payload is not None
-            self._connect_task = self._connect_task or self._loop.create_task(self._connect())
+            self.connect()
         elif payload is None:
             self._connections[0].send_message(message)
         else:
@@ -84,6 +91,9 @@ class PeerLink:
         if self._has_queued_payload:
             self._has_queued_payload = False
             self.resume_sending()
+        if not self._has_connected:
+            self._has_connected = True
+            self._listener.handle_first_connection(self.peer)
 
     def remove_connection(self, connection: PeerConnection) -> None:
         if connection in self._connections:

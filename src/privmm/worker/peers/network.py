@@ -4,11 +4,11 @@ import asyncio
 import contextlib
 import socket
 import time
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 
 from privmm.config import WorkerConfig
-from privmm.errors import InvalidInputError, PrivmmError
+from privmm.errors import PrivmmError
 from privmm.protocol.commands import Message
 from privmm.protocol.identity import load_identity
 from privmm.protocol.peer_identity import PeerCredential, read_peer
@@ -44,8 +44,6 @@ class WorkerNetwork(RoleRouter):
         self.peer = self._credential.peer
         self._listener: socket.socket | None = None
         self.endpoint = PeerEndpoint(self.peer.fingerprint)
-        if config.peer_host and config.peer_port is None:
-            raise InvalidInputError("peer_host has no effect without peer_port: set both, or neither")
         if config.peer_port is not None:
             host = addresses.resolve_own_host(config.peer_host) if config.peer_host else None
             self._listener = addresses.create_listener(host, config.peer_port)
@@ -85,6 +83,11 @@ class WorkerNetwork(RoleRouter):
         else:
             self._count_payload(payload)
             self._get_link(peer).send_message(message, payload)
+
+    def connect_peers(self, peers: Iterable[Peer]) -> None:
+        for peer in peers:
+            if peer.fingerprint > self.peer.fingerprint and self._directories.get_addresses(peer):
+                self._get_link(peer).connect()
 
     def is_writable(self, peer: Peer) -> bool:
         return peer not in self._links or self._links[peer].is_writable

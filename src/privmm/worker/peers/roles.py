@@ -1,6 +1,6 @@
 """The interface between a worker's peer roles and its network, which may be simulated."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import ClassVar, Protocol, TypeVar
 
 import numpy as np
@@ -32,6 +32,9 @@ class PeerNetwork(Protocol):
 
     def send_to_peer(self, peer: Peer, message: Message, payload: memoryview | None = None) -> None:
         """Connect if necessary. Messages arrive in order, or `handle_peer_loss` follows."""
+
+    def connect_peers(self, peers: Iterable[Peer]) -> None:
+        """A hint that traffic will follow. If two workers name each other, one of them connects now."""
 
     def is_writable(self, peer: Peer) -> bool:
         """While this is False, send `peer` no payload. `resume_peer` or `handle_peer_loss` follows."""
@@ -76,6 +79,9 @@ class PeerRole:
 
     def receive_from_peer(self, peer: Peer, message: Message, payload: memoryview | None) -> None:
         """`peer` is certified, and `message` is untrusted. It may lack the payload that its type needs."""
+
+    def handle_first_connection(self, peer: Peer) -> None:
+        """Called once for each peer. A fleet's first handshakes can take longer than a role's timeouts."""
 
     def resume_peer(self, peer: Peer) -> None:
         """`peer` is writable again."""

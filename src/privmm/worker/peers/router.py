@@ -79,6 +79,10 @@ class RoleRouter(ABC):
             buffer[:] = payload.cast("B")
             self.receive_from_peer(peer, message, buffer)
 
+    def handle_first_connection(self, peer: Peer) -> None:
+        for role in self._roles:
+            role.handle_first_connection(peer)
+
     def resume_peer(self, peer: Peer) -> None:
         for role in self._roles:
             role.resume_peer(peer)
