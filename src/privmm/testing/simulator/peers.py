@@ -1,7 +1,7 @@
 """A simulated worker's PeerNetwork: the production RoleRouter, on its modelled link and processor."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, NamedTuple, cast
 
 from privmm.protocol.commands import Message
@@ -71,6 +71,9 @@ class SimulatedNetwork(RoleRouter):
 
     def is_shard_writable(self, shard: str) -> bool:
         return self._arrival_times[shard] <= self._clock.now + 2 * MESSAGE_LATENCY_S
+
+    def connect_peers(self, peers: Iterable[Peer]) -> None:
+        pass
 
     def is_writable(self, peer: Peer) -> bool:
         return True
