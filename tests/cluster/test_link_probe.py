@@ -48,3 +48,14 @@ async def test_uploads_that_bypass_a_thin_uplink_at_most_double_its_measured_rat
     await asyncio.sleep(0)
     prober._request_bytes += 10**9
     assert 0 < await sample <= 2 * 1000 / 0.1
+
+
+def test_a_batch_of_many_bytes_and_few_seconds_gets_a_shorter_probe():
+    with start_cluster(WORKER_COUNT, 1) as cluster:
+        client, [coordinator] = cluster.connect(), cluster.coordinators
+        a, b, expected = draw_inputs(0, 2000, 20, 2000)
+        pair = client.upload(a), client.upload(b)
+        [job] = client.submit_pairs([pair], expected_use_counts=dict.fromkeys(pair, 8))
+        check_result(job, expected)
+        assert list_events(coordinator, "links_probed")[0]["duration_s"] < 3
+        assert client._connection.request("GET", "/v1/fleet", FleetSummary).shard_rates

@@ -55,14 +55,16 @@ _S_PER_MAC = 1e-11
 S_PER_MESSAGE = 1e-4
 S_PER_DIGESTED_BYTE = 0.35e-9
 """Of a dealt share: the shard encodes it as before, and computes its MAC in place of sending it."""
-S_PER_PADDED_BYTE = 1e-9
-"""Of a collected piece. The shard and the author each generate its pad."""
+S_PER_PADDED_BYTE = 0.2e-9
+"""Of a collected piece, without the interpolation."""
 _TRUSTED_CORE_PRICE = 20  # In workers.
 
-_S_PER_PEER_MESSAGE = 2e-4
+_WORKER_S_PER_PADDED_BYTE = 2.4e-9
+"""The pad, and a hash at each end."""
+_S_PER_PEER_MESSAGE = 2.5e-4
 """Workers' CPU time for one subshare or part, at both ends and with its request."""
-_S_PER_PEER_CONNECTION = 5e-3
-"""A batch may start with a handshake between each two workers."""
+_S_PER_PEER_CONNECTION = 3e-3
+"""At each end. A batch may start with a handshake between each two workers."""
 _SPOILED_RESULT_COUNT = 2
 """For each shard: the results in transit, which are sent again if a liar's piece is in them."""
 
@@ -257,7 +259,8 @@ def compute_cost(estimate: Estimate, fleet: FleetSummary, job_count: int) -> flo
 
 def get_peer_setup_time(fleet: FleetSummary) -> float:
     """Return what peer paths add to a batch of any size."""
-    return JOB_LATENCY_S + fleet.peer_count * _S_PER_PEER_CONNECTION
+    workers_per_core = max(1.0, fleet.peer_count / fleet.shared_core_count) if fleet.shared_core_count else 1
+    return JOB_LATENCY_S + workers_per_core * fleet.peer_count * _S_PER_PEER_CONNECTION
 
 
 def _add_trusted_side(
@@ -276,9 +279,8 @@ def _add_trusted_side(
         extra_s = get_peer_setup_time(fleet) / workload.job_count
     if fleet.shared_core_count:  # The roles then delay the shards too.
         extra_s += _get_role_cpu_time(usage, fleet) / fleet.shared_core_count
-    healthy_s, swinging_s, degraded_s = extra_s + np.maximum(
-        times_s, (trusted_s, trusted_s, hostile_s + tail_s)
-    )
+    floors_s = trusted_s, trusted_s, hostile_s + tail_s
+    healthy_s, swinging_s, degraded_s = (extra_s + np.maximum(times_s, floors_s)).tolist()
     return Estimate(limit, healthy_s, swinging_s, degraded_s, *usage[:4])
 
 
@@ -403,7 +405,8 @@ def _estimate_piece_usage(workload: Workload, is_collected: bool) -> Usage:
         peer_bytes=size_bytes,
         role_bytes=size_bytes + result_bytes,
         role_mac_count=mac_count,
-        role_cpu_s=2 * pad_s + task_count * code.prime_count * _S_PER_PEER_MESSAGE,
+        role_cpu_s=size_bytes * _WORKER_S_PER_PADDED_BYTE
+        + task_count * code.prime_count * _S_PER_PEER_MESSAGE,
     )
 
 

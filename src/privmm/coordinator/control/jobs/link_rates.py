@@ -46,7 +46,7 @@ class BatchSize(NamedTuple):
     bytes_per_shard: float = 0.0
 
     def get_probe_duration(self, rates: LinkRates | None) -> float:
-        link_s = self.bytes_per_shard / rates.total if rates else 0.0
+        link_s = self.bytes_per_shard / min(rates) if rates else 0.0
         return min(_MAX_PROBE_S, _PROBE_FRACTION * max(self.duration_s, link_s))
 
 
