@@ -9,10 +9,11 @@ import math
 import re
 from concurrent.futures import ProcessPoolExecutor
 
-from benchmarks.hostile_fleet.night import FLEETS, MEASURED_RUN, Night, describe_night
+from benchmarks.hostile_fleet.night import FLEETS, MEASURED_RUN, THIN_UPLINK, Night, describe_night
 from benchmarks.hostile_fleet.scenarios import (
     CASES,
     HEADROOMS,
+    PEER_BEHAVIORS,
     SIMULATED_BEHAVIORS,
     force_splits,
     limit_coordinators,
@@ -72,11 +73,12 @@ def print_nights(options, pool):
     changes = {
         name: value for name, value in vars(options).items() if name in Night._fields and value is not None
     }
-    night = (MEASURED_RUN if options.measured else Night())._replace(**changes)
+    night = options.preset._replace(**changes)
     nights = [
-        night._replace(splits=splits, fleet=fleet)
+        night._replace(splits=splits, fleet=fleet, behavior=behavior)
         for splits in options.codes or [night.splits]
         for fleet in options.fleets
+        for behavior in (["honest"] if fleet == "healthy" else options.behaviors)
     ]
     for description in pool.map(describe_night, nights):
         print(description, flush=True)
@@ -95,7 +97,7 @@ def parse_options():
     ratios.set_defaults(function=print_ratios)
     add = ratios.add_argument
     add("--cases", default="", help=f"a regular expression that selects from {list(CASES)}")
-    add("--behaviors", nargs="+", choices=SIMULATED_BEHAVIORS, default=SIMULATED_BEHAVIORS)
+    add("--behaviors", nargs="+", choices=SIMULATED_BEHAVIORS + PEER_BEHAVIORS, default=SIMULATED_BEHAVIORS)
     add(
         "--headrooms",
         type=float,
@@ -109,9 +111,14 @@ def parse_options():
     add("--splits", type=parse_triple, help="K,P,L in place of the planner's choice")
 
     night = commands.add_parser("night", help=f"time and traffic of a night. The defaults are {Night()}")
-    night.set_defaults(function=print_nights)
     add = night.add_argument
-    add("--measured", action="store_true", help="start from the settings of the real 706 s run")
+    for flag, preset, name in (
+        ("--measured", MEASURED_RUN, "the real 706 s run"),
+        ("--thin-uplink", THIN_UPLINK, "benchmarks/thin_uplink.py"),
+    ):
+        add(
+            flag, dest="preset", action="store_const", const=preset, help=f"start from the settings of {name}"
+        )
     add("--cohorts", dest="cohort_count", type=int)
     add("--models", dest="model_count", type=int)
     add("--shape", type=parse_triple, help="rows,inner,columns")
@@ -126,7 +133,20 @@ def parse_options():
     add("--workers", dest="worker_count", type=int, help="T is a tenth of this")
     add("--loss-at-s", type=float, help="when a further tenth of the fleet vanishes")
     add("--worker-cpu-s-per-gb", type=float, help="for the bytes that a worker sends or receives")
+    add("--threads", dest="thread_count", type=int, help="of each worker")
+    add("--collusion-threshold", type=int)
+    add("--behaviors", nargs="+", choices=SIMULATED_BEHAVIORS + PEER_BEHAVIORS, default=["random"])
+    add("--data-path", choices=["auto", "direct", "peers"])
+    add("--replaced-fraction", type=float, help="of the fleet, by new identities, evenly over the jobs")
+    add(
+        "--simulate-pulls",
+        dest="is_dealing_coarse",
+        action="store_const",
+        const=False,
+        help="needed for bad dealers",
+    )
     add("--seed", type=int)
+    night.set_defaults(function=print_nights, preset=Night())
     return parser.parse_args()
 
 

@@ -1,11 +1,13 @@
 """The night in simulated time, on the machines of docs/performance.md, from first upload to last download."""
 
+import contextlib
 import itertools
 import math
 import random
 from collections import Counter
 from typing import NamedTuple
 
+from benchmarks.hostile_fleet.coarse_dealing import use_coarse_dealing
 from benchmarks.hostile_fleet.scenarios import (
     RAW_RATES,
     SLOWDOWN,
@@ -46,34 +48,65 @@ class Night(NamedTuple):
     """When a further tenth of the fleet vanishes."""
     seed: int = 0
     worker_cpu_s_per_gb: float = 1e9 * WORKER.cpu_s_per_byte
+    thread_count: int = 1
+    collusion_threshold: int | None = None
+    """None is a tenth of the workers."""
+    behavior: str = "random"
+    """Of the tenth that lies."""
+    data_path: str = "auto"
+    uplink_bytes_per_second: float = math.inf
+    shard_count: int = 24
+    replaced_fraction: float = 0.0
+    """Of the fleet: the oldest workers that new identities replace, evenly over the jobs."""
+    is_dealing_coarse: bool = True
 
     @property
     def settings(self):
         rates = build_coordinator_rates(self.link_factor * RAW_RATES.total)
-        return Settings(self.worker_count // 10, 4 * len(rates), 3328 << 20, rates)
+        threshold = self.collusion_threshold or self.worker_count // 10
+        return Settings(
+            threshold, self.shard_count, 3328 << 20, rates, self.data_path, self.uplink_bytes_per_second
+        )
 
     def build_profile(self, slowdown, behavior):
         return WORKER._replace(
-            macs_per_second=WORKER.macs_per_second / slowdown,
+            macs_per_second=self.thread_count * WORKER.macs_per_second / slowdown,
+            thread_count=self.thread_count,
             behavior=behavior,
             cpu_s_per_byte=slowdown * self.worker_cpu_s_per_gb / 1e9,
         )
 
 
-MEASURED_RUN = Night(2, 10, splits=(27, 1, 2), client_count=4, client_bytes_per_second=75e6)
+MEASURED_RUN = Night(
+    2, 10, splits=(27, 1, 2), client_count=4, client_bytes_per_second=75e6, data_path="direct"
+)
 MEASURED_S = 706
 """The real run of journal/share-waves.md."""
+THIN_UPLINK = Night(
+    5,
+    4,
+    (20_000, 1000, 2000),
+    client_count=1,
+    client_bytes_per_second=1e9,
+    link_factor=100,
+    worker_count=100,
+    uplink_bytes_per_second=120e6,
+    shard_count=6,
+    is_dealing_coarse=False,
+)
+"""The like of benchmarks/thin_uplink.py."""
 
 
 class NightRun:
     def __init__(self, night):
         self._night, self._random = night, random.Random(night.seed)
-        fleet = list_fleet(night.worker_count, "honest" if night.fleet == "healthy" else "random")
+        fleet = list_fleet(night.worker_count, "honest" if night.fleet == "healthy" else night.behavior)
         profiles = [
             night.build_profile(slowdown if night.fleet == "fixed" else 1, behavior)
             for slowdown, behavior in fleet
         ]
-        cluster = self.cluster = SimulatedCluster(night.settings, profiles, night.seed)
+        with self._choose_dealing():
+            cluster = self.cluster = SimulatedCluster(night.settings, profiles, night.seed)
         for index in range(night.client_count):
             rate = night.client_bytes_per_second
             link = Link(cluster.clock, LinkRates(rate, rate, math.inf))
@@ -89,6 +122,7 @@ class NightRun:
         self._batch = SimulatedBatch([job for jobs in self._groups for job in jobs])
         self._unfinished = [set(jobs) for jobs in self._groups]
         self._uploaded_ids, self._started_count = set(), 0
+        self.group_times_s, self._started_at = [], cluster.clock.now
         cluster.on_job_finished = self._finish_job
 
     def run(self):
@@ -104,6 +138,19 @@ class NightRun:
             if not cluster.clock.run_until(lambda: not self._unfinished, 1e5):
                 raise TimeoutError(f"{night} did not end")
         return cluster.clock.now - started_at
+
+    def _choose_dealing(self):
+        night = self._night
+        dealer_count = night.worker_count * (1.0 if night.fleet == "healthy" else 0.9)
+        return use_coarse_dealing(dealer_count) if night.is_dealing_coarse else contextlib.nullcontext()
+
+    def _replace_workers(self):
+        cluster, night = self.cluster, self._night
+        progress = len(cluster.finish_times) / (night.cohort_count * night.model_count)
+        while len(cluster.workers) < night.worker_count * (1 + night.replaced_fraction * progress) - 0.5:
+            cluster.remove_worker(next(key for key, worker in cluster.workers.items() if worker.is_connected))
+            with self._choose_dealing():
+                cluster.add_worker(night.build_profile(1, "honest"))
 
     def _list_jobs(self, cohorts, group_index):
         night = self._night
@@ -144,6 +191,9 @@ class NightRun:
 
     def _finish_job(self, job):
         self._unfinished = [jobs for jobs in (jobs - {job} for jobs in self._unfinished) if jobs]
+        if len(self._groups) - len(self._unfinished) > len(self.group_times_s):
+            self.group_times_s.append(self.cluster.clock.now - self._started_at)
+        self._replace_workers()
         self._start_groups()
 
     def _redraw_speeds(self):
@@ -167,7 +217,9 @@ def describe_night(night):
     job_count = night.cohort_count * night.model_count
     plans = dict.fromkeys(
         f"{layout.code.splits} R={layout.code.recovery_threshold} x{layout.block_count} {estimate.limit}"
-        for layout, estimate, *_ in cluster.choices.values()
+        + " dealt" * workload.paths.is_dealt
+        + " collected" * workload.paths.is_collected
+        for layout, estimate, *_, workload in cluster.choices.values()
     )
     gigabytes = {kind: size_bytes / job_count / 1e9 for kind, size_bytes in cluster.byte_counts.most_common()}
     total_bytes = cluster.byte_counts.total()
@@ -177,10 +229,13 @@ def describe_night(night):
         for name in LinkRates._fields
     }
     return (
-        f"{night.fleet}, {'; '.join(plans)}: {duration_s:.0f} s ({duration_s / 60:.1f} min)\n"
+        f"{night.fleet}, {night.behavior}, {'; '.join(plans)}: "
+        f"{duration_s:.0f} s ({duration_s / 60:.1f} min), {cluster.new_plan_count} new plans\n"
+        f"  groups end at {[round(time_s) for time_s in run.group_times_s]} s\n"
         f"  GB a job: {total_bytes / job_count / 1e9:.1f} = "
-        + " + ".join(f"{size:.1f} {kind}" for kind, size in gigabytes.items())
-        + f"\n  links: {total_bytes / duration_s / 1e9:.2f} GB/s, "
+        + " + ".join(f"{size:.3g} {kind}" for kind, size in gigabytes.items())
+        + f"; {cluster.totals.peer_bytes / job_count / 1e9:.1f} between workers\n"
+        f"  links: {total_bytes / duration_s / 1e9:.2f} GB/s, "
         f"{total_bytes / duration_s / RAW_RATES.total / night.link_factor:.0%} of raw TCP; busy "
         + ", ".join(f"{name} {min(values):.0%} to {max(values):.0%}" for name, values in busy.items())
         + f"\n  workers: {core_count:.0f} cores' worth in used pieces; {len(cluster.excluded_keys)} excluded"

@@ -13,13 +13,14 @@ import numpy as np
 from privmm.coding.parameters import Code
 from privmm.planning import planner
 from privmm.planning.cost_model import WORKER_CPU_S_PER_BYTE, LinkRates
-from privmm.testing.profile import Behavior
+from privmm.testing.profile import Behavior, PeerBehavior
 from privmm.testing.simulator.cluster import PRIME_COUNT, SimulatedCluster, SimulatedJob
 from privmm.testing.simulator.worker import EVASIVE_BEHAVIORS, TIMED_BEHAVIORS, SimulatedProfile
 
 SLOWDOWN = 3
 LARGE_THREAD_COUNT = 8
 PROCESS_BEHAVIORS = (*typing.get_args(Behavior)[1:], "mix")
+PEER_BEHAVIORS = typing.get_args(PeerBehavior)
 SIMULATED_BEHAVIORS = (*PROCESS_BEHAVIORS, *TIMED_BEHAVIORS, *EVASIVE_BEHAVIORS)
 UNTHROTTLED_MACS_PER_SECOND = 2e10
 UNTHROTTLED_BYTES_PER_SECOND = 1e9

@@ -39,6 +39,18 @@ def _change_residue(payload: memoryview) -> memoryview:
     return memoryview(changed)
 
 
+def falsify_report(message: Message) -> Message:
+    """Return what a `false_accuser` tells a shard in place of `message`."""
+    match message:
+        case DealingDone(dealing_id):
+            return DealingFailed(dealing_id)
+        case PartsPushed(collection_id):
+            return PushFailed(collection_id)
+        case PartsHeld(collection_id, part_hashes):
+            return PartsHeld(collection_id, dict.fromkeys(part_hashes, bytes(32)))
+    return message
+
+
 class ProfiledNetwork(WorkerNetwork):
     profile = WorkerProfile()
     links: tuple[ThrottledLink, ThrottledLink]
@@ -62,15 +74,10 @@ class ProfiledNetwork(WorkerNetwork):
         return super().begin_peer_payload(peer, message, size_bytes)
 
     def send_to_shard(self, shard: str, message: Message, payload: memoryview | None = None) -> None:
-        match self.profile.behavior, message:
-            case "bad_collector", Result() if payload:
-                payload = _change_residue(payload)
-            case "false_accuser", DealingDone(dealing_id):
-                message = DealingFailed(dealing_id)
-            case "false_accuser", PartsPushed(collection_id):
-                message = PushFailed(collection_id)
-            case "false_accuser", PartsHeld(collection_id, part_hashes):
-                message = PartsHeld(collection_id, dict.fromkeys(part_hashes, bytes(32)))
+        if self.profile.behavior == "bad_collector" and isinstance(message, Result) and payload:
+            payload = _change_residue(payload)
+        elif self.profile.behavior == "false_accuser":
+            message = falsify_report(message)
         super().send_to_shard(shard, message, payload)
 
     def receive_from_shard(self, shard: str, message: Message, payload: memoryview | None) -> None:

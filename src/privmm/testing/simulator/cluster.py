@@ -2,11 +2,13 @@
 
 import functools
 import itertools
+import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from privmm.coding.parameters import Layout, Partition
@@ -50,12 +52,15 @@ class Settings(NamedTuple):
     coordinator_rates: tuple[LinkRates, ...] = ()
     """Raw TCP rates of each coordinator, over which the shards are spread. Empty means no limit."""
     data_path: DataPath = "auto"
+    uplink_bytes_per_second: float = math.inf
+    """Each way, between all the coordinators and all the workers. The clients do not use it."""
 
     @property
     def shard_rates(self) -> LinkRates | None:
         """What a probe of the links would find."""
-        totals = [sum(rates) / self.shard_count for rates in zip(*self.coordinator_rates, strict=True)]
-        return LinkRates(*totals) if totals else None
+        totals = np.sum(self.coordinator_rates or [UNLIMITED_RATES], axis=0)
+        rates = np.minimum(totals, self.uplink_bytes_per_second * np.array([1, 1, 2])) / self.shard_count
+        return LinkRates(*rates.tolist()) if np.isfinite(rates).all() else None
 
 
 class SimulatedJob(NamedTuple):
@@ -116,6 +121,8 @@ class SimulatedCluster:
             Link(self.clock, LinkRates(*(_PAYLOAD_FRACTION * rate for rate in rates)))
             for rates in settings.coordinator_rates or [UNLIMITED_RATES]
         ]
+        uplink_rate = settings.uplink_bytes_per_second
+        self.uplink = Link(self.clock, LinkRates(uplink_rate, uplink_rate, math.inf))
         self.shards: dict[str, SimulatedShard] = {}
         for index in range(settings.shard_count):
             shard_index, coordinator_index = divmod(index, len(self.links))
@@ -126,6 +133,8 @@ class SimulatedCluster:
         self._running_shards = dict(self.shards)
         self.clients: dict[str, SimulatedClient] = {}
         self.on_job_finished: Callable[[SimulatedJob], None] = lambda job: None
+        self.liar: SimulatedWorker | None = None
+        """The `staggered` worker whose turn it is."""
         self.workers: dict[str, SimulatedWorker] = {}
         for name in self.shards:
             self.term.handle_event(events.ShardJoined(name, settings.shard_memory_bytes))

@@ -97,6 +97,7 @@ class SimulatedSession:
             self._arrived_at,
             shard.written_at,
             shard.link.send_bytes(size_bytes),
+            self._cluster.uplink.send_bytes(size_bytes),
             worker.download_bytes(size_bytes),
         )
         self._acknowledgements.append((arrived_at + self._clock.round_trip_s, size_bytes))

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, NamedTuple, cast
 
 from privmm.protocol.commands import Message
 from privmm.protocol.peer_messages import Peer
+from privmm.testing.peers import falsify_report
 from privmm.testing.simulator.clock import MESSAGE_LATENCY_S, TIMER_RESOLUTION_S, Resource
 from privmm.worker.peers.roles import ResultT
 from privmm.worker.peers.router import RoleRouter
@@ -84,6 +85,8 @@ class SimulatedNetwork(RoleRouter):
 
     def send_to_shard(self, shard: str, message: Message, payload: memoryview | None = None) -> None:
         receiver, sent_at = self._cluster.shards[shard], 0.0
+        if self._worker.profile.behavior == "false_accuser":
+            message = falsify_report(message)
         if payload is not None and self._worker.is_connected:
             sent_at = max(self._worker.upload_bytes(payload.nbytes), receiver.receive_bytes(payload.nbytes))
             self._clock.call_at(sent_at, self.resume_shard, shard)

@@ -110,7 +110,7 @@ class SimulatedShard:
         """Return when the link has carried a piece or a collector's result."""
         self._cluster.totals.received_bytes += size_bytes
         self._cluster.byte_counts["pieces"] += size_bytes
-        return self.link.receive_bytes(size_bytes)
+        return max(link.receive_bytes(size_bytes) for link in (self.link, self._cluster.uplink))
 
     def begin_piece(self, key: str, cell_id: int, size_bytes: int) -> float:
         self.piece_receiver.state.begin_piece(key, key, cell_id, size_bytes)

@@ -94,6 +94,10 @@ class SimulatedWorker:
 
     def count_piece(self) -> bool:
         """Return whether the piece that leaves now is right."""
+        if self.profile.behavior == "staggered":  # It lies from the exclusion of the last such worker on.
+            if not (self._cluster.liar and self._cluster.liar.is_connected):
+                self._cluster.liar = self
+            return self._cluster.liar is not self
         self._piece_count += 1
         return self._piece_count <= _HONEST_PIECE_COUNTS.get(self.profile.behavior, math.inf)
 
