@@ -18,6 +18,7 @@ from privmm.worker.peers.roles import PeerNetwork, PeerRole
 _GATHER_S_PER_BYTE = 1e-8
 """Pulls wait this long for each byte of the dealing, because each evaluation reads all of it."""
 _MAX_EVALUATED_BYTES = 16 << 20
+"""Of one evaluation. It includes recipients that have not pulled yet, while all unsent subshares fit this."""
 
 
 @dataclass(eq=False)
@@ -26,6 +27,8 @@ class _Dealing:
     shard: str
     slicing: Slicing
     unserved_indexes: dict[Peer, int]
+    subshares: dict[Peer, memoryview] = field(default_factory=dict)
+    """Evaluated, and not yet sent."""
     tiles: list[memoryview] = field(default_factory=list)
     pulls: dict[Peer, None] = field(default_factory=dict)
     is_busy: bool = False
@@ -67,7 +70,7 @@ class Dealer(PeerRole):
 
     def handle_lease(self, shard: str) -> None:
         for dealing in self.dealings.values():
-            self._gather_pulls(dealing)
+            self._serve_pulls(dealing, list(dealing.pulls))
 
     def receive_from_peer(self, peer: Peer, message: Message, payload: memoryview | None) -> None:
         assert isinstance(message, messages.PullSubshares)
@@ -81,7 +84,7 @@ class Dealer(PeerRole):
     def resume_peer(self, peer: Peer) -> None:
         for dealing in self.dealings.values():
             if peer in dealing.pulls:
-                self._gather_pulls(dealing)
+                self._serve_pulls(dealing, [peer])
 
     def handle_peer_loss(self, peer: Peer) -> None:
         self._early_pulls.pop(peer, None)
@@ -94,45 +97,64 @@ class Dealer(PeerRole):
         elif dealing.unserved_indexes:
             self._free_bytes -= payload.nbytes
             dealing.tiles.append(payload)
-            self._gather_pulls(dealing)
+            self._serve_pulls(dealing, list(dealing.pulls))
 
     def _clear_dealing(self, dealing: _Dealing) -> None:
         """Free its tiles, and refuse its present and future pulls."""
         self._free_bytes += sum(tile.nbytes for tile in dealing.tiles)
         for peer in dealing.pulls:
             self._network.send_to_peer(peer, messages.Subshares(dealing.id))
-        dealing.tiles, dealing.unserved_indexes, dealing.pulls = [], {}, {}
+        dealing.tiles, dealing.unserved_indexes, dealing.subshares, dealing.pulls = [], {}, {}, {}
 
     def _add_pull(self, dealing: _Dealing, peer: Peer) -> None:
         if peer in dealing.unserved_indexes:
             dealing.pulls[peer] = None
-            self._gather_pulls(dealing)
+            self._serve_pulls(dealing, [peer])
         else:
             self._network.send_to_peer(peer, messages.Subshares(dealing.id))
 
-    def _gather_pulls(self, dealing: _Dealing) -> None:
-        if dealing.pulls and not dealing.is_busy and len(dealing.tiles) == len(dealing.slicing.tile_sizes):
-            dealing.is_busy = True
-            delay_s = _GATHER_S_PER_BYTE * dealing.slicing.dealer_size_bytes
-            self._network.call_later(delay_s, functools.partial(self._evaluate_pulls, dealing))
+    def _serve_pulls(self, dealing: _Dealing, peers: list[Peer]) -> None:
+        """No other code sends a subshare."""
+        if len(dealing.tiles) < len(dealing.slicing.tile_sizes):
+            return
+        for peer in filter(self._network.is_writable, peers):
+            if peer in dealing.subshares and self._network.check_lease(dealing.shard):
+                del dealing.pulls[peer]
+                subshare = dealing.subshares.pop(peer)
+                if self._network.get_peer(dealing.shard, dealing.unserved_indexes.pop(peer)) == peer:
+                    self._network.send_to_peer(peer, messages.Subshares(dealing.id), subshare)
+            elif peer not in dealing.subshares and not dealing.is_busy:
+                dealing.is_busy = True
+                delay_s = _GATHER_S_PER_BYTE * dealing.slicing.dealer_size_bytes
+                self._network.call_later(delay_s, functools.partial(self._evaluate_pulls, dealing))
 
     def _evaluate_pulls(self, dealing: _Dealing) -> None:
-        peers = [peer for peer in dealing.pulls if self._network.is_writable(peer)]
-        peers = peers[: 1 + _MAX_EVALUATED_BYTES // dealing.slicing.subshare_size_bytes]
-        dealing.is_busy = bool(peers) and self._network.check_lease(dealing.shard)
-        if dealing.is_busy:
+        size_bytes = dealing.slicing.subshare_size_bytes
+        unsent_bytes = sum(
+            len(item.subshares) * item.slicing.subshare_size_bytes for item in self.dealings.values()
+        )
+        pulled = [
+            peer
+            for peer in dealing.pulls
+            if peer not in dealing.subshares and self._network.is_writable(peer)
+        ]
+        others = [
+            peer
+            for peer in dealing.unserved_indexes
+            if not (peer in dealing.subshares or peer in dealing.pulls)
+        ]
+        peers = pulled[: 1 + _MAX_EVALUATED_BYTES // size_bytes]
+        peers += others[: max(0, (_MAX_EVALUATED_BYTES - unsent_bytes) // size_bytes - len(peers))]
+        dealing.is_busy = bool(pulled)
+        if pulled:
             points = [peer.point for peer in peers]
             self._network.run_in_thread(
                 functools.partial(self.evaluate_subshares, dealing.slicing, dealing.tiles, points),
-                functools.partial(self._send_subshares, dealing, peers),
+                functools.partial(self._finish_evaluation, dealing, peers),
             )
 
-    def _send_subshares(self, dealing: _Dealing, peers: list[Peer], subshares: list[memoryview]) -> None:
-        """The dealing may have closed, the lease expired and a peer been excluded during the evaluation."""
-        for peer, subshare in zip(peers, subshares, strict=True):
-            if dealing.unserved_indexes and self._network.check_lease(dealing.shard):
-                index, was_pulled = dealing.unserved_indexes.pop(peer), peer in dealing.pulls
-                dealing.pulls.pop(peer, None)
-                if was_pulled and self._network.get_peer(dealing.shard, index) == peer:
-                    self._network.send_to_peer(peer, messages.Subshares(dealing.id), subshare)
-        self._evaluate_pulls(dealing)
+    def _finish_evaluation(self, dealing: _Dealing, peers: list[Peer], subshares: list[memoryview]) -> None:
+        if dealing.unserved_indexes:  # Otherwise it has closed.
+            dealing.subshares.update(zip(peers, subshares, strict=True))
+            self._serve_pulls(dealing, list(dealing.pulls))
+            self._evaluate_pulls(dealing)
