@@ -55,7 +55,7 @@ def measure_stages(side: Side) -> dict[str, float]:
     assert len(rebuild_tiles(slicing, wrong_subshares, points, key, macs).wrong_rows) == LIAR_COUNT
     shard_stages: dict[str, Callable[[], object]] = {
         "shard: encode every recipient's tile": lambda: [
-            multiply_and_pack(powers[:, n : n + 24], coefficients) for n in range(0, len(POINTS), 24)
+            multiply_and_pack(powers[:, n : n + 90], coefficients) for n in range(0, len(POINTS), 90)
         ],
         "shard: AES-GMAC": lambda: [compute_mac(key, 0, tile) for tile in tiles],
         "shard: SHA-256, for comparison": lambda: [hashlib.sha256(tile.data).digest() for tile in tiles],

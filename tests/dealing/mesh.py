@@ -142,6 +142,9 @@ class Network:
     def __getattr__(self, name):
         return getattr(self._worker, name)
 
+    def connect_peers(self, peers):
+        pass
+
     def is_writable(self, peer):
         return peer not in self.blocked_peers
 

@@ -10,7 +10,7 @@ from privmm.protocol.commands import CancelSegment
 from privmm.scheduling.events import PeerTrafficCounted
 from tests.dealing.mesh import MASK_COUNT, SHARD, Mesh
 
-SMALL_MEMORY_BYTES = 1200
+SMALL_MEMORY_BYTES = 800
 """Allows dealings of two tiles."""
 
 
@@ -32,14 +32,17 @@ def count_pulls(worker):
 def test_honest_dealers_send_no_spare_subshare_within_their_memory(memory_bytes):
     mesh, held_sizes = Mesh(), []
     mesh.order_share(dealer_memory_bytes=memory_bytes)
-    dealings = mesh.dealings.values()
-    mesh.run_until(
-        lambda: held_sizes.append(sum(d.dealer_size_bytes for d in dealings)) or not mesh.state.transfers
-    )
+    dealings = mesh.workers[0].dealer.dealings.values()
+
+    def record_size():
+        held_sizes.append(sum(tile.nbytes for dealing in dealings for tile in dealing.tiles))
+        return not (mesh.state.transfers or mesh.dealings)
+
+    mesh.run_until(record_size)
     mesh.run_until_idle()
     mesh.check_tiles()
     tile_bytes = mesh.workers[0].list_received(messages.DealerTile)[0][2].nbytes
-    assert not list_direct_workers(mesh) and max(held_sizes) <= max(memory_bytes, tile_bytes)
+    assert not list_direct_workers(mesh) and max(held_sizes) <= memory_bytes + tile_bytes
     for worker in mesh.workers:
         assert len(worker.list_subshares()) == (6 + MASK_COUNT) * len(
             worker.list_received(messages.DealingSealed)

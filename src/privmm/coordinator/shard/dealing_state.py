@@ -6,6 +6,7 @@ No tile is dealt twice in one dealing, so its z is never needed again: a dealer 
 """
 
 import functools
+import itertools
 import math
 import os
 from collections.abc import Callable, Collection, Mapping
@@ -22,6 +23,8 @@ from privmm.scheduling.tuning import MALICIOUS_FRACTION
 _MAX_DEALER_BYTES = 8 << 20
 _MAX_RECIPIENT_BYTES = 32 << 20
 """Of one dealing. A larger one has larger subshares, and delays its first tile for longer."""
+_MAX_MEMORY_FRACTION = 0.75
+"""Of the shard's part of a dealer's memory. The next dealing fills the rest while this one is pulled."""
 _MAX_DEALER_BUFFER_BYTES = 2 << 20
 _DEALER_TIMEOUT_S = 2.0
 """The wait for more than a tenth of the dealers, beyond ten times a tile's time on a typical link."""
@@ -52,9 +55,10 @@ class DealingState:
 
     def is_ready(self, transfer: Transfer) -> bool:
         """Whether the dealers have the memory and the link capacity for the transfer's next tile."""
-        if not (dealing := transfer.dealing):
-            size_bytes = sum(item.dealer_size_bytes for item in self.dealings.values())
-            return size_bytes <= transfer.command.dealer_memory_bytes / 2
+        if self._count_reserved_bytes(dealing := transfer.dealing) >= transfer.command.dealer_memory_bytes:
+            return False
+        if not dealing:
+            return True
         writable_count = sum(dealer.is_writable for dealer in dealing.dealers)
         is_overdue = self._actions.get_time() >= dealing.deadline
         return is_overdue or writable_count >= min(dealing.quorum, len(dealing.dealers))
@@ -79,8 +83,7 @@ class DealingState:
     def finish_tile(self, dealing: Dealing) -> None:
         """All payloads of the tile have been sent."""
         transfer = dealing.transfer
-        tile_bytes = dealing.dealer_size_bytes / len(dealing.positions)
-        timeout_s = _DEALER_TIMEOUT_S + 10 * tile_bytes / transfer.command.link_bytes_per_second
+        timeout_s = _DEALER_TIMEOUT_S + 10 * dealing.tile_size_bytes / transfer.command.link_bytes_per_second
         dealing.deadline = self._actions.get_time() + timeout_s
         if len(dealing.macs) == len(dealing.positions):
             self._seal_dealing(transfer, dealing)
@@ -92,6 +95,12 @@ class DealingState:
         transfer.awaited_tiles.clear()
         if transfer.dealing:
             self.close_dealing(transfer.dealing)
+
+    def _count_reserved_bytes(self, dealing: Dealing | None) -> float:
+        """Return a dealer's bytes of `dealing` so far and of all older ones, or 0 for the oldest."""
+        older_dealings = itertools.takewhile(lambda item: item is not dealing, self.dealings.values())
+        size_bytes = sum(item.dealer_size_bytes for item in older_dealings)
+        return size_bytes + (dealing.tile_size_bytes * len(dealing.macs) if dealing and size_bytes else 0)
 
     def _open_dealing(self, transfer: Transfer) -> Dealing | None:
         command, gate, wall_time = transfer.command, transfer.gate, self._actions.get_wall_time()
@@ -228,7 +237,7 @@ class DealingState:
 def _choose_tiles(transfer: Transfer, position: int, slice_count: int) -> tuple[range, Slicing]:
     """Divide the transfer's tiles from `position` on equally among few dealings, and return the first."""
     geometry, share = transfer.geometry, transfer.share
-    dealer_bytes = min(_MAX_DEALER_BYTES, transfer.command.dealer_memory_bytes / 2)
+    dealer_bytes = min(_MAX_DEALER_BYTES, _MAX_MEMORY_FRACTION * transfer.command.dealer_memory_bytes)
     share_bytes = min(_MAX_RECIPIENT_BYTES, dealer_bytes * slice_count / geometry.coefficient_count)
     stop = max(transfer.awaited_tiles.values()).bit_length()
     dealing_count = math.ceil((stop - position) / max(1, share_bytes // transfer.tile_size_bytes))

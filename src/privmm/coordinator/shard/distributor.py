@@ -32,7 +32,8 @@ from privmm.protocol.dealing_messages import DealingDone, DealingFailed, Dealing
 from privmm.protocol.specs import Run
 
 _REPORT_REFUND_S = 1e-4
-_MAC_GROUP_BYTES = 8 << 20
+_MAC_GROUP_BYTES = 32 << 20
+"""Of the tiles that are encoded at once. Each group reads all the coefficients from memory."""
 _logger = logging.getLogger(__name__)
 
 

@@ -347,8 +347,8 @@ class DistributorState:
             if transfer.dealing:
                 self.dealing_state.finish_tile(transfer.dealing)
             self._encoding.discard(transfer)
+            self._advance_transfer(transfer)  # First, so that it keeps its encoder from a later transfer.
             self._assign_encoders()
-            self._advance_transfer(transfer)
 
     def _queue_payloads(self, transfer: Transfer) -> None:
         transfer.phase = Wait.SEND_WINDOW

@@ -122,6 +122,8 @@ class Dealing:
     def __post_init__(self) -> None:
         self.mask = (1 << self.positions.stop) - (1 << self.positions.start)
         self.dealer_size_bytes = self.slicing.dealer_size_bytes
+        self.tile_size_bytes = self.dealer_size_bytes / len(self.positions)
+        """Of one dealer."""
         self.subshare_size_bytes = self.slicing.subshare_size_bytes
 
     def create_step(self, dealer_points: list[int]) -> DealTile:

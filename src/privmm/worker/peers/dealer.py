@@ -56,6 +56,7 @@ class Dealer(PeerRole):
             case messages.OpenDealing(dealing_id, slicing, indexes):
                 peers = {peer: index for index in indexes if (peer := self._network.get_peer(shard, index))}
                 dealing = self.dealings[dealing_id] = _Dealing(dealing_id, shard, slicing, peers)
+                self._network.connect_peers(peers)
                 for peer in [peer for peer, pulls in self._early_pulls.items() if dealing_id in pulls]:
                     del self._early_pulls[peer][dealing_id]
                     self._add_pull(dealing, peer)

@@ -26,7 +26,7 @@ from privmm.worker.peers.roles import PeerNetwork, PeerRole, Timer
 _HEDGE_FRACTION, _MIN_HEDGE_S = 0.5, 0.05
 """Once the honest dealers could all have answered, the others get this fraction of that time, and this."""
 _STALL_TIMEOUT_S = 3.0
-"""Without any subshare for this long, it asks all dealers. If it has, the dealing fails."""
+"""Without any subshare or new connection for this long, it asks all dealers. If it has, the dealing fails."""
 _IGNORE_S = 600.0
 """A wrong dealer is not asked for this long."""
 
@@ -81,7 +81,7 @@ class Recipient(PeerRole):
         """By name. The dealers that were late most recently are asked last."""
         self._ignored_until: dict[str, float] = {}
         self._unreported_names: set[str] = set()
-        self._received_at = 0.0
+        self._progressed_at = 0.0
 
     def allocate_subshares(self, row_count: int, size_bytes: int) -> Any:
         return np.empty((row_count, size_bytes), np.uint8)
@@ -118,8 +118,11 @@ class Recipient(PeerRole):
                 self._late_at[peer.name] = now
                 self._ask_dealers(dealing, 1)
             else:
-                dealing.points[row], self._received_at = peer.point, now
+                dealing.points[row], self._progressed_at = peer.point, now
             self._advance_dealing(dealing)
+
+    def handle_first_connection(self, peer: Peer) -> None:
+        self._progressed_at = self._network.get_time()
 
     def handle_peer_loss(self, peer: Peer) -> None:
         for dealing in [item for item in self.dealings.values() if peer in item.awaited_rows]:
@@ -182,7 +185,7 @@ class Recipient(PeerRole):
 
     def _run_timer(self, dealing: _Dealing) -> None:
         now = self._network.get_time()
-        idle_s = now - max(self._received_at, dealing.started_at)
+        idle_s = now - max(self._progressed_at, dealing.started_at)
         is_stalled = idle_s >= _STALL_TIMEOUT_S and not dealing.is_rebuilding
         if is_stalled and idle_s >= 2 * _STALL_TIMEOUT_S and dealing.asked_count == len(dealing.dealers):
             self._unreported_names.update(peer.name for peer in dealing.awaited_rows)
