@@ -85,6 +85,19 @@ def test_a_withdrawn_piece_is_asked_of_its_author_again_or_else_of_another_worke
     assert not harness.list_cancelled()
 
 
+def test_a_spare_author_replaces_a_withdrawn_one():
+    harness = Harness(RECOVERY_THRESHOLD + 1, has_peer_port=True)
+    harness.add_job("j", paths=COLLECTED)
+    authors = harness.list_assignees()
+    [spare_key], [cell_id] = set(harness.keys) - set(authors), harness.cell_ids
+    harness.send_event(events.PiecesChecked(cell_id, authors, [spare_key], False))
+    harness.send_event(events.WorkerLeft(authors[0]))
+    harness.commands.clear()
+    harness.send_event(events.PiecesWithdrawn(cell_id, authors[:1]))
+    harness.advance()
+    assert harness.list_assignees() == [spare_key] and not harness.stalls
+
+
 def test_a_cell_waits_until_collectors_have_memory_for_it(monkeypatch):
     monkeypatch.setattr("privmm.scheduling.peer_roles.get_role_memory_bytes", lambda _: 200_000)
     harness = Harness(9, has_peer_port=True)

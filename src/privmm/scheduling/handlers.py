@@ -267,6 +267,7 @@ class EventHandlers:
             # A shard tests a piece beyond the Rth. One at a point that it has is untested, and earns nothing.
             if is_complete and worker not in cell.delivered:
                 self._finish_task(cell, worker, now)
+                cell.delivered_points.remove(worker.point)  # It may have to replace a withdrawn piece.
             elif worker in cell.assignments:
                 self._queues.end_task(cell, worker)
         if is_complete:

@@ -22,6 +22,7 @@ from privmm.planning.memory import get_collection_bytes
 from privmm.protocol import collecting_messages as messages
 from privmm.protocol.commands import OpenCell
 from privmm.protocol.messages import Offer
+from privmm.protocol.peer_messages import MAX_PEER_PAYLOAD_BYTES
 from privmm.scheduling import events
 
 if TYPE_CHECKING:
@@ -88,7 +89,7 @@ class CollectedCell:
         self._collection_bytes = get_collection_bytes(a.code.recovery_threshold, self.part_bytes)
         self.block_count = a.code.row_splits * a.code.column_splits
         self.result_bytes = self.block_count * pieces.piece_size_bytes
-        self._candidate_keys = list(command.collector_keys)
+        self._candidate_keys = command.collector_keys if self.part_bytes <= MAX_PEER_PAYLOAD_BYTES else []
         self.phase = Phase.GATHERING
         self.collectors: list[CollectorRecord] = []
         """By prime. Without any, all pieces are direct."""
@@ -157,11 +158,10 @@ class CollectedCell:
         late = [author for author in self._pending.values() if now > author.forwarded_at + timeout_s]
         for author in late:
             self._record_pushes(author)
-        if failed := [
-            item
-            for item in self.collectors
-            if now > item.deadline or not item.session.is_active or self._table.is_collector_unreachable(item)
-        ]:
+        failed = [item for item in self.collectors if now > item.deadline or not item.session.is_active]
+        if not self.pieces.is_full:
+            failed += filter(self._table.is_collector_unreachable, self.collectors)
+        if failed:
             self._replace_collectors(failed)
             return
         for author in late:

@@ -143,6 +143,8 @@ class PieceReceiver(ShardRole):
         asyncio.get_running_loop().call_later(delay_s, callback)
 
     def send_event(self, message: Message) -> None:
+        if isinstance(message, events.CollectionFailed):
+            _logger.info("collectors_replaced", extra={"workers": message.collector_keys})
         self._send_event(message)
 
     def send_grant(self, worker_key: str, cell_id: int) -> bool:

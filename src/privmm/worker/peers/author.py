@@ -37,6 +37,8 @@ class Author(PeerRole):
         pad: Callable[[Task, Any, bytes], HashedParts] = pad_piece,
     ) -> None:
         self._network, self._state, self._pad = network, state, pad
+        self._queues: dict[Peer, list[tuple[WorkerTask, messages.Part, Any]]] = {}
+        """The parts that wait until their collector is writable."""
 
     def receive_from_shard(self, shard: str, message: Message, payload: memoryview | None) -> None:
         assert isinstance(message, messages.Forward)
@@ -47,8 +49,17 @@ class Author(PeerRole):
                 functools.partial(self._push_parts, shard, task, message),
             )
 
+    def resume_peer(self, peer: Peer) -> None:
+        tasks = self._state.tasks
+        queue = [item for item in self._queues.pop(peer, ()) if tasks.get(item[0].command.cell_id) is item[0]]
+        while queue and self._network.is_writable(peer):
+            self._network.send_to_peer(peer, *queue.pop(0)[1:])
+        if queue:
+            self._queues[peer] = queue
+
     def handle_peer_loss(self, peer: Peer) -> None:
         """The shard ignores the report of a part that has arrived."""
+        self._queues.pop(peer, None)
         for task in self._state.tasks.values():
             if (collection_id := task.collection_ids.pop(peer, None)) is not None and task.command.shard:
                 self._network.send_to_shard(task.command.shard, messages.PushFailed(collection_id))
@@ -66,4 +77,5 @@ class Author(PeerRole):
         )
         task.collection_ids = dict(zip(peers, ids, strict=True))
         for peer, collection_id, ticket, (part, _) in zip(peers, ids, forward.tickets, parts, strict=True):
-            self._network.send_to_peer(peer, messages.Part(collection_id, ticket), part)
+            self._queues.setdefault(peer, []).append((task, messages.Part(collection_id, ticket), part))
+            self.resume_peer(peer)
