@@ -1,0 +1,42 @@
+# Products that cross no link
+
+With dealing and collecting, a job's product is a third of what the coordinators' links still carry: 4.8 GB comes in from collectors, and the same 4.8 GB goes out to a client.
+A `--part` on a coordinator's machine can avoid the second transfer, if its blocks open on that machine's shards.
+
+## Which coordinators are local
+
+| option | result |
+|---|---|
+| The leader compares a poll's source address with the coordinators' | Not built. A follower forwards polls, NAT hides the source, and the leader would need name lookups. |
+| The kernel's boot ID | Not built. It is equal in all network namespaces of a machine, whose links may be as slow as any. |
+| **The client binds a UDP socket to each coordinator's host** | One call, no packet, and names resolve as they do for its connections. A part in a container with its own network counts as remote, which costs only time. |
+
+## Which shard gets a block
+
+My first guess was a preference in the choice of a shard. It gains nothing: the window is always full, so exactly one shard has room when a block opens, and the most urgent block takes it.
+A stronger preference would leave shards idle while a machine is behind.
+
+So the free shard picks the block. If it is remote for the most urgent job, the next blocks in priority order are searched for one that is local to it.
+The search has a bounded length, and needs no state: the blocks of a machine that is behind accumulate in that range, and go to other shards once they fill it.
+
+The table is from `run_cells` in `tests/scheduling/test_locality.py`: the real scheduler, four coordinators of two shards, and cells of random length. Each entry is the local fraction, and the time.
+
+| search length | even | one coordinator 4x slower | consumers with 8, 2, 1 and 1 jobs | one consumer |
+|---|---|---|---|---|
+| no locality | 0.28, 41.8 | 0.24, 58.2 | 0.24, 31.6 | 0.27, 21.5 |
+| 0: the preference alone | 0.25, 41.5 | 0.27, 59.1 | 0.28, 31.6 | 0.26, 21.8 |
+| half a window | 0.97, 41.2 | 0.81, 57.0 | 0.60, 31.8 | 0.26, 21.8 |
+| **one window** | 0.98, 41.3 | 0.84, 57.1 | 0.57, 31.5 | 0.26, 21.8 |
+| two windows | 0.98, 41.3 | 0.84, 57.1 | 0.57, 31.7 | 0.26, 21.8 |
+
+## On processes
+
+Three coordinators ran in their own network namespaces, each with one part of a 3 x 12 batch of 40,000 x 300 x 600, on 20 workers. Every product was checked.
+The kernel counted the bytes between the three namespaces, which include the uploads and their copies. For each product byte, in three alternated runs:
+
+| | bytes |
+|---|---|
+| without locality | 0.58, 0.57, 0.61 |
+| with it | 0.13, 0.27, 0.27 |
+
+The machine was overloaded, so the times (27 to 56 s) say nothing, and its shards were often behind. The gain in time on real links is not measured yet.
