@@ -20,7 +20,7 @@ def test_the_read_ahead_spans_blocks_only_while_the_consumer_waits(client, monke
     async def measure_depth():
         chunk = Chunk("a.b", (0, 256), (0, 4096), 8, ("host:1",))
         [item] = list_ranges([HeldBlock(1, chunk.rows, chunk.columns, [chunk])], 0)
-        reader, tasks = BlockReader(client.config), collections.deque()
+        reader, tasks = BlockReader(client.config, 1 << 30), collections.deque()
         async with reader.session:
             for _ in range(30):
                 while reader.has_room:
@@ -45,7 +45,7 @@ def test_silent_shard_costs_one_timeout_until_it_answers(client, monkeypatch):
         ]
         addresses = [f"127.0.0.1:{server.sockets[0].getsockname()[1]}" for server in servers]
         chunks = [Chunk("a.b", (0, 1), (0, 1), 8, (address,)) for address in addresses]
-        reader = BlockReader(client.config)
+        reader = BlockReader(client.config, 1 << 30)
         async with reader.session:
             cancelled_read = asyncio.create_task(reader.read_frame(chunks[1]))
             await asyncio.sleep(0)

@@ -1,12 +1,13 @@
 """The dry run's range. benchmarks/dry_run.py compares it with real runs."""
 
+import math
 import types
 
 import numpy as np
 import pytest
 
 import privmm
-from privmm.client.batch import estimate
+from privmm.client.batch import estimate, local_costs
 from privmm.client.connection import Connection
 from privmm.field.primes import get_packed_size
 from privmm.planning.cost_model import FleetSummary, LinkRates
@@ -20,16 +21,16 @@ SHARD_RATE = 5e7
 def estimate_on_fleet(client, monkeypatch):
     inputs = {"a": np.ones((4000, 2000), np.int16)}, {"b": np.ones((2000, 2000), np.int16)}
     request = Connection.request
-    monkeypatch.setattr(estimate, "time", types.SimpleNamespace(monotonic=lambda: 0.0))  # Reading is free.
+    monkeypatch.setattr(estimate, "time", types.SimpleNamespace(process_time=lambda: 0.0))  # Reading is free.
 
-    def estimate_batch(fleet):
+    def estimate_batch(fleet, inputs=inputs, **options):
         def replace_fleet(connection, method, path, reply_type, *arguments, **options):
             if reply_type is FleetSummary:
                 return fleet
             return request(connection, method, path, reply_type, *arguments, **options)
 
         monkeypatch.setattr(Connection, "request", replace_fleet)
-        return client.estimate_batch(*inputs, consumer=print)
+        return client.estimate_batch(*inputs, consumer=print, **options)
 
     return estimate_batch
 
@@ -47,6 +48,31 @@ def test_range_follows_the_probed_links_of_coordinators(estimate_on_fleet):
     assert unprobed.min_elapsed_s < probed.min_elapsed_s < link_s < probed.max_elapsed_s
 
 
+@pytest.mark.parametrize("spare_count", [0, 1])
+def test_smallest_fleet_has_finite_estimates(client, estimate_on_fleet, spare_count):
+    usable_count = 2 * client.get_cluster_status().collusion_threshold + 1 + spare_count
+    result = estimate_on_fleet(FLEET._replace(usable_count=usable_count))
+    assert 0 < result.min_elapsed_s < result.max_elapsed_s < math.inf and 0 < result.worker_hours < math.inf
+
+
+def test_worker_hours_follow_the_arithmetic(estimate_on_fleet):
+    result = estimate_on_fleet(FLEET._replace(macs_per_second=1e6))
+    useful_hours = 4000 * 2000 * 2000 / 1e6 / 3600
+    assert useful_hours < result.worker_hours < FLEET.usable_count * result.max_elapsed_s / 3600
+
+
+@pytest.mark.parametrize("sparse_side", [None, 0, 1])
+def test_local_method_is_the_faster_one(estimate_on_fleet, monkeypatch, sparse_side):
+    monkeypatch.setattr(local_costs, "measure_blas_speed", lambda: 1e6)
+    factors = [np.ones((200, 200)), np.ones((200, 200))]
+    if sparse_side is not None:
+        factors[sparse_side] = np.eye(200)
+    result = estimate_on_fleet(FLEET, ({"a": factors[0]}, {"b": factors[1]}), as_float=True)
+    assert result.local_methods == ["BLAS" if sparse_side is None else "SciPy's sparse product"]
+    assert (result.local_cpu_s == 8.0) == (sparse_side is None)
+    assert result.total_trusted_cpu_s == result.trusted_cpu_s + result.client_cpu_s > result.trusted_cpu_s
+
+
 @pytest.mark.parametrize(("stated_row_count", "max_block_count"), [(1000, 30), (None, 100)])
 def test_slow_first_block_is_not_extrapolated(monkeypatch, stated_row_count, max_block_count):
     durations_s = []
@@ -54,11 +80,11 @@ def test_slow_first_block_is_not_extrapolated(monkeypatch, stated_row_count, max
     def iterate_blocks(row_count):
         for index in range(100):
             durations_s.append(0.1 if index else 1.0)
-            yield np.empty((10, 1))
+            yield np.ones((10, 1))
 
-    monkeypatch.setattr(estimate, "time", types.SimpleNamespace(monotonic=lambda: sum(durations_s)))
+    monkeypatch.setattr(estimate, "time", types.SimpleNamespace(process_time=lambda: sum(durations_s)))
     source = types.SimpleNamespace(row_count=stated_row_count, column_count=1, iterate_blocks=iterate_blocks)
-    assert estimate._time_reading(source) == (1000, pytest.approx(10.9))
+    assert estimate._time_reading(source) == (1000, pytest.approx(10.9), 1.0)
     assert len(durations_s) <= max_block_count
 
 

@@ -23,16 +23,26 @@ def print_estimate(estimate: BatchEstimate) -> None:
     print_line(
         f"Estimated time: {format_duration(estimate.min_elapsed_s)} to "
         f"{format_duration(estimate.max_elapsed_s)}. "
-        f"Upload {format_size(estimate.uploaded_bytes)}, "
-        f"download {format_size(estimate.downloaded_bytes)}, and exchange "
-        f"{format_size(estimate.sent_bytes + estimate.received_bytes)} with workers."
+        f"The workers are busy for {estimate.worker_hours:.3g} worker-hours."
     )
     print_line(
-        f"Trusted CPU: at least {estimate.trusted_cpu_s:.3g} s. Multiplying locally takes about "
-        f"{estimate.local_cpu_s:.3g} CPU-seconds, or {format_duration(estimate.local_elapsed_s)} on the "
-        f"coordinators' {estimate.coordinator_core_count} cores."
+        f"Upload {format_size(estimate.uploaded_bytes)}, "
+        f"and download {format_size(estimate.downloaded_bytes)}. "
+        f"Across the trust boundary: {format_size(estimate.sent_bytes)} to the workers, "
+        f"and {format_size(estimate.received_bytes)} from them. "
+        f"Between workers: {format_size(estimate.peer_bytes)}."
     )
-    if estimate.local_cpu_s < estimate.trusted_cpu_s:
+    print_line(
+        f"Trusted CPU: at least {estimate.total_trusted_cpu_s:.3g} s, of which "
+        f"{estimate.trusted_cpu_s:.3g} s on the coordinators and {estimate.client_cpu_s:.3g} s here."
+    )
+    print_line(
+        f"Multiplying locally with {' and '.join(estimate.local_methods)} takes about "
+        f"{estimate.local_cpu_s:.3g} CPU-seconds, or {format_duration(estimate.local_elapsed_s)} on the "
+        f"coordinators' {estimate.coordinator_core_count} cores. "
+        f"With reading and writing, it takes {estimate.total_local_cpu_s:.3g} CPU-seconds."
+    )
+    if estimate.total_local_cpu_s < estimate.total_trusted_cpu_s:
         print_line(_LOCAL_IS_CHEAPER)
 
 

@@ -18,7 +18,6 @@ from privmm.chunks.streams import HeldBlock
 from privmm.chunks.transfer import ChunkTransfer
 from privmm.client.transport import KEEPALIVE_TIMEOUT_S, READ_BUFFER_BYTES
 from privmm.config import ClientConfig
-from privmm.machine import get_memory_bytes
 from privmm.metadata.records import Chunk
 from privmm.protocol.identity import create_transport_context
 
@@ -26,7 +25,6 @@ READ_TIMEOUT_S = 10.0
 """For a connection, and between two parts of a response."""
 _MAX_RANGE_BYTES = 24 << 20  # Below this, the allocator reuses a freed array's pages.
 _MIN_READ_AHEAD_BYTES = 4 * _MAX_RANGE_BYTES
-_READ_AHEAD_MEMORY_FRACTION = 0.25
 _GROWTH_FACTOR = 4
 _FRAME_COUNT, _HOST_FRAME_COUNT = 32, 4
 _MAX_READ_COUNT = 1024
@@ -70,13 +68,13 @@ class BlockReader(ChunkTransfer):
     coordinators. It shrinks while the consumer is the limit.
     """
 
-    def __init__(self, config: ClientConfig) -> None:
+    def __init__(self, config: ClientConfig, max_read_ahead_bytes: int) -> None:
         connector = TlsConnector(create_transport_context(config.credential_directory), KEEPALIVE_TIMEOUT_S)
         super().__init__(
             aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES), _MAX_READ_COUNT
         )
         self._host_limiter = FrameLimiter(_FRAME_COUNT, _HOST_FRAME_COUNT)
-        self._max_limit_bytes = int(_READ_AHEAD_MEMORY_FRACTION * get_memory_bytes())
+        self._max_limit_bytes = max_read_ahead_bytes
         self._limit_bytes, self._size_bytes, self._read_count = _MIN_READ_AHEAD_BYTES, 0, 0
         self._timeout = aiohttp.ClientTimeout(total=None, connect=READ_TIMEOUT_S, sock_read=READ_TIMEOUT_S)
         self._probes: dict[str, tuple[float, asyncio.Task[None]]] = {}

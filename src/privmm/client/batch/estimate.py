@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
@@ -15,9 +16,9 @@ from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.inputs import Input
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.link_checks import find_link_refusals
+from privmm.client.batch.local_costs import estimate_local_product
 from privmm.client.batch.packs import open_input, pack_products
 from privmm.client.batch.plan import BatchPlan, Product
-from privmm.client.batch.summary import measure_blas_speed
 from privmm.client.core import CoreClient
 from privmm.client.scoring.factors import iterate_blocks
 from privmm.client.scoring.preparation import Preparer
@@ -27,7 +28,7 @@ from privmm.coding.parameters import Layout, divide_up
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.field.primes import get_packed_size
 from privmm.planning import planner
-from privmm.planning.cost_model import JOB_LATENCY_S, Estimate, FleetSummary, estimate_workloads
+from privmm.planning.cost_model import JOB_LATENCY_S, SLOWDOWN, Estimate, FleetSummary, estimate_workloads
 from privmm.planning.factors import create_factor
 from privmm.protocol.api import check_inner_dimension
 from privmm.scheduling.job_queue import get_size_class
@@ -35,6 +36,12 @@ from privmm.scheduling.job_queue import get_size_class
 _MIN_TIMED_READ_S = 0.25
 _TIME_MARGIN = 2.0
 """Workers report the speeds of their latest tasks, which differ this much between shapes."""
+# The client's CPU-seconds. journal/output-path.md has their measurements.
+_S_PER_UPLOADED_BYTE = 2e-9
+_S_PER_DOWNLOADED_SCORE = 12e-9
+_S_PER_WRITTEN_SCORE = {"npy": 10e-9, "parquet": 15e-9, "pq": 15e-9, "csv": 110e-9, "tsv": 110e-9}
+_S_PER_COMPRESSED_SCORE = 400e-9
+_S_PER_RANKED_SCORE = 15e-9
 
 
 class BatchEstimate(msgspec.Struct, kw_only=True):
@@ -56,8 +63,19 @@ class BatchEstimate(msgspec.Struct, kw_only=True):
     downloaded_bytes: int = 0
     sent_bytes: int = 0
     received_bytes: int = 0
+    peer_bytes: int = 0
+    worker_hours: float = 0.0
+    """The usable workers times the planner's time, while their speeds swing."""
     trusted_cpu_s: float = 0.0
+    """Of the coordinators."""
+    client_cpu_s: float = 0.0
+    total_trusted_cpu_s: float = 0.0
+    """The sum of the two."""
     local_cpu_s: float = 0.0
+    """Of the multiplications alone, each by its fastest method."""
+    local_methods: list[str] = []
+    total_local_cpu_s: float = 0.0
+    """With the reading of the inputs and the writing of the outputs."""
     coordinator_core_count: int = 0
     local_elapsed_s: float = 0.0
     """The time that the coordinators' cores would need alone, if they are as fast as this machine's."""
@@ -67,22 +85,28 @@ class _Description(NamedTuple):
     shape: tuple[int, int]
     value_bits: int
     is_public: bool
+    density: float = 1.0
+    """The fraction of nonzero values in the rows that were read."""
 
 
-def _time_reading(source: UploadSource) -> tuple[int, float]:
-    """Return the row count, and the time to read all rows. Read them all only if their count is unknown.
+def _time_reading(source: UploadSource) -> tuple[int, float, float]:
+    """Return the row count, the CPU time to read all rows, and their density. Read all only to count them.
 
     The first block may pay for many more, as in a Parquet row group, so the rate is that of the later ones.
     """
-    blocks, started_at = iterate_blocks(source), time.monotonic()
-    first_count = row_count = len(next(blocks, ()))
-    first_s, later_s = time.monotonic() - started_at, 0.0
-    for block in blocks:
-        row_count, later_s = row_count + len(block), time.monotonic() - started_at - first_s
+    row_count = first_count = nonzero_count = 0
+    started_at, first_s, later_s = time.process_time(), 0.0, 0.0
+    for block in iterate_blocks(source):
+        row_count, nonzero_count = row_count + len(block), nonzero_count + int(np.count_nonzero(block))
+        if not first_count:
+            first_count, first_s = row_count, time.process_time() - started_at
+            continue
+        later_s = time.process_time() - started_at - first_s
         if source.row_count is not None and later_s > max(_MIN_TIMED_READ_S, 2 * first_s):
             later_s *= (source.row_count - first_count) / (row_count - first_count)
-            return source.row_count, first_s + later_s
-    return row_count, first_s + later_s
+            break
+    density = nonzero_count / max(1, row_count * source.column_count)
+    return source.row_count or row_count, first_s + later_s, density
 
 
 def _count_express_bytes(problem: planner.Problem, layout: Layout, worker_count: int) -> float:
@@ -105,6 +129,11 @@ def _estimate_job(choice: planner.Choice, fleet: FleetSummary) -> Estimate:
     return estimate_workloads([choice.workload._replace(b=traffic)], fleet)[0]
 
 
+def _replace_infinity(duration_s: float, job: Estimate) -> float:
+    """A fleet with no worker to spare cannot lose a tenth. At worst, each cell then waits for a slow one."""
+    return duration_s if math.isfinite(duration_s) else SLOWDOWN * job.healthy_s
+
+
 class _Estimator:
     """Adds up the planner's estimates. All parts are assumed to be of this size, and to run together."""
 
@@ -116,16 +145,17 @@ class _Estimator:
         self._inputs: dict[tuple[Input, str], _Description] = {}
         self._jobs: list[Estimate] = []
         self._read_s = 0.0
-        self._mac_count = 0
+        self._score_count = 0
 
     def add_products(self, missing: Sequence[Product]) -> None:
-        started_at = time.monotonic()
+        started_at = time.process_time()
         products = pack_products(missing, self._preparer, OrderChecker(self._connection, self._plan))
-        self._read_s += time.monotonic() - started_at
+        self._read_s += time.process_time() - started_at
         use_counts = self._plan.count_uses(products)
         for product in products:
             try:
-                self._add_job(self._create_problem(product, use_counts))
+                a, b = (self._describe_input(item, product.features) for item in product.inputs)
+                self._add_job(self._create_problem(product, a, b, use_counts), (a.density, b.density))
             except ClusterUnavailableError:
                 raise
             except PrivmmError as error:
@@ -134,39 +164,51 @@ class _Estimator:
     def add_times(self) -> None:
         estimate, part_count = self._estimate, self._plan.part_count
         healthy_s = part_count * sum(job.healthy_s for job in self._jobs)
-        degraded_s = part_count * sum(job.degraded_s for job in self._jobs)
+        degraded_s = part_count * sum(_replace_infinity(job.degraded_s, job) for job in self._jobs)
         # The client's link cannot be measured without sending data. It is taken to be like a worker's.
         rate = min([self._fleet.link_bytes_per_second, *(self._fleet.shard_rates or ())])
         transfer_s = (estimate.uploaded_bytes + estimate.downloaded_bytes) / rate
         latency_s = JOB_LATENCY_S * (len(self._jobs) + len(self._inputs))
         estimate.min_elapsed_s = (max(healthy_s, self._read_s) + JOB_LATENCY_S) / _TIME_MARGIN
-        estimate.max_elapsed_s = _TIME_MARGIN * (self._read_s + transfer_s + degraded_s + latency_s)
+        estimate.max_elapsed_s = _TIME_MARGIN * (estimate.client_cpu_s + transfer_s + degraded_s + latency_s)
         estimate.elapsed_s = math.sqrt(estimate.min_elapsed_s * estimate.max_elapsed_s)
+
+    def add_costs(self) -> None:
+        estimate, options = self._estimate, self._plan.options
+        swinging_s = sum(_replace_infinity(job.swinging_s, job) for job in self._jobs)
+        estimate.worker_hours = self._fleet.usable_count * swinging_s / 3600
+        score_s = _S_PER_WRITTEN_SCORE.get(options.format, _S_PER_COMPRESSED_SCORE)
+        score_s = 0.0 if options.consumer else _S_PER_RANKED_SCORE if options.top_k else score_s
+        file_s = self._read_s + score_s * self._score_count
+        estimate.client_cpu_s = file_s + _S_PER_UPLOADED_BYTE * estimate.uploaded_bytes
+        estimate.client_cpu_s += _S_PER_DOWNLOADED_SCORE * self._score_count
         estimate.trusted_cpu_s = sum(job.trusted_cpu_s for job in self._jobs)
+        estimate.total_trusted_cpu_s = estimate.trusted_cpu_s + estimate.client_cpu_s
+        estimate.total_local_cpu_s = estimate.local_cpu_s + file_s
         coordinators = [info for info in self._status.coordinators if info.is_reachable]
         core_counts = {info.endpoint.host: info.cpu_count for info in coordinators}
         estimate.coordinator_core_count = max(1, sum(core_counts.values()))
-        estimate.local_cpu_s = self._mac_count / measure_blas_speed()
         estimate.local_elapsed_s = estimate.local_cpu_s / estimate.coordinator_core_count
 
     def _describe_input(self, item: Input, features: Input) -> _Description:
         if isinstance(matrix := item.source, Matrix):
             return _Description(matrix.shape, matrix.value_bits, matrix.public)
-        started_at = time.monotonic()
+        started_at = time.process_time()
         if (key := (item, self._preparer.get_variant(features))) not in self._inputs:
             with open_input(self._preparer, item, features) as source:
-                self._read_s += time.monotonic() - started_at
-                row_count, read_s = _time_reading(source)
+                self._read_s += time.process_time() - started_at
+                row_count, read_s, density = _time_reading(source)
             self._read_s += read_s
             self._estimate.uploaded_bytes += (
                 row_count * source.column_count * get_item_size(source.value_bits)
             )
             shape = (row_count, source.column_count)
-            self._inputs[key] = _Description(shape, source.value_bits, item.options["public"])
+            self._inputs[key] = _Description(shape, source.value_bits, item.options["public"], density)
         return self._inputs[key]
 
-    def _create_problem(self, product: Product, use_counts: Counter[Input]) -> planner.Problem:
-        a, b = (self._describe_input(item, product.features) for item in product.inputs)
+    def _create_problem(
+        self, product: Product, a: _Description, b: _Description, use_counts: Counter[Input]
+    ) -> planner.Problem:
         left, right = (
             create_factor(
                 matrix.shape[axis],
@@ -188,7 +230,7 @@ class _Estimator:
             )
         return planner.Problem(left, right, inner_count, prime_count, has_consumer=True)
 
-    def _add_job(self, problem: planner.Problem) -> None:
+    def _add_job(self, problem: planner.Problem, densities: tuple[float, float]) -> None:
         estimate, shape = self._estimate, (problem.left.width, problem.inner, problem.right.width)
         if 0 in shape:
             return
@@ -203,9 +245,13 @@ class _Estimator:
             else job.share_bytes
         )
         estimate.received_bytes += round(job.piece_bytes)
+        estimate.peer_bytes += round(job.peer_bytes)
         estimate.downloaded_bytes += get_result_size((shape[0], shape[2]))
         self._jobs.append(job)
-        self._mac_count += math.prod(shape)
+        self._score_count += shape[0] * shape[2]
+        local_cpu_s, method = estimate_local_product(shape, densities)
+        estimate.local_cpu_s += local_cpu_s
+        estimate.local_methods = sorted({*estimate.local_methods, method})
 
 
 def estimate_batch(plan: BatchPlan, client: CoreClient) -> BatchEstimate:
@@ -222,5 +268,6 @@ def estimate_batch(plan: BatchPlan, client: CoreClient) -> BatchEstimate:
     estimate.failures |= {item.output_name: cause for item, cause in refusals.items()}
     estimator.add_products([product for product in products if product not in refusals])
     if estimate.plans:
+        estimator.add_costs()
         estimator.add_times()
     return estimate

@@ -12,6 +12,7 @@ from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.delivery import Delivery
 from privmm.client.batch.ledger import Ledger, open_ledger
 from privmm.client.batch.link_checks import find_link_refusals
+from privmm.client.batch.local_costs import measure_blas_speed
 from privmm.client.batch.manifests import read_manifests
 from privmm.client.batch.matrices import BatchMatrices
 from privmm.client.batch.options import BatchProgress
@@ -21,7 +22,7 @@ from privmm.client.batch.reporting import PartReporter
 from privmm.client.batch.runner import BatchRunner
 from privmm.client.batch.shared_matrices import SharedMatrices, delete_shared_matrices
 from privmm.client.batch.spool import TextFormatter, recover_spooled_products
-from privmm.client.batch.summary import BatchSummary, CpuMeter, measure_blas_speed
+from privmm.client.batch.summary import BatchSummary, CpuMeter
 from privmm.client.batch.write_lease import ConcurrentRunError, TakeoverError
 from privmm.client.core import CoreClient
 from privmm.client.formats import OUTPUT_SUFFIXES

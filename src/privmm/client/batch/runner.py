@@ -76,7 +76,9 @@ class BatchRunner:
             client, plan, ledger, matrices.preparer, self._budget, self._calls.record_return
         )
         self._consumer = Consumer(f"{ledger.id}-{plan.part_index}", result_limit_bytes)
-        self._stream = BlockStream(client._connection, client.config, self._consumer.id)
+        self._stream = BlockStream(
+            client._connection, client.config, self._consumer.id, plan.options.client_memory // 4
+        )
         self._streams = ThreadPool(MAX_HELD_JOB_COUNT)
         """No job with a block waits for a thread, because that block can keep another from being computed."""
         self._report_to_caller = report_delivery

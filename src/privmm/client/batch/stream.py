@@ -22,13 +22,19 @@ from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.protocol.api import JobInfo
 
 _POLL_WAIT_S = 0.5
+_POLL_PERIOD_S = 0.05
+"""A poll takes as much CPU time as receiving 2 MB, and its reply lists every held block. So while large
+blocks flow, one poll serves all that arrive or are consumed in this time."""
+_LARGE_BLOCK_ENTRY_COUNT = 1 << 16
 _MIN_READ_ATTEMPT_COUNT = 5
 """A block that cannot be read is computed again elsewhere, which can outlast the retry timeout."""
 
 
 class BlockStream:
-    def __init__(self, connection: Connection, config: ClientConfig, consumer_id: str) -> None:
-        self._connection, self._config = connection, config
+    def __init__(
+        self, connection: Connection, config: ClientConfig, consumer_id: str, read_ahead_bytes: int
+    ) -> None:
+        self._connection, self._config, self._read_ahead_bytes = connection, config, read_ahead_bytes
         self._path, self._session_id = create_path("consumers", consumer_id), secrets.token_hex(8)
         self._blocks: dict[str, list[HeldBlock]] = {}
         self._delivered_rows: dict[str, int] = {}
@@ -43,7 +49,7 @@ class BlockStream:
 
     async def run(self) -> None:
         """Hold the lease until cancelled."""
-        self._reader = BlockReader(self._config)
+        self._reader = BlockReader(self._config, self._read_ahead_bytes)
         try:
             async with self._reader.session, asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._follow_blocks())
@@ -178,6 +184,7 @@ class BlockStream:
         self._changed.clear()
 
     async def _poll(self, version: int, wait_s: float) -> StreamReply:
+        self._has_news.clear()
         poll = StreamPoll(
             session_id=self._session_id,
             delivered_rows=self._delivered_rows,
@@ -196,11 +203,19 @@ class BlockStream:
             version, self._blocks = reply.version, reply.blocks
             self._lost_ids &= {block.id for blocks in reply.blocks.values() for block in blocks}
             self._announce_change()
+            await self._wait_for_period()
 
     async def _report_progress(self) -> None:
-        """Free the shards' memory without waiting for the next poll."""
+        """Free the shards' memory, also while the other poll waits for a change."""
         while True:
             await self._has_news.wait()
-            self._has_news.clear()
-            with suppress(ClusterUnavailableError):
-                await self._poll(-1, 0.0)
+            await self._wait_for_period()
+            if self._has_news.is_set():
+                with suppress(ClusterUnavailableError):
+                    await self._poll(-1, 0.0)
+
+    async def _wait_for_period(self) -> None:
+        blocks = (block for blocks in self._blocks.values() for block in blocks)
+        shapes = ((block.rows[1] - block.rows[0], block.columns[1] - block.columns[0]) for block in blocks)
+        if any(height * width >= _LARGE_BLOCK_ENTRY_COUNT for height, width in shapes):
+            await asyncio.sleep(_POLL_PERIOD_S)

@@ -1,10 +1,6 @@
-"""What a run of a batch did and cost, beside the cost of multiplying locally."""
+"""What a run of a batch did and cost."""
 
 import contextlib
-import functools
-import os
-import subprocess
-import sys
 import threading
 from collections.abc import Iterator
 
@@ -15,11 +11,6 @@ from privmm.errors import PrivmmError
 from privmm.protocol.operations_api import ClusterStatus
 
 SAMPLE_PERIOD_S = 10.0
-_BLAS_SIZE = 768
-_BLAS_PROGRAM = (
-    f"import numpy, time, timeit; a = numpy.ones(({_BLAS_SIZE}, {_BLAS_SIZE})); "
-    "print(min(timeit.repeat(lambda: a @ a, timer=time.process_time, number=1, repeat=3)))"
-)
 
 
 class BatchSummary(msgspec.Struct, kw_only=True):
@@ -59,14 +50,6 @@ class BatchSummary(msgspec.Struct, kw_only=True):
     fractional_bits: int = 0
     max_rounding_error: float = 0.0
     max_rounding_file: str = ""
-
-
-@functools.cache
-def measure_blas_speed() -> float:
-    """Return one core's float64 multiply-adds a second. Only a new process can be limited to one thread."""
-    threads = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"), "1")
-    command = [sys.executable, "-P", "-c", _BLAS_PROGRAM]
-    return _BLAS_SIZE**3 / float(subprocess.check_output(command, env=os.environ | threads))
 
 
 class CpuMeter:
