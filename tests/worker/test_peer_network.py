@@ -36,7 +36,7 @@ from privmm.protocol.tls_limits import PeerLimits
 from privmm.testing.throttling import ThrottledLink, ThrottledPeerConnection
 from privmm.worker.meters import TrafficCostMeter
 from privmm.worker.peers import addresses, link, network
-from privmm.worker.peers.connection import PeerConnection
+from privmm.worker.peers.connection import MAX_BLOCKED_MESSAGE_COUNT, PeerConnection
 from privmm.worker.peers.roles import PeerRole
 from tests.protocol.test_tls_transport import HOST, Recorder
 from tests.waiting import wait_until_async
@@ -382,6 +382,18 @@ async def test_a_peer_that_does_not_read_causes_backpressure(fleet):
     for _ in range(4):  # A role that ignores the backpressure loses the connection.
         sender.send_to_peer(reader.peer, Note(), memoryview(bytes(MAX_PEER_PAYLOAD_BYTES)))
     await wait_until_async(lambda: sender.role.lost_peers == [reader.peer])
+
+
+async def test_small_answers_to_a_peer_that_does_not_read_are_bounded(fleet):
+    sender, reader = await fleet.add_node(), await fleet.add_node()
+    sender.send_to_peer(reader.peer, Note())
+    await wait_until_async(lambda: reader.role.notes)
+    reader.connections[0].transport.pause_reading()
+    sender.send_to_peer(reader.peer, Note(), memoryview(bytes(MAX_PEER_PAYLOAD_BYTES)))
+    for _ in range(MAX_BLOCKED_MESSAGE_COUNT + 1):
+        assert sender.connections[0].is_open
+        sender.send_to_peer(reader.peer, Note())
+    assert not sender.connections[0].is_open
 
 
 async def test_a_peer_has_two_connections_at_most_and_writes_to_one(fleet):

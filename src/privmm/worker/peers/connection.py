@@ -12,6 +12,8 @@ from privmm.protocol.connection import Connection
 from privmm.protocol.peer_messages import MAX_PEER_MESSAGE_BYTES, MAX_PEER_PAYLOAD_BYTES
 from privmm.scheduling.message_budget import MessageBudget
 
+MAX_BLOCKED_MESSAGE_COUNT = 4096
+"""A peer that sends requests and reads no answers loses its connection after this many."""
 _CONNECTION_COST_S = 2e-3
 _MESSAGE_COST_S = 5e-5
 _SHORT_READ_BYTES, _SHORT_READ_COST_S = 1 << 10, 1e-5
@@ -49,6 +51,7 @@ class PeerConnection(Connection[Message]):
 
     def __init__(self) -> None:
         super().__init__(self.decoder)
+        self._blocked_message_count = 0
         self._resume_timer: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -66,7 +69,14 @@ class PeerConnection(Connection[Message]):
 
     def resume_writing(self) -> None:
         super().resume_writing()
+        self._blocked_message_count = 0
         self._listener.resume_sending()
+
+    def send_message(self, message: msgspec.Struct, is_urgent: bool = True) -> None:
+        super().send_message(message, is_urgent)
+        self._blocked_message_count += not self.is_writable
+        if self._blocked_message_count > MAX_BLOCKED_MESSAGE_COUNT:
+            self.abort()
 
     def send_payload(self, message: msgspec.Struct, payload: memoryview) -> None:
         self._budget.add_cost(-_PAYLOAD_REFUND_S)
