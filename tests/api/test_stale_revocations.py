@@ -2,20 +2,31 @@
 
 import pytest
 
-from privmm.metadata.records import MatrixNameRecord, RevocationRecord, UploadRecord
+from privmm.metadata.records import JobRecord, MatrixNameRecord, RevocationRecord, UploadRecord
 from privmm.protocol.identity import load_identity
 
 
-@pytest.mark.parametrize(("method", "path"), [("DELETE", "/v1/matrices/m"), ("POST", "/v1/uploads")])
-def test_revoked_client_writes_nothing_through_a_lagging_coordinator(replicated_harness, method, path):
+@pytest.mark.parametrize(
+    ("method", "path", "body"),
+    [
+        ("DELETE", "/v1/matrices/m", None),
+        ("POST", "/v1/uploads", None),
+        ("POST", "/v1/jobs", {"jobs": [{"a": "m", "b": "m"}]}),
+        ("POST", "/v1/jobs", {"jobs": [{"a": "m", "b": "m"}] * 200}),
+        ("DELETE", "/v1/jobs/j", None),
+    ],
+)
+def test_revoked_client_writes_nothing_through_a_lagging_coordinator(replicated_harness, method, path, body):
     harness = replicated_harness
     lagging, current, _ = harness.nodes
-    harness.connect([lagging]).upload([[1]], name="m")
+    client = harness.connect([lagging])
+    client.submit(matrix := client.upload([[1]], name="m"), matrix, job_id="j")
     directory = harness.issue_credential("client", "revoked")
     lagging.store.watch_delay_s = 1.0
     revocation = {(RevocationRecord, load_identity(directory).serial): RevocationRecord(revoked_at=0.0)}
     harness.run(current.catalog.transact({}, revocation))
-    status, body = harness.send_request(method, path, credential_directory=directory)
+    status, body = harness.send_request(method, path, body, directory)
+    assert list(harness.get_records(JobRecord)) == ["j"]
     assert status == 403 and b"is revoked" in body
     assert list(harness.get_records(MatrixNameRecord)) == ["m"] and not harness.get_records(UploadRecord)
 

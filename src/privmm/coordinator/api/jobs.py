@@ -226,11 +226,12 @@ async def acknowledge_job(call: Call, job_id: str, query: RunQuery) -> JobStatus
     return describe_job(call.api.catalog, await call.commit(build), [])
 
 
-@routes.add("DELETE", "/v1/jobs/{job_id}")
+@routes.add("DELETE", "/v1/jobs/{job_id}", compares_admission=True)
 async def delete_job(call: Call, job_id: str, query: RunQuery) -> None:
     """Delete a job and its product, if it exists. An unfinished job stops."""
 
     def build(transaction: Transaction) -> None:
+        call.compare_admission(transaction)
         if job := _find_job(transaction, job_id, query):
             transaction.delete(JobRecord, job_id)
             add_data_audit_record(call, transaction, "delete", job)

@@ -14,8 +14,7 @@ from privmm.chunks.manifests import CommitRequest, Manifest, Matrix, UploadReply
 from privmm.coordinator.api.monitoring.data_audit import add_data_audit_record, record_read
 from privmm.coordinator.api.routing import Call, LimitError, NotFoundError, RouteTable, project_record
 from privmm.coordinator.api.upload_checks import check_manifest, compute_statistics
-from privmm.errors import ClusterUnavailableError, InvalidInputError
-from privmm.metadata.backup_records import RESTORE_NAME, RestoreRecord
+from privmm.errors import InvalidInputError
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import (
     CoordinatorRecord,
@@ -106,7 +105,7 @@ def _delete_upload(transaction: Transaction, matrix_id: str, upload: UploadRecor
         transaction.delete(RequestRecord, upload.request_name)
 
 
-@routes.add("POST", "/v1/uploads")
+@routes.add("POST", "/v1/uploads", compares_admission=True)
 async def create_upload(call: Call, body: UploadRequest) -> UploadReply:
     """Start an upload, and return its new matrix ID and the coordinators that take its chunks."""
     return UploadReply(await open_upload(call, body, call.get_attempt()), get_coordinators(call.api.catalog))
@@ -118,6 +117,7 @@ async def open_upload(call: Call, body: UploadRequest, attempt: Attempt | None) 
     request_name = None if attempt is None else f"{attempt.request_id}-upload"
 
     def build(transaction: Transaction) -> str:
+        call.compare_admission(transaction)
         if request_name is not None and (earlier := transaction.get(RequestRecord, request_name)):
             return earlier.matrix_id
         if transaction.get(UploadRecord, new_id):
@@ -149,7 +149,7 @@ async def renew_upload(call: Call, matrix_id: str) -> None:
     await run_transaction(call.api.catalog, build)
 
 
-@routes.add("POST", "/v1/uploads/{matrix_id}/commit")
+@routes.add("POST", "/v1/uploads/{matrix_id}/commit", compares_admission=True)
 async def commit_upload(call: Call, matrix_id: str, body: CommitRequest) -> Matrix:
     """Turn an upload into a durable matrix. The statistics and holders are determined again."""
     check_manifest(matrix_id, body)
@@ -192,10 +192,9 @@ def _store_matrix(
     call: Call, matrix_id: str, body: CommitRequest, revisions: Mapping[str, int], transaction: Transaction
 ) -> MatrixRecord:
     """`revisions` are those of the coordinators' registrations from before `body` was verified."""
+    call.compare_admission(transaction)
     if record := transaction.get(MatrixRecord, matrix_id):
         return record
-    if transaction.get(RestoreRecord, RESTORE_NAME):
-        raise ClusterUnavailableError("a backup is being restored, so no upload can be committed")
     _delete_upload(transaction, matrix_id, _require_upload(transaction, matrix_id))
     for name in {name for chunk in body.chunks + body.label_chunks for name in chunk.holders}:
         transaction.get(CoordinatorRecord, name)
@@ -284,11 +283,12 @@ async def get_matrix_manifest(call: Call, name: str) -> Manifest:
     )
 
 
-@routes.add("DELETE", "/v1/matrices/{name}")
+@routes.add("DELETE", "/v1/matrices/{name}", compares_admission=True)
 async def delete_matrix(call: Call, name: str) -> None:
     """Delete a matrix, if it exists. Unfinished jobs keep its data until they end."""
 
     def build(transaction: Transaction) -> None:
+        call.compare_admission(transaction)
         if record := find_matrix(transaction, name):
             mark_deleted(transaction, record)
             add_data_audit_record(call, transaction, "delete", record)

@@ -21,7 +21,7 @@ from privmm.coordinator.control.access.revocations import AccessStateWriter
 from privmm.coordinator.control.access.versions import VersionChecker
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.access_records import LOST_ACCESS_MESSAGE, has_lost_access_changes
-from privmm.metadata.backup_records import is_restoring
+from privmm.metadata.backup_records import RESTORE_NAME, RestoreRecord, is_restoring
 from privmm.metadata.records import RequestRecord, RevocationRecord
 from privmm.metadata.transactions import (
     ANSWERED_MESSAGE,
@@ -101,8 +101,17 @@ class Call:
     async def check_revocation(self) -> None:
         """Refuse a revoked caller. A write can reach the store before a revocation reaches the mirror."""
         await self.api.catalog.synchronize()
-        if any(self.api.catalog.get(RevocationRecord, item) for item in self.request[IDENTITY_KEY].serials):
+        self.compare_admission(Transaction(self.api.catalog))
+
+    def compare_admission(self, transaction: Transaction) -> None:
+        """Let `transaction` commit only if the caller is not revoked, and no restore has begun.
+
+        That takes three comparisons, and no read of the store.
+        """
+        transaction.get(RestoreRecord, RESTORE_NAME)
+        if any(transaction.get(RevocationRecord, item) for item in self.request[IDENTITY_KEY].serials):
             raise web.HTTPForbidden  # The AccessGuard replaces the reply with its own.
+        self.check_restore()
 
     def check_restore(self) -> None:
         """Refuse a request for data during a restore. Any await may bring the restore into the mirror.
@@ -185,6 +194,8 @@ class Route:
     request_media_type: str
     reply_media_type: str
     role: RequiredRole
+    compares_admission: bool
+    """Whether the handler calls `compare_admission` itself, which spares it a read of the store."""
 
     @property
     def summary(self) -> str:
@@ -208,9 +219,8 @@ class Route:
         except (msgspec.DecodeError, UnicodeError, RecursionError, web.RequestPayloadError) as error:
             raise InvalidInputError(f"invalid request: {str(error)[:300]}") from error
         is_write = self.method != "GET" and self.path not in _READ_PATHS
-        if is_write:
+        if is_write and not self.compares_admission:
             await call.check_revocation()
-            call.check_restore()
         try:
             reply = await self.handler(call, **arguments)
         except InvalidInputError as error:
@@ -244,15 +254,15 @@ class RouteTable(list[Route]):
         role: RequiredRole | None = None,
         request_media_type: str = JSON,
         reply_media_type: str = JSON,
+        compares_admission: bool = False,
     ) -> Callable[[HandlerT], HandlerT]:
         """`role` is by default "analyst" for matrices, uploads, jobs and batches, and else "operator"."""
         required_role = role or ("analyst" if DATA_PATH_PATTERN.match(path) else "operator")
 
         def register_handler(handler: HandlerT) -> HandlerT:
             types = get_type_hints(handler)
-            self.append(
-                Route(method, path, handler, types, request_media_type, reply_media_type, required_role)
-            )
+            media_types = request_media_type, reply_media_type
+            self.append(Route(method, path, handler, types, *media_types, required_role, compares_admission))
             return handler
 
         return register_handler

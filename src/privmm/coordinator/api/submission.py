@@ -121,7 +121,7 @@ class _Submission:
         self._known_verdicts: dict[tuple[str, str], Verdict] = {}
 
     def build_jobs(self, batch: Sequence[NamedSpecification], transaction: Transaction) -> list[JobRecord]:
-        self._call.check_restore()
+        self._call.compare_admission(transaction)
         return [self._build_job(transaction, job_id, specification) for job_id, specification in batch]
 
     async def check_jobs(self, specifications: Sequence[NamedSpecification]) -> None:
@@ -292,11 +292,11 @@ class _Submission:
 
 
 def _split_batches(specifications: Sequence[NamedSpecification]) -> Iterator[list[NamedSpecification]]:
-    """Fill each transaction: it compares its jobs, their distinct matrices and one RequestRecord."""
+    """Fill each transaction: it compares its jobs, their distinct matrices, the caller and the request."""
     batch: list[NamedSpecification] = []
     matrices: set[str] = set()
     for job_id, specification in specifications:
-        if len(batch) + len(matrices) + 4 > MAX_TRANSACTION_OPERATIONS:
+        if len(batch) + len(matrices) + 7 > MAX_TRANSACTION_OPERATIONS:
             yield batch
             batch, matrices = [], set()
         batch.append((job_id, specification))
@@ -350,9 +350,11 @@ def _choose_job_id(job: JobSpecification, attempt: Attempt, index: int) -> str:
     return hashlib.sha256(f"{attempt.request_id}/{index}".encode()).hexdigest()[:32]
 
 
-@routes.add("POST", "/v1/jobs")
+@routes.add("POST", "/v1/jobs", compares_admission=True)
 async def submit_jobs(call: Call, body: SubmitRequest) -> list[JobInfo]:
     """Submit jobs. A refused request leaves none. The same ID and inputs return the same job."""
+    if len(body.jobs) > 1:  # A reservation may be written before any job.
+        await call.check_revocation()
     attempt = call.get_attempt() or Attempt(create_request_id(time.time() + _MAX_SUBMISSION_TIME_S))
     specifications = [(_choose_job_id(job, attempt, index), job) for index, job in enumerate(body.jobs)]
     job_ids, batches = [job_id for job_id, _ in specifications], list(_split_batches(specifications))
