@@ -117,7 +117,6 @@ def test_estimate_counts_resent_shares(oversized_batch):
     assert 1 / 3 < summary.sent_bytes / batch_estimate.sent_bytes < 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each stripe evicts the shares of the next")
 def test_oversized_weights_are_not_resent_for_each_stripe(oversized_batch):
     worker_count, prime_count = 3, 4
     share_bytes = worker_count * prime_count * get_packed_size((30 + 24) * 70000)

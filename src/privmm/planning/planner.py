@@ -58,6 +58,8 @@ _MAX_CACHED_OVERSIZE_FACTOR = 2
 """A cached partition is reused while its ranges are at most this many times as large as new ones."""
 _INTERLEAVED_CACHE_FRACTION = 0.5
 """Of a worker's cache: the shares of the jobs that advance together."""
+_PART_FACTORS = (1, 4, 16, 64, 256)
+"""More inner parts make a block wider for the same memory of a worker, since its sum stays on the shard."""
 _MAX_BLOCK_WIDTH = 4096
 _SLOW_LINK_GROUP_FACTOR = 3
 """On slow links, side b is also tried in this many times as many groups. A slow worker then starts sooner,
@@ -222,7 +224,10 @@ def _estimate_candidates(
         for transposed in orientations
         for code in _iterate_codes(transposed, problem, fleet)
         for group_factor in ((1, _SLOW_LINK_GROUP_FACTOR) if is_b_awaited else (1,))
-        for candidate in _iterate_candidates(code, transposed, problem, fleet, paths, group_factor)
+        for part_factor in ((1,) if transposed or _fits_cache(code, problem, fleet) else _PART_FACTORS)
+        for candidate in _iterate_candidates(
+            code, transposed, problem, fleet, paths, group_factor, part_factor
+        )
         if is_within_limits(candidate.stripe_count, candidate.group_count, candidate.part_count)
     ]
     # A narrow side a has few stripes whatever `min_stripe_count` is, so its cells would stay long.
@@ -238,6 +243,15 @@ def _estimate_candidates(
     ]
     estimates = estimate_workloads(workloads, fleet) if candidates else []
     return list(zip(candidates, estimates, strict=True))
+
+
+def _fits_cache(code: Code, problem: Problem, fleet: FleetSummary) -> bool:
+    """Whether a worker keeps its shares of the right factor from one stripe to the next."""
+    residue_count = code.prime_count * problem.inner * problem.right.width
+    return (
+        2 * residue_count / code.inner_splits / code.column_splits
+        <= _CACHE_FRACTION * fleet.worker_cache_bytes
+    )
 
 
 def _count_interleaved_jobs(layout: Layout, estimate: Estimate, fleet: FleetSummary) -> int:
@@ -309,20 +323,23 @@ def _iterate_candidates(
     fleet: FleetSummary,
     paths: Paths,
     group_factor: int,
+    part_factor: int,
     max_group_count: int | None = None,
 ) -> Iterator[_Candidate]:
     (a, b), (rows, inner, columns) = problem.get_factors(transposed), code.splits
-    a_cached = None if problem.previous else _find_cached(a, code, "a", transposed)
-    b_cached = None if problem.previous else _find_cached(b, code, "b", transposed)
+    a_cached, b_cached = (
+        None if problem.previous or part_factor > 1 else _find_cached(factor, code, side, transposed)
+        for factor, side in ((a, "a"), (b, "b"))
+    )
     if a_cached and b_cached and a_cached.inner_bounds != b_cached.inner_bounds:
         b_cached = None
     cached = a_cached or b_cached
     max_part_inner = min(_MAX_PART_INNER, inner * MAX_BLOCK_INNER)
-    part_count = cached.part_count if cached else divide_up(problem.inner, max_part_inner)
+    part_count = cached.part_count if cached else part_factor * divide_up(problem.inner, max_part_inner)
     part_inner = divide_up(problem.inner, part_count)
     block_inner = divide_up(part_inner, inner)
     share_row_bytes = 2 * code.prime_count * block_inner
-    if 2 * share_row_bytes > fleet.worker_memory_bytes:
+    if 2 * share_row_bytes > fleet.worker_memory_bytes or (part_factor > 1 and block_inner < TILE_ALIGNMENT):
         return
     max_tile_width = 2 * _MAX_TILE_SIZE // min(block_inner, TILE_ALIGNMENT)
 
@@ -366,7 +383,9 @@ def _iterate_candidates(
     fitting_count = max(window_count // min_count, math.ceil(_MIN_KEPT_GROUP_FRACTION * group_count))
     is_narrow = group_count > wide_count
     if not b_cached and not max_group_count and wide_count < fitting_count < group_count:
-        yield from _iterate_candidates(code, transposed, problem, fleet, paths, group_factor, fitting_count)
+        yield from _iterate_candidates(
+            code, transposed, problem, fleet, paths, group_factor, part_factor, fitting_count
+        )
         return
     stripe_counts: dict[int, Partition | None] = {}
     # A small machine's task lasts longer than a large one's, so a mixed fleet may need more cells.
@@ -395,19 +414,26 @@ def _iterate_candidates(
         row_residue_count = code.prime_count * block_inner * part_count
         a_residue_count = row_residue_count * stripe_count * block_height * _get_cost_fraction(a, a_cached)
         b_residue_count: float = row_residue_count * group_count * block_width
-        # The batch passes over all its matrices of side b for each of side a, in alternating directions.
-        free_bytes = _CACHE_FRACTION * fleet.worker_cache_bytes - 2 * row_residue_count * total_height
-        miss_rate = min(1.0, 1 - free_bytes / (2 * b_residue_count * a.reuse_count)) * (a.reuse_count > 1)
-        fraction = _get_cost_fraction(b, b_cached)
-        b_residue_count *= fraction + max(0.0, miss_rate) * (1 - fraction)
+        a_use_count, b_use_count = a.reuse_count * group_count, b.reuse_count * stripe_count
+        cache_bytes = _CACHE_FRACTION * fleet.worker_cache_bytes
+        if 2 * b_residue_count > cache_bytes and stripe_count > 1:  # Each stripe evicts them for the next.
+            b_residue_count, b_use_count = stripe_count * b_residue_count, 1
+        else:
+            # The batch passes over all its matrices of side b for each of side a, in alternating directions.
+            free_bytes = cache_bytes - 2 * row_residue_count * total_height
+            miss_rate = min(1.0, 1 - free_bytes / (2 * b_residue_count * a.reuse_count)) * (a.reuse_count > 1)
+            fraction = _get_cost_fraction(b, b_cached)
+            b_residue_count *= fraction + max(0.0, miss_rate) * (1 - fraction)
+        if 2 * row_residue_count * block_height > cache_bytes and group_count > 1:
+            a_residue_count, a_use_count = group_count * row_residue_count * total_height, 1
         workload = Workload(
             code,
             stripe_count * group_count * part_count,
             problem.job_count,
             code.prime_count * block_height * block_inner * block_width,
             code.prime_count * block_height * block_width,
-            Traffic(a_residue_count, code.stride, a.reuse_count * group_count),
-            Traffic(b_residue_count, columns * inner + b.mask_count, b.reuse_count * stripe_count),
+            Traffic(a_residue_count, code.stride, a_use_count),
+            Traffic(b_residue_count, columns * inner + b.mask_count, b_use_count),
             paths=paths,
         )
         yield _Candidate(workload, transposed, stripe_count, group_count, part_count, a_cached, b_cached)

@@ -28,7 +28,7 @@ from privmm.coding.parameters import Layout, divide_up
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.field.primes import get_packed_size
 from privmm.planning import planner
-from privmm.planning.cost_model import JOB_LATENCY_S, SLOWDOWN, Estimate, FleetSummary, estimate_workloads
+from privmm.planning.cost_model import JOB_LATENCY_S, SLOWDOWN, Estimate, FleetSummary
 from privmm.planning.factors import create_factor
 from privmm.protocol.api import check_inner_dimension
 from privmm.scheduling.job_queue import get_size_class
@@ -118,15 +118,6 @@ def _count_express_bytes(problem: planner.Problem, layout: Layout, worker_count:
         holder_count = min(worker_count, code.recovery_threshold * factor.reuse_count)
         size_bytes += code.prime_count * get_packed_size(residue_count) * holder_count / factor.reuse_count
     return size_bytes
-
-
-def _estimate_job(choice: planner.Choice, fleet: FleetSummary) -> Estimate:
-    """Count side b once for each stripe if its shares exceed `worker_cache_bytes`. The planner does not."""
-    a, b = choice.layout.a, choice.layout.b
-    if b.resident_bytes <= fleet.worker_cache_bytes:
-        return choice.estimate
-    traffic = choice.workload.b._replace(residue_count=a.range_count * b.resident_bytes / 2, cell_count=1)
-    return estimate_workloads([choice.workload._replace(b=traffic)], fleet)[0]
 
 
 def _replace_infinity(duration_s: float, job: Estimate) -> float:
@@ -236,8 +227,7 @@ class _Estimator:
             return
         choice = planner.plan_product(problem, self._fleet)
         description = f"{' x '.join(map(str, shape))} with {problem.prime_count} primes: {choice.reason}"
-        if (job := _estimate_job(choice, self._fleet)) is not choice.estimate:
-            description += "; these omit the resent shares of a matrix that exceeds a worker's cache"
+        job = choice.estimate
         estimate.plans[description] = estimate.plans.get(description, 0) + 1
         estimate.sent_bytes += round(
             _count_express_bytes(problem, choice.layout, self._fleet.usable_count)
