@@ -257,3 +257,16 @@ def test_large_jobs_between_small_ones_do_not_keep_a_stream_ahead_of_an_older_jo
         else:
             add_jobs(queue, ["by"], SMALL, "older")
     assert queue.get_position("by") < queue.get_position("ax9-0")
+
+
+def test_express_grid_runs_few_jobs_at_once_only_while_another_client_competes():
+    queue = JobQueue()
+    add_jobs(queue, [f"ax{index}" for index in range(2000)], TINY, client="grid")
+    add_jobs(queue, ["bx"], TINY, client="interactive")
+    queue.remove_job("bx")
+    counts = []
+    while names := start_jobs(queue):
+        counts.append(len(names))
+        for name in names:
+            queue.remove_job(name)
+    assert counts[0] <= MAX_RUNNING_JOB_COUNT / 8 and max(counts) == MAX_RUNNING_JOB_COUNT

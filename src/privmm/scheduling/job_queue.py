@@ -19,6 +19,9 @@ from privmm.planning.cost_model import FleetSummary
 MAX_RUNNING_JOB_COUNT = 64
 """In each lane, divided by the flows of its size class. Their shares are sent ahead, so this covers the jobs
 of a cohort and some of the next. It is also the most jobs of a quantum."""
+_MIN_EXPRESS_JOB_COUNT, _ENDS_PER_EXPRESS_JOB = 4, 8
+"""An express job spends its time in the coordinators' queues, which know no priority. So whenever clients
+compete, each lane may run only the first number, and one more after each so many jobs have ended."""
 _JOB_OVERHEAD_S = 0.005
 """The coordinators' time for any job, which a plan's estimate omits."""
 _NOT_DUE = 1 << 62
@@ -93,6 +96,10 @@ class _SizeClass:
     """Of the quanta that have been served."""
     clock_s: float = 0.0
     """`max_finish_s`, less the remaining cost of the quantum that was served last."""
+    max_running_count: float = MAX_RUNNING_JOB_COUNT
+
+    def get_lane_limit(self) -> int:
+        return math.ceil(min(self.max_running_count, MAX_RUNNING_JOB_COUNT / max(1, len(self.flows))))
 
 
 class _Lane(NamedTuple):
@@ -152,6 +159,8 @@ class JobQueue:
         turn = flow.open_turns.get(matrix_id) or _Turn(next(self._sequence), request)
         if size_class:  # No share of an express job is sent ahead.
             flow.open_turns[matrix_id] = turn
+        elif len(self._classes[0].flows) > 1:
+            self._classes[0].max_running_count = _MIN_EXPRESS_JOB_COUNT
         if request == turn.request:
             turn.closing_index = turn.job_count
         position = Position(size_class, _NOT_DUE, turn.sequence, turn.job_count)
@@ -166,6 +175,7 @@ class JobQueue:
         size_class, turn = self._classes[entry.lane.size_class], entry.turn
         flow = size_class.flows[entry.lane.client_name]
         flow.job_count -= 1
+        size_class.max_running_count += 1 / _ENDS_PER_EXPRESS_JOB
         if not flow.job_count:
             del size_class.flows[entry.lane.client_name]
         if flow.open_turns.get(entry.matrix_id) is turn and entry.position.job_index >= turn.closing_index:
@@ -237,8 +247,7 @@ class JobQueue:
     def iterate_startable_jobs(self, is_lane_ready: Callable[[str], bool]) -> Iterator[str]:
         """Suspend and yield the first jobs of each lane that has room. `is_lane_ready` gets its first job."""
         for lane, heap in sorted(self._heaps.items(), key=lambda item: item[1][0]):
-            max_count = math.ceil(MAX_RUNNING_JOB_COUNT / max(1, len(self._classes[lane.size_class].flows)))
-            while heap and self._running_counts[lane] < max_count:
+            while heap and self._running_counts[lane] < self._classes[lane.size_class].get_lane_limit():
                 position, run_id = heap[0]
                 is_current = self._is_waiting_at(position, run_id)
                 if is_current and not is_lane_ready(run_id):
