@@ -1,8 +1,11 @@
 """Dealing under the production scheduler, with the PrivacyChecker on every dealer's input and subshare."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
+from privmm.coordinator.shard.dealing_state import DealingState
 from privmm.coordinator.shard.privacy_gate import PrivacyGate
 from privmm.protocol.dealing_messages import PullSubshares
 from privmm.scheduling.peer_roles import PeerRoles
@@ -83,3 +86,12 @@ def test_the_checker_finds_a_dealer_that_is_no_recorded_holder(monkeypatch):
     monkeypatch.setattr(PrivacyGate, "holder_ids", {worker.holder_id for worker in cluster.workers.values()})
     with pytest.raises(PrivacyViolationError, match="not a recorded holder"):
         cluster.run_for(60)
+
+
+def test_a_slowed_half_on_slow_links_causes_no_fallback(monkeypatch):
+    monkeypatch.setattr(DealingState, "_fall_back", fall_back := Mock())
+    profiles = [PROFILE._replace(link_bytes_per_second=rate) for rate in (1.5e6, 5e5)] * 10
+    cluster = SimulatedCluster(Settings(2, 3, data_path="peers"), profiles)
+    cluster.submit_jobs([SimulatedJob("a", "b", (8000, 4000, 400))])
+    assert cluster.clock.run_until(lambda: cluster.finish_times or fall_back.called, 3600)
+    assert not fall_back.called

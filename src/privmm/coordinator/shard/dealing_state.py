@@ -26,10 +26,10 @@ _MAX_RECIPIENT_BYTES = 32 << 20
 _MAX_MEMORY_FRACTION = 0.75
 """Of the shard's part of a dealer's memory. The next dealing fills the rest while this one is pulled."""
 _MAX_DEALER_BUFFER_BYTES = 2 << 20
-_DEALER_TIMEOUT_S = 2.0
-"""The wait for more than a tenth of the dealers, beyond ten times a tile's time on a typical link."""
 _CHECK_INTERVAL_S = 0.5
-_QUORUM_TIMEOUT_S = 60.0
+_DEALER_TIMEOUT_S, _QUORUM_TIMEOUT_S, _LINK_TIME_FACTOR = 2.0, 60.0, 10
+"""The waits for more than a tenth of the dealers and of the recipients. Each adds that multiple of the time
+that a typical link needs for the whole share."""
 _STRAGGLER_FACTOR, _STRAGGLER_TIMEOUT_S = 3, 2.0
 """The last tenth of the recipients gets this multiple of the others' time, and then this long."""
 
@@ -82,11 +82,9 @@ class DealingState:
 
     def finish_tile(self, dealing: Dealing) -> None:
         """All payloads of the tile have been sent."""
-        transfer = dealing.transfer
-        timeout_s = _DEALER_TIMEOUT_S + 10 * dealing.tile_size_bytes / transfer.command.link_bytes_per_second
-        dealing.deadline = self._actions.get_time() + timeout_s
+        dealing.deadline = self._get_deadline(dealing.transfer, _DEALER_TIMEOUT_S)
         if len(dealing.macs) == len(dealing.positions):
-            self._seal_dealing(transfer, dealing)
+            self._seal_dealing(dealing.transfer, dealing)
 
     def abandon_transfer(self, transfer: Transfer) -> None:
         """Close the dealing that is filling, and send all that the transfer still owes on the direct path."""
@@ -144,7 +142,7 @@ class DealingState:
                 self._directory.send_update(session)
                 session.send_message(messages.DealingSealed(*fields, dealer_indexes, mac_key, macs))
         dealing.sealed_at = self._actions.get_time()
-        dealing.deadline = dealing.sealed_at + _QUORUM_TIMEOUT_S
+        dealing.deadline = self._get_deadline(transfer, _QUORUM_TIMEOUT_S)
         dealing.quorum = self._get_quorum(len(dealing.waiting_recipients))
         self._check_dealing(dealing)
 
@@ -223,6 +221,11 @@ class DealingState:
         counters, dealing.counters = dealing.counters, Counters()
         run_id = dealing.transfer.command.run.run_id
         self._actions.send_event(PeerTrafficCounted(run_id, counters.sent_bytes, 0, counters.peer_bytes))
+
+    def _get_deadline(self, transfer: Transfer, timeout_s: float) -> float:
+        """A worker's link also carries its subshares, and the tiles of other shards."""
+        share_s = transfer.share.packed_bytes / transfer.command.link_bytes_per_second
+        return self._actions.get_time() + timeout_s + _LINK_TIME_FACTOR * share_s
 
     def _get_quorum(self, count: int) -> int:
         """Return how many of `count` workers to wait for: all but a tenth of the fleet, and at least half."""

@@ -188,7 +188,6 @@ class Recipient(PeerRole):
         idle_s = now - max(self._progressed_at, dealing.started_at)
         is_stalled = idle_s >= _STALL_TIMEOUT_S and not dealing.is_rebuilding
         if is_stalled and idle_s >= 2 * _STALL_TIMEOUT_S and dealing.asked_count == len(dealing.dealers):
-            self._unreported_names.update(peer.name for peer in dealing.awaited_rows)
             dealing.awaited_rows.clear()
         is_late, dealing.is_hedging = is_stalled or dealing.is_hedging, False
         self._set_timer(dealing, _STALL_TIMEOUT_S)
