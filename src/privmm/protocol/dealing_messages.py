@@ -48,6 +48,8 @@ class DealingSealed(Message, frozen=True):
     share: ShareSpec
     first_tile: int
     dealer_indexes: list[int]
+    stall_timeout_s: float
+    """Without a subshare for this long, a recipient asks all dealers. After twice that, it gives up."""
     mac_key: bytes
     """No other worker knows it."""
     macs: list[bytes]

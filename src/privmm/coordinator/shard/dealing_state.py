@@ -27,9 +27,10 @@ _MAX_MEMORY_FRACTION = 0.75
 """Of the shard's part of a dealer's memory. The next dealing fills the rest while this one is pulled."""
 _MAX_DEALER_BUFFER_BYTES = 2 << 20
 _CHECK_INTERVAL_S = 0.5
-_DEALER_TIMEOUT_S, _QUORUM_TIMEOUT_S, _LINK_TIME_FACTOR = 2.0, 60.0, 10
-"""The waits for more than a tenth of the dealers and of the recipients. Each adds that multiple of the time
-that a typical link needs for the whole share."""
+_DEALER_TIMEOUT_S, _QUORUM_TIMEOUT_S = 2.0, 60.0
+"""The waits for more than a tenth of the dealers, and of the recipients."""
+_STALL_TIMEOUT_S = 3.0
+_LINK_TIME_FACTOR = 10
 _STRAGGLER_FACTOR, _STRAGGLER_TIMEOUT_S = 3, 2.0
 """The last tenth of the recipients gets this multiple of the others' time, and then this long."""
 
@@ -82,7 +83,7 @@ class DealingState:
 
     def finish_tile(self, dealing: Dealing) -> None:
         """All payloads of the tile have been sent."""
-        dealing.deadline = self._get_deadline(dealing.transfer, _DEALER_TIMEOUT_S)
+        dealing.deadline = self._actions.get_time() + _get_timeout(dealing.transfer, _DEALER_TIMEOUT_S)
         if len(dealing.macs) == len(dealing.positions):
             self._seal_dealing(dealing.transfer, dealing)
 
@@ -134,15 +135,17 @@ class DealingState:
     def _seal_dealing(self, transfer: Transfer, dealing: Dealing) -> None:
         transfer.dealing, wall_time = None, self._actions.get_wall_time()
         fields = dealing.id, dealing.slicing, transfer.share, transfer.tiles[dealing.positions.start]
-        dealer_indexes = list(dealing.dealers.values())
+        dealer_indexes, timeout_s = list(dealing.dealers.values()), _get_timeout(transfer, _STALL_TIMEOUT_S)
         for (session, mac_key), *macs in zip(dealing.mac_keys.items(), *dealing.macs, strict=True):
             if session in transfer.awaited_tiles and transfer.gate.admits_session(session, wall_time):
                 transfer.remove_tiles(session, dealing.mask)
                 dealing.waiting_recipients[session] = None
                 self._directory.send_update(session)
-                session.send_message(messages.DealingSealed(*fields, dealer_indexes, mac_key, macs))
+                session.send_message(
+                    messages.DealingSealed(*fields, dealer_indexes, timeout_s, mac_key, macs)
+                )
         dealing.sealed_at = self._actions.get_time()
-        dealing.deadline = self._get_deadline(transfer, _QUORUM_TIMEOUT_S)
+        dealing.deadline = dealing.sealed_at + _get_timeout(transfer, _QUORUM_TIMEOUT_S)
         dealing.quorum = self._get_quorum(len(dealing.waiting_recipients))
         self._check_dealing(dealing)
 
@@ -190,7 +193,8 @@ class DealingState:
             self.close_dealing(dealing)
         elif dealing.quorum == 0:
             elapsed_s = self._actions.get_time() - dealing.sealed_at
-            dealing.deadline = dealing.sealed_at + _STRAGGLER_FACTOR * elapsed_s + _STRAGGLER_TIMEOUT_S
+            timeout_s = _get_timeout(dealing.transfer, _STRAGGLER_TIMEOUT_S)
+            dealing.deadline = dealing.sealed_at + _STRAGGLER_FACTOR * elapsed_s + timeout_s
             self._report_traffic(dealing)  # The job may end before the stragglers do.
 
     def _check_dealing(self, dealing: Dealing) -> None:
@@ -222,11 +226,6 @@ class DealingState:
         run_id = dealing.transfer.command.run.run_id
         self._actions.send_event(PeerTrafficCounted(run_id, counters.sent_bytes, 0, counters.peer_bytes))
 
-    def _get_deadline(self, transfer: Transfer, timeout_s: float) -> float:
-        """A worker's link also carries its subshares, and the tiles of other shards."""
-        share_s = transfer.share.packed_bytes / transfer.command.link_bytes_per_second
-        return self._actions.get_time() + timeout_s + _LINK_TIME_FACTOR * share_s
-
     def _get_quorum(self, count: int) -> int:
         """Return how many of `count` workers to wait for: all but a tenth of the fleet, and at least half."""
         return max(count - math.ceil(MALICIOUS_FRACTION * len(self._sessions)), math.ceil(count / 2))
@@ -235,6 +234,14 @@ class DealingState:
         entry = self._directory.get_entry(session)
         assert entry, "only listed sessions take part in a dealing"
         return entry.peer_index
+
+
+def _get_timeout(transfer: Transfer, min_timeout_s: float) -> float:
+    """Add a typical link's time for ten such shares: a worker may be slowed, and busy with others."""
+    return (
+        min_timeout_s
+        + _LINK_TIME_FACTOR * transfer.share.packed_bytes / transfer.command.link_bytes_per_second
+    )
 
 
 def _choose_tiles(transfer: Transfer, position: int, slice_count: int) -> tuple[range, Slicing]:

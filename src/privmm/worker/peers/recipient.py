@@ -25,8 +25,6 @@ from privmm.worker.peers.roles import PeerNetwork, PeerRole, Timer
 
 _HEDGE_FRACTION, _MIN_HEDGE_S = 0.5, 0.05
 """Once the honest dealers could all have answered, the others get this fraction of that time, and this."""
-_STALL_TIMEOUT_S = 3.0
-"""Without any subshare or new connection for this long, it asks all dealers. If it has, the dealing fails."""
 _IGNORE_S = 600.0
 """A wrong dealer is not asked for this long."""
 
@@ -151,7 +149,7 @@ class Recipient(PeerRole):
         dealing.subshares = self.allocate_subshares(len(dealing.dealers), dealing.subshare_size_bytes)
         self.dealings[sealed.dealing_id], dealing.started_at = dealing, now
         self._ask_dealers(dealing, sealed.slicing.threshold)
-        self._set_timer(dealing, _STALL_TIMEOUT_S)
+        self._set_timer(dealing, sealed.stall_timeout_s)
 
     def _ask_dealers(self, dealing: _Dealing, count: int) -> None:
         for peer in dealing.dealers[dealing.asked_count : dealing.asked_count + count]:
@@ -184,13 +182,13 @@ class Recipient(PeerRole):
             self._set_timer(dealing, self._get_hedge_delay(dealing))
 
     def _run_timer(self, dealing: _Dealing) -> None:
-        now = self._network.get_time()
+        now, timeout_s = self._network.get_time(), dealing.sealed.stall_timeout_s
         idle_s = now - max(self._progressed_at, dealing.started_at)
-        is_stalled = idle_s >= _STALL_TIMEOUT_S and not dealing.is_rebuilding
-        if is_stalled and idle_s >= 2 * _STALL_TIMEOUT_S and dealing.asked_count == len(dealing.dealers):
+        is_stalled = idle_s >= timeout_s and not dealing.is_rebuilding
+        if is_stalled and idle_s >= 2 * timeout_s and dealing.asked_count == len(dealing.dealers):
             dealing.awaited_rows.clear()
         is_late, dealing.is_hedging = is_stalled or dealing.is_hedging, False
-        self._set_timer(dealing, _STALL_TIMEOUT_S)
+        self._set_timer(dealing, timeout_s)
         if is_late and not dealing.is_rebuilding:
             self._late_at |= dict.fromkeys((peer.name for peer in dealing.awaited_rows), now)
             self._ask_dealers(dealing, 2 * len(dealing.awaited_rows))
