@@ -79,6 +79,20 @@ def _encode_page_start(row_count: int, values_size_bytes: int) -> bytes:
     return header + levels
 
 
+def _encode_column_templates(column_type: int) -> list[list[bytes]]:
+    """Return a SchemaElement and the start of a ColumnChunk, each split where the column's name belongs."""
+    name, annotation = "name", [(6, _I32, _UTF8)] if column_type == _BYTE_ARRAY else []
+    element = _encode_struct((1, _I32, column_type), (3, _I32, _OPTIONAL), (4, _BINARY, name), *annotation)
+    metadata = _encode_fields(
+        (1, _I32, column_type),
+        (2, _LIST, (_I32, [_PLAIN, _RLE])),
+        (3, _LIST, (_BINARY, [name])),
+        (4, _I32, _UNCOMPRESSED),
+    )
+    chunk_start = _encode_fields((2, _I64, 0), (3, _STRUCT, metadata))
+    return [item.split(_encode_value(_BINARY, name)) for item in (element, chunk_start)]
+
+
 def _encode_texts(texts: Sequence[str]) -> Any:
     """Return a buffer in which each text follows its length."""
     values = pa.array(texts, pa.string()).cast(pa.binary())
@@ -98,16 +112,14 @@ class ParquetWriter:
         types = [_BYTE_ARRAY] * (row_ids is not None) + [_NUMBER_TYPES[dtype.name]] * self._column_count
         self._schema = [_encode_struct((4, _BINARY, "schema"), (5, _I32, len(names)))]
         self._chunk_starts: list[bytes] = []
-        """For each column, the fields of ColumnMetaData that are the same in all row groups."""
-        encodings = (2, _LIST, (_I32, [_PLAIN, _RLE]))
+        """For each column, the fields of its ColumnChunk that are the same in all row groups."""
+        templates = {column_type: _encode_column_templates(column_type) for column_type in set(types)}
         for name, column_type in zip(names, types, strict=True):
-            annotation = [(6, _I32, _UTF8)] if column_type == _BYTE_ARRAY else []
-            self._schema.append(
-                _encode_struct((1, _I32, column_type), (3, _I32, _OPTIONAL), (4, _BINARY, name), *annotation)
+            element, chunk_start = (
+                _encode_value(_BINARY, name).join(item) for item in templates[column_type]
             )
-            path = (3, _LIST, (_BINARY, [name]))
-            metadata = _encode_fields((1, _I32, column_type), encodings, path, (4, _I32, _UNCOMPRESSED))
-            self._chunk_starts.append(_encode_fields((2, _I64, 0), (3, _STRUCT, metadata)))
+            self._schema.append(element)
+            self._chunk_starts.append(chunk_start)
         self._row_groups: list[bytes] = []
         self._row_count, self._offset_bytes = 0, file.write(_MAGIC)
 
