@@ -94,8 +94,9 @@ def _check_vector_order(reader: MatrixReader, name: str, labels: list[str]) -> N
     vectors = reader.possible_labels.get(name, {})
     if labels in vectors.values():
         return
+    other_axis_labels = reader.row_ids if name == "column_names" else reader.column_names
     for path, vector in vectors.items():
-        if sorted(vector) == sorted(labels):
+        if sorted(vector) == sorted(labels) and vector != list(other_axis_labels or ()):
             raise InvalidInputError(
                 f"{name} lists {path!r} of {reader.description} in another order, but never reorders. "
                 f"Set {name}={path!r}, or remove that vector if it does not label the matrix."
