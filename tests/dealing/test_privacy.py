@@ -13,7 +13,7 @@ from privmm.coordinator.shard import distributor
 from privmm.field.packing import unpack_residues
 from privmm.field.primes import PRIMES
 from privmm.protocol import dealing_messages as messages
-from privmm.protocol.peer_messages import LEASE_S
+from privmm.protocol.peer_messages import LEASE_S, DirectoryUpdate
 from tests.coding.share_audit import get_rank
 from tests.coordinator.distribution import create_gate
 from tests.dealing.mesh import MASK_COUNT, Mesh
@@ -58,12 +58,14 @@ def test_no_other_worker_is_served_even_at_a_listed_point():
 
 @pytest.mark.parametrize("pull_age_s", [None, 0.0015])
 def test_an_excluded_recipient_is_not_served(pull_age_s):
-    """Another recipient keeps the dealing open. The exclusion may arrive during the evaluation."""
+    """Another shard still lists it, and another recipient keeps the dealing open."""
     mesh = Mesh()
     for worker in mesh.workers[:2]:
         worker.shard_latency_s, worker.handle_peer_loss = 1000, Mock()
     for dealer in mesh.workers[2:]:
-        dealer.handle_directory_change = Mock()  # As if another shard still listed the recipient.
+        dealer.receive_from_shard(
+            "other", DirectoryUpdate([mesh.directory.get_entry(mesh.workers[0])], []), None
+        )
     mesh.order_share(mesh.workers[:2], mesh.workers[2:], slice_count=4)
     dealing, recipient = mesh.run_until_sealed(), mesh.workers[0]
     mesh.clock.run_until(lambda: False, 0.1)
@@ -106,6 +108,17 @@ def test_only_recorded_holders_deal_or_are_listed():
     assert count_served_pulls(mesh, newcomer, dealing) == 0
     assert not newcomer.list_received(messages.DealingCommand) and not newcomer.tiles
     mesh.check_tiles(mesh.workers[:12])
+
+
+def test_a_recipient_that_joins_before_its_record_is_not_listed():
+    """An order may arrive while the transfer waits for an encoder."""
+    mesh = Mesh()
+    newcomer = mesh.add_worker(13)
+    mesh.order_share()
+    [transfer] = mesh.state.transfers.values()
+    mesh.run_until(lambda: transfer.tile_size_bytes)
+    assert mesh.state.dealing_state.select_tile(transfer) and newcomer in transfer.awaited_tiles
+    assert list(transfer.dealing.mac_keys) == mesh.workers[:12]
 
 
 def test_two_workers_at_one_point_make_one_dealer():
