@@ -40,9 +40,6 @@ def find_leader_pid(cluster):
     return max(leaderships)[1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/outgoing_mtu_black_hole_stops_jobs.md"
-)
 def test_jobs_end_if_the_leader_cannot_send_large_requests(tmp_path, monkeypatch):
     patch_nodes(monkeypatch, tmp_path, DROP_LARGE_REQUESTS)
     with start_cluster(3, 1, coordinators=3) as cluster:

@@ -1,7 +1,6 @@
-"""Under a large load, a coordinator that loses only etcd resigns, and one on a congested network does not."""
+"""A coordinator whose writes to etcd do not complete resigns, and one on a congested network does not."""
 
 import asyncio
-import time
 from unittest.mock import AsyncMock, Mock
 
 import numpy as np
@@ -10,6 +9,7 @@ import pytest
 from privmm.coordinator.control.membership import resignation
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.metadata.etcd.store import EtcdStore
+from privmm.metadata.etcd.write_probe import HEDGE_DELAY_S, PROBE_INTERVAL_S
 from tests.cluster.support import (
     check_result,
     draw_inputs,
@@ -75,29 +75,29 @@ def test_loaded_follower_without_etcd_loses_its_work_before_its_lease_expires(tm
 
 
 @pytest.mark.parametrize(
-    ("store_silence_s", "peer_replies", "expected_count"),
+    ("is_stalled", "peer_replies", "expected_count"),
     [
-        (2.0, [7] * 5 + [8] * 10, 1),
-        (2.0, [None] * 15, 0),  # The peer has no quorum either, or the network is congested.
-        (2.0, ([7] * 4 + [None]) * 3, 0),
-        (-3600.0, [7] * 15, 0),
+        (True, [7] * 5 + [8] * 10, 1),
+        (True, [None] * 15, 0),  # The peer has no quorum either, or the network is congested.
+        (True, ([7] * 4 + [None]) * 3, 0),
+        (False, [7] * 15, 0),
     ],
 )
 async def test_leader_resigns_only_after_consecutive_replies_of_a_peer(
-    monkeypatch, store_silence_s, peer_replies, expected_count
+    monkeypatch, is_stalled, peer_replies, expected_count
 ):
     context, replies = Mock(), iter(peer_replies)
-    context.catalog.store = Mock(EtcdStore, replied_at=time.monotonic() - store_silence_s)
-    context.catalog.wait_until = AsyncMock()
+    context.catalog.store = Mock(EtcdStore, write_probe=Mock())
+    context.catalog.store.write_probe.is_stalled = Mock(is_set=lambda: is_stalled, wait=AsyncMock())
     context.catalog.get_all.return_value = {"peer": Mock(is_retiring=False)}
     fetch_reply = AsyncMock(side_effect=lambda *_: next(replies, None))
     monkeypatch.setattr(resignation, "fetch_reply", fetch_reply)
     context.catalog.get_revision.return_value = 7
     monkeypatch.setattr(resignation, "HEARTBEAT_INTERVAL_S", 0.001)
     task = asyncio.create_task(resignation.resign_without_store(context))
-    await wait_until_async(lambda: context.catalog.wait_until.await_count > len(peer_replies))
+    await wait_until_async(lambda: context.catalog.get_revision.call_count > len(peer_replies))
     task.cancel()
     indexes = [index for index, call in enumerate(fetch_reply.await_args_list) if "DELETE" in call.args]
     assert len(indexes) == expected_count
-    for index in indexes:  # One more interval precedes the first read, and one follows the last.
-        assert resignation.MIN_STORE_SILENCE_S + (index + 2) * HEARTBEAT_INTERVAL_S <= 5.0
+    for index in indexes:  # The first read starts at the stall, and one interval follows the last.
+        assert PROBE_INTERVAL_S + HEDGE_DELAY_S + (index + 1) * HEARTBEAT_INTERVAL_S <= 5.0

@@ -25,7 +25,7 @@ async def test_follower_reports_only_a_leader_that_alone_keeps_failing(
     monkeypatch, names, replies, store_error, is_silent
 ):
     context, handle_silence = Mock(), AsyncMock()
-    context.config.name, context.catalog.synchronize = "b", AsyncMock(side_effect=store_error)
+    context.config.name, context.catalog.store.probe_write = "b", AsyncMock(side_effect=store_error)
     context.catalog.get_all.return_value = {name: RECORDS[name] for name in names}
     context.membership.leases.select_lease.return_value.ttl_s = 100
     monkeypatch.setattr(api_probe, "time", Mock(monotonic=itertools.count(0, 100).__next__))

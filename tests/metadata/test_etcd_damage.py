@@ -228,7 +228,7 @@ async def test_repeated_verification_failures_move_the_leadership_once(cluster, 
     monkeypatch.setattr("privmm.deploy.etcd.member.Reconfigurator.replace_leader", replace_leader)
     await node.kill()
     member = HostedMember(node.config, node.config.etcd, cluster.gateway, asyncio.Event())
-    cluster.stack.push_async_callback(cancel_tasks, [asyncio.create_task(member.run())])
+    cluster.stack.push_async_callback(cancel_tasks, [asyncio.create_task(member.run(Mock()))])
     await wait_until_async(lambda: verify_copy.await_count >= 3)
     assert replace_leader.await_count == 1
 
@@ -240,7 +240,7 @@ async def test_attempt_without_a_transfer_does_not_start_the_interval(cluster, m
     monkeypatch.setattr("privmm.deploy.etcd.member.Reconfigurator.replace_leader", replace_leader)
     await node.kill()
     member = HostedMember(node.config, node.config.etcd, cluster.gateway, asyncio.Event())
-    cluster.stack.push_async_callback(cancel_tasks, [asyncio.create_task(member.run())])
+    cluster.stack.push_async_callback(cancel_tasks, [asyncio.create_task(member.run(Mock()))])
     await wait_until_async(lambda: verify_copy.await_count >= 5)
     assert replace_leader.await_count == 3
 

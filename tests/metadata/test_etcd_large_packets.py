@@ -4,15 +4,11 @@ import asyncio
 import contextlib
 import functools
 
-import pytest
-
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.store import Write
 from tests.metadata.etcd_cluster import PROXIED_HOST, EtcdCluster
 
 MAX_PACKET_BYTES = 1400
-TRIAL_COUNT = 10
-"""A busy machine can cause an election, which ends the fault. The first trial without one fails the test."""
 
 
 class SmallMtuCluster(EtcdCluster):
@@ -46,18 +42,13 @@ class SmallMtuCluster(EtcdCluster):
             )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ClusterUnavailableError, reason="journal/bugs/etcd_leader_drops_large_packets.md"
-)
 async def test_writes_continue_if_the_leader_cannot_send_large_packets(tmp_path):
     writes = [Write("data/large", bytes(4 * MAX_PACKET_BYTES))]
-    for trial_index in range(TRIAL_COUNT):
-        (directory := tmp_path / str(trial_index)).mkdir()
-        async with SmallMtuCluster(directory, is_proxied=True) as cluster:
-            await cluster.start_nodes()
-            store = await cluster.open_store()
-            assert await store.transact({}, writes)
-            await cluster.isolate_node((await cluster.sort_by_leadership())[0])
-            with contextlib.suppress(ClusterUnavailableError):  # A failover may take two operation timeouts.
-                await store.transact({}, writes)
-            assert await store.transact({}, writes)
+    async with SmallMtuCluster(tmp_path, is_proxied=True) as cluster:
+        await cluster.start_nodes()
+        store = await cluster.open_store()
+        assert await store.transact({}, writes)
+        await cluster.isolate_node((await cluster.sort_by_leadership())[0])
+        with contextlib.suppress(ClusterUnavailableError):  # A failover may take two operation timeouts.
+            await store.transact({}, writes)
+        assert await store.transact({}, writes)

@@ -69,6 +69,13 @@ class SqliteStore:
         query = "SELECT 1 FROM writers, counter WHERE writers.id = ? AND ifnull(last_revision, revision) >= ?"
         return bool(await self._run_in_thread(lambda: self._connection.execute(query, checkpoint).fetchall()))
 
+    @property
+    def write_stall_s(self) -> float:
+        return 0.0
+
+    async def probe_write(self) -> None:
+        """A local file needs no quorum."""
+
     async def get_revision(self) -> int:
         return self._revision
 

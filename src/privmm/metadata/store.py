@@ -40,6 +40,13 @@ class MetadataStore(Protocol):
     async def get_revision(self) -> int:
         """Return a revision that includes every write acknowledged before the call."""
 
+    @property
+    def write_stall_s(self) -> float:
+        """How long this process has tried in vain to complete a full-size write, or 0."""
+
+    async def probe_write(self) -> None:
+        """Return once a full-size write that changes nothing has reached a quorum."""
+
     async def read_all(self) -> tuple[list[Entry], int]:
         """Return a linearizable snapshot and its revision."""
 

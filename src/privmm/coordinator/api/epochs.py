@@ -1,4 +1,4 @@
-"""The routes through which a leader that has lost etcd resigns."""
+"""The routes through which a coordinator whose writes do not complete loses its registration."""
 
 import msgspec
 
@@ -15,7 +15,8 @@ class EpochQuery(msgspec.Struct, frozen=True):
 
 @routes.add("GET", EPOCH_PATH)
 async def get_epoch(call: Call) -> int:
-    """Return the leader's epoch, after a linearizable read."""
+    """Return the leader's epoch, after a full-size write and a linearizable read."""
+    await call.api.catalog.store.probe_write()
     await call.api.catalog.synchronize()
     return find_leader(call.api.catalog)[1]
 

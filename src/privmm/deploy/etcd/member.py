@@ -6,7 +6,7 @@ import logging
 import secrets
 import shutil
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 from privmm.config import CoordinatorConfig, EtcdConfig
@@ -60,13 +60,13 @@ STUCK_JOIN_DURATION_S = 10.0
 """A learner that stays this long may have refused this member's database, which is then verified early."""
 MINIMUM_TRANSFER_INTERVAL_S = 60.0
 """Between leadership transfers after failed joins. Each renews all leases, so this exceeds their TTLs."""
+ELECTION_PAUSE_S = 2.0
+"""Twice the longest election timeout."""
 MAXIMUM_FAILED_SEED_COUNT = 3
 MAXIMUM_RECLAIM_DUTY_CYCLE = 0.1
 """A member answers nothing while it is defragmented, and deletions must get through."""
 MINIMUM_RESTART_DELAY_S = 0.05
 MAXIMUM_RESTART_DELAY_S = 5.0
-
-_ReplacementCheck = Callable[[str, str], Awaitable[bool]]
 
 logger = logging.getLogger(__name__)
 
@@ -107,16 +107,14 @@ async def open_etcd_store(
             member = HostedMember(config, etcd, gateway, check_requested, gate)
             await member.check_uniqueness()
             urls += member.directory.other_client_urls.values()
-            task = asyncio.create_task(
-                member.run(lambda url, member_id: store.lost_writes.is_replaceable(url, member_id))
-            )
-            stack.push_async_callback(cancel_tasks, [task])
         local_url = member.client_url if member else None
         router = EtcdRouter(gateway, urls, local_url, min(2, len(etcd.members)), check_requested.set)
         store = EtcdStore(
             router, lambda key: check_requested.set() if key.startswith(_MEMBERSHIP_PREFIXES) else None
         )
         stack.push_async_callback(store.close)
+        if member:
+            stack.push_async_callback(cancel_tasks, [asyncio.create_task(member.run(store))])
         while True:
             try:
                 await store.get_revision()
@@ -171,7 +169,7 @@ class HostedMember:
                     f"another process runs the etcd member of {name} at {self.client_url}: stop it first"
                 )
 
-    async def run(self, is_replaceable: _ReplacementCheck | None = None) -> None:
+    async def run(self, store: EtcdStore) -> None:
         """Keep a member running until cancelled, or until this coordinator's retired member is removed."""
         delay_s, failed_seed_count = 0.0, 0
         while True:
@@ -204,7 +202,8 @@ class HostedMember:
                     await run_until_stopped(
                         asyncio.Event(),
                         self._supervise_voter(process),
-                        self._scrub_database(path, is_replaceable),
+                        self._scrub_database(path, store),
+                        self._yield_stalled_leadership(process, store),
                         self._monitor_quota(path),
                     )
             except (PrivmmError, OSError) as error:
@@ -246,12 +245,12 @@ class HostedMember:
             await asyncio.to_thread(self.directory.mark_corrupt, path)
             raise
 
-    async def _scrub_database(self, path: Path, is_replaceable: _ReplacementCheck | None) -> None:
+    async def _scrub_database(self, path: Path, store: EtcdStore) -> None:
         """Raise CorruptRecordError, so that the member starts again with a copy of another's database."""
         verified_at = settled_at = time.monotonic()
         while True:
             await asyncio.sleep(STUCK_JOIN_DURATION_S / 5)
-            if is_replaceable and await is_replaceable(self.client_url, self._member_id):
+            if await store.lost_writes.is_replaceable(self.client_url, self._member_id):
                 raise CorruptRecordError("the etcd database differs from those of a majority of the members")
             now = time.monotonic()
             settled_at = settled_at if self._has_learner else now
@@ -260,6 +259,13 @@ class HostedMember:
                 with contextlib.suppress(EtcdError):
                     await self._verify_voter(path)
                     verified_at = time.monotonic()
+
+    async def _yield_stalled_leadership(self, process: EtcdProcess, store: EtcdStore) -> None:
+        """etcd transfers leadership only to a member that has every log entry, so the others must elect."""
+        while True:
+            await store.write_probe.wait_for_stalled_leader(self.client_url)
+            logger.warning("etcd_leader_paused", extra={"cause": "its log entries do not reach a majority"})
+            await process.pause(ELECTION_PAUSE_S)
 
     async def _monitor_quota(self, path: Path) -> None:
         while True:

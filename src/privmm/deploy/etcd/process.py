@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import signal
 import subprocess
 import sys
 from collections.abc import AsyncIterator, Sequence
@@ -80,6 +81,13 @@ class EtcdProcess:
                 f"etcd ended with status {self._process.returncode}: "
                 + self._output_tail.decode(errors="replace")
             )
+
+    async def pause(self, duration_s: float) -> None:
+        self._process.send_signal(signal.SIGSTOP)
+        try:
+            await asyncio.sleep(duration_s)
+        finally:
+            self._process.send_signal(signal.SIGCONT)
 
     async def kill(self) -> None:
         self._process.kill()

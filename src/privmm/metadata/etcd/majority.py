@@ -110,7 +110,6 @@ class MajorityReader:
                     router.request_probe()
         finally:
             tasks.clear()
-        router.replied_at = time.monotonic()
         if votes[majority_ids[0]] is EtcdError:
             raise refusals[majority_ids[0]]
         return [replies[member_id] for member_id in majority_ids], replies.keys() - majority_ids

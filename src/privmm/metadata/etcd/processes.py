@@ -1,9 +1,10 @@
-"""What the members of an external etcd report about their own processes, at their client URLs."""
+"""What the members of etcd report about their own processes, at their client URLs."""
 
 import asyncio
 import contextlib
 import re
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import msgspec
 
@@ -13,11 +14,25 @@ from privmm.metadata.etcd.router import PROBE_READ
 _START_TIME_PATTERN = re.compile(
     rb'\netcd_server_id\{server_id="(\w+)".*?\nprocess_start_time_seconds (\S+)', re.DOTALL
 )
+_FSYNC_PATTERN = re.compile(
+    rb"\netcd_disk_wal_fsync_duration_seconds_sum (\S+)\netcd_disk_wal_fsync_duration_seconds_count (\S+)"
+    rb'.*?\netcd_server_id\{server_id="(\w+)".*?\netcd_server_is_leader (\d)',
+    re.DOTALL,
+)
 _LISTEN_OPTION_PATTERN = re.compile(r"(?:^| )--?listen-client(?:-http)?-urls[= ](\S+)")
 
 
 class _Variables(msgspec.Struct):
     cmdline: list[str]
+
+
+class FsyncTotals(NamedTuple):
+    """Of one member's write-ahead log, since its start."""
+
+    url: str
+    duration_s: float
+    fsync_count: float
+    is_leader: bool
 
 
 async def read_start_times(gateway: EtcdGateway, urls: Iterable[str]) -> dict[str, bytes]:
@@ -32,6 +47,20 @@ async def read_start_times(gateway: EtcdGateway, urls: Iterable[str]) -> dict[st
 
     await asyncio.gather(*map(read_start_time, urls))
     return start_times
+
+
+async def read_fsync_totals(gateway: EtcdGateway, urls: Iterable[str]) -> dict[str, FsyncTotals]:
+    """Return, by member ID in decimal, the totals of each member that answers."""
+    totals = {}
+
+    async def read_totals(url: str) -> None:
+        with contextlib.suppress(EtcdError):
+            if match := _FSYNC_PATTERN.search(await gateway.fetch_page(url, "metrics")):
+                member_id = str(int(match[3], 16))
+                totals[member_id] = FsyncTotals(url, float(match[1]), float(match[2]), match[4] == b"1")
+
+    await asyncio.gather(*map(read_totals, urls))
+    return totals
 
 
 async def list_plaintext_listeners(gateway: EtcdGateway, url: str) -> list[str]:

@@ -61,9 +61,9 @@ class EtcdRouter:
         self.gateway = gateway
         self.revision = 0
         """The store's revision in the latest reply. That of a lease request may lag."""
-        self.replied_at = time.monotonic()
-        """When any member last answered a request or a probe."""
         self.voter_ids: set[str] = set()
+        self.slow_ids: set[str] = set()
+        """A minority of the voters, whose disks are far slower than a majority's. They get no writes."""
         self.membership_events: set[asyncio.Event] = set()
         """Each is set when `voter_ids` and `member_urls` have been read again."""
         self._diverged_ids: set[str] = set()
@@ -173,7 +173,7 @@ class EtcdRouter:
             # Voters were counted for the route's term only, and a recovery starts a term with one voter.
             if reply.header.raft_term != route.raft_term:
                 raise EtcdError(f"{route.url}: the leader changed")
-            self.revision, self.replied_at = reply.header.revision, time.monotonic()
+            self.revision = reply.header.revision
             return reply
 
     async def post_with_retries(self, path: str, body: object, reply_type: type[ReplyT]) -> ReplyT:
@@ -237,7 +237,7 @@ class EtcdRouter:
 
     async def _probe_member(self, url: str) -> Route:
         header = (await self.gateway.post(url, "kv/range", PROBE_READ, RangeReply)).header
-        route, self.replied_at = Route(url, header.raft_term), time.monotonic()
+        route = Route(url, header.raft_term)
         if route != self._route or time.monotonic() > self._members_listed_at + MEMBER_LIST_INTERVAL_S:
             voters = [member for member in await self.gateway.list_members(url) if not member.is_learner]
             if len(voters) < self._minimum_voter_count:
@@ -250,6 +250,8 @@ class EtcdRouter:
                 event.set()
         if header.member_id in self.diverged_ids:
             raise EtcdError(f"{url}: its database differs from the majority's")
+        if header.member_id in self.slow_ids:
+            raise EtcdError(f"{url}: its disk is slow")
         self.revision = header.revision
         self.errors.pop(url, None)
         return route

@@ -29,6 +29,7 @@ from privmm.metadata.etcd.majority import MajorityReader
 from privmm.metadata.etcd.processes import read_start_times
 from privmm.metadata.etcd.router import ATTEMPT_TIMEOUT_S, PROBE_READ, RETRY_DELAY_S, EtcdRouter
 from privmm.metadata.etcd.watch import MajorityWatch
+from privmm.metadata.etcd.write_probe import WriteProbe
 from privmm.metadata.store import Checkpoint, Entry, Write
 
 DELIVERY_TIMEOUT_S = 0.15
@@ -64,6 +65,7 @@ class EtcdStore:
         self._epoch = 0
         self._epoch_lock = asyncio.Lock()
         self._transaction_slots = asyncio.Semaphore(MAX_CONCURRENT_TRANSACTIONS)
+        self.write_probe = WriteProbe(router)
         self.lost_writes = LostWriteMonitor(
             router, self.history, self._read_majority_page, self._overwrite_history_key
         )
@@ -82,8 +84,11 @@ class EtcdStore:
             return await self._read_revision()
 
     @property
-    def replied_at(self) -> float:
-        return self._router.replied_at
+    def write_stall_s(self) -> float:
+        return self.write_probe.stall_s
+
+    async def probe_write(self) -> None:
+        await self.write_probe.send_write()
 
     @property
     def diverged_member_ids(self) -> list[str]:
@@ -175,6 +180,7 @@ class EtcdStore:
                 raise
 
     async def close(self) -> None:
+        await self.write_probe.close()
         await self.lost_writes.close()
         await self._reader.close()
         await self._router.close()

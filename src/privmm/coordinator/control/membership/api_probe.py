@@ -1,4 +1,4 @@
-"""Finds a leader that renews its lease, but answers no linearizable read on its API port.
+"""Finds a leader that renews its lease, but completes no write and read that its API port is asked for.
 
 That port may be blocked, or its link may drop the large packets that its mirror needs.
 """
@@ -49,19 +49,14 @@ class ApiProbe:
                 await asyncio.sleep(PROBE_INTERVAL_S)
 
     async def _is_leader_silent(self, leader: CoordinatorRecord) -> bool:
-        """A failure counts only if this coordinator's own reads are fast, which shows a working quorum."""
+        """A failure counts only if this coordinator's own writes are fast, which shows a working quorum."""
         timeout_s = self._context.membership.leases.select_lease().ttl_s
         deadline = time.monotonic() + timeout_s
-        if not await self._is_store_responsive(timeout_s / 4):
-            return False
         if await fetch_reply(self._context, leader, URL(EPOCH_PATH), int, timeout_s) is not None:
             return False
         await asyncio.sleep(deadline - time.monotonic())
-        return await self._is_store_responsive(timeout_s / 4)
-
-    async def _is_store_responsive(self, timeout_s: float) -> bool:
         try:
-            await asyncio.wait_for(self._context.catalog.synchronize(), timeout_s)
+            await asyncio.wait_for(self._context.catalog.store.probe_write(), timeout_s / 4)
         except (ClusterUnavailableError, TimeoutError):
             return False
         return True

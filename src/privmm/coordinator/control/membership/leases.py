@@ -27,7 +27,9 @@ class Lease:
         return time.monotonic() < self._expires_at
 
     async def refresh(self) -> None:
-        """Renew the lease, or replace it if it has expired."""
+        """Renew the lease, or replace it if it has expired. A node that completes no write must lose it."""
+        if self._store.write_stall_s > self.ttl_s / 2:
+            await self._store.probe_write()
         started_at = time.monotonic()
         if not self.id or not await self._store.renew_lease(self.id):
             self.id = await self._store.grant_lease(self.ttl_s)

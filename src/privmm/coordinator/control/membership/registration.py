@@ -143,7 +143,7 @@ class Membership:
         return record is None or record.lease_id != self.leases.select_lease().id
 
     async def _keep_lease(self, lease: Lease, is_idle: Callable[[], bool]) -> None:
-        """Renewals wait for no write, which takes longer on a congested network."""
+        """Renewals usually wait for no write, which takes longer on a congested network."""
         while True:
             await asyncio.sleep(RENEWAL_INTERVAL_S)
             await self._catalog.wait_until(
@@ -161,6 +161,7 @@ class Membership:
 
     async def _update_records(self) -> None:
         """A write with a lease that has expired fails. `_keep_lease` replaces that lease."""
+        await self._catalog.store.probe_write()  # A coordinator that has resigned awaits its repair.
         if self._is_liveness_outdated():  # It comes first, or peers would delete the registration.
             lease = self.leases.select_lease()
             record = LivenessRecord(lease_id=lease.id)

@@ -1,0 +1,103 @@
+"""A member with a slow disk loses etcd's leadership and its writes, and a node without writes its lease."""
+
+import asyncio
+import itertools
+import re
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from privmm.coordinator.control.membership.leases import Lease
+from privmm.errors import ClusterUnavailableError
+from privmm.metadata.etcd import write_probe
+from privmm.metadata.etcd.gateway import EtcdGateway, StatusReply
+from privmm.metadata.etcd.router import PROBE_READ
+from tests.metadata.etcd_cluster import TIMEOUT_S
+from tests.metadata.test_etcd_majority import cluster
+from tests.waiting import wait_until_async
+
+__all__ = ["cluster"]
+
+
+def delay_fsyncs(monkeypatch, delays_s):
+    """Report `delays_s` as the members' fsync times, by URL, and make every write of the probe slow."""
+    fetch_page, send_write, urls = EtcdGateway.fetch_page, write_probe.WriteProbe.send_write, []
+
+    async def fetch_slow_metrics(gateway, url, path):
+        page = await fetch_page(gateway, url, path)
+        urls.append(url)
+        return re.sub(
+            rb"(wal_fsync_duration_seconds_sum) \S+(\n\S+ (\S+))",
+            lambda match: b"%s %f%s" % (match[1], delays_s.get(url, 0.001) * float(match[3]), match[2]),
+            page,
+        )
+
+    async def send_slow_write(probe):
+        await asyncio.gather(send_write(probe), asyncio.sleep(1.1 * write_probe.MIN_SLOW_FSYNC_S))
+
+    monkeypatch.setattr(EtcdGateway, "fetch_page", fetch_slow_metrics)
+    monkeypatch.setattr(write_probe.WriteProbe, "send_write", send_slow_write)
+    monkeypatch.setattr(write_probe, "PROBE_INTERVAL_S", 0.1)
+    return urls
+
+
+async def find_leader_url(cluster):
+    for member in itertools.cycle(cluster.members):
+        status = await cluster.gateway.post(member.url, "maintenance/status", {}, StatusReply, TIMEOUT_S)
+        if status.leader == status.header.member_id:
+            return member.url
+
+
+async def test_leader_with_a_slow_disk_is_replaced_and_gets_no_writes_until_it_is_repaired(
+    cluster, monkeypatch
+):
+    url = await find_leader_url(cluster)
+    delays_s = {url: 0.3}
+    delay_fsyncs(monkeypatch, delays_s)
+    store = await cluster.open_store([url])
+    revision = await store.get_revision()
+
+    async def is_avoided():
+        return url not in (await find_leader_url(cluster), (await store._router.get_route()).url)
+
+    await wait_until_async(is_avoided)
+    delays_s.clear()
+    await wait_until_async(lambda: not store._router.slow_ids)
+    assert await store.get_revision() == revision
+
+
+@pytest.mark.parametrize("slow_count", [2, 3])
+async def test_no_member_is_avoided_if_every_majority_has_a_slow_disk(
+    cluster, monkeypatch, caplog, slow_count
+):
+    urls = delay_fsyncs(monkeypatch, {member.url: 0.3 for member in cluster.members[:slow_count]})
+    await cluster.open_store()
+    await wait_until_async(lambda: len(urls) > 15)
+    assert "etcd_member_slow" not in caplog.text
+
+
+@pytest.mark.parametrize(("has_quorum", "leader_id"), [(False, "1"), (True, "2"), (True, "1")])
+async def test_only_a_leader_whose_reads_are_fast_is_stalled(monkeypatch, has_quorum, leader_id):
+    monkeypatch.setattr(write_probe, "HEDGE_DELAY_S", 0.001)
+    gateway = AsyncMock()
+    gateway.find_quorum.return_value = has_quorum
+    gateway.post.return_value = Mock(leader=leader_id, header=Mock(member_id="1"))
+    probe = write_probe.WriteProbe(Mock(gateway=gateway))
+    await probe.close()
+    probe.is_stalled.set()
+    task = asyncio.create_task(probe.wait_for_stalled_leader("url"))
+    await wait_until_async(lambda: task.done() or gateway.find_quorum.await_count > 20)
+    assert task.done() == (has_quorum and leader_id == "1")
+    gateway.find_quorum.assert_awaited_with(["url"], PROBE_READ, 0.001)
+    task.cancel()
+
+
+async def test_lease_is_renewed_through_a_brief_stall_and_not_through_a_long_one():
+    store = AsyncMock(write_stall_s=1.0)
+    store.probe_write.side_effect = ClusterUnavailableError("no answer")
+    lease = Lease(store, 4)
+    await lease.refresh()
+    store.write_stall_s = 3.0
+    with pytest.raises(ClusterUnavailableError):
+        await lease.refresh()
+    store.renew_lease.assert_not_awaited()
