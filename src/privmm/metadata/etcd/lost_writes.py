@@ -91,7 +91,7 @@ class LostWriteMonitor:
 
     async def _compare_pending_members(self) -> None:
         delay_s = 0.0
-        while await self._comparison_requested.wait():
+        while await self._comparison_requested.wait() and not self._history.has_diverged.is_set():
             await asyncio.sleep(max(COMPARISON_INTERVAL_S, delay_s))
             self._comparison_requested.clear()
             urls, self._pending_urls = self._pending_urls & self._router.member_urls, set()

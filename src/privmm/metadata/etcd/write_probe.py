@@ -85,7 +85,8 @@ class WriteProbe:
                 attempts.add(attempt := asyncio.create_task(attempt_write()))
                 attempt.add_done_callback(attempts.discard)
                 try:
-                    await asyncio.wait_for(has_completed.wait(), HEDGE_DELAY_S)
+                    async with asyncio.timeout(HEDGE_DELAY_S):  # wait_for could swallow a cancellation.
+                        await has_completed.wait()
                 except TimeoutError:
                     self.is_stalled.set()
         finally:

@@ -56,7 +56,8 @@ class ApiProbe:
             return False
         await asyncio.sleep(deadline - time.monotonic())
         try:
-            await asyncio.wait_for(self._context.catalog.store.probe_write(), timeout_s / 4)
+            async with asyncio.timeout(timeout_s / 4):
+                await self._context.catalog.store.probe_write()
         except (ClusterUnavailableError, TimeoutError):
             return False
         return True
