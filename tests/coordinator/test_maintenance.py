@@ -2,6 +2,7 @@ import asyncio
 import errno
 import shutil
 import time
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -10,6 +11,7 @@ import pytest
 from privmm.chunks import collection, repair_inventory
 from privmm.chunks import store as chunk_store
 from privmm.chunks.collection import Collector
+from privmm.chunks.format import create_chunk_id, encode_frame
 from privmm.chunks.index import get_chunk_index
 from privmm.chunks.repair import Repairer
 from privmm.coordinator.control.maintenance import get_replication_status
@@ -91,6 +93,12 @@ async def write_job(cluster, run_id, state, plan=None):
 
 async def write_chunks(cluster, owner_id):
     return await cluster.nodes[0].replicator.write_matrix(owner_id, np.ones((1, 1), int), 0, 0, 1)
+
+
+async def write_block(cluster, plan_id):
+    chunk_id = create_chunk_id("run", plan_id)
+    await cluster.nodes[0].replicator.write_frame(chunk_id, encode_frame(np.ones((1, 1), int), 8, chunk_id))
+    return chunk_id
 
 
 def list_owners(cluster):
@@ -252,8 +260,7 @@ async def test_retiring_holder_stays_listed_without_a_replacement(tmp_path):
         assert {frozenset(chunk.holders) for chunk in await repair_chunks()} == {frozenset(["c1", "c2"])}
 
 
-async def test_deleted_matrices_and_expired_uploads_are_collected(cluster, monkeypatch):
-    monkeypatch.setattr(collection, "MAX_SWEEP_DUTY_CYCLE", 1.0)  # One slow listing would delay the next.
+async def test_deleted_matrices_and_expired_uploads_are_collected(cluster):
     await create_matrix(cluster)
     await create_matrix(cluster, "deleted")
     await start_upload(cluster, "active")
@@ -264,8 +271,7 @@ async def test_deleted_matrices_and_expired_uploads_are_collected(cluster, monke
     assert list(cluster.catalog.get_all(UploadRecord)) == ["active"]
 
 
-async def test_copy_that_arrives_after_the_deletion_is_collected_before_the_next_sweep(cluster, monkeypatch):
-    monkeypatch.setattr(collection, "MAX_SWEEP_DUTY_CYCLE", 1.0)  # One slow listing would delay the next.
+async def test_copy_that_arrives_after_the_deletion_is_collected_before_the_next_sweep(cluster):
     chunk = (await create_matrix(cluster))[0]
     replicator = cluster.nodes[0].replicator
     frame = await replicator.read_frame(chunk)
@@ -312,20 +318,38 @@ async def test_masks_of_a_running_job_are_deleted_with_their_sharing_set(cluster
     await wait_until_async(lambda: list_owners(cluster) == {"run-plan"})
 
 
-@pytest.mark.xfail(
-    strict=True, reason="journal/bugs/orphaned_blocks_take_reserved_space.md", raises=AssertionError
-)
 async def test_uncommitted_block_of_a_stopped_plan_is_deleted_before_its_job_ends(cluster):
     layout = build_spec("run", 1).layout
     await write_job(cluster, "run", "running", Plan("first", layout, "set", "set", ""))
-    await write_chunks(cluster, "run")
+    await write_block(cluster, "first")
     await write_job(cluster, "run", "running", Plan("second", layout, "set", "set", ""))
+    current_id = await write_block(cluster, "second")
     for node in cluster.nodes:
         await node.context.catalog.synchronize()
         collector = Collector(node.context)
         for _ in range(2):  # The first call finds the orphans.
             await collector.delete_files()
-    assert not list_owners(cluster)
+    assert {name for node in cluster.nodes for name in node.list_files()} == {current_id}
+
+
+async def test_slow_listing_does_not_delay_the_next_sweep(tmp_path, monkeypatch):
+    async with ChunkCluster(tmp_path, 2) as cluster:
+        node, clock = cluster.nodes[0], Mock(return_value=100.0)
+        collector, list_chunks = Collector(node.context), node.context.chunks.store.list_chunks
+
+        async def list_chunks_slowly():
+            clock.return_value += 1
+            return await list_chunks()
+
+        monkeypatch.setattr(collection, "time", Mock(monotonic=clock))
+        monkeypatch.setattr(node.context.chunks.store, "list_chunks", list_chunks_slowly)
+        await collector.delete_files()
+        await start_upload(cluster, "aborted")
+        await cluster.write_record(UploadRecord, "aborted", None)
+        await node.context.catalog.synchronize()
+        for _ in range(2):  # The first call finds the orphans.
+            await collector.delete_files()
+        assert not node.list_files()
 
 
 async def test_stale_mirror_deletes_nothing_that_is_protected(tmp_path):

@@ -1,9 +1,9 @@
 """Deletes the chunk files and records that nothing can use any more.
 
 Invariant: a record gains a chunk only in a transaction that requires the chunk's owner to be protected,
-by an UploadRecord or by a non-terminal job, as its `run_id` or `mask_owner_id`. Protection starts before the
-owner's first file is written, and never resumes. So a file that existed before a synchronization, and that is
-neither referenced nor protected after it, can never be referenced.
+by an UploadRecord or by a non-terminal job: its `mask_owner_id`, and the chunks of its `run_id` that name its
+current plan. Protection starts before the first such file is written, and never resumes. So a file that
+existed before a synchronization, and is neither referenced nor protected after it, can never be referenced.
 
 A restore is the exception: it writes old chunk IDs again, under a hold. So a deletion needs a synchronization
 that shows no hold, and removes only the version of the file that existed before that synchronization.
@@ -16,7 +16,7 @@ from collections import deque
 from collections.abc import Collection, Container
 
 from privmm.chunks.context import MaintenanceContext
-from privmm.chunks.format import get_owner_id
+from privmm.chunks.format import get_owner_id, get_plan_prefix
 from privmm.chunks.index import get_chunk_index
 from privmm.metadata.backup_records import is_collection_suspended
 from privmm.metadata.records import JobRecord, MatrixRecord, Record, RequestRecord, ResultRecord, UploadRecord
@@ -26,7 +26,8 @@ SECOND_DELETION_DELAY_S = 3.0
 """A repair that was in flight at a chunk's release can write its file after the first deletion."""
 SWEEP_INTERVAL_S = 30.0
 MIN_SWEEP_INTERVAL_S = 1.0
-MAX_SWEEP_DUTY_CYCLE = 0.02
+SWEEP_INTERVAL_PER_FILE_S = 1e-4
+"""About 50 times the cost of a sweep. Its measured duration would include every wait for a busy core."""
 
 
 class Collector:
@@ -38,8 +39,8 @@ class Collector:
         self._run_ids_by_job: dict[str, str] = {}
         """Only for jobs whose results are kept: those that are queued, running or succeeded."""
         self._retained_run_ids: set[str] = set()
-        self._mask_owner_ids: dict[str, str] = {}
-        """By run ID, for the non-terminal jobs."""
+        self._unfinished_jobs: dict[str, JobRecord] = {}
+        """By run ID."""
         self._discarded_run_ids: set[str] = set()
         self._released_chunk_ids: set[str] = set()
         self._second_deletions = deque[tuple[float, set[str]]]()
@@ -69,8 +70,9 @@ class Collector:
         store = self._context.chunks.store
         file_ids = await store.list_chunks() | await store.list_quarantined_chunks()
         orphan_ids = file_ids - self._index.references.keys()
-        duration_s = time.monotonic() - started_at
-        self._earliest_sweep_at = started_at + max(MIN_SWEEP_INTERVAL_S, duration_s / MAX_SWEEP_DUTY_CYCLE)
+        self._earliest_sweep_at = started_at + max(
+            MIN_SWEEP_INTERVAL_S, len(file_ids) * SWEEP_INTERVAL_PER_FILE_S
+        )
         self._latest_sweep_at = started_at + SWEEP_INTERVAL_S
         self._earliest_sweep_at = min(self._earliest_sweep_at, self._latest_sweep_at)
         self._released_chunk_ids |= orphan_ids
@@ -113,12 +115,13 @@ class Collector:
 
     def _is_unusable(self, chunk_id: str) -> bool:
         owner_id = get_owner_id(chunk_id)
+        job, masks_job = (self._unfinished_jobs.get(key) for key in (owner_id, owner_id.rpartition("-")[0]))
         return (
             chunk_id not in self._index.references
             and chunk_id not in self._preserved_ids
             and self._catalog.get(UploadRecord, owner_id) is None
-            and owner_id not in self._mask_owner_ids
-            and owner_id != self._mask_owner_ids.get(owner_id.rpartition("-")[0])
+            and not (job and (not job.plan or chunk_id.startswith(get_plan_prefix(owner_id, job.plan.id))))
+            and not (masks_job and owner_id == masks_job.mask_owner_id)
         )
 
     def _observe_chunk(self, chunk_id: str) -> None:
@@ -137,13 +140,15 @@ class Collector:
         is_retained = job is not None and job.state not in ("failed", "cancelled")
         previous_run_id = self._run_ids_by_job.pop(name, None)
         if previous_run_id is not None:
+            unfinished = self._unfinished_jobs.pop(previous_run_id, None)
             if job is None or not is_retained or job.run_id != previous_run_id:
                 self._discarded_run_ids.add(previous_run_id)
-                self._is_sweep_requested |= previous_run_id in self._mask_owner_ids
+                self._is_sweep_requested |= unfinished is not None
+            elif unfinished and unfinished.plan:
+                self._is_sweep_requested |= job.mask_owner_id != unfinished.mask_owner_id  # A new plan.
             self._retained_run_ids.discard(previous_run_id)
-            self._mask_owner_ids.pop(previous_run_id, None)
         if job is not None and is_retained:
             self._run_ids_by_job[name] = job.run_id
             self._retained_run_ids.add(job.run_id)
             if not job.is_terminal:
-                self._mask_owner_ids[job.run_id] = job.mask_owner_id
+                self._unfinished_jobs[job.run_id] = job

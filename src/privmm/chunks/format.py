@@ -49,11 +49,17 @@ def is_chunk_id(text: str) -> bool:
     return _CHUNK_ID.fullmatch(text) is not None
 
 
-def create_chunk_id(owner_id: str) -> str:
-    chunk_id = f"{owner_id}.{secrets.token_hex(12)}"
+def create_chunk_id(owner_id: str, plan_id: str | None = None) -> str:
+    """A product's chunk names its plan, so that it can be deleted once no commit of that plan can follow."""
+    prefix = f"{owner_id}.{secrets.token_hex(2)}" if plan_id is None else get_plan_prefix(owner_id, plan_id)
+    chunk_id = prefix + secrets.token_hex(10)
     if not is_chunk_id(chunk_id):
         raise InvalidInputError("owner_id must be 1 to 160 ASCII letters, digits, hyphens or underscores")
     return chunk_id
+
+
+def get_plan_prefix(run_id: str, plan_id: str) -> str:
+    return f"{run_id}.{xxhash.xxh32_hexdigest(plan_id.encode())[:4]}"
 
 
 def get_owner_id(chunk_id: str) -> str:

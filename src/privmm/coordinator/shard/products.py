@@ -84,7 +84,7 @@ class BlockProduct:
         height, width = get_chunk_shape(columns[1] - columns[0], item_size, rows[1] - rows[0])
         return [
             Chunk(
-                create_chunk_id(self._run.run_id),
+                create_chunk_id(self._run.run_id, self._run.plan_id),
                 (row, min(row + height, rows[1])),
                 (column, min(column + width, columns[1])),
                 item_size,

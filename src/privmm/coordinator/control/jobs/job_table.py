@@ -28,6 +28,8 @@ class ActiveJob:
     """What the scheduler has been given."""
     has_reported_block: bool = False
     """Whether a stored block has been reported. Its commit may still be in flight."""
+    may_have_uncommitted_blocks: bool = True
+    """Whether shards may have stored blocks under its plan's ID, in this epoch or an earlier one."""
     has_disk_reservation: bool = False
     """Whether other jobs must leave space for the rest of its product, also between two of its plans."""
     missing_piece_count: int = 0

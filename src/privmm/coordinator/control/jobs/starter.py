@@ -1,5 +1,6 @@
 """Plans the first queued jobs, stores their plans, and hands them to the scheduler."""
 
+import contextlib
 import itertools
 import logging
 import secrets
@@ -143,10 +144,7 @@ class JobStarter:
             for item in sets:
                 group.put(item.id, item)
         elif record.state == "queued" and record.plan:
-            group.put(
-                record.id,
-                replace(record, state="running", plan=replace(record.plan, id=secrets.token_hex(8))),
-            )
+            group.put(record.id, _renew_plan_id(record, record.plan))
         return True
 
     async def _hand_over(self, job: ActiveJob) -> None:
@@ -167,7 +165,7 @@ class JobStarter:
         ):
             if job.record.plan:
                 self.masks.delete_unused_masks(job, job.record.plan, count_unstored_bytes(job))
-            return None
+            return await self._release_uncommitted_blocks(job)
         job.has_disk_reservation = not consumer_id and (is_stored or job.has_disk_reservation)
         if (plan := self._get_runnable_plan(job)) is None:
             return self._table.requeue_job(job)
@@ -179,6 +177,7 @@ class JobStarter:
         elif record.consumer_id:
             self._streams.reserve_space(record)
             self._table.queue.mark_reserved(record.run_id)
+        job.may_have_uncommitted_blocks = True
         job.run = Run(
             record.id,
             record.run_id,
@@ -224,6 +223,14 @@ class JobStarter:
         hosts, records = self._streams.get_local_hosts(consumer_id), self._catalog.get_all(CoordinatorRecord)
         return frozenset(name for name, record in records.items() if record.endpoint.host in hosts)
 
+    async def _release_uncommitted_blocks(self, job: ActiveJob) -> None:
+        """Under a new plan ID, the collectors delete the blocks that were being stored when `job` stopped."""
+        if job.may_have_uncommitted_blocks and (plan := self._get_runnable_plan(job)):
+            group = WriteGroup(self._context, self._table.epoch)
+            group.put(job.record.id, _renew_plan_id(job.record, plan))
+            with contextlib.suppress(ClusterUnavailableError):
+                job.may_have_uncommitted_blocks = not await group.commit()
+
     def _get_runnable_plan(self, job: ActiveJob) -> Plan | None:
         is_runnable = (
             job.record.state == "running"
@@ -240,3 +247,7 @@ def _describe_error(job: JobRecord, error: Exception) -> str:
         return str(error)
     _logger.error("planning_failed", exc_info=error, extra={"run_id": job.run_id})
     return f"planning raised {type(error).__name__}; the leader's log has the traceback"
+
+
+def _renew_plan_id(record: JobRecord, plan: Plan) -> JobRecord:
+    return replace(record, state="running", plan=replace(plan, id=secrets.token_hex(8)))
