@@ -151,9 +151,9 @@ async def test_scheduler_learns_which_disks_the_started_jobs_need(leader, monkey
     monkeypatch.setattr(disk_space, "gather_reports", AsyncMock(return_value=reports))
     leader.chunks.copy_count = 2
     job = await submit_job(leader)
-    await leader.wait_until(lambda: messages.RequiredDisks(list("abc")) in leader.commands)
+    await leader.wait_until(lambda: events.RequiredDisks(list("abc")) in leader.commands)
     await leader.catalog.transact({}, {(JobRecord, job.record.id): None})
-    await leader.wait_until(lambda: messages.RequiredDisks([]) in leader.commands)
+    await leader.wait_until(lambda: events.RequiredDisks([]) in leader.commands)
 
 
 async def test_margin_of_a_large_job_blocks_no_tiny_job(leader, monkeypatch):
@@ -287,3 +287,17 @@ async def test_random_faults_block_no_job_that_can_finish_and_never_overcommit_t
                 for job in simulation.stored_sizes
             ):
                 await simulation.advance_jobs()
+
+
+async def test_stopped_job_that_waits_for_space_releases_its_uncommitted_blocks_once(leader):
+    set_free_bytes(leader, 1.03 * PRODUCT_BYTES)
+    job = await submit_job(leader)
+    assert await wait_for_decision(leader, job)
+    plan_id = job.run.plan_id
+    set_free_bytes(leader, 0.5 * PRODUCT_BYTES)
+    await run_reviews(leader)
+    await leader.wait_until(lambda: job.record.plan.id != plan_id and not job.may_have_uncommitted_blocks)
+    plan_id = job.record.plan.id
+    set_free_bytes(leader, 1.03 * PRODUCT_BYTES)
+    await run_reviews(leader)
+    assert (await leader.wait_until(lambda: job.run)).plan_id == plan_id

@@ -79,9 +79,9 @@ def test_slow_coordinator_gets_the_work_when_the_others_have_faults(clock):
 
 def test_slow_coordinator_keeps_its_work_while_the_started_jobs_need_its_disk(clock):
     cluster = Cluster(clock, 12, 9)
-    cluster.links.required_names = {"b"}
+    cluster.scheduler.handle_event(events.RequiredDisks(["b"]), cluster.clock.now)
     assert set(run_intervals(cluster, DETECTION_INTERVAL_COUNT, ["ba", "bc"])) == {"abc"}
-    cluster.links.required_names = {"a"}
+    cluster.scheduler.handle_event(events.RequiredDisks(["a"]), cluster.clock.now)
     assert run_intervals(cluster, 1, ["ba", "bc"]) == ["ac"]
 
 
@@ -119,3 +119,22 @@ async def test_chunk_request_that_makes_progress_leaves_a_slow_peer():
     async with asyncio.timeout(30):
         assert list(await router.run_hedged("read", router.order_peers("b"), read_chunk)) == ["c"]
     assert [peer.record.name for peer in router.order_peers("b")] == ["c", "b"]
+
+
+def test_small_writes_avoid_a_slow_disk_until_its_times_expire():
+    router = ChunkRouter()
+    router.set_coordinators(list(RECORDS.values()))
+    peers = [router.peers[name] for name in "abc"]
+
+    def get_order(required_count):
+        return "".join(peer.record.name for peer in router.demote_slow_writers(peers, required_count))
+
+    peers[0].record_write(0.6)
+    assert get_order(2) == "abc"
+    peers[0].record_write(0.6)
+    assert get_order(2) == "bca"
+    for _ in range(2):
+        peers[1].record_write(0.5)
+    assert (get_order(1), get_order(2)) == ("cab", "abc")
+    peers[0].written_at -= 60
+    assert get_order(2) == "acb"

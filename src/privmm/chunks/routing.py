@@ -8,7 +8,7 @@ import asyncio
 import math
 import random
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Collection, Coroutine, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
@@ -28,6 +28,9 @@ BUSY_HEDGE_DELAY_S = 8.0
 REQUEST_IDLE_TIMEOUT_S = 60.0
 """Without progress of the request, or of those that it waits behind at its shard."""
 SUSPICION_DURATION_S = 10.0
+MIN_SLOW_WRITE_S, SLOW_WRITE_FACTOR = 0.25, 4.0
+WRITE_TIME_LIFETIME_S = 30.0
+"""A peer that was slow then gets one write, which shows whether it has been repaired."""
 _CHECK_INTERVAL_S = 0.2
 _generator = random.SystemRandom()
 
@@ -50,6 +53,13 @@ class Peer:
     """When any request to the peer last made progress, or a probe was answered."""
     request_count: int = field(default_factory=lambda: _generator.randrange(1 << 16))
     small_frame_shard: int = field(default_factory=lambda: _generator.randrange(1 << 16))
+    write_times_s: deque[float] = field(default_factory=lambda: deque([0.0, 0.0], 2))
+    """Of its last small frames."""
+    written_at: float = -math.inf
+
+    def record_write(self, duration_s: float) -> None:
+        self.write_times_s.append(duration_s)
+        self.written_at = time.monotonic()
 
     def choose_url(self, path: str, size_bytes: int) -> URL:
         """Spread large frames over the shards. Small frames stay on one, to reuse its connection."""
@@ -121,6 +131,16 @@ class ChunkRouter:
                 peer.chosen_at,
             ),
         )
+
+    def demote_slow_writers(self, peers: Sequence[Peer], required_count: int) -> list[Peer]:
+        """Move those to the end whose last small writes took far longer than `required_count` others'."""
+        min_written_at = time.monotonic() - WRITE_TIME_LIFETIME_S
+        times_s = [min(peer.write_times_s) if peer.written_at > min_written_at else 0.0 for peer in peers]
+        usual_s = max(sorted(times_s)[:required_count], default=0.0)
+        limit_s = max(MIN_SLOW_WRITE_S, SLOW_WRITE_FACTOR * usual_s)
+        return [
+            peers[index] for index in sorted(range(len(peers)), key=lambda index: times_s[index] > limit_s)
+        ]
 
     async def run_hedged(
         self,

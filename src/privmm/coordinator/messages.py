@@ -59,11 +59,6 @@ class OperandReply(Message, frozen=True):
     """None if the sharing set has been deleted."""
 
 
-class RequiredDisks(Message, frozen=True):
-    coordinators: list[str]
-    """Those without whose disk the started jobs do not fit. They keep their work, even on a slow link."""
-
-
 class MemoryShortage(Message, frozen=True):
     """A job has no plan, because too few usable workers have `min_memory_bytes`."""
 
@@ -267,7 +262,6 @@ MainMessage = (
     | OperandReply
     | JobEvent
     | MemoryShortage
-    | RequiredDisks
 )
 SchedulerReport = BlockReport | BlockLost | PlanOpened | PlanStalled | TrafficReport | FleetReport
 ChildMessage = (

@@ -30,6 +30,11 @@ class SetsDeleted(Message, frozen=True):
     set_ids: list[str]
 
 
+class RequiredDisks(Message, frozen=True):
+    coordinators: list[str]
+    """Those without whose disk the started jobs do not fit. They keep their work, however slow they are."""
+
+
 class ReleaseBlock(Message, frozen=True):
     """A block is stored, or its consumer has read it. If `is_lost`, it is computed again."""
 
@@ -155,7 +160,7 @@ class WorkerReported(Message, frozen=True):
     report: Message
 
 
-JobEvent = StartJob | PromoteJob | StopJob | SetsDeleted | ReleaseBlock
+JobEvent = StartJob | PromoteJob | StopJob | SetsDeleted | RequiredDisks | ReleaseBlock
 PeerEvent = PiecesWithdrawn | CollectionFailed | PeerTrafficCounted
 ProgressEvent = (
     ProjectionsKept | CellOpened | PiecesChecked | PieceRejected | CellClosed | TransferAborted | PeerEvent

@@ -29,6 +29,8 @@ class FleetShard:
     """Whether the workers have had the time to connect, and enough have. It then waits for no others."""
     reserved_bytes: int = 0
     cell_count: int = 0
+    speed: float = 1.0
+    """Relative to the fast shards. Its part of the cells and of the segments is in this proportion."""
     progressed_at: float = 0.0
     """When it last verified a piece."""
     queued_bytes: int = 0
@@ -121,6 +123,8 @@ class Fleet:
         self.shards: dict[str, FleetShard] = {}
         self.live_shards: list[FleetShard] = []
         """Those that answer, and that the workers reach. Neighbours are on different coordinators."""
+        self.required_disks: set[str] = set()
+        """The coordinators of the last RequiredDisks."""
         self.usable = NO_WORKERS
         """The workers that reach every live shard, and are not draining."""
         self.overdue = NO_WORKERS

@@ -44,6 +44,7 @@ class EventHandlers:
             events.PromoteJob: self._promote_job,
             events.StopJob: lambda event, _: self._remove_job(event.run_id),
             events.SetsDeleted: self._forget_sets,
+            events.RequiredDisks: self._set_required_disks,
             events.ReleaseBlock: self._release_block,
             events.WorkerJoined: self._add_worker,
             events.WorkerLeft: lambda event, _: self._remove_worker(event.worker_key),
@@ -224,6 +225,9 @@ class EventHandlers:
         shard = self._fleet.shards[event.shard]
         shard.is_responsive, shard.is_admitted = event.is_responsive, event.is_admitted
         self.update_membership()
+
+    def _set_required_disks(self, event: events.RequiredDisks, now: float) -> None:
+        self._fleet.required_disks = set(event.coordinators)
 
     def _set_shard_backlog(self, event: events.ShardBacklogChanged, now: float) -> None:
         self._fleet.shards[event.shard].queued_bytes = event.queued_bytes

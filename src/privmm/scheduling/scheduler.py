@@ -66,6 +66,7 @@ class Scheduler:
         if now >= self._handlers.update_at:
             self._handlers.update_membership()
         self.peer_roles.update_workers(now)
+        self.window.speeds.update_speeds(now)
         if self.window.may_open:
             stalled_jobs = self.window.stalled_jobs
             self.window.open_cells()

@@ -2,6 +2,7 @@
 
 import itertools
 import zlib
+from collections import defaultdict
 
 from msgspec.structs import replace
 
@@ -23,6 +24,8 @@ class SegmentDispatcher:
         self._fleet, self._roles, self._outbox = fleet, roles, outbox
         self._orders: dict[Share, WorkerSet] = {}
         """The new recipients of each share."""
+        self._deficits = defaultdict[str, float](float)
+        """By shard: the fraction of a segment that it is to pass on."""
         self.waiting: dict[Share, int] = {}
         """The shares whose last segments await a free shard, and the index of the first of those."""
         self.projected: dict[str, list[SegmentSpec]] = {}
@@ -37,9 +40,12 @@ class SegmentDispatcher:
             first = zlib.crc32(share.geometry.set_id.encode()) + share.geometry.index * count
             first = shards.index(shard) if shard else first
             bounds = itertools.pairwise(spec.tile_count * index // count for index in range(count + 1))
+            owners = [shards[(first + index) % len(shards)] for index in range(count)]
             share.segments = [
-                SegmentSpec(shards[(first + index) % len(shards)].name, spec.sharing_id, *tiles)
-                for index, tiles in enumerate(bounds)
+                SegmentSpec(
+                    (owner if owner is shard else self._choose_owner(owner)).name, spec.sharing_id, *tiles
+                )
+                for owner, tiles in zip(owners, bounds, strict=True)
             ]
         return share.segments
 
@@ -85,6 +91,14 @@ class SegmentDispatcher:
                 self._send_segment(share, share.segments[index], share.holders.pending)
         if indexes:
             self._announce_segments(share)
+
+    def _choose_owner(self, shard: FleetShard) -> FleetShard:
+        """Return `shard` for the fraction `shard.speed` of the calls, and otherwise a fast one."""
+        self._deficits[shard.name] += 1 - shard.speed
+        if self._deficits[shard.name] < 1:
+            return shard
+        self._deficits[shard.name] -= 1
+        return min(self._fleet.live_shards, key=lambda other: (-other.speed, other.queued_bytes))
 
     def _is_projected(self, share: Share) -> bool:
         """A share that nobody holds is encoded again, which projects it at no further cost."""

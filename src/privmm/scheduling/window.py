@@ -15,6 +15,7 @@ from privmm.protocol.specs import JobSpec
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet, FleetShard
 from privmm.scheduling.peer_roles import PeerRoles
+from privmm.scheduling.shard_speeds import ShardSpeeds
 from privmm.scheduling.shares import ShareTracker
 from privmm.scheduling.state import Block, Cell, CellState, Job, Share
 
@@ -24,6 +25,7 @@ class Window:
         self, fleet: Fleet, shares: ShareTracker, roles: PeerRoles, outbox: Outbox, first_id: int
     ) -> None:
         self._fleet, self._shares, self._roles, self._outbox = fleet, shares, roles, outbox
+        self.speeds = ShardSpeeds(fleet)
         self._ids = itertools.count(first_id)
         self._consumer_bytes = Counter[str]()
         self._stored_block_counts = Counter[FleetShard]()
@@ -160,6 +162,7 @@ class Window:
     def close_cell(self, cell: Cell) -> None:
         """Free the cell's buffers. Its tasks must have ended."""
         assert cell.block
+        is_complete = len(cell.latencies_s) >= cell.recovery_threshold
         cell.state = CellState.CLOSED
         del self.cells[cell.task.cell_id]
         self._roles.release_collectors(cell)
@@ -168,6 +171,7 @@ class Window:
         cell.block.cells.remove(cell)
         cell.block.shard.reserved_bytes -= cell.size_bytes
         cell.block.shard.cell_count -= 1
+        self.speeds.record_cell(cell.block.shard, cell.size_bytes * is_complete)
         self.may_open = True
 
     def close_block(self, block: Block, is_lost: bool) -> None:
@@ -226,7 +230,7 @@ class Window:
         for shard in self._fleet.live_shards:
             # An idle shard takes any, so that the window is never empty. Its consumers may need that block.
             is_idle = not shard.cell_count and shard not in self._stored_block_counts
-            if is_idle or shard.reserved_bytes + size_bytes <= fraction * shard.capacity_bytes:
+            if is_idle or shard.reserved_bytes + size_bytes <= fraction * shard.speed * shard.capacity_bytes:
                 yield shard
 
     def _choose_shard(self, job: Job) -> FleetShard | None:
@@ -237,7 +241,7 @@ class Window:
         def get_load(shard: FleetShard) -> tuple[float, int]:
             lead = tuning.HOME_SHARD_LEAD if shard.name == home else 0
             lead = -tuning.REMOTE_SHARD_PENALTY if job.is_remote_shard(shard) else lead
-            return shard.cell_count - lead, shard.reserved_bytes
+            return (shard.cell_count + 1) / shard.speed - lead, shard.reserved_bytes
 
         shards = self._iterate_shards(_get_block_size(a, b) + _get_cell_size(a, b), job)
         if any(shard.coordinator != job.avoided_coordinator for shard in self._fleet.live_shards):

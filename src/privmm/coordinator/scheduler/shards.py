@@ -56,8 +56,6 @@ class ShardLinks:
         self.silence = SilenceLimit()
         self.registered_names: set[str] = set()
         """The coordinators that hold a lease."""
-        self.required_names: set[str] = set()
-        """The coordinators of the last RequiredDisks."""
         self.expected_shards: set[str] = set()
         self.reachability = ReachabilityMonitor(scheduler.fleet, workers.table, self.silence)
         self._slow_links = SlowLinkMonitor(self.silence)
@@ -209,7 +207,7 @@ class ShardLinks:
         return causes
 
     def _get_slow_names(self) -> set[str]:
-        return self._slow_links.slow_names - self.required_names
+        return self._slow_links.slow_names - self._scheduler.fleet.required_disks
 
     def _find_slow_shards(self, faults: dict[str, str], has_work: bool) -> dict[str, str]:
         """Return the cause for each shard behind a slow link, unless all others have `faults`."""

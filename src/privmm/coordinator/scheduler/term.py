@@ -116,8 +116,6 @@ class Term:
                 self._handle_event(message)
             case messages.MemoryShortage(min_memory_bytes):
                 self._shards.reachability.record_memory_shortage(min_memory_bytes)
-            case messages.RequiredDisks(names):
-                self._shards.required_names = set(names)
             case _ if isinstance(message, events.JobEvent):
                 self._handle_event(message)
 

@@ -17,8 +17,8 @@ from privmm.coordinator.control.jobs.delays import Delay, DelayCause
 from privmm.coordinator.control.jobs.job_planner import JobPlanner
 from privmm.coordinator.control.jobs.job_records import get_product_size
 from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable, count_unstored_bytes
-from privmm.coordinator.messages import RequiredDisks
 from privmm.coordinator.reports import NodeReport, gather_reports
+from privmm.scheduling.events import RequiredDisks
 
 MEASUREMENT_INTERVAL_S = 1.0
 _MAX_AGE_FACTOR = 10
