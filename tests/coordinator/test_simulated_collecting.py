@@ -171,6 +171,15 @@ def test_a_collector_that_withholds_an_answer_loses_its_role_and_excludes_nobody
     assert not cluster.excluded_keys and list_rested_keys(cluster) == keys
 
 
+def test_a_collector_without_memory_is_replaced_and_keeps_its_role():
+    def refuse_collection(message, payload):
+        is_answer = isinstance(message, messages.CollectionOpened)
+        return [(replace(message, has_memory=False) if is_answer else message, payload)]
+
+    intercept_reports(cluster := start_job(), ["0", "10", "20"], refuse_collection)
+    assert finish_job(cluster) < 1.01 and not list_rested_keys(cluster)
+
+
 def test_a_collector_cannot_trickle_its_result():
     cluster, delays_s = start_job(), []
     cell = wait_for_cell(cluster, lambda cell: cell.phase is Phase.RECEIVING)

@@ -144,8 +144,9 @@ class CollectedCell:
     def confirm_collection(self, collector: CollectorRecord, has_memory: bool) -> None:
         if collector.is_open:
             return
-        if not has_memory:
-            self._replace_collectors([collector])
+        if not has_memory:  # That is no fault: the scheduler reserves no memory on spares.
+            self._candidate_keys = [key for key in self._candidate_keys if key != collector.session.key]
+            self.open_collections()
             return
         collector.is_open, collector.deadline = True, math.inf
         for author in list(self._pending.values()):
