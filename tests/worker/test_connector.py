@@ -111,3 +111,18 @@ async def test_worker_registers_once_on_each_control_connection(tmp_path, start_
     assert (listener.connector.control, listener.register.call_count) == (replacement, 3)
     assert not any(connection.is_open for connection in connections.values())
     await listener.connector.close()
+
+
+async def test_loss_of_the_leader_replaces_only_the_connections_that_await_a_retransmission(
+    tmp_path, start_server
+):
+    leader, stalled, healthy = [await start_server() for _ in range(3)]
+    listener = Listener(tmp_path)
+    listener.announce_peers("a/0", 1, leader, [], [stalled, healthy])
+    connections = {item.address: item for item in [await listener.connections.get() for _ in range(3)]}
+    connections[stalled].get_unacknowledged_s = lambda: 10.0
+    connections[healthy].get_unacknowledged_s = lambda: 0.0
+    connections[leader].abort()
+    await connections[leader].closed.wait()
+    assert (connections[stalled].is_open, connections[healthy].is_open) == (False, True)
+    await listener.connector.close()

@@ -24,6 +24,7 @@ _MIN_RETRY_DELAY_S = 0.05
 _MAX_RETRY_DELAY_S = 2.0
 _RECONNECT_DELAY_S = 1.0
 """After the loss of a stable connection. The shards announce a coordinator's crash within this time."""
+_MAX_UNACKNOWLEDGED_S = 2.0
 _decoder = msgspec.msgpack.Decoder(messages.CoordinatorMessage)
 _logger = logging.getLogger(__name__)
 
@@ -140,6 +141,10 @@ class Connector:
         del self._connections[connection.address]
         if self.control is connection:
             self.control = None
+            # A failover may follow. After a healed partition, a handshake is faster than TCP's backoff.
+            for other in list(self._connections.values()):
+                if other.is_open and other.get_unacknowledged_s() > _MAX_UNACKNOWLEDGED_S:
+                    other.abort()
         if connection.peers and self.shards.get(connection.peers.name) is connection:
             del self.shards[connection.peers.name]
 
