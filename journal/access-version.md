@@ -40,7 +40,10 @@ Each was shown on a running cluster before its fix.
 |---|---|---|
 | An operator whose revocation was lost confirmed the rollback, and kept the lower T that it had set. | A version told the cluster that something was lost, but not whom to distrust. | A version carries the last 32 revoked serials of clients, and they apply when it is reported. |
 | After a confirmation and any change of the policy, a client that had seen T = 3 ran at T = 2. | A confirmation moved the horizon, so an unreported loss looked like an old version, and the later date won. | `confirmed_number` is separate from the horizon. A lost version's policy applies once, whatever the dates. |
-| During 600 joins, an exclusion took up to 0.55 s with one coordinator and 1.2 s with three, on busy cores. | It waited behind every join for the one history record. | An exclusion commits first, and gets its version afterwards. Joins queue on a lock of their own. |
+| During 600 joins, an exclusion took up to 0.55 s with one coordinator and 1.2 s with three, on busy cores. | It waited behind every join for the one history record. | Joins queue on a lock of their own, so one at most precedes it. |
+
+The first fix of the third fault committed an exclusion before its version. The workers' replica then lacked that version, so a restored cluster that got
+the exclusion back stayed suspended. A change and its version must be one transaction.
 
 A confirmation signed by the root key was rejected. It leaves the revoked operator every other route during the suspension, such as a backup or an erasure,
 so it needs a list of forbidden routes. A revocation closes them all. Suspending again for each later report would let one worker with many lost versions stop the cluster repeatedly.

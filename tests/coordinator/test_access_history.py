@@ -88,14 +88,26 @@ async def test_replica_with_a_lost_change_undoes_a_threshold_that_was_lowered_wi
     assert get_policy(restored).collusion_threshold == 5
 
 
-async def test_exclusion_does_not_wait_for_other_changes_of_access(open_coordinator):
-    catalog, _, checker = await open_checker(open_coordinator, "a")
-    version = checker.encode_current_version()
-    async with history._get_writer(catalog).lock:  # A join holds it while it commits.
-        task = asyncio.create_task(exclude_worker(catalog, EXCLUSION))
-        assert await catalog.wait_until(lambda: bool(catalog.get(ExclusionRecord, "liar")), 60)
-    await task
-    assert checker.encode_current_version() != version
+async def test_exclusion_passes_waiting_joins(open_coordinator):
+    catalog, _ = await open_coordinator("a")
+    join = JoinRecord(public_key=b"", joined_at=0.0, expires_at=2.0**40)
+    joins = [
+        history.commit_join(catalog, lambda transaction, serial=serial: transaction.put(serial, join))
+        for serial in map(str, range(20))
+    ]
+    await asyncio.gather(*joins, exclude_worker(catalog, EXCLUSION))
+    assert catalog.get_revision(ExclusionRecord, "liar") < catalog.get_revision(JoinRecord, "1")
+
+
+async def test_first_replica_with_an_exclusion_ends_a_suspension_for_it(open_coordinator):
+    catalog, replicator, checker = await open_checker(open_coordinator, "a")
+    restored, restored_replicator, restored_checker = await open_checker(open_coordinator, "b")
+    replicas = []
+    catalog.subscribe(lambda *_: replicas.append(replicator.create_replica()))
+    await exclude_worker(catalog, EXCLUSION)
+    await restored_checker.check_versions([checker.encode_current_version()], "alice")
+    await merge_replica(restored_replicator, replicas[0])
+    assert not has_lost_access_changes(restored)
 
 
 async def test_equal_state_gives_an_equal_replica(open_coordinator):

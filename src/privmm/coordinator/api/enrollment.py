@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.access.exclusions import append_audit_record
-from privmm.coordinator.control.access.history import commit_access_change
+from privmm.coordinator.control.access.history import commit_join
 from privmm.coordinator.control.access.revocations import add_revocations
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.access_records import (
@@ -132,8 +132,7 @@ async def join_worker(call: Call, body: CertificateRequest) -> CertificateReply:
             )
         return record
 
-    async with call.api.join_lock:
-        join = await commit_access_change(call.api.catalog, build)
+    join = await commit_join(call.api.catalog, build)
     await call.api.access_state.save_state()  # The token stays used after the loss of the metadata store.
     return signing.create_reply(join.joined_at + WORKER_LIFETIME_S)
 

@@ -63,8 +63,6 @@ class ApiState:
         self.workload = WorkloadMeter(context.catalog, context.get_telemetry)
         self.access_state = AccessStateWriter(context.config, context.catalog)
         self.access_versions = VersionChecker(context.config, context.catalog)
-        self.join_lock = asyncio.Lock()
-        """Joins queue here, so that at most one precedes a revocation or a change of the policy."""
         self.response_counts: Counter[int] = Counter()
         self.stream_slots = asyncio.Semaphore(MAX_STREAM_COUNT)
         """Bounds the memory of .npy transfers, which pass through this process."""

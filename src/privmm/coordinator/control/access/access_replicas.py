@@ -67,9 +67,11 @@ class AccessReplicator:
 
     async def publish_replicas(self, send_replica: Callable[[AccessReplica], None]) -> None:
         """Send the current state, and then each change, until cancelled."""
+        sent_replica = None
         while True:
             self._changed.clear()
-            send_replica(self.create_replica())
+            if (replica := self.create_replica()) != sent_replica:  # A join changes no replica.
+                send_replica(sent_replica := replica)
             await asyncio.sleep(_MIN_INTERVAL_S)
             await wait_for_event(self._changed, None)
 
@@ -149,5 +151,5 @@ class AccessReplicator:
         merge_history(transaction, state.history)
 
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
-        if record_type in SAVED_TYPES:
+        if record_type in (*SAVED_TYPES, AccessHistoryRecord):
             self._changed.set()

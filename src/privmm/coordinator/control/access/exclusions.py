@@ -4,11 +4,11 @@ import secrets
 import time
 from functools import partial
 
-from privmm.coordinator.control.access.history import commit_access_change, commit_version
+from privmm.coordinator.control.access.history import commit_access_change
 from privmm.metadata.access_records import ReinstatementRecord, get_exclusion_id
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import AuditRecord, ExclusionRecord
-from privmm.metadata.transactions import Attempt, Transaction, run_transaction
+from privmm.metadata.transactions import Attempt, Transaction
 
 
 def append_audit_record(
@@ -56,8 +56,7 @@ async def exclude_worker(
     catalog: Catalog, record: ExclusionRecord, actor: str = "verification", attempt: Attempt | None = None
 ) -> None:
     """Store `record` and its audit entry atomically. An existing exclusion keeps its evidence."""
-    await run_transaction(catalog, partial(add_audited_exclusion, record=record, actor=actor), attempt)
-    await commit_version(catalog)
+    await commit_access_change(catalog, partial(add_audited_exclusion, record=record, actor=actor), attempt)
 
 
 async def reinstate_worker(

@@ -19,6 +19,7 @@ class _Writer:
     id: str = field(default_factory=lambda: secrets.token_hex(6))
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     """All changes write one record, so n concurrent ones would need n^2 / 2 attempts."""
+    join_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
 _writers = weakref.WeakKeyDictionary[Catalog, _Writer]()
@@ -56,11 +57,10 @@ async def commit_access_change(
         return await run_transaction(catalog, build_with_version, attempt)
 
 
-async def commit_version(catalog: Catalog) -> None:
-    """Add a version for a change that was committed by itself, so that it did not wait for other changes."""
-    await commit_access_change(
-        catalog, lambda transaction: transaction.put(HISTORY_NAME, read_history(transaction))
-    )
+async def commit_join(catalog: Catalog, build: Callable[[Transaction], ResultT]) -> ResultT:
+    """Like `commit_access_change`, but at most one join precedes an exclusion or a revocation."""
+    async with _get_writer(catalog).join_lock:
+        return await commit_access_change(catalog, build)
 
 
 def merge_history(transaction: Transaction, other: AccessHistoryRecord) -> None:
