@@ -434,6 +434,16 @@ async def test_a_flood_of_messages_pauses_only_its_sender(fleet):
     assert len(target.role.notes) < 50_000
 
 
+async def test_a_new_certificate_gets_a_worker_no_new_budget(fleet, credentials):
+    """A liar may announce another fingerprint on each of its connections to each shard."""
+    target, flooder = await fleet.add_node(), await fleet.add_node()
+    fleet.list_node(twin := Node(credentials / "w2", None))
+    for count, node in enumerate((flooder, twin), 1):
+        node.send_to_peer(target.peer, Note())
+        await wait_until_async(lambda count=count: len(target.role.notes) == count)
+    assert target.connections[0]._budget is target.connections[1]._budget
+
+
 async def test_many_addresses_together_have_a_bounded_number_of_handshakes():
     limits, tasks = PeerLimits(max_handshake_count=4), []
     for address in "abbbcde":

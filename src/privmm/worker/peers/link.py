@@ -37,9 +37,8 @@ class LinkListener(Protocol):
 class PeerLink:
     """A connection serves both directions, whichever end opened it."""
 
-    def __init__(self, peer: Peer, listener: LinkListener) -> None:
-        self.peer, self._listener = peer, listener
-        self.budget = MessageBudget()
+    def __init__(self, peer: Peer, listener: LinkListener, budget: MessageBudget) -> None:
+        self.peer, self._listener, self.budget = peer, listener, budget
         self._loop = asyncio.get_running_loop()
         self._connections: list[PeerConnection] = []
         """Only the first is written to, which keeps the order of messages."""

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 
@@ -15,6 +16,7 @@ from privmm.protocol.peer_identity import PeerCredential, read_peer
 from privmm.protocol.peer_messages import Peer, PeerEndpoint
 from privmm.protocol.tls_connection import TlsConnection
 from privmm.protocol.tls_sockets import accept_tls_connections, connect_to_any, start_transport
+from privmm.scheduling.message_budget import MessageBudget
 from privmm.worker.connector import CoordinatorConnection
 from privmm.worker.meters import TrafficCostMeter
 from privmm.worker.peers import addresses
@@ -50,6 +52,8 @@ class WorkerNetwork(RoleRouter):
             self.endpoint = PeerEndpoint(self.peer.fingerprint, self._listener.getsockname()[1], host)
         self._directory_changed = asyncio.Event()
         self._links: dict[Peer, PeerLink] = {}
+        self._budgets = defaultdict[str, MessageBudget](MessageBudget)
+        """By name, since a worker may announce any number of certificates."""
         self._connect_lock = asyncio.Lock()
         self._executor = ThreadPoolExecutor(1)
 
@@ -153,7 +157,7 @@ class WorkerNetwork(RoleRouter):
 
     def _get_link(self, peer: Peer) -> PeerLink:
         if peer not in self._links:
-            self._links[peer] = PeerLink(peer, self)
+            self._links[peer] = PeerLink(peer, self, self._budgets[peer.name])
         return self._links[peer]
 
     def _count_payload(self, payload: memoryview | None) -> None:
