@@ -106,28 +106,39 @@ def check_rank(shares, collusion_threshold):
             raise AuditError(f"{len(rows)} shares modulo {prime} have joint rank {rank}")
 
 
-def check_mask_reuse(shares, collusion_threshold):
-    """Solve for the masks. No run of 8 may recur, at any offset, in any mask, tile, prime or sharing."""
+def list_mask_exponents(share, collusion_threshold):
+    row_splits, inner_splits, column_splits = share.splits
+    first = row_splits * inner_splits
+    if share.side == "b":
+        first += (first + collusion_threshold) * (column_splits - 1)
+    return range(first, first + collusion_threshold)
+
+
+def count_repeated_runs(streams):
+    """Count the runs of 8 residues that recur, at any offset, in `streams` of (prime, residues)."""
     fingerprints = []
-    for (_, _, prime), tile in group_tiles(shares).items():
-        coalition = list(tile.values())[:collusion_threshold]
-        if len(coalition) < collusion_threshold:
-            continue
-        row_splits, inner_splits, column_splits = coalition[0].splits
-        first = row_splits * inner_splits
-        if coalition[0].side == "b":
-            first += (first + collusion_threshold) * (column_splits - 1)
-        exponents = range(first, first + collusion_threshold)
-        powers = [[pow(share.point, exponent, prime) for exponent in exponents] for share in coalition]
-        values = [(s.values if s.side == "a" else s.values.T).ravel() for s in coalition]
-        masks = reduce_rows(np.hstack([powers, values]), prime)[0][:, collusion_threshold:]
-        codes = ((masks + prime // 2) % prime).astype(np.uint64).ravel()
+    for prime, values in streams:
+        codes = ((values + prime // 2) % prime).astype(np.uint64).ravel()
         fingerprint = np.zeros(max(0, codes.size - _WINDOW_LENGTH + 1), np.uint64)
         for offset in range(_WINDOW_LENGTH):
             fingerprint = fingerprint * np.uint64(0x9E3779B97F4A7C15) + codes[offset:][: fingerprint.size]
         fingerprints.append(fingerprint)
     ordered = np.sort(np.concatenate(fingerprints))
-    if repeat_count := np.count_nonzero(ordered[1:] == ordered[:-1]):
+    return np.count_nonzero(ordered[1:] == ordered[:-1])
+
+
+def check_mask_reuse(shares, collusion_threshold):
+    """Solve for the masks. No run of 8 may recur in any mask, tile, prime or sharing."""
+    streams = []
+    for (_, _, prime), tile in group_tiles(shares).items():
+        coalition = list(tile.values())[:collusion_threshold]
+        if len(coalition) < collusion_threshold:
+            continue
+        exponents = list_mask_exponents(coalition[0], collusion_threshold)
+        powers = [[pow(share.point, exponent, prime) for exponent in exponents] for share in coalition]
+        values = [(s.values if s.side == "a" else s.values.T).ravel() for s in coalition]
+        streams.append((prime, reduce_rows(np.hstack([powers, values]), prime)[0][:, collusion_threshold:]))
+    if repeat_count := count_repeated_runs(streams):
         raise AuditError(f"{repeat_count} runs of mask values recur")
 
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from privmm.protocol.collecting_messages import PartsHeld, PartsPushed, PushFailed, Result
-from privmm.protocol.commands import Message
+from privmm.protocol.commands import Message, Task
 from privmm.protocol.dealing_messages import DealingDone, DealingFailed, Subshares
 from privmm.protocol.messages import MAX_REPORTED_PEER_COUNT, PeerMessage, PeerReport, RoleCommand
 from privmm.protocol.peer_messages import DirectoryUpdate, Lease, Peer
@@ -19,11 +19,11 @@ _ACCUSATION_INTERVAL_S = 1.0
 
 
 class PeerRecord(msgspec.Struct, frozen=True):
-    """A frame of a peer path, as a worker received it."""
+    """A frame of a peer path, or a Task, as a worker received it."""
 
     sender: str | Peer
-    """A string names a shard."""
-    message: RoleCommand | PeerMessage
+    """A string names a shard, or is "scheduler"."""
+    message: RoleCommand | PeerMessage | Task
     payload: bytes | None
 
 
@@ -82,13 +82,13 @@ class ProfiledNetwork(WorkerNetwork):
 
     def receive_from_shard(self, shard: str, message: Message, payload: memoryview | None) -> None:
         if not isinstance(message, DirectoryUpdate | Lease):
-            self._log_frame(shard, message, payload)
+            self.log_frame(shard, message, payload)
         super().receive_from_shard(shard, message, payload)
         if self.profile.behavior == "false_accuser":
             self._accuse_peers()
 
     def receive_from_peer(self, peer: Peer, message: Message, payload: memoryview | None) -> None:
-        self._log_frame(peer, message, payload)
+        self.log_frame(peer, message, payload)
         super().receive_from_peer(peer, message, payload)
 
     def _accuse_peers(self) -> None:
@@ -98,7 +98,7 @@ class ProfiledNetwork(WorkerNetwork):
             names = sorted({peer.name for peer in self._directories.list_peers()} - {self.peer.name})
             self.send_report(PeerReport(names[:MAX_REPORTED_PEER_COUNT]))
 
-    def _log_frame(self, sender: str | Peer, message: Message, payload: memoryview | None) -> None:
+    def log_frame(self, sender: str | Peer, message: Message, payload: memoryview | None) -> None:
         if self.profile.share_log_directory is not None:
             path = Path(self.profile.share_log_directory, f"{self.peer.point}.peers")
             path.parent.mkdir(parents=True, exist_ok=True)

@@ -95,6 +95,7 @@ class ProfiledWorker(Worker):
     ) -> None:
         if isinstance(message, Task):
             self._trace_event("grant", time.monotonic())
+            self.peers.log_frame("scheduler", message, None)
         if isinstance(message, Forward) and (task := self._state.tasks.get(message.cell_id)):
             self._trace_lie(task.piece)
         match self._profile.behavior, message:
