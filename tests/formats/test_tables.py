@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from privmm.client.formats import bands, parquet, tables
+from privmm.client.formats import parquet, spools, tables
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
 
@@ -102,12 +102,12 @@ def test_series_is_one_column():
     assert (rows, matrix.row_ids, matrix.column_names) == ([[10], [100]], ["b", "a"], ["score"])
 
 
-@pytest.mark.parametrize("max_memory_bytes", [0, 1 << 30], ids=["temporary_file", "memory"])
+@pytest.mark.parametrize("max_memory_bytes", [0, 30_000, 1 << 30], ids=["temporary_file", "both", "memory"])
 @pytest.mark.parametrize(
     "index", [None, pd.RangeIndex(5, 105, 2), [f"p{row}" for row in range(50)]], ids=type
 )
 def test_wide_parquet_is_read_in_bands(tmp_path, monkeypatch, max_memory_bytes, index):
-    monkeypatch.setattr(bands, "MAX_MEMORY_BYTES", max_memory_bytes)
+    monkeypatch.setattr(spools, "DEFAULT_BUDGET", spools.MemoryBudget(max_memory_bytes))
     monkeypatch.setattr(parquet, "_BAND_BATCH_ROW_COUNT", 7)
     values = np.random.default_rng(0).integers(-(2**15), 2**15, (50, 400))
     values[:, 1] += 2**60

@@ -156,9 +156,10 @@ class FileInput(Input):
                 )
             if row_count is None:
                 max_row_count = 1 + _MAX_COUNTED_ENTRY_COUNT // max(1, source.column_count)
-                with self.open_source(as_float=True) as source:
-                    row_count = len(next(source.iterate_blocks(max_row_count), ()))
-                if row_count == max_row_count:
+                if (row_count := source.min_row_count) < max_row_count:
+                    with self.open_source(as_float=True) as source:
+                        row_count = len(source.read_first_rows(max_row_count))
+                if row_count >= max_row_count:
                     return None
             return row_count * row_bytes
         return 0  # The upload reports the cause.

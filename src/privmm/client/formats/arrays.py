@@ -14,8 +14,8 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.client.formats.bands import translate_temporary_file_errors
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader
+from privmm.client.formats.spools import translate_temporary_file_errors
 from privmm.client.formats.values import IntegerBlock, ValueConverter, get_dtype_bits
 from privmm.errors import InvalidInputError
 from privmm.npy_header import read_npy_header

@@ -3,6 +3,8 @@
 from collections.abc import Container, Iterable, Mapping, Sequence
 from typing import Any, Literal, TypedDict
 
+from privmm.client.formats.spools import MemoryBudget
+
 
 class PartitionKey(str):
     """A column in id_column or ignore_columns that a directory holds, so a part file need not have it."""
@@ -75,6 +77,7 @@ class ReadSettings(ReadOptions, total=False):
             because workers see the shape.
         listed_columns: Any other column of text is left out.
         omits_empty_columns: Whether an empty column counts as text for `listed_columns`.
+        memory_budget: For the values that the reader holds beyond one block.
     """
 
     expects_decimals: bool
@@ -84,6 +87,7 @@ class ReadSettings(ReadOptions, total=False):
     used_columns: Container[object] | None
     listed_columns: Container[str] | None
     omits_empty_columns: bool
+    memory_budget: MemoryBudget | None
 
 
 def convert_to_list(value: Any) -> list[Any]:

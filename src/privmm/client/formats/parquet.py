@@ -14,10 +14,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from privmm.client.formats.bands import Band, assemble_rows
+from privmm.client.formats.bands import assemble_rows, store_bands
 from privmm.client.formats.locations import FileStatus
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
+from privmm.client.formats.spools import Spool
 from privmm.client.formats.tables import ArrowLayout, get_batch_values
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
@@ -26,7 +27,11 @@ _LOCAL_BUFFER_BYTES = 1 << 14
 _REMOTE_BAND_BYTES = 32 << 20
 """Arrow holds the bytes that it fetches for one call, and a much smaller request is mostly latency."""
 _BAND_WIDTH = 128
-_BAND_BATCH_ROW_COUNT = 1 << 15
+_MIN_BAND_WIDTH = 32
+_BAND_ENTRY_COUNT = 1 << 22
+"""Arrow holds a page and the dictionary of each column that it reads, so a tall band is narrower."""
+_BAND_BATCH_ROW_COUNT = 6000
+"""The transposition of a power of two takes five times as long, because its columns share cache sets."""
 
 
 class _ReaderPool:
@@ -34,9 +39,9 @@ class _ReaderPool:
 
     def __init__(self, status: FileStatus, resources: ExitStack) -> None:
         self._status, self._resources = status, resources
-        self._idle_readers: list[Any] = []
         self._footer_file = self._open_file(reads_ahead=False)
-        self.footer = pq.ParquetFile(self._footer_file)
+        self.footer = self._open_reader(self._footer_file, None)
+        self._idle_readers = [] if status.location.is_remote else [self.footer]
 
     def _open_file(self, reads_ahead: bool) -> Any:
         if not self._status.location.is_remote:
@@ -46,21 +51,26 @@ class _ReaderPool:
             return pa.py_buffer(file.getvalue())
         return pa.PythonFile(self._resources.enter_context(file), "r")
 
+    def _open_reader(self, file: Any, metadata: Any) -> Any:
+        reader = pq.ParquetReader()
+        reader.open(
+            file,
+            metadata=metadata,
+            # A local file is read by pages, and a remote one in a few requests for each call.
+            buffer_size=0 if self._status.location.is_remote else _LOCAL_BUFFER_BYTES,
+            pre_buffer=isinstance(file, pa.PythonFile),
+            page_checksum_verification=True,
+        )
+        return reader
+
     @contextmanager
     def acquire_reader(self, is_sequential: bool = False) -> Iterator[Any]:
         try:
             reader = self._idle_readers.pop()
         except IndexError:
             is_shared = not isinstance(self._footer_file, pa.PythonFile)  # Which serializes its reads.
-            reader = pq.ParquetReader()
-            reader.open(
-                self._footer_file if is_shared else self._open_file(is_sequential),
-                metadata=self.footer.metadata,
-                # A local file is read by pages, and a remote one in a few requests for each call.
-                buffer_size=0 if self._status.location.is_remote else _LOCAL_BUFFER_BYTES,
-                pre_buffer=not is_shared,
-                page_checksum_verification=True,
-            )
+            file = self._footer_file if is_shared else self._open_file(is_sequential)
+            reader = self._open_reader(file, self.footer.metadata)
         yield reader
         self._idle_readers.append(reader)
 
@@ -73,8 +83,9 @@ def _choose_band_width(status: FileStatus, metadata: Any, value_count: int, fiel
     """Return how many columns to read at once, or 0 to read whole row groups."""
     if metadata.num_columns != field_count:  # Arrow numbers the leaves of nested columns separately.
         return 0
-    if not status.location.is_remote:  # Arrow holds a page of every column that it reads.
-        return _BAND_WIDTH if value_count > 2 * _BAND_WIDTH else 0
+    if not status.location.is_remote:
+        width = _BAND_ENTRY_COUNT * metadata.num_row_groups // max(1, metadata.num_rows)
+        return min(max(width, _MIN_BAND_WIDTH), _BAND_WIDTH) if value_count > 2 * _BAND_WIDTH else 0
     band_count = math.ceil(status.size_bytes / max(1, metadata.num_row_groups) / _REMOTE_BAND_BYTES)
     return min(_BAND_WIDTH, math.ceil(field_count / band_count)) if band_count > 1 else 0
 
@@ -104,6 +115,7 @@ def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack
         for index in range(metadata.num_row_groups):
             rows = range(rows.stop, rows.stop + metadata.row_group(index).num_rows)
             if rows and band_width:
+                rows = rows[: reader.sample_row_count]
                 yield from read_bands(converter, index, rows, preferred_row_count)
             elif rows:
                 with readers.acquire_reader(is_sequential=True) as arrow_reader:
@@ -121,19 +133,20 @@ def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack
                 return get_batch_values(batch, [positions[index] for index in indexes], dtype)
 
             with readers.acquire_reader() as arrow_reader:
-                for batch in arrow_reader.iter_batches(
-                    _BAND_BATCH_ROW_COUNT, [group_index], indexes, use_threads=False
-                ):
+                height = min(len(rows), _BAND_BATCH_ROW_COUNT)
+                for batch in arrow_reader.iter_batches(height, [group_index], indexes, use_threads=False):
                     batch_rows, row = range(row, row + batch.num_rows), row + batch.num_rows
                     yield layout.convert_rows(
                         reader, converter, batch_rows, partial(get_values, batch), columns
                     )
+                    if reader.sample_row_count and row >= rows.stop:
+                        break
 
         layout.add_row_ids(reader, rows, partial(readers.read_column, group_index))
         columns = range(reader.column_count)
         ranges = [columns[start : start + band_width] for start in columns[::band_width]]
-        bands = [Band(band_columns, partial(read_band, band_columns)) for band_columns in ranges]
-        return assemble_rows((len(rows), reader.column_count), converter.dtype, bands, preferred_row_count)
+        bands = store_bands(Spool(options.get("memory_budget")), map(read_band, ranges))
+        return assemble_rows(bands, preferred_row_count)
 
     reader = layout.create_reader(metadata.num_rows, read_blocks)
     return reader

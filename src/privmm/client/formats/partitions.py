@@ -98,6 +98,7 @@ class PartitionedTable:
             unproven_rows=first.unproven_rows,
             unproven_columns=first.unproven_columns,
             ambiguous_features=first.ambiguous_features,
+            min_row_count=first.row_count or 0,
         )
         return self._reader
 
@@ -151,11 +152,13 @@ class PartitionedTable:
         return max(self._first.dtype_bits, *map_in_threads(read_dtype_bits, self._parts))
 
     def _read_blocks(self, converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
+        sample_row_count = self._reader.sample_row_count
+
         def start_part(part: Part) -> _OpenPart:
             """Runs on a thread. A small file is also decoded, so that several are decoded at once."""
             with ExitStack() as resources:
                 table = resources.enter_context(self._open_part(part))
-                table.fill_value = self._reader.fill_value
+                table.fill_value, table.sample_row_count = self._reader.fill_value, sample_row_count
                 blocks = self._read_part(part, table, converter, preferred_row_count)
                 cell_count = math.inf if table.row_count is None else table.row_count * table.column_count
                 if cell_count * converter.dtype.itemsize <= READ_SIZE_BYTES // 4:
@@ -165,7 +168,7 @@ class PartitionedTable:
         paths_by_id: dict[str, str] = {}
         paths_by_id_type: dict[str, str] = {}
         paths_by_mark: dict[str, str] = {}
-        open_parts = map_in_threads(start_part, self._parts)
+        open_parts = (map if sample_row_count else map_in_threads)(start_part, self._parts)
         for part, (table, blocks, resources) in zip(self._parts, open_parts, strict=True):
             row_count = 0
             with resources:

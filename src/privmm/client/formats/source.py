@@ -57,6 +57,10 @@ class MatrixReader:
     unproven_columns: str | None = None
     competing_row_ids: str | None = None
     ambiguous_features: str | None = None
+    min_row_count: int = 0
+    """What the metadata shows without a read, if `row_count` is unknown."""
+    sample_row_count: int | None = None
+    """If set before the pass, no later row is requested, so the reader need not decode any."""
     number_marks: set[str] = field(default_factory=set)
     """After the pass over text: "," if it has decimal commas, and "." if its dots may group thousands."""
 
@@ -106,6 +110,7 @@ class MatrixSource:
     def __init__(self, reader: MatrixReader, converter: ValueConverter, resources: ExitStack) -> None:
         self.description = reader.description
         self.row_count = reader.row_count
+        self.min_row_count = reader.min_row_count
         self.column_count = reader.column_count
         self.column_names = reader.column_names
         self.row_id_name = reader.row_id_name
@@ -173,6 +178,11 @@ class MatrixSource:
                 total_row_count += len(block)
                 yield block
         self.row_count = total_row_count
+
+    def read_first_rows(self, row_count: int) -> IntegerBlock:
+        """Return up to `row_count` rows, in place of a pass."""
+        self._reader.sample_row_count = row_count
+        return next(self.iterate_blocks(row_count), np.empty((0, self.column_count), self.dtype))
 
     def close(self) -> None:
         self._read_blocks = None

@@ -7,6 +7,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
@@ -21,6 +22,13 @@ from privmm.client.formats.values import IntegerBlock, ValueConverter, get_dtype
 from privmm.errors import InvalidInputError
 
 _MAX_BATCH_ROW_COUNT = 1 << 18
+_DTYPES_BY_TYPE_ID = {pa.from_numpy_dtype(dtype).id: dtype for dtype in map(np.dtype, "?bhilBHILefd")}
+
+
+class _PandasMetadata(msgspec.Struct):
+    """Without the description of each column, which is slow to parse."""
+
+    index_columns: list[Any] = []
 
 
 def _get_column_index(columns: list[int], first_column: int) -> slice | list[int]:
@@ -95,7 +103,7 @@ class ArrowLayout(TableLayout):
         """With `is_rewritten`, Arrow may have reordered the rows and kept the metadata."""
         names, types, metadata = schema.names, schema.types, schema.metadata or {}
         check_unscaled(description, int(metadata.get(FRACTIONAL_BITS_KEY.encode(), 0)), options)
-        pandas_index = (schema.pandas_metadata or {}).get("index_columns", [])
+        pandas_index = msgspec.json.decode(metadata.get(b"pandas", b"{}"), type=_PandasMetadata).index_columns
         index_columns = [names.index(name) for name in pandas_index if name in names]
         # pandas stores evenly spaced integer IDs in the metadata alone.
         range_index = next((item for item in pandas_index if isinstance(item, dict)), {})
@@ -161,15 +169,11 @@ def open_arrow_stream(source: Any, options: ReadSettings) -> MatrixReader:
 
 
 def get_arrow_dtype(arrow_type: Any) -> np.dtype[Any] | None:
+    if (dtype := _DTYPES_BY_TYPE_ID.get(arrow_type.id)) is not None:
+        return dtype
     if pa.types.is_dictionary(arrow_type):
         return get_arrow_dtype(arrow_type.value_type)
-    if pa.types.is_decimal(arrow_type) or pa.types.is_null(arrow_type):
-        return np.dtype(object)
-    if pa.types.is_boolean(arrow_type):
-        return np.dtype(bool)
-    if pa.types.is_floating(arrow_type):
-        return np.dtype(f"float{arrow_type.bit_width}")
-    return np.dtype(str(arrow_type)) if pa.types.is_integer(arrow_type) else None
+    return np.dtype(object) if pa.types.is_decimal(arrow_type) or pa.types.is_null(arrow_type) else None
 
 
 def get_batch_values(batch: Any, indexes: list[int], dtype: np.dtype[Any]) -> NDArray[Any]:

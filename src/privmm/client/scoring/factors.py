@@ -15,6 +15,7 @@ from privmm.chunks.manifests import Matrix, choose_chunk_shape
 from privmm.client.connection import Connection
 from privmm.client.formats import Location, MatrixSource, open_source, parse_location
 from privmm.client.formats.source import READ_SIZE_BYTES
+from privmm.client.formats.spools import MemoryBudget
 from privmm.client.formats.suffixes import TEXT_SUFFIXES, get_suffix
 from privmm.client.formats.values import MAX_VALUE_BITS, FloatConverter
 from privmm.client.pairing import read_manifest
@@ -37,6 +38,7 @@ class Factor:
         self.has_as_float = False
         self.used_columns: Container[str] | None = None
         self.listed_columns: Container[str] | None = None
+        self.memory_budget: MemoryBudget | None = None
         self.choose_id_column: Callable[[], str | int | None] = lambda: None
         """For weights with unproven row IDs: returns the column of values that holds the features' names."""
         self.axis: Axis | None = None
@@ -69,6 +71,7 @@ class Factor:
         expects_decimals = self.has_as_float and self.side == "weights"
         options |= {"expects_decimals": expects_decimals, "used_columns": self.used_columns}
         options |= {"is_weights": self.side == "weights", "listed_columns": self.listed_columns}
+        options |= {"memory_budget": self.memory_budget}
         converter = FloatConverter() if as_float else None
         return open_source(self.load_source(), converter=converter, **(options | overrides))
 
@@ -128,7 +131,7 @@ class Factor:
                 suffix = get_suffix(location)
                 if suffix in TEXT_SUFFIXES or (suffix != ".zarr" and location.is_directory()):
                     return True  # Text has no dtype, and a partitioned directory may hold text.
-            next(source.iterate_blocks(1), None)
+            source.read_first_rows(1)
             return cast(FloatConverter, source.converter).has_seen_decimal_dtype
 
     def check_unchanged(self) -> None:

@@ -24,12 +24,16 @@ class IntegerRange(NamedTuple):
     max_norm: int
     """Euclidean. The square bounds a product's entries, by the Cauchy-Schwarz inequality."""
 
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return get_item_dtype(get_item_size(self.value_bits))
 
-def round_rows(values: Floats, limits: IntegerRange) -> tuple[NDArray[Any], NDArray[np.int16]]:
-    """Return integers and exponents: row i is about integers[i] * 2**exponents[i].
 
-    `values` is overwritten with the errors, in units of the integers. They are below 1 and not 1/2, because
-    no value is rounded to 0: a feature that has lost its precision must not pass for a constant one.
+def round_rows(values: Floats, limits: IntegerRange, integers: NDArray[Any]) -> NDArray[np.int16]:
+    """Fill `integers`, and return exponents: row i is about integers[i] * 2**exponents[i].
+
+    `values` is overwritten with its value in units of the integers. The errors are below 1 and not 1/2,
+    because no value is rounded to 0: a feature that has lost its precision must not pass for a constant one.
     """
     limit = 2.0 ** (limits.value_bits - 1)
     maxima = np.maximum(values.max(axis=1, initial=0), -values.min(axis=1, initial=0))
@@ -41,12 +45,10 @@ def round_rows(values: Floats, limits: IntegerRange) -> tuple[NDArray[Any], NDAr
     norm_limit = (limits.max_norm - math.sqrt(values.shape[1])) * (1 - 2.0**-30)
     shifts = np.frexp(np.sqrt(np.einsum("ij,ij->i", values, values)) / norm_limit)[1].clip(0)
     values *= np.ldexp(1.0, -shifts)[:, None]
-    integers = np.rint(values)
+    np.rint(values, out=integers, casting="unsafe")
     if (is_underflow := (integers == 0) & (values != 0)).any():
         integers[is_underflow] = np.sign(values[is_underflow])
-    values -= integers
-    exponents = np.where(maxima > 0, exponents + shifts, _ZERO_ROW_EXPONENT)
-    return integers.astype(get_item_dtype(get_item_size(limits.value_bits))), exponents.astype(EXPONENT_DTYPE)
+    return np.where(maxima > 0, exponents + shifts, _ZERO_ROW_EXPONENT).astype(EXPONENT_DTYPE)
 
 
 def compute_error_bounds(integers: NDArray[Any], errors: Floats, limits: IntegerRange) -> Floats:

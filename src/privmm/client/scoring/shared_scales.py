@@ -41,11 +41,10 @@ class SharedScales(NamedTuple):
 
 def read_profile(features: Factor, intercept: str | None) -> CohortProfile:
     with features.open_source(as_float=True) as source:
+        rows = source.read_first_rows(1 + _SAMPLE_ENTRY_COUNT // max(1, source.column_count))
         padded = FixedFeatures(source, intercept)
-        blocks = padded.iterate_blocks(1 + _SAMPLE_ENTRY_COUNT // max(1, source.column_count))
-        rows = next(blocks, np.zeros((1, padded.column_count)))
     features.check_unchanged()
-    return create_profile(rows)
+    return create_profile(padded.arrange_columns(rows) if len(rows) else np.zeros((1, padded.column_count)))
 
 
 def clear_intercept(weights: Floats, scoring: ScoringOptions) -> Floats:

@@ -11,14 +11,16 @@ from numpy.typing import NDArray
 from privmm.chunks.labels import Labels, Refusals
 from privmm.chunks.scales import BOUND_DTYPE
 from privmm.client.formats import MatrixSource
-from privmm.client.formats.parallel import map_in_threads
+from privmm.client.formats.source import regroup_rows
 from privmm.client.scoring.scaling import IntegerRange, compute_error_bounds, round_rows
 from privmm.client.upload import UploadSource
 from privmm.errors import InvalidInputError
 from privmm.metadata.records import Scaling, Underflow
 from privmm.tolerance import Floats
 
-_TILE_ENTRY_COUNT = 1 << 17
+_TILE_ENTRY_COUNT = 1 << 16
+"""Fits in the L2 cache. With fewer, the calls of NumPy dominate."""
+_BLOCK_ENTRY_COUNT = 1 << 20
 
 
 class ScaledLabels(Labels, frozen=True, kw_only=True):
@@ -59,10 +61,18 @@ class FixedFeatures(UploadSource):
             )
 
     def iterate_blocks(self, row_count: int) -> Iterator[NDArray[Any]]:
-        for block in self.source.iterate_blocks(row_count):
-            if self._intercept is not None:
-                block = np.pad(block, ((0, 0), (0, 1)), constant_values=1 << self.source.fractional_bits)
-            yield block
+        return map(self.arrange_columns, self.source.iterate_blocks(row_count))
+
+    def arrange_columns(self, block: NDArray[Any], out: NDArray[Any] | None = None) -> NDArray[Any]:
+        """Return the rows `block` of the source with the columns that are uploaded, in `out` if given."""
+        if out is None:
+            if self._intercept is None:
+                return block
+            out = np.empty((len(block), self.column_count), block.dtype)
+        out[:, : block.shape[1]] = block
+        if self._intercept is not None:
+            out[:, -1] = 1 << self.source.fractional_bits
+        return out
 
     def get_labels(self) -> Labels:
         labels = super().get_labels()
@@ -89,12 +99,9 @@ class ScaledFeatures(FixedFeatures):
         self._is_rounded = False
 
     def iterate_blocks(self, row_count: int) -> Iterator[NDArray[Any]]:
-        height = 1 + _TILE_ENTRY_COUNT // max(1, self.column_count)
-        for block in super().iterate_blocks(row_count):
-            tiles = [block[start : start + height] for start in range(0, len(block), height)]
-            results = list(map_in_threads(self._round_tile, tiles))
-            self._exponents += b"".join(exponents.tobytes() for _, exponents in results)
-            yield np.concatenate([integers for integers, _ in results])
+        blocks = self.source.iterate_blocks(1 + _BLOCK_ENTRY_COUNT // max(1, self.column_count))
+        # On several threads, contention for the GIL triples the CPU time and saves no wall time.
+        return regroup_rows(map(self._round_block, blocks), row_count)
 
     def get_labels(self) -> Labels:
         return ScaledLabels(
@@ -107,14 +114,21 @@ class ScaledFeatures(FixedFeatures):
         scaling = Scaling("rows", compute_scale_id(self._factors), self._limits.max_norm)
         return _describe_scaling(scaling, self.source, self._is_rounded)
 
-    def _round_tile(self, values: Floats) -> tuple[NDArray[Any], NDArray[np.int16]]:
-        values = values - (0.0 if self._centres is None else self._centres)
-        if self._factors is not None:
-            values *= self._factors
-        rounded = round_rows(values, self._limits)
-        if not self._is_rounded and values.any():
+    def _round_block(self, block: Floats) -> NDArray[Any]:
+        height = min(len(block), 1 + _TILE_ENTRY_COUNT // max(1, self.column_count))
+        buffer = np.empty((height, self.column_count))
+        integers = np.empty((len(block), self.column_count), self._limits.dtype)
+        for start in range(0, len(block), height):
+            tile = block[start : start + height]
+            values = self.arrange_columns(tile, buffer[: len(tile)])
+            if self._centres is not None:
+                values -= self._centres
+            if self._factors is not None:
+                values *= self._factors
+            self._exponents += round_rows(values, self._limits, integers[start : start + height]).tobytes()
+        if not self._is_rounded and integers.any():
             self._is_rounded = True
-        return rounded
+        return integers
 
 
 class FixedWeights(UploadSource):
@@ -144,7 +158,9 @@ class ScaledWeights(FixedWeights):
         if values[divisors == 0].any():
             raise InvalidInputError("the weights changed while they were read")
         errors = values.T / np.where(divisors > 0, divisors, 1.0)
-        integers, exponents = round_rows(errors, limits)
+        integers = np.empty_like(errors, limits.dtype)
+        exponents = round_rows(errors, limits, integers)
+        errors -= integers
         super().__init__(source, integers.T)
         self.value_bits = limits.value_bits
         bounds = compute_error_bounds(integers, errors, limits).astype(BOUND_DTYPE).tobytes()
